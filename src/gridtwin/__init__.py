@@ -1,0 +1,1 @@
+"""A live, distributed state estimator for power grids."""

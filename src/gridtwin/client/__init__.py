@@ -1,0 +1,1 @@
+"""Client libraries for gateways and operators."""

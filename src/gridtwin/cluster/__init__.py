@@ -1,0 +1,1 @@
+"""Cluster initialization, the node entry point and the process supervisor."""

@@ -1,0 +1,1 @@
+"""State estimation numerics. This package does no I/O."""

@@ -1,0 +1,1 @@
+"""Bitemporal queries, compaction and the archive."""

@@ -1,0 +1,1 @@
+"""The gateway-facing server of a log node: validation, admission and group commit."""

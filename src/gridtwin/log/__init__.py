@@ -1,0 +1,1 @@
+"""The replicated log: streams, segments, replication and recovery."""

@@ -1,0 +1,1 @@
+"""The linearizable key-value store, on etcd or embedded."""

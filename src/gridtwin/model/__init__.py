@@ -1,0 +1,1 @@
+"""Grid, sensor, partition, frame and state data types, with their file formats."""

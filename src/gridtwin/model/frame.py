@@ -1,0 +1,89 @@
+"""An area frame: everything that the estimator knows about one area at one as-of time."""
+
+from dataclasses import dataclass
+from enum import IntEnum, IntFlag
+
+import numpy as np
+
+from gridtwin.arrays import RecordArray
+
+NO_AGE_US = np.iinfo(np.int32).max
+"""The age of something that never happened, or is older than 32 bits can hold. Ages count back from the as-of time."""
+
+
+class QuantityFlag(IntFlag):
+    DISPUTED = 1
+    """Usable readings disagree and have no majority; `value` is NaN, and each is listed in `Frame.excluded`."""
+
+
+QUANTITY_DTYPE = np.dtype(
+    [
+        ("value", "<f8"),  # The fused value in the sensor's unit; NaN without a usable reading.
+        ("variance", "<f4"),
+        ("newest_age_us", "<i4"),  # Of the fused readings.
+        ("oldest_age_us", "<i4"),
+        ("sensor_count", "u1"),  # The number of fused readings.
+        ("flags", "u1"),
+    ],
+    align=True,
+)
+
+
+class Evidence(IntEnum):
+    """What the telemetry says about a breaker. Only FRESH and OVERRIDE carry a usable position."""
+
+    NONE = 0
+    FRESH = 1
+    EXPIRED = 2
+    SEQUENCE_GAP = 3
+    BAD_QUALITY = 4
+    INDETERMINATE = 5
+    CONFLICT = 6
+    CHATTER = 7
+    OVERRIDE = 8
+    """An unexpired crew report, and no fresh reading that is newer than it."""
+
+
+BREAKER_EVIDENCE_DTYPE = np.dtype(
+    [
+        ("last_report_time_us", "<i8"),  # The event time of the newest reading; 0 without one.
+        ("evidence_age_us", "<i4"),  # Since the position was last confirmed, by a reading or by gateway liveness.
+        ("change_age_us", "<i4"),  # Since the first report of the present position after another position.
+        ("position", "u1"),  # The newest reported Position, also where it is not usable.
+        ("evidence", "u1"),
+    ],
+    align=True,
+)
+
+
+class RejectionReason(IntEnum):
+    """Why a sensor's newest reading is not used."""
+
+    OUTVOTED = 1
+    DISPUTED = 2
+    IDENTITY_CONFLICT = 3
+    BAD_QUALITY = 4
+    CLOCK_ERROR = 5
+    SUPPRESSED = 6
+    RESIDUAL = 7
+    REVERSED = 8
+    MISSCALED = 9
+    CONTRADICTED_BY_FLOWS = 10
+
+
+EXCLUDED_DTYPE = np.dtype(
+    [("sensor_index", "<i4"), ("value", "<f4"), ("age_us", "<i4"), ("reason", "u1")],
+    align=True,
+)
+
+
+@dataclass(frozen=True, slots=True)
+class Frame:
+    quantities: RecordArray
+    """QUANTITY_DTYPE, one row for each of the area's `System.quantities`."""
+    breakers: RecordArray
+    """BREAKER_EVIDENCE_DTYPE, one row for each of the area's `System.breakers`."""
+    excluded: RecordArray
+    """EXCLUDED_DTYPE, sorted by sensor: the unexpired readings that were not fused."""
+    gateway_age_us: RecordArray
+    """int32, for each of the area's gateways: the age of the event time up to which it has reported, at least 0."""

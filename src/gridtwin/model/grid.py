@@ -1,0 +1,110 @@
+"""The electrical network, as columns.
+
+An `*_id` is the user's identifier; an `*_index` is a row number. Values named `*_pu` are per unit on `Grid.base_mva`.
+"""
+
+from dataclasses import dataclass
+from enum import IntEnum
+
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, TextArray
+
+
+class BranchKind(IntEnum):
+    LINE = 0
+    TRANSFORMER = 1
+    COUPLER = 2
+    """A zero-impedance connection inside one substation; its resistance and reactance are 0."""
+
+
+@dataclass(frozen=True)
+class Buses:
+    id: Int64Array
+    name: TextArray
+    substation_index: IndexArray
+    base_kv: FloatArray
+    shunt_conductance_pu: FloatArray
+    shunt_susceptance_pu: FloatArray
+    load_p_mw: FloatArray
+    """The scheduled load. The estimator never uses it."""
+    load_q_mvar: FloatArray
+    is_zero_injection: BoolArray
+    """True where no load, generator or source is connected."""
+    is_slack: BoolArray
+    voltage_pu: FloatArray
+    """The voltage stored in the model file. The estimator never uses it."""
+    angle_deg: FloatArray
+    """The angle stored in the model file. The estimator uses it only as the reference at a slack bus."""
+    min_voltage_pu: FloatArray
+    max_voltage_pu: FloatArray
+
+    def __len__(self) -> int:
+        return len(self.id)
+
+
+@dataclass(frozen=True)
+class Branches:
+    """Pi-model branches with an ideal transformer at the from end.
+
+    With y = 1 / (r + jx), t = ratio * exp(j * shift), and the end shunts y_f and y_t:
+    I_f = (y + y_f) / |t|^2 * V_f - y / conj(t) * V_t and I_t = -y / t * V_f + (y + y_t) * V_t.
+    """
+
+    id: Int64Array
+    name: TextArray
+    kind: ByteArray
+    from_bus_index: IndexArray
+    to_bus_index: IndexArray
+    resistance_pu: FloatArray
+    reactance_pu: FloatArray
+    from_conductance_pu: FloatArray
+    from_susceptance_pu: FloatArray
+    to_conductance_pu: FloatArray
+    to_susceptance_pu: FloatArray
+    ratio: FloatArray
+    shift_deg: FloatArray
+    rating_mva: FloatArray
+    """NaN where the branch has no rating."""
+    is_from_closed: BoolArray
+    """The model's status, which holds for an end that has no breaker sensor."""
+    is_to_closed: BoolArray
+
+    def __len__(self) -> int:
+        return len(self.id)
+
+
+@dataclass(frozen=True)
+class Generators:
+    id: Int64Array
+    bus_index: IndexArray
+    p_mw: FloatArray
+    q_mvar: FloatArray
+    min_p_mw: FloatArray
+    max_p_mw: FloatArray
+    min_q_mvar: FloatArray
+    max_q_mvar: FloatArray
+    voltage_setpoint_pu: FloatArray
+    """NaN where the generator does not regulate voltage."""
+    is_in_service: BoolArray
+
+    def __len__(self) -> int:
+        return len(self.id)
+
+
+@dataclass(frozen=True)
+class Substations:
+    name: TextArray
+    x_km: FloatArray
+    """The map position; importers compute a layout where the file has no coordinates."""
+    y_km: FloatArray
+
+    def __len__(self) -> int:
+        return len(self.name)
+
+
+@dataclass(frozen=True)
+class Grid:
+    base_mva: float
+    buses: Buses
+    branches: Branches
+    generators: Generators
+    substations: Substations

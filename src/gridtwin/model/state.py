@@ -1,0 +1,108 @@
+"""The labelled estimate of one area, or of consecutive areas."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, fields
+from enum import IntEnum, IntFlag
+
+import numpy as np
+
+from gridtwin.arrays import RecordArray
+from gridtwin.model.frame import NO_AGE_US
+from gridtwin.model.system import Partition
+
+BUS_COLUMNS = ("voltage_pu", "angle_deg", "p_injection_mw", "q_injection_mvar")
+BRANCH_COLUMNS = ("p_from_mw", "q_from_mvar", "p_to_mw", "q_to_mvar", "loading_percent")
+
+
+class Label(IntEnum):
+    UNKNOWN = 0
+    OBSERVED = 1
+    INFERRED = 2
+
+
+class Reason(IntEnum):
+    """Why a value has its label. The numbers are stored: append only."""
+
+    NO_FRAME = 0
+    MEASURED = 1
+    DETERMINED = 2
+    UNOBSERVABLE = 3
+    NOT_CONVERGED = 4
+    DE_ENERGIZED = 5
+    BREAKER_OPEN = 6
+    SENSOR_REJECTED = 7
+    TOPOLOGY_UNKNOWN = 8
+    NO_RATING = 9
+    NO_ANGLE_REFERENCE = 10
+    INFERRED_FROM_FLOWS = 11
+    NO_EVIDENCE = 12
+    CONTRADICTED = 13
+    OVERRIDE = 14
+
+
+class ValueFlag(IntFlag):
+    CRITICAL = 1
+    """The value rests on one sensor that no other reading can check."""
+    CONFLICT = 2
+    """The reported breaker position contradicts the flows."""
+    OVERRIDE = 4
+
+
+ANALOG_DTYPE = np.dtype(
+    [("value", "<f8"), ("sigma", "<f4"), ("label", "u1"), ("reason", "u1"), ("flags", "u1")], align=True
+)
+"""`value` and `sigma` are NaN exactly where `label` is UNKNOWN."""
+
+ENERGIZED_DTYPE = np.dtype([("value", "u1"), ("label", "u1"), ("reason", "u1")])
+
+BREAKER_DTYPE = np.dtype(
+    [
+        ("last_report_time_us", "<i8"),
+        ("evidence_age_us", "<i4"),  # Of the evidence for `position`, reported or inferred.
+        ("position", "u1"),  # Position.OPEN or Position.CLOSED; 0 where `label` is UNKNOWN.
+        ("label", "u1"),
+        ("reason", "u1"),
+        ("flags", "u1"),
+        ("evidence", "u1"),  # The frame's Evidence.
+        ("last_report_position", "u1"),
+    ],
+    align=True,
+)
+
+REJECTION_DTYPE = np.dtype([("since_us", "<i8"), ("sensor_index", "<i4"), ("reason", "u1")], align=True)
+
+
+@dataclass(frozen=True, slots=True)
+class State:
+    buses: RecordArray
+    """ANALOG_DTYPE, shape (bus_count, len(BUS_COLUMNS))."""
+    energized: RecordArray
+    """ENERGIZED_DTYPE, shape (bus_count,)."""
+    branches: RecordArray
+    """ANALOG_DTYPE, shape (branch_count, len(BRANCH_COLUMNS))."""
+    breakers: RecordArray
+    """BREAKER_DTYPE, shape (breaker_count,)."""
+    rejections: RecordArray
+    """REJECTION_DTYPE, sorted by sensor, with a RejectionReason each."""
+
+
+def create_unknown_state(bus_count: int, branch_count: int, breaker_count: int) -> State:
+    """Return a state in which every value is unknown for the reason NO_FRAME."""
+    buses = np.zeros((bus_count, len(BUS_COLUMNS)), ANALOG_DTYPE)
+    branches = np.zeros((branch_count, len(BRANCH_COLUMNS)), ANALOG_DTYPE)
+    for table in (buses, branches):
+        table["value"] = table["sigma"] = np.nan
+    breakers = np.zeros(breaker_count, BREAKER_DTYPE)
+    breakers["evidence_age_us"] = NO_AGE_US
+    return State(buses, np.zeros(bus_count, ENERGIZED_DTYPE), branches, breakers, np.zeros(0, REJECTION_DTYPE))
+
+
+def create_unknown_area_state(partition: Partition, area: int) -> State:
+    starts = (partition.bus_start, partition.branch_start, partition.breaker_start)
+    return create_unknown_state(*(int(start[area + 1] - start[area]) for start in starts))
+
+
+def concatenate_states(states: Sequence[State]) -> State:
+    """Join area states. With every area in order, the rows are the `System`'s indices."""
+    tables = ([getattr(state, field.name) for state in states] for field in fields(State))
+    return State(*(np.concatenate(parts, dtype=parts[0].dtype) for parts in tables))

@@ -1,0 +1,1 @@
+"""Wire formats and the RPC layer between nodes."""

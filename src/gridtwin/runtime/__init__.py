@@ -1,0 +1,1 @@
+"""Services of every node process: configuration, credentials, clock, logging and metrics."""

@@ -1,0 +1,79 @@
+"""The cluster configuration, which every machine reads from the same TOML file."""
+
+from typing import Literal
+
+import msgspec
+
+Role = Literal["log", "worker", "sequencer", "api", "history", "whatif", "metadata", "etcd"]
+
+
+class Address(msgspec.Struct, frozen=True, array_like=True):
+    host: str
+    port: int
+
+    def __str__(self) -> str:
+        return f"{self.host}:{self.port}"
+
+
+class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """One process. It uses the three ports that start at `port`."""
+
+    name: str
+    role: Role
+    port: int
+    host: str = "127.0.0.1"
+    shard: int | None = None
+    """The shard of which a log node is an initial replica; a log node without one is a spare."""
+    failure_domain: str | None = None
+
+    @property
+    def rpc_address(self) -> Address:
+        return Address(self.host, self.port)
+
+    @property
+    def public_address(self) -> Address:
+        """Where a log node accepts gateways and an API node accepts HTTP."""
+        return Address(self.host, self.port + 1)
+
+    @property
+    def monitoring_address(self) -> Address:
+        return Address(self.host, self.port + 2)
+
+
+class LogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    max_data_bytes: int | None = None
+    """The limit for one log node's data directory; without it the file system's free space is the limit."""
+
+
+class IngestConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    group_commit_ms: float = 10.0
+
+
+class EstimationConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    scheme: Literal["merge_tree", "admm"] = "merge_tree"
+    version_interval_ms: float = 50.0
+    """The shortest time between the starts of two attempts."""
+    as_of_lag_ms: float = 120.0
+    """How far the as-of time trails the cluster clock: one gateway flush interval plus the acknowledgement time."""
+
+
+class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Relative paths are resolved against the configuration file's directory when it is loaded."""
+
+    format_version: int
+    nodes: tuple[NodeConfig, ...]
+    model_path: str = "model"
+    secrets_directory: str = "secrets"
+    data_directory: str = "data"
+    tls: Literal["off_loopback", "always"] = "off_loopback"
+    log: LogConfig = LogConfig()
+    ingest: IngestConfig = IngestConfig()
+    estimation: EstimationConfig = EstimationConfig()
+
+    @property
+    def shard_count(self) -> int:
+        """Area a belongs to shard a % shard_count, which scatters adjacent areas."""
+        return len({node.shard for node in self.nodes if node.shard is not None})
+
+    def get_nodes(self, role: Role) -> list[NodeConfig]:
+        return [node for node in self.nodes if node.role == role]

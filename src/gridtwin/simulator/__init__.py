@@ -1,0 +1,1 @@
+"""Synthetic grids, ground truth and simulated gateways."""

@@ -1,0 +1,1 @@
+"""Latest-value tables, expiry, voting and area frames."""

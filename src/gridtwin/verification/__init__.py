@@ -1,0 +1,1 @@
+"""The benchmark, the reference estimator and the promise checker."""

@@ -1,0 +1,1 @@
+"""Estimator workers, the sequencer, and stored versions."""

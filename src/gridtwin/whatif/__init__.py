@@ -1,0 +1,1 @@
+"""Failure-spread simulation on one published version."""
