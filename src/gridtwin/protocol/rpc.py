@@ -1,0 +1,376 @@
+"""Authenticated RPC between nodes.
+
+Messages are msgspec Structs, identified by class name. A `memoryview` field is decoded without a copy. On one
+connection, handlers start in the order in which the messages were sent.
+"""
+
+import asyncio
+import functools
+import hmac
+import socket
+import ssl
+import time
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Any, Protocol, TypeVar, cast
+
+import msgspec
+import structlog
+
+from gridtwin.errors import AuthenticationError, GridtwinError, InvalidInputError, UnavailableError, create_error
+from gridtwin.protocol.rpc_framing import (
+    MAX_BODY_BYTES,
+    MAX_HELLO_BYTES,
+    PROTOCOL_VERSION,
+    FrameKind,
+    FrameParser,
+    RpcFrame,
+    encode_frame,
+)
+from gridtwin.runtime.config import Address
+
+Request = TypeVar("Request", bound=msgspec.Struct)
+Response = TypeVar("Response")
+
+CONNECT_TIMEOUT_S = 5.0
+RECONNECT_DELAY_S = 0.05
+MAX_QUEUED_BYTES = 32 << 20
+"""A connection that has this much unsent data accepts no more, so a paused peer costs bounded memory."""
+UNACKNOWLEDGED_DATA_TIMEOUT_MS = 4000
+"""After a partition, a new connection is faster than TCP's retransmission backoff."""
+KEEPALIVE_INTERVAL_S = 10
+
+logger = structlog.get_logger()
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class NodeSecurity(Protocol):
+    @property
+    def node_token(self) -> bytes: ...
+
+    def get_node_server_context(self, address: Address) -> ssl.SSLContext | None: ...
+
+    def get_node_client_context(self, address: Address) -> ssl.SSLContext | None: ...
+
+
+class _ErrorBody(msgspec.Struct, array_like=True):
+    code: str
+    message: str
+    retry_after_s: float
+
+
+@functools.cache
+def _get_decoder(message_type: Any) -> Callable[[memoryview], Any]:
+    return msgspec.msgpack.Decoder(message_type).decode
+
+
+class _Connection(asyncio.Protocol):
+    def __init__(self, max_body_bytes: int) -> None:
+        self.parser = FrameParser(max_body_bytes)
+        self.transport: asyncio.Transport
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        connection = transport.get_extra_info("socket")
+        if connection is not None and hasattr(socket, "TCP_USER_TIMEOUT"):
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_INTERVAL_S)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MS)
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            for frame in self.parser.parse_frames(data):
+                self.handle_frame(frame)
+        except (GridtwinError, msgspec.DecodeError) as error:
+            logger.warning("rpc_connection_closed", peer=self.transport.get_extra_info("peername"), error=str(error))
+            self.transport.abort()
+
+    def handle_frame(self, frame: RpcFrame) -> None:
+        raise NotImplementedError
+
+
+class _ServerConnection(_Connection):
+    def __init__(self, server: "RpcServer") -> None:
+        super().__init__(MAX_HELLO_BYTES)
+        self._server = server
+        self._is_authenticated = False
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._server.connections.add(self)
+        self._hello_timer = asyncio.get_running_loop().call_later(2 * CONNECT_TIMEOUT_S, self.transport.abort)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._hello_timer.cancel()
+        self._server.connections.discard(self)
+
+    def handle_frame(self, frame: RpcFrame) -> None:
+        if not self._is_authenticated:
+            self._authenticate(frame)
+            return
+        try:
+            if frame.name not in self._server.handlers:
+                # A starting node listens before its role has registered every handler.
+                raise UnavailableError(f"node has no handler for message type {frame.name!r}")
+            decode, handler = self._server.handlers[frame.name]
+            result = handler(decode(frame.body))
+        except Exception as error:
+            self._send_error(frame, error)
+            return
+        if asyncio.iscoroutine(result) or asyncio.isfuture(result):
+            task = asyncio.ensure_future(result)
+            self._server.tasks.add(task)
+            task.add_done_callback(functools.partial(self._finish_task, frame))
+        else:
+            self._send_reply(frame, FrameKind.RESPONSE, result)
+
+    def _authenticate(self, frame: RpcFrame) -> None:
+        if frame.kind != FrameKind.HELLO or frame.request_id != PROTOCOL_VERSION:
+            raise InvalidInputError(f"expected a HELLO frame with RPC protocol version {PROTOCOL_VERSION}")
+        if not hmac.compare_digest(frame.body, self._server.security.node_token):
+            raise AuthenticationError("the node token does not match this cluster's")
+        self._is_authenticated = True
+        self._hello_timer.cancel()
+        self.parser.max_body_bytes = MAX_BODY_BYTES
+
+    def _finish_task(self, frame: RpcFrame, task: asyncio.Future[Any]) -> None:
+        self._server.tasks.discard(task)
+        try:
+            self._send_reply(frame, FrameKind.RESPONSE, task.result())
+        except asyncio.CancelledError:
+            self._send_error(frame, UnavailableError("the request was cancelled"))
+        except Exception as error:
+            self._send_error(frame, error)
+
+    def _send_error(self, frame: RpcFrame, error: Exception) -> None:
+        if isinstance(error, msgspec.DecodeError):
+            error = InvalidInputError(f"malformed {frame.name!r} message: {error}")
+        if not isinstance(error, GridtwinError):
+            logger.error("rpc_handler_failed", message_type=frame.name.decode(), exc_info=error)
+            error = GridtwinError(f"internal error in the {frame.name.decode()} handler: {error!r}")
+        retry_after_s = error.retry_after_s if isinstance(error, UnavailableError) else 0.0
+        self._send_reply(frame, FrameKind.ERROR, _ErrorBody(error.code, str(error), retry_after_s))
+
+    def _send_reply(self, frame: RpcFrame, kind: FrameKind, message: object) -> None:
+        if frame.kind != FrameKind.REQUEST or self.transport.is_closing():
+            return
+        if self.transport.get_write_buffer_size() > MAX_BODY_BYTES:
+            self.transport.abort()
+        else:
+            self.transport.writelines(encode_frame(kind, frame.request_id, b"", _encode(message)))
+
+
+class RpcServer:
+    def __init__(self, address: Address, security: NodeSecurity) -> None:
+        self.address = address
+        self.security = security
+        self.handlers: dict[bytes, tuple[Callable[[memoryview], Any], Callable[[Any], Any]]] = {}
+        self.connections: set[_ServerConnection] = set()
+        self.tasks: set[asyncio.Future[Any]] = set()
+        self._listener: asyncio.Server | None = None
+
+    def register(self, request_type: type[Request], handler: Callable[[Request], Any]) -> None:
+        """Serve `request_type`. `handler` returns the response, a coroutine or a future, or raises GridtwinError."""
+        self.handlers[request_type.__name__.encode()] = (_get_decoder(request_type), handler)
+
+    async def start(self, bind_host: str | None = None) -> None:
+        """Listen on `address`, or on `bind_host`. With port 0, `address` then holds the assigned port."""
+        self._listener = await asyncio.get_running_loop().create_server(
+            lambda: _ServerConnection(self),
+            bind_host or self.address.host,
+            self.address.port,
+            ssl=self.security.get_node_server_context(self.address),
+            backlog=1024,
+        )
+        self.address = Address(self.address.host, self._listener.sockets[0].getsockname()[1])
+
+    def close(self) -> None:
+        if self._listener is not None:
+            self._listener.close()
+        for connection in list(self.connections):
+            connection.transport.abort()
+        for task in list(self.tasks):
+            task.cancel()
+
+
+class _ClientConnection(_Connection):
+    def __init__(self, client: "RpcClient") -> None:
+        super().__init__(MAX_BODY_BYTES)
+        self._client = client
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._client.handle_disconnection(self, f"the connection closed ({exc or 'by the peer'})")
+
+    def handle_frame(self, frame: RpcFrame) -> None:
+        self._client.handle_reply(frame)
+
+
+class RpcClient:
+    """One connection, opened on first use and again after each failure. No message is ever resent."""
+
+    def __init__(self, address: Address, security: NodeSecurity) -> None:
+        self.address = address
+        self.connection_count = 0
+        """Increases with each new connection; notifications sent on an earlier one may have been lost."""
+        self._security = security
+        self._connection: _ClientConnection | None = None
+        self._connect_task: asyncio.Task[None] | None = None
+        self._queued_pieces: list[bytes] = []
+        self._queued_bytes = 0
+        self._pending: dict[int, tuple[asyncio.Future[Any], Any, asyncio.TimerHandle]] = {}
+        self._request_id = 0
+        self._reconnect_time_s = 0.0
+        self._failure = ""
+
+    @property
+    def unsent_bytes(self) -> int:
+        return self._queued_bytes if self._connection is None else self._connection.transport.get_write_buffer_size()
+
+    def send_request(
+        self, request: msgspec.Struct, response_type: type[Response], timeout_s: float
+    ) -> asyncio.Future[Response]:
+        """Send `request` now. The future fails with UnavailableError on a timeout or a connection failure."""
+        loop = asyncio.get_running_loop()
+        future: asyncio.Future[Response] = loop.create_future()
+        self._request_id = request_id = (self._request_id + 1) & 0xFFFFFFFF
+        if self._send(FrameKind.REQUEST, request_id, request):
+            timer = loop.call_later(timeout_s, self._expire_request, request_id, type(request).__name__, timeout_s)
+            self._pending[request_id] = (future, response_type, timer)
+        else:
+            future.set_exception(UnavailableError(f"node {self.address} is unreachable: {self._failure}"))
+        return future
+
+    async def call(self, request: msgspec.Struct, response_type: type[Response], timeout_s: float) -> Response:
+        """Return the handler's response; `response_type` is `types.NoneType` for a handler that returns nothing."""
+        return await self.send_request(request, response_type, timeout_s)
+
+    def notify(self, message: msgspec.Struct) -> bool:
+        """Send `message` without a reply. Returns False if it was dropped at once; it may also be lost later."""
+        return self._send(FrameKind.NOTIFICATION, 0, message)
+
+    def close(self) -> None:
+        """Drop the connection and fail the pending requests. A later message opens a new connection."""
+        if self._connect_task is not None:
+            self._connect_task.cancel()
+        if self._connection is not None:
+            self._connection.transport.abort()
+        self.handle_disconnection(self._connection, "the client was closed")
+
+    def handle_reply(self, frame: RpcFrame) -> None:
+        if frame.request_id not in self._pending:
+            return
+        future, response_type, timer = self._pending[frame.request_id]
+        if not future.done():
+            if frame.kind == FrameKind.ERROR:
+                body = _get_decoder(_ErrorBody)(frame.body)
+                future.set_exception(create_error(body.code, body.message, body.retry_after_s))
+            else:
+                future.set_result(_get_decoder(response_type)(frame.body))
+        timer.cancel()
+        del self._pending[frame.request_id]
+
+    def handle_disconnection(self, connection: _ClientConnection | None, failure: str) -> None:
+        if connection is not self._connection:
+            return
+        self._connection = self._connect_task = None
+        self._queued_pieces, self._queued_bytes = [], 0
+        self._failure = failure
+        self._reconnect_time_s = time.monotonic() + RECONNECT_DELAY_S
+        for request_id in list(self._pending):
+            self._fail_request(request_id, f"node {self.address} is unreachable: {failure}")
+
+    def _send(self, kind: FrameKind, request_id: int, message: msgspec.Struct) -> bool:
+        if self.unsent_bytes > MAX_QUEUED_BYTES:
+            self._failure = f"over {MAX_QUEUED_BYTES} bytes are unsent"
+            return False
+        if self._connection is None and self._connect_task is None:
+            if time.monotonic() < self._reconnect_time_s:
+                return False
+            self._connect_task = asyncio.create_task(self._connect())
+        pieces = encode_frame(kind, request_id, type(message).__name__.encode(), _encode(message))
+        if self._connection is None:
+            self._queued_pieces += pieces
+            self._queued_bytes += len(pieces[1])
+        elif self._connection.transport.is_closing():
+            self._failure = "the connection is closing"
+            return False
+        else:
+            self._connection.transport.writelines(pieces)
+        return True
+
+    async def _connect(self) -> None:
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                transport, connection = await asyncio.get_running_loop().create_connection(
+                    lambda: _ClientConnection(self),
+                    self.address.host,
+                    self.address.port,
+                    ssl=self._security.get_node_client_context(self.address),
+                )
+            if transport.is_closing():
+                raise ConnectionResetError("closed during the handshake")
+        except OSError as error:
+            self.handle_disconnection(None, repr(error))
+            return
+        hello = encode_frame(FrameKind.HELLO, PROTOCOL_VERSION, b"", self._security.node_token)
+        transport.writelines([*hello, *self._queued_pieces])
+        self._connection, self._connect_task = connection, None
+        self._queued_pieces, self._queued_bytes = [], 0
+        self.connection_count += 1
+
+    def _expire_request(self, request_id: int, name: str, timeout_s: float) -> None:
+        self._fail_request(request_id, f"node {self.address} did not answer {name} within timeout_s={timeout_s:g}")
+
+    def _fail_request(self, request_id: int, message: str) -> None:
+        future, _, timer = self._pending.pop(request_id)
+        timer.cancel()
+        if not future.done():
+            future.set_exception(UnavailableError(message))
+
+
+class RpcPool:
+    def __init__(self, security: NodeSecurity) -> None:
+        self._security = security
+        self._clients: dict[tuple[Address, str], RpcClient] = {}
+
+    def get(self, address: Address, channel: str = "") -> RpcClient:
+        """Return the client for `address`. Each `channel` is its own connection, so bulk data delays no other."""
+        key = (address, channel)
+        if key not in self._clients:
+            self._clients[key] = RpcClient(address, self._security)
+        return self._clients[key]
+
+    def close(self) -> None:
+        for client in self._clients.values():
+            client.close()
+
+
+async def call_hedged(
+    attempts: Sequence[Callable[[], Coroutine[Any, Any, Response] | asyncio.Future[Response]]], hedge_delay_s: float
+) -> tuple[int, Response]:
+    """Start each attempt after the previous one was unavailable or took `hedge_delay_s`.
+
+    Returns the index and result of the first success, and cancels the rest. Raises the last UnavailableError if all
+    are unavailable, and any other error at once.
+    """
+    running: dict[asyncio.Future[Response], int] = {}
+    last_error = UnavailableError("no node is available for the request")
+    next_index = 0
+    try:
+        while running or next_index < len(attempts):
+            if next_index < len(attempts):
+                running[asyncio.ensure_future(attempts[next_index]())] = next_index
+                next_index += 1
+            timeout_s = hedge_delay_s if next_index < len(attempts) else None
+            done, _ = await asyncio.wait(running, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+            for future in done:
+                index = running.pop(future)
+                try:
+                    return index, future.result()
+                except UnavailableError as error:
+                    last_error = error
+        raise last_error
+    finally:
+        for future in running:
+            if not future.cancel() and not future.cancelled():
+                future.exception()

@@ -1,0 +1,43 @@
+"""What a role receives from the node process that runs it."""
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+from gridtwin.metadata.store import MetadataStore
+from gridtwin.model.storage import load_system
+from gridtwin.model.system import System
+from gridtwin.protocol.rpc import RpcPool, RpcServer
+from gridtwin.runtime.clock import ClusterClock
+from gridtwin.runtime.config import ClusterConfig, NodeConfig
+from gridtwin.runtime.security import Security
+
+
+@dataclass
+class NodeContext:
+    config: ClusterConfig
+    node: NodeConfig
+    data_directory: Path
+    """This node's own directory."""
+    security: Security
+    clock: ClusterClock
+    metadata: MetadataStore
+    server: RpcServer
+    """Already listening; the role registers its handlers."""
+    peers: RpcPool
+    ready: asyncio.Event = field(default_factory=asyncio.Event)
+    status_providers: dict[str, Callable[[], Any]] = field(default_factory=dict)
+
+    @cached_property
+    def system(self) -> System:
+        return load_system(Path(self.config.model_path))
+
+    def set_ready(self) -> None:
+        self.ready.set()
+
+    def add_status(self, name: str, get_status: Callable[[], Any]) -> None:
+        """Include the JSON-compatible result of `get_status` in this node's status."""
+        self.status_providers[name] = get_status

@@ -1,0 +1,90 @@
+import asyncio
+from types import NoneType, SimpleNamespace
+
+import msgspec
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from gridtwin.errors import GridtwinError, InvalidInputError, NotFoundError, UnavailableError
+from gridtwin.protocol.rpc import RpcClient, RpcServer, call_hedged
+from gridtwin.protocol.rpc_framing import FrameKind, FrameParser, encode_frame
+from gridtwin.runtime.config import Address
+
+
+class Echo(msgspec.Struct):
+    data: bytes
+
+
+class Fail(msgspec.Struct):
+    mode: str
+
+
+def create_security(token=b"token"):
+    return SimpleNamespace(
+        node_token=token, get_node_server_context=lambda _: None, get_node_client_context=lambda _: None
+    )
+
+
+async def handle_fail(request):
+    if request.mode == "hang":
+        await asyncio.Event().wait()
+    raise NotFoundError("version=7") if request.mode == "operating" else ZeroDivisionError()
+
+
+@pytest.fixture
+async def server():
+    server = RpcServer(Address("127.0.0.1", 0), create_security())
+    server.register(Echo, lambda request: request)
+    server.register(Fail, handle_fail)
+    await server.start()
+    yield server
+    server.close()
+
+
+@pytest.fixture
+async def client(server):
+    client = RpcClient(server.address, create_security())
+    yield client
+    client.close()
+
+
+async def test_concurrent_requests_get_their_own_responses(client):
+    requests = [Echo(bytes([index]) * size) for index, size in enumerate([0, 1, 5_000_000, 300])]
+    assert await asyncio.gather(*(client.call(request, Echo, 60) for request in requests)) == requests
+
+
+async def test_errors_keep_their_type_and_the_connection(client):
+    with pytest.raises(NotFoundError, match="version=7"):
+        await client.call(Fail("operating"), NoneType, 60)
+    with pytest.raises(GridtwinError, match="ZeroDivisionError"):
+        await client.call(Fail("bug"), NoneType, 60)
+    with pytest.raises(InvalidInputError, match="malformed"):
+        await client.call(Fail(5), NoneType, 60)
+    with pytest.raises(UnavailableError, match="timeout_s"):
+        await client.call(Fail("hang"), NoneType, 0.05)
+    assert client.connection_count == 1
+
+
+async def test_wrong_token_reaches_no_handler(server):
+    with pytest.raises(UnavailableError, match="closed"):
+        await RpcClient(server.address, create_security(b"other")).call(Echo(b""), Echo, 60)
+
+
+async def test_hedged_call_skips_a_hung_attempt(client):
+    attempts = [lambda: client.call(Fail("hang"), Echo, 60), lambda: client.call(Echo(b"x"), Echo, 60)]
+    assert await call_hedged(attempts, 0.01) == (1, Echo(b"x"))
+
+
+@given(st.lists(st.binary(max_size=50), max_size=5), st.integers(1, 40))
+def test_chunk_boundaries_do_not_change_frames(bodies, chunk_size):
+    data = b"".join(b"".join(encode_frame(FrameKind.REQUEST, 1, b"Name", body)) for body in bodies)
+    parser = FrameParser()
+    chunks = [data[start : start + chunk_size] for start in range(0, len(data), chunk_size)]
+    assert [bytes(frame.body) for chunk in chunks for frame in parser.parse_frames(chunk)] == bodies
+
+
+def test_oversized_frame_is_refused_from_its_header():
+    header, _ = encode_frame(FrameKind.REQUEST, 1, b"", bytes(100))
+    with pytest.raises(InvalidInputError, match="body_bytes=100"):
+        list(FrameParser(99).parse_frames(header))
