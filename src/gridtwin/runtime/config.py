@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 Role = Literal["log", "worker", "sequencer", "api", "history", "whatif", "metadata", "etcd"]
+TlsMode = Literal["off_loopback", "always"]
 
 
 class Address(msgspec.Struct, frozen=True, array_like=True):
@@ -65,7 +66,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     model_path: str = "model"
     secrets_directory: str = "secrets"
     data_directory: str = "data"
-    tls: Literal["off_loopback", "always"] = "off_loopback"
+    tls: TlsMode = "off_loopback"
     log: LogConfig = LogConfig()
     ingest: IngestConfig = IngestConfig()
     estimation: EstimationConfig = EstimationConfig()

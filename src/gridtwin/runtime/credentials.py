@@ -1,0 +1,198 @@
+"""Credentials of gateways and people: signed tokens, and the registry that replaces and revokes them.
+
+A credential is `gt1.<role>.<base64 name>.<generation>.<HMAC>`, so verifying one needs no I/O. The registry holds,
+for each name that has changed since the cluster was initialized, the lowest generation that is still valid.
+"""
+
+import asyncio
+import base64
+import hmac
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Literal, cast, get_args
+
+import msgspec
+import structlog
+
+from gridtwin.errors import (
+    AuthenticationError,
+    InvalidInputError,
+    PermissionDeniedError,
+    UnavailableError,
+)
+from gridtwin.metadata.store import MetadataStore
+from gridtwin.runtime.files import write_file_atomically
+
+PersonRole = Literal["viewer", "operator", "administrator"]
+CredentialRole = Literal["gateway", "viewer", "operator", "administrator"]
+PERSON_ROLES: tuple[PersonRole, ...] = get_args(PersonRole)
+"""In ascending order of privilege; each role includes the preceding ones."""
+
+MAX_CREDENTIAL_LENGTH = 1024
+MAX_NAME_BYTES = 256
+REFRESH_INTERVAL_S = 1.0
+FULL_REFRESH_INTERVAL_S = 30.0
+
+_TOKEN_PREFIX = "gt1"
+_RECORD_PREFIX = "credentials/records/"
+_CHANGE_MARKER_KEY = "credentials/changed"
+
+logger = structlog.get_logger()
+
+
+class Principal(msgspec.Struct, frozen=True):
+    """The authenticated holder of a credential. It contains no secret, so it may be logged."""
+
+    role: CredentialRole
+    name: str
+    """The gateway's ID, or the person's name."""
+    generation: int = 0
+
+    def require_role(self, role: CredentialRole) -> None:
+        """Raise PermissionDeniedError unless this principal has `role` or, for a person, a higher one."""
+        if self.role == "gateway" or role == "gateway":
+            is_permitted = self.role == role
+        else:
+            is_permitted = PERSON_ROLES.index(self.role) >= PERSON_ROLES.index(role)
+        if not is_permitted:
+            raise PermissionDeniedError(f"name={self.name!r} has role={self.role}; the operation requires role={role}")
+
+
+class CredentialRecord(msgspec.Struct, frozen=True):
+    """The latest generation for one name. Earlier generations are invalid."""
+
+    principal: Principal
+    is_revoked: bool = False
+    format_version: int = 1
+
+
+def _encode_base64(data: bytes) -> str:
+    return base64.urlsafe_b64encode(data).rstrip(b"=").decode()
+
+
+def _get_subject(role: CredentialRole, name: str) -> str:
+    return f"gateway/{name}" if role == "gateway" else f"person/{name}"
+
+
+def _validate_name(name: str) -> None:
+    if not name.isprintable() or not 0 < len(name.encode()) <= MAX_NAME_BYTES:
+        raise InvalidInputError(f"name={name[:80]!r} must be printable and have 1 to {MAX_NAME_BYTES} bytes")
+
+
+class CredentialRegistry:
+    """Signs and verifies credentials against a local copy of the revocation records."""
+
+    def __init__(self, signing_key: bytes) -> None:
+        self._signing_key = signing_key
+        self._records: dict[str, CredentialRecord] = {}
+        self._listeners: list[Callable[[], None]] = []
+
+    def sign(self, principal: Principal) -> str:
+        body = f"{_TOKEN_PREFIX}.{principal.role}.{_encode_base64(principal.name.encode())}.{principal.generation}"
+        return f"{body}.{self._compute_signature(body)}"
+
+    def authenticate(self, credential: str) -> Principal:
+        """Return the holder of `credential`, or raise AuthenticationError. No error message quotes the credential."""
+        if not credential:
+            raise AuthenticationError("the credential is missing")
+        if len(credential) > MAX_CREDENTIAL_LENGTH or not credential.isascii():
+            raise AuthenticationError("the credential is malformed")
+        body, _, signature = credential.rpartition(".")
+        if not hmac.compare_digest(signature, self._compute_signature(body)):
+            raise AuthenticationError("the credential was not issued by this cluster")
+        _, role, encoded_name, generation = body.split(".")
+        name = base64.urlsafe_b64decode(encoded_name + "==").decode()
+        principal = Principal(cast(CredentialRole, role), name, int(generation))
+        if self.is_revoked(principal):
+            raise AuthenticationError(f"the credential of name={name!r} has been revoked or replaced")
+        return principal
+
+    def is_revoked(self, principal: Principal) -> bool:
+        record = self._records.get(_get_subject(principal.role, principal.name))
+        return record is not None and principal.generation < record.principal.generation + record.is_revoked
+
+    def add_revocation_listener(self, listener: Callable[[], None]) -> None:
+        """Call `listener` after each change; it must close the connections whose principal `is_revoked`."""
+        self._listeners.append(listener)
+
+    def get_records(self) -> list[CredentialRecord]:
+        return [record for _, record in sorted(self._records.items())]
+
+    async def issue(self, store: MetadataStore, role: CredentialRole, name: str) -> str:
+        """Return a new credential for `name`, and invalidate its earlier ones."""
+        if role not in get_args(CredentialRole):
+            raise InvalidInputError(f"role={role!r} is invalid; expected one of {get_args(CredentialRole)}")
+        record = await self._write_next_generation(store, role, name, is_revoked=False)
+        return self.sign(record.principal)
+
+    async def revoke(self, store: MetadataStore, name: str, *, is_gateway: bool = False) -> None:
+        """Invalidate every credential of `name`. Each node applies this within `REFRESH_INTERVAL_S`."""
+        await self._write_next_generation(store, "gateway" if is_gateway else "viewer", name, is_revoked=True)
+
+    async def refresh(self, store: MetadataStore) -> None:
+        entries = await store.list_prefix(_RECORD_PREFIX)
+        self._merge([msgspec.json.decode(entry.value, type=CredentialRecord) for entry in entries.values()])
+
+    def load_cache(self, cache_path: Path) -> None:
+        """Apply the records that `follow` saved, so that a restart without a quorum forgets no revocation."""
+        try:
+            self._merge(msgspec.json.decode(cache_path.read_bytes(), type=list[CredentialRecord]))
+        except FileNotFoundError:
+            pass
+        except msgspec.DecodeError as error:
+            logger.warning("revocation_cache_corrupt", path=str(cache_path), error=str(error))
+
+    async def follow(self, store: MetadataStore, cache_path: Path) -> None:
+        """Keep the local records current until cancelled. Without a quorum the last known records apply."""
+        marker_revision = 0
+        next_full_refresh_s = 0.0
+        saved_records: list[CredentialRecord] = []
+        while True:
+            try:
+                marker = await store.get(_CHANGE_MARKER_KEY)
+                revision = marker.revision if marker else 0
+                # The periodic refresh covers a writer that failed between the record and the marker.
+                if revision != marker_revision or time.monotonic() >= next_full_refresh_s:
+                    await self.refresh(store)
+                    marker_revision, next_full_refresh_s = revision, time.monotonic() + FULL_REFRESH_INTERVAL_S
+                if (records := self.get_records()) != saved_records:
+                    await asyncio.to_thread(write_file_atomically, cache_path, msgspec.json.encode(records))
+                    saved_records = records
+            except (UnavailableError, OSError) as error:
+                logger.debug("revocation_refresh_failed", error=str(error))
+            await asyncio.sleep(REFRESH_INTERVAL_S)
+
+    def _compute_signature(self, body: str) -> str:
+        return _encode_base64(hmac.digest(self._signing_key, body.encode(), "sha256")[:24])
+
+    def _merge(self, records: list[CredentialRecord]) -> None:
+        has_changed = False
+        for record in records:
+            subject = _get_subject(record.principal.role, record.principal.name)
+            known = self._records.get(subject)
+            if known is None or record.principal.generation > known.principal.generation:
+                self._records[subject] = record
+                has_changed = True
+        if has_changed:
+            for listener in self._listeners:
+                listener()
+
+    async def _write_next_generation(
+        self, store: MetadataStore, role: CredentialRole, name: str, *, is_revoked: bool
+    ) -> CredentialRecord:
+        _validate_name(name)
+        key = _RECORD_PREFIX + _get_subject(role, name)
+        while True:
+            generation, revision = 0, 0
+            if entry := await store.get(key):
+                generation = msgspec.json.decode(entry.value, type=CredentialRecord).principal.generation
+                revision = entry.revision
+            record = CredentialRecord(Principal(role, name, generation + 1), is_revoked)
+            if await store.compare_and_swap(key, revision, msgspec.json.encode(record)) is not None:
+                break
+        self._merge([record])
+        # A mismatch is harmless: another writer has then changed the marker after this record was written.
+        marker = await store.get(_CHANGE_MARKER_KEY)
+        await store.compare_and_swap(_CHANGE_MARKER_KEY, marker.revision if marker else 0, b"1")
+        return record

@@ -1,0 +1,53 @@
+"""Validated reading and crash-safe writing of small files."""
+
+import os
+import tomllib
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from gridtwin.errors import InvalidInputError
+
+MAX_TOML_BYTES = 32 * 1024 * 1024
+
+Document = TypeVar("Document")
+
+
+def read_toml(path: Path, document_type: type[Document], *, format_version: int = 1) -> Document:
+    """Decode `path` into `document_type`, or raise InvalidInputError that names the file and the field."""
+    try:
+        with path.open("rb") as file:
+            data = file.read(MAX_TOML_BYTES + 1)
+        if len(data) > MAX_TOML_BYTES:
+            raise InvalidInputError(f"{path} exceeds the limit of {MAX_TOML_BYTES} bytes")
+        table = tomllib.loads(data.decode())
+        if (found_version := table.get("format_version", format_version)) != format_version:
+            raise InvalidInputError(f"{path}: format_version={found_version!r}; expected {format_version}")
+        return msgspec.convert(table, document_type)
+    except OSError as error:
+        raise InvalidInputError(f"{path} is unreadable: {error.strerror}") from error
+    except RecursionError as error:
+        raise InvalidInputError(f"{path} is nested too deeply") from error
+    except (ValueError, msgspec.ValidationError) as error:
+        raise InvalidInputError(f"{path}: {error}") from error
+
+
+def sync_directory(directory: Path) -> None:
+    """Make the creation, renaming and deletion of the entries of `directory` durable."""
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def write_file_atomically(path: Path, data: bytes, *, mode: int = 0o600) -> None:
+    """Replace `path` durably; after a crash it holds either its previous content or `data`."""
+    temporary_path = path.with_name(f".{path.name}.{os.getpid()}.tmp")
+    with os.fdopen(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, mode), "wb") as file:
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
+    temporary_path.replace(path)
+    sync_directory(path.parent)

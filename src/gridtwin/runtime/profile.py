@@ -1,0 +1,93 @@
+"""Connection profiles: the files from which gateways and people connect. They hold no secret of the cluster."""
+
+import ssl
+from collections.abc import Mapping, Sequence
+from functools import lru_cache
+from pathlib import Path
+
+import msgspec
+
+from gridtwin.errors import InvalidInputError
+from gridtwin.runtime.config import Address, TlsMode
+from gridtwin.runtime.files import read_toml, write_file_atomically
+from gridtwin.runtime.security import requires_tls
+
+
+class ConnectionProfile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    addresses: tuple[Address, ...]
+    """For a person, the API nodes. For a gateway, the initial replicas of its shard."""
+    credential: str
+    ca_certificate: str = ""
+    """PEM text. If empty, the system's trust store applies."""
+    tls: TlsMode = "off_loopback"
+    format_version: int = 1
+
+    def __repr__(self) -> str:
+        return f"ConnectionProfile(addresses={self.addresses!r}, credential=<hidden>)"
+
+    def __rich_repr__(self) -> list[tuple[str, object]]:  # type: ignore[override]
+        return [("addresses", self.addresses)]
+
+    def get_ssl_context(self, address: Address) -> ssl.SSLContext | None:
+        """Return None where the cluster uses plain TCP."""
+        return _create_client_context(self.ca_certificate) if requires_tls(self.tls, address) else None
+
+    def get_url(self, address: Address) -> str:
+        host = f"[{address.host}]" if ":" in address.host else address.host
+        return f"{'https' if requires_tls(self.tls, address) else 'http'}://{host}:{address.port}"
+
+
+class _GatewayEntry(msgspec.Struct, array_like=True):
+    shard: int
+    credential: str
+
+
+class _GatewayBundle(msgspec.Struct, forbid_unknown_fields=True):
+    format_version: int
+    ca_certificate: str
+    tls: TlsMode
+    shard_addresses: list[tuple[Address, ...]]
+    gateways: dict[str, _GatewayEntry]
+
+
+@lru_cache(maxsize=16)
+def _create_client_context(ca_certificate: str) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cadata=ca_certificate or None)
+    except (ssl.SSLError, ValueError, TypeError) as error:
+        raise InvalidInputError(f"ca_certificate is not a PEM certificate: {error}") from error
+
+
+def load_profile(path: Path | str) -> ConnectionProfile:
+    profile = read_toml(Path(path), ConnectionProfile)
+    if not profile.addresses:
+        raise InvalidInputError(f"{path}: addresses is empty; expected at least one [host, port]")
+    return profile
+
+
+def save_profile(profile: ConnectionProfile, path: Path) -> None:
+    write_file_atomically(path, msgspec.toml.encode(profile))
+
+
+def load_gateway_profiles(path: Path | str) -> dict[str, ConnectionProfile]:
+    """Return the profile of every gateway in a bundle (`clients/gateways.toml`), by gateway ID."""
+    bundle = read_toml(Path(path), _GatewayBundle)
+    profiles = {}
+    for gateway_id, entry in bundle.gateways.items():
+        if not 0 <= entry.shard < len(bundle.shard_addresses):
+            raise InvalidInputError(f"{path}: gateway_id={gateway_id!r} names shard={entry.shard}, which is not listed")
+        addresses = bundle.shard_addresses[entry.shard]
+        profiles[gateway_id] = ConnectionProfile(addresses, entry.credential, bundle.ca_certificate, bundle.tls)
+    return profiles
+
+
+def save_gateway_profiles(profiles: Mapping[str, ConnectionProfile], path: Path) -> None:
+    """Write a bundle. All `profiles` must belong to one cluster, because the authority is stored once."""
+    shards: dict[Sequence[Address], int] = {}
+    entries = {
+        gateway_id: _GatewayEntry(shards.setdefault(profile.addresses, len(shards)), profile.credential)
+        for gateway_id, profile in profiles.items()
+    }
+    sample = next(iter(profiles.values()), ConnectionProfile((), ""))
+    bundle = _GatewayBundle(1, sample.ca_certificate, sample.tls, [tuple(shard) for shard in shards], entries)
+    write_file_atomically(path, msgspec.toml.encode(bundle))

@@ -1,0 +1,113 @@
+"""A node's secrets: TLS contexts, the token that authenticates it to other nodes, and the credential registry."""
+
+import hmac
+import ipaddress
+import ssl
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+
+from gridtwin.errors import InvalidInputError
+from gridtwin.runtime.config import Address, ClusterConfig, TlsMode
+from gridtwin.runtime.credentials import CredentialRegistry
+
+
+def is_loopback(host: str) -> bool:
+    """Decide from the text alone, so that both ends of a connection agree whatever their resolvers return."""
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def requires_tls(tls: TlsMode, address: Address) -> bool:
+    return tls == "always" or not is_loopback(address.host)
+
+
+@dataclass(frozen=True)
+class SecretPaths:
+    directory: Path
+
+    @property
+    def cluster_key(self) -> Path:
+        return self.directory / "cluster.key"
+
+    @property
+    def ca_certificate(self) -> Path:
+        return self.directory / "ca.pem"
+
+    @property
+    def ca_key(self) -> Path:
+        """Needed only to add a host; nodes never read it."""
+        return self.directory / "ca.key"
+
+    def get_host_certificate(self, host: str) -> Path:
+        """The file holds the certificate and its private key."""
+        return self.directory / "hosts" / f"{host}.pem"
+
+
+class Security:
+    """`host` selects the certificate that this process presents. Each `get_*_context` returns None for plain TCP."""
+
+    def __init__(self, secrets_directory: Path, host: str = "127.0.0.1", tls: TlsMode = "off_loopback") -> None:
+        self.paths = SecretPaths(secrets_directory)
+        self.certificate_path = self.paths.get_host_certificate(host)
+        self._tls = tls
+        for path in (self.paths.cluster_key, self.paths.ca_certificate, self.certificate_path):
+            if not path.is_file():
+                raise InvalidInputError(f"{path} is missing; copy it from the directory of `gridtwin cluster init`")
+        try:
+            cluster_key = self.paths.cluster_key.read_bytes().strip()
+        except OSError as error:
+            raise InvalidInputError(f"{self.paths.cluster_key} is unreadable: {error.strerror}") from error
+        if len(cluster_key) < 32:
+            raise InvalidInputError(f"{self.paths.cluster_key} has {len(cluster_key)} bytes; expected at least 32")
+        self.node_token = hmac.digest(cluster_key, b"node token", "sha256")
+        self.credentials = CredentialRegistry(hmac.digest(cluster_key, b"credential signing key", "sha256"))
+
+    @classmethod
+    def from_config(cls, config: ClusterConfig, host: str | None = None) -> "Security":
+        """Without `host`, as in an administrator's command, use the first host whose certificate is present."""
+        paths = SecretPaths(Path(config.secrets_directory))
+        if host is None:
+            available_hosts = (node.host for node in config.nodes if paths.get_host_certificate(node.host).exists())
+            host = next(available_hosts, config.nodes[0].host)
+        return cls(paths.directory, host, config.tls)
+
+    def get_node_server_context(self, address: Address) -> ssl.SSLContext | None:
+        return self._node_server_context if requires_tls(self._tls, address) else None
+
+    def get_node_client_context(self, address: Address) -> ssl.SSLContext | None:
+        return self.mutual_client_context if requires_tls(self._tls, address) else None
+
+    def get_public_server_context(self, address: Address) -> ssl.SSLContext | None:
+        """For gateways and HTTP clients, which authenticate with a credential instead of a certificate."""
+        return self._public_server_context if requires_tls(self._tls, address) else None
+
+    @cached_property
+    def mutual_client_context(self) -> ssl.SSLContext:
+        context = self._create_context(ssl.PROTOCOL_TLS_CLIENT)
+        # The authority signs only nodes, and all nodes have the same privileges.
+        context.check_hostname = False
+        return context
+
+    @cached_property
+    def _node_server_context(self) -> ssl.SSLContext:
+        context = self._create_context(ssl.PROTOCOL_TLS_SERVER)
+        context.verify_mode = ssl.CERT_REQUIRED
+        context.num_tickets = 0
+        return context
+
+    @cached_property
+    def _public_server_context(self) -> ssl.SSLContext:
+        return self._create_context(ssl.PROTOCOL_TLS_SERVER)
+
+    def _create_context(self, protocol: int) -> ssl.SSLContext:
+        context = ssl.SSLContext(protocol)
+        context.minimum_version = ssl.TLSVersion.TLSv1_2
+        try:
+            context.load_verify_locations(self.paths.ca_certificate)
+            context.load_cert_chain(self.certificate_path)
+        except OSError as error:
+            raise InvalidInputError(f"the certificates in {self.paths.directory} are invalid: {error}") from error
+        return context
