@@ -48,7 +48,7 @@ BREAKER_EVIDENCE_DTYPE = np.dtype(
     [
         ("last_report_time_us", "<i8"),  # The event time of the newest reading; 0 without one.
         ("evidence_age_us", "<i4"),  # Since the position was last confirmed, by a reading or by gateway liveness.
-        ("change_age_us", "<i4"),  # Since the first report of the present position after another position.
+        ("change_age_us", "<i4"),  # Since the first report of the present position after the other, if at most 5 s.
         ("position", "u1"),  # The newest reported Position, also where it is not usable.
         ("evidence", "u1"),
     ],
@@ -69,6 +69,8 @@ class RejectionReason(IntEnum):
     REVERSED = 8
     MISSCALED = 9
     CONTRADICTED_BY_FLOWS = 10
+    SUPERSEDED = 11
+    """Newer readings of the same quantity show that it has changed since. The sensor is not at fault."""
 
 
 EXCLUDED_DTYPE = np.dtype(

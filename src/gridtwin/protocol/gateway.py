@@ -1,0 +1,183 @@
+"""The messages between a gateway and a log node; docs/gateways.md specifies them.
+
+Every message starts with PREFIX. Batches and acknowledgements are binary, and the other messages are JSON.
+"""
+
+import struct
+from enum import IntEnum
+from typing import Literal, TypeVar
+
+import msgspec
+import xxhash
+
+from gridtwin.errors import InvalidInputError
+from gridtwin.protocol.batch import BATCH_MESSAGE_TYPE, FORMAT_VERSION
+from gridtwin.runtime.config import Address
+
+PREFIX = struct.Struct("<IBB2x")
+"""The size of the whole message in bytes, its MessageType and FORMAT_VERSION."""
+ACKNOWLEDGEMENT = struct.Struct("<IBB2xI")
+"""PREFIX and the batch ID."""
+MAX_CONTROL_SIZE = 4096
+"""The limit for a JSON message from a gateway."""
+MAX_RESPONSE_SIZE = 32 << 20
+"""The limit for a message from a log node, which is reached only by a sensor table."""
+
+Channel = Literal["live", "replay"]
+
+
+class MessageType(IntEnum):
+    BATCH = BATCH_MESSAGE_TYPE
+    HELLO = 2
+    BACKLOG = 3
+    ACKNOWLEDGEMENT = 16
+    WELCOME = 17
+    REDIRECT = 18
+    FAILURE = 19
+    REFUSAL = 20
+    REJECTION = 21
+    CREDIT = 22
+
+
+class SensorTable(msgspec.Struct, frozen=True):
+    """A gateway's sensors; the position in `ids` is the wire index."""
+
+    ids: list[str]
+    breakers: list[int]
+    on_change_breakers: list[int]
+
+    def compute_hash(self) -> str:
+        return xxhash.xxh3_64_hexdigest(msgspec.json.encode(self))
+
+
+class Hello(msgspec.Struct, frozen=True, omit_defaults=True):
+    gateway_id: str
+    credential: str
+    channel: Channel = "live"
+    needs_sensors: bool = False
+    sensor_table_hash: str | None = None
+    """From an earlier Welcome. The log node refuses the connection if the wire indices have changed since."""
+
+    def __repr__(self) -> str:
+        return f"Hello(gateway_id={self.gateway_id!r}, channel={self.channel!r})"
+
+
+class Backlog(msgspec.Struct, frozen=True):
+    """On a replay connection: requests credit for the readings that the gateway has not sent yet."""
+
+    reading_count: int
+
+
+class Welcome(msgspec.Struct, frozen=True, omit_defaults=True):
+    replicas: list[Address]
+    sensors: SensorTable | None = None
+    sensor_table_hash: str | None = None
+
+
+class Redirect(msgspec.Struct, frozen=True):
+    """The node is no replica of the gateway's shard, and closes the connection."""
+
+    replicas: list[Address]
+
+
+class Failure(msgspec.Struct, frozen=True):
+    """The node closes the connection; `code` is that of a GridtwinError."""
+
+    code: str
+    message: str
+    retry_after_ms: int = 1000
+
+
+class Refusal(msgspec.Struct, frozen=True):
+    """The batch may not be stored. The gateway sends it again after the delay."""
+
+    batch_id: int
+    cause: Literal["overloaded", "needs_credit", "disk_full", "unavailable"]
+    retry_after_ms: int
+
+
+class InvalidReading(msgspec.Struct, frozen=True):
+    row: int
+    """The reading's position in its batch."""
+    wire_index: int
+    event_time_us: int
+    message: str
+
+
+class Rejection(msgspec.Struct, frozen=True):
+    """A batch, or some of its readings, can never be stored. For the other readings a second response follows."""
+
+    batch_id: int
+    message: str
+    is_whole_batch: bool
+    invalid_count: int = 0
+    readings: list[InvalidReading] = []
+    """The first invalid readings; the list can be shorter than `invalid_count`."""
+
+
+class Credit(msgspec.Struct, frozen=True):
+    """The gateway may send this many more readings on the replay connection."""
+
+    reading_count: int
+
+
+Control = Hello | Backlog | Welcome | Redirect | Failure | Refusal | Rejection | Credit
+ControlType = TypeVar("ControlType", bound=Control)
+
+
+def encode_control(message: Control) -> bytes:
+    content = msgspec.json.encode(message)
+    message_type = MessageType[type(message).__name__.upper()]
+    return PREFIX.pack(PREFIX.size + len(content), message_type, FORMAT_VERSION) + content
+
+
+def decode_control(message: bytes, expected_type: type[ControlType]) -> ControlType:
+    name = expected_type.__name__.upper()
+    if message[4] != MessageType[name]:
+        raise InvalidInputError(f"message_type={message[4]} is invalid here; expected {MessageType[name]} ({name})")
+    try:
+        return msgspec.json.decode(message[PREFIX.size :], type=expected_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InvalidInputError(f"the {name} message is invalid: {error}") from None
+
+
+class MessageSplitter:
+    """Splits a byte stream into messages of at most `max_size` bytes."""
+
+    __slots__ = ("_chunks", "_required_size", "buffered_size", "max_size")
+
+    def __init__(self, max_size: int) -> None:
+        self.max_size = max_size
+        self.buffered_size = 0
+        self._chunks: list[bytes] = []
+        self._required_size = 0
+
+    def split_messages(self, data: bytes) -> list[bytes]:
+        """Return the messages that `data` completes. After an InvalidInputError the stream is unusable."""
+        if self._chunks:
+            self._chunks.append(data)
+            self.buffered_size += len(data)
+            if self.buffered_size < self._required_size:
+                return []
+            data = b"".join(self._chunks)
+            self._chunks.clear()
+        messages = []
+        offset = 0
+        while True:
+            size = PREFIX.size
+            if len(data) - offset < size:
+                break
+            size, _, format_version = PREFIX.unpack_from(data, offset)
+            if format_version != FORMAT_VERSION:
+                raise InvalidInputError(f"format_version={format_version} is unsupported; expected {FORMAT_VERSION}")
+            if not PREFIX.size <= size <= self.max_size:
+                raise InvalidInputError(f"message size={size} is invalid; expected {PREFIX.size} to {self.max_size}")
+            if len(data) - offset < size:
+                break
+            messages.append(data[offset : offset + size])
+            offset += size
+        self.buffered_size = len(data) - offset
+        if self.buffered_size:
+            self._chunks.append(data[offset:])
+            self._required_size = size
+        return messages
