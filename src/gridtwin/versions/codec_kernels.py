@@ -1,0 +1,185 @@
+"""Kernels that convert between states, integer images and zigzag varints. `versions.codec` describes the format."""
+
+import math
+
+import numpy as np
+
+from gridtwin.arrays import ByteArray, FloatArray, Int64Array, RecordArray
+from gridtwin.jit import compile_kernel
+from gridtwin.model.frame import NO_AGE_US
+from gridtwin.model.state import Reason
+
+SIGMA_STEPS = np.array([0.0, *(0.25 * 2 ** (code / 10) for code in range(1, 256))])
+"""The sigma of each one-byte code, in steps of the value's quantization."""
+MAX_VALUE_STEPS = 2.0**50
+AGE_STEP_US = 10_000
+UNREPRESENTABLE_REASON = int(Reason.UNOBSERVABLE)
+ANALOG_FIELD_COUNT = 3
+ENERGIZED_FIELD_COUNT = 3
+BREAKER_FIELD_COUNT = 8
+
+
+@compile_kernel
+def quantize_analog(table: RecordArray, scales: FloatArray, image: Int64Array, offset: int) -> int:
+    """Write the values, sigma codes and statuses of `table` to `image`, each by column. Returns the next offset."""
+    row_count, column_count = table.shape
+    count = row_count * column_count
+    for column in range(column_count):
+        for row in range(row_count):
+            item = table[row, column]
+            value, code = 0, 0
+            status = np.int64(item["label"]) + (np.int64(item["flags"]) << 2) + (np.int64(item["reason"]) << 10)
+            if item["label"] != 0:
+                steps = item["value"] * scales[column]
+                sigma_steps = item["sigma"] * scales[column]
+                if abs(steps) < MAX_VALUE_STEPS and 0 <= sigma_steps <= SIGMA_STEPS[255]:
+                    value = round(steps)
+                    if sigma_steps > 0 or abs(steps - value) > 1e-6:
+                        # Rounding adds the variance of a uniform error, 1 / 12.
+                        code = round(5 * math.log2(16 * (sigma_steps * sigma_steps + 1 / 12)))
+                else:
+                    status = np.int64(UNREPRESENTABLE_REASON << 10)
+            index = offset + column * row_count + row
+            image[index] = value
+            image[index + count] = code
+            image[index + 2 * count] = status
+    return int(offset + ANALOG_FIELD_COUNT * count)
+
+
+@compile_kernel
+def restore_analog(table: RecordArray, scales: FloatArray, image: Int64Array, offset: int) -> int:
+    row_count, column_count = table.shape
+    count = row_count * column_count
+    for column in range(column_count):
+        for row in range(row_count):
+            item = table[row, column]
+            index = offset + column * row_count + row
+            status = image[index + 2 * count]
+            item["label"] = status & 3
+            item["flags"] = (status >> 2) & 255
+            item["reason"] = (status >> 10) & 255
+            is_known = status & 3 != 0
+            item["value"] = image[index] / scales[column] if is_known else np.nan
+            item["sigma"] = SIGMA_STEPS[image[index + count] & 255] / scales[column] if is_known else np.nan
+    return int(offset + ANALOG_FIELD_COUNT * count)
+
+
+@compile_kernel
+def quantize_state(
+    buses: RecordArray,
+    energized: RecordArray,
+    branches: RecordArray,
+    breakers: RecordArray,
+    rejections: RecordArray,
+    scales: FloatArray,
+    image: Int64Array,
+) -> None:
+    offset = quantize_analog(buses, scales[: buses.shape[1]], image, 0)
+    offset = quantize_analog(branches, scales[buses.shape[1] :], image, offset)
+    count = len(energized)
+    for row in range(count):
+        item = energized[row]
+        image[offset + row] = item["value"]
+        image[offset + count + row] = item["label"]
+        image[offset + 2 * count + row] = item["reason"]
+    offset += ENERGIZED_FIELD_COUNT * count
+    count = len(breakers)
+    for row in range(count):
+        item = breakers[row]
+        image[offset + row] = item["last_report_time_us"] // 1000
+        # Rounded up, so that evidence never looks newer than it is.
+        image[offset + count + row] = (np.int64(item["evidence_age_us"]) + AGE_STEP_US - 1) // AGE_STEP_US
+        image[offset + 2 * count + row] = item["position"]
+        image[offset + 3 * count + row] = item["label"]
+        image[offset + 4 * count + row] = item["reason"]
+        image[offset + 5 * count + row] = item["flags"]
+        image[offset + 6 * count + row] = item["evidence"]
+        image[offset + 7 * count + row] = item["last_report_position"]
+    offset += BREAKER_FIELD_COUNT * count
+    count = len(rejections)
+    sensor_index, since_ms = 0, 0
+    for row in range(count):
+        item = rejections[row]
+        image[offset + row] = item["sensor_index"] - sensor_index
+        image[offset + count + row] = item["since_us"] // 1000 - since_ms
+        image[offset + 2 * count + row] = item["reason"]
+        sensor_index, since_ms = item["sensor_index"], item["since_us"] // 1000
+
+
+@compile_kernel
+def restore_state(
+    buses: RecordArray,
+    energized: RecordArray,
+    branches: RecordArray,
+    breakers: RecordArray,
+    rejections: RecordArray,
+    scales: FloatArray,
+    image: Int64Array,
+) -> None:
+    offset = restore_analog(buses, scales[: buses.shape[1]], image, 0)
+    offset = restore_analog(branches, scales[buses.shape[1] :], image, offset)
+    count = len(energized)
+    for row in range(count):
+        item = energized[row]
+        item["value"] = image[offset + row]
+        item["label"] = image[offset + count + row]
+        item["reason"] = image[offset + 2 * count + row]
+    offset += ENERGIZED_FIELD_COUNT * count
+    count = len(breakers)
+    for row in range(count):
+        item = breakers[row]
+        item["last_report_time_us"] = image[offset + row] * 1000
+        item["evidence_age_us"] = min(image[offset + count + row] * AGE_STEP_US, NO_AGE_US)
+        item["position"] = image[offset + 2 * count + row]
+        item["label"] = image[offset + 3 * count + row]
+        item["reason"] = image[offset + 4 * count + row]
+        item["flags"] = image[offset + 5 * count + row]
+        item["evidence"] = image[offset + 6 * count + row]
+        item["last_report_position"] = image[offset + 7 * count + row]
+    offset += BREAKER_FIELD_COUNT * count
+    count = len(rejections)
+    sensor_index, since_ms = 0, 0
+    for row in range(count):
+        item = rejections[row]
+        sensor_index += image[offset + row]
+        since_ms += image[offset + count + row]
+        item["sensor_index"] = sensor_index
+        item["since_us"] = since_ms * 1000
+        item["reason"] = image[offset + 2 * count + row]
+
+
+@compile_kernel
+def pack_differences(image: Int64Array, base: Int64Array) -> ByteArray:
+    """Return image - base as zigzag LEB128 varints. A `base` shorter than `image` is extended with zeros."""
+    data = np.empty(10 * len(image), np.uint8)
+    size = 0
+    for index in range(len(image)):
+        difference = image[index] - base[index] if index < len(base) else image[index]
+        code = (difference << 1) ^ (difference >> 63)
+        while code > 127:
+            data[size] = (code & 127) | 128
+            size += 1
+            code >>= 7
+        data[size] = code
+        size += 1
+    return data[:size]
+
+
+@compile_kernel
+def unpack_differences(data: ByteArray, base: Int64Array, image: Int64Array) -> bool:
+    """Invert `pack_differences` into `image`. Returns whether `data` holds exactly len(image) integers."""
+    position = 0
+    for index in range(len(image)):
+        code, shift = 0, 0
+        while True:
+            if position == len(data) or shift > 56:
+                return False
+            byte = np.int64(data[position])
+            position += 1
+            code |= int(byte & 127) << shift
+            if byte < 128:
+                break
+            shift += 7
+        difference = (code >> 1) ^ -(code & 1)
+        image[index] = difference + base[index] if index < len(base) else difference
+    return position == len(data)

@@ -1,0 +1,79 @@
+"""The stored records of a version: the head, manifests and result parts."""
+
+from typing import TypeVar
+
+import msgspec
+
+from gridtwin.errors import InvalidInputError
+from gridtwin.log.blobs import BlobRef
+
+FORMAT_VERSION = 1
+HEAD_KEY = "versions/head"
+
+Record = TypeVar("Record", bound=msgspec.Struct)
+
+
+class PartArea(msgspec.Struct, array_like=True):
+    delta: bytes
+    cut_index: int
+    has_frame: bool
+
+
+class Part(msgspec.Struct):
+    """One worker's result for one attempt; `areas` and `keyframes` follow the order of `PartRef.areas`."""
+
+    areas: list[PartArea]
+    cuts: list[bytes]
+    keyframes: list[bytes]
+    """Empty unless this part is its own `PartRef.keyframe_blob`."""
+
+
+class PartRef(msgspec.Struct, frozen=True, array_like=True):
+    areas: tuple[int, ...]
+    blob: BlobRef
+    keyframe_blob: BlobRef
+
+
+class Ancestor(msgspec.Struct, frozen=True, array_like=True):
+    version: int
+    committed_at_us: int
+    blob: BlobRef
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    version: int
+    as_of_us: int
+    committed_at_us: int
+    """The cluster time at which the commit was issued; it increases with `version`, as `as_of_us` does."""
+    model_hash: str
+    parts: tuple[PartRef, ...]
+    ancestors: tuple[Ancestor, ...]
+    """Newest first: version - 1, then that number with its lowest set bits cleared one at a time. Any earlier
+    manifest is therefore at most log2(version) reads away, with no other index."""
+
+
+class Head(msgspec.Struct, frozen=True):
+    """The value at HEAD_KEY. The newest manifest lives here; it is in the log before its successor commits."""
+
+    term: int
+    manifest: Manifest | None
+
+
+def create_ancestors(parent: Manifest, parent_blob: BlobRef) -> tuple[Ancestor, ...]:
+    """Return the ancestors of the version that follows `parent`."""
+    inherited = (
+        ancestor
+        for ancestor in parent.ancestors
+        if parent.version - ancestor.version < ancestor.version & -ancestor.version
+    )
+    return (Ancestor(parent.version, parent.committed_at_us, parent_blob), *inherited)
+
+
+def encode_record(record: msgspec.Struct) -> bytes:
+    return bytes([FORMAT_VERSION]) + msgspec.msgpack.encode(record)
+
+
+def decode_record(data: bytes, record_type: type[Record]) -> Record:
+    if data[0] != FORMAT_VERSION:
+        raise InvalidInputError(f"{record_type.__name__} has format_version={data[0]}; expected {FORMAT_VERSION}")
+    return msgspec.msgpack.decode(memoryview(data)[1:], type=record_type)

@@ -1,0 +1,66 @@
+"""RPC messages between sequencers, workers and API nodes."""
+
+from typing import NamedTuple
+
+import msgspec
+
+from gridtwin.versions.manifest import Manifest, PartRef
+
+HEARTBEAT_INTERVAL_S = 0.05
+
+
+class AttemptId(NamedTuple):
+    """Ordered. A generation is a run of attempts with one placement, each of which builds on the one before."""
+
+    term: int
+    generation: int
+    number: int
+
+
+class Generation(msgspec.Struct):
+    workers: list[str]
+    area_worker: list[int]
+    """For each area, an index into `workers`."""
+    base: Manifest | None
+    """The newest committed version, which supplies previous cuts, warm starts and verdicts."""
+
+
+class RunAttempt(msgspec.Struct):
+    attempt: AttemptId
+    as_of_us: int
+    sequencer: str
+    generation: Generation | None
+    """Present in the first attempt of a generation."""
+
+
+class AttemptResult(msgspec.Struct):
+    part: PartRef
+    stage_durations_s: dict[str, float]
+
+
+class AttemptSolved(msgspec.Struct):
+    """A worker has left the boundary exchange, so the next attempt can fetch its frames."""
+
+    attempt: AttemptId
+
+
+class BoundaryMessage(msgspec.Struct):
+    attempt: AttemptId
+    sender_index: int
+    tag: int
+    payload: memoryview
+
+
+class WorkerHeartbeat(msgspec.Struct):
+    name: str
+    model_hash: str
+    waiting_for: str | None
+    """The worker whose boundary message this one awaits."""
+
+
+class SequencerHeartbeat(msgspec.Struct):
+    term: int
+
+
+class VersionCommitted(msgspec.Struct):
+    manifest: Manifest

@@ -1,0 +1,151 @@
+"""Reads committed versions. Everything but the head is immutable, and is cached."""
+
+import asyncio
+import contextlib
+from collections import OrderedDict
+from collections.abc import AsyncIterator, Callable, Sequence
+from typing import Any, NamedTuple
+
+from gridtwin.errors import NotFoundError, UnavailableError
+from gridtwin.log.blobs import BlobRef, BlobStore
+from gridtwin.model.state import State
+from gridtwin.model.times import format_time
+from gridtwin.runtime.context import NodeContext
+from gridtwin.versions.manifest import HEAD_KEY, Ancestor, Head, Manifest, Part, PartRef, Record, decode_record
+from gridtwin.versions.messages import VersionCommitted
+
+HEAD_POLL_INTERVAL_S = 0.2
+"""`follow` reads the head after this long without a notification from the sequencer."""
+MAX_CACHE_BYTES = 32 << 20
+
+
+class AreaRecord(NamedTuple):
+    area: int
+    keyframe_id: BlobRef
+    """Equal for two records of one area only if their keyframes are."""
+    keyframe: bytes
+    delta: bytes
+    cut: bytes
+    """The log entries that the area's newest frame contained; empty if it never had a frame."""
+    has_frame: bool
+
+
+def decode_area(record: AreaRecord) -> State:
+    # Importing the codec loads Numba, which a node that only forwards bytes does not need.
+    from gridtwin.versions.codec import decode_keyframe, decode_state
+
+    return decode_state(decode_keyframe(record.keyframe), record.delta)
+
+
+class VersionReader:
+    def __init__(self, context: NodeContext, blob_store: BlobStore) -> None:
+        self._context = context
+        self._blob_store = blob_store
+        self._newest: Manifest | None = None
+        self._cache: OrderedDict[BlobRef, tuple[Any, int]] = OrderedDict()
+        self._cache_bytes = 0
+        self._advanced = asyncio.Event()
+
+    async def get_head(self) -> Manifest:
+        """Return the newest version, by a linearizable read that is issued by this call."""
+        stored = await self._context.metadata.get(HEAD_KEY)
+        manifest = None if stored is None else decode_record(stored.value, Head).manifest
+        if manifest is None:
+            raise UnavailableError("no version has been published yet", 0.5)
+        self._observe(manifest)
+        return manifest
+
+    async def get_manifest(self, version: int) -> Manifest:
+        newest = self._newest
+        if newest is None or not 1 <= version <= newest.version:
+            newest = await self.get_head()
+        if not 1 <= version <= newest.version:
+            raise NotFoundError(f"version={version} is not published; expected 1 to {newest.version}")
+        return await self._find_oldest(newest, lambda ancestor: ancestor.version >= version)
+
+    async def find_version_at(self, time_us: int) -> Manifest:
+        """Return the version that was the newest at cluster time `time_us`."""
+        head = await self.get_head()
+        if head.committed_at_us <= time_us:
+            return head
+        successor = await self._find_oldest(head, lambda ancestor: ancestor.committed_at_us > time_us)
+        if not successor.ancestors:
+            raise NotFoundError(
+                f"no version was published at time={format_time(time_us)}; "
+                f"expected {format_time(successor.committed_at_us)} or later"
+            )
+        return await self._read_record(successor.ancestors[0].blob, Manifest)
+
+    async def follow(self) -> AsyncIterator[Manifest]:
+        """Yield committed manifests in increasing order, skipping those that a slow caller missed."""
+        self._context.server.register(VersionCommitted, lambda message: self._observe(message.manifest))
+        poll_task = asyncio.create_task(self._poll_head())
+        version = 0
+        try:
+            while True:
+                while self._newest is None or self._newest.version == version:
+                    await self._advanced.wait()
+                version = self._newest.version
+                yield self._newest
+        finally:
+            poll_task.cancel()
+
+    async def read_areas(self, manifest: Manifest, areas: Sequence[int]) -> list[AreaRecord]:
+        requested = set(areas)
+        parts = [part for part in manifest.parts if not requested.isdisjoint(part.areas)]
+        groups = await asyncio.gather(*(self.read_part(part) for part in parts))
+        records = {record.area: record for group in groups for record in group}
+        if missing := requested - records.keys():
+            area_count = sum(len(part.areas) for part in manifest.parts)
+            raise NotFoundError(f"area={min(missing)} does not exist; expected 0 to {area_count - 1}")
+        return [records[area] for area in areas]
+
+    async def read_states(self, manifest: Manifest, areas: Sequence[int]) -> list[State]:
+        """Decode `areas`, whose rows are those of this node's model."""
+        model_hash = self._context.system.content_hash
+        if manifest.model_hash != model_hash:
+            raise NotFoundError(
+                f"version={manifest.version} used model {manifest.model_hash}; this node has model {model_hash}"
+            )
+        return [decode_area(record) for record in await self.read_areas(manifest, areas)]
+
+    async def read_part(self, reference: PartRef) -> list[AreaRecord]:
+        part = await self._read_record(reference.blob, Part)
+        keyframes = (await self._read_record(reference.keyframe_blob, Part)).keyframes
+        return [
+            AreaRecord(area, reference.keyframe_blob, keyframe, item.delta, part.cuts[item.cut_index], item.has_frame)
+            for area, item, keyframe in zip(reference.areas, part.areas, keyframes, strict=True)
+        ]
+
+    def _observe(self, manifest: Manifest) -> None:
+        if self._newest is None or manifest.version > self._newest.version:
+            self._newest = manifest
+            self._advanced.set()
+            self._advanced.clear()
+
+    async def _poll_head(self) -> None:
+        while True:
+            try:
+                async with asyncio.timeout(HEAD_POLL_INTERVAL_S):
+                    await self._advanced.wait()
+            except TimeoutError:
+                with contextlib.suppress(UnavailableError):
+                    await self.get_head()
+
+    async def _find_oldest(self, manifest: Manifest, is_match: Callable[[Ancestor], bool]) -> Manifest:
+        """Return the oldest of `manifest` and its predecessors that matches; all newer ones must match too."""
+        while matches := [ancestor for ancestor in manifest.ancestors if is_match(ancestor)]:
+            manifest = await self._read_record(matches[-1].blob, Manifest)
+        return manifest
+
+    async def _read_record(self, blob: BlobRef, record_type: type[Record]) -> Record:
+        if blob not in self._cache:
+            data = await self._blob_store.get(blob)
+            if blob not in self._cache:
+                self._cache[blob] = (decode_record(data, record_type), len(data))
+                self._cache_bytes += len(data)
+        self._cache.move_to_end(blob)
+        record: Record = self._cache[blob][0]
+        while self._cache_bytes > MAX_CACHE_BYTES:
+            self._cache_bytes -= self._cache.popitem(last=False)[1][1]
+        return record
