@@ -1,0 +1,127 @@
+"""Assembly of a `System`: validation, partitioning, and reordering by area."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from gridtwin.arrays import IndexArray
+from gridtwin.errors import InvalidInputError
+from gridtwin.model.graph import find_components
+from gridtwin.model.grid import Grid
+from gridtwin.model.partitioning import partition_graph
+from gridtwin.model.sensors import FIRST_BRANCH_KIND, SensorKind, Sensors
+from gridtwin.model.storage import compute_content_hash
+from gridtwin.model.system import Breakers, Partition, Quantities, System
+from gridtwin.model.tables import compute_group_starts, invert_permutation, select_rows
+from gridtwin.model.validation import find_home_buses, validate_grid, validate_sensors
+
+MIN_TIE_IMPEDANCE_PU = 1e-4
+"""A branch with a smaller impedance never joins two areas, so that one area can treat it as zero-impedance."""
+
+
+def build_system(grid: Grid, sensors: Sensors, area_count: int) -> System:
+    """Partition `grid` into at most `area_count` areas and reorder every table as `System` documents.
+
+    There are fewer areas only if the grid has fewer groups of buses that must stay together. Equal arguments give
+    an equal result. Indices change; IDs do not.
+    """
+    if area_count < 1:
+        raise InvalidInputError(f"area_count={area_count}; expected at least 1")
+    validate_grid(grid)
+    validate_sensors(grid, sensors)
+    home_bus = find_home_buses(grid, sensors.kind, sensors.element_index, sensors.side)
+    bus_group = _group_buses(grid, sensors, home_bus)
+    branches = grid.branches
+    group_area, merge_children = partition_graph(
+        np.bincount(bus_group), bus_group[branches.from_bus_index], bus_group[branches.to_bus_index], area_count
+    )
+    area_count = len(merge_children) + 1
+    bus_area = group_area[bus_group]
+    gateway_area = np.zeros(len(sensors.gateway_id), np.int32)
+    gateway_area[sensors.gateway_index] = bus_area[home_bus]
+
+    ordered_grid, bus_index, branch_index = _reorder_grid(grid, bus_area)
+    ordered_sensors = _reorder_sensors(sensors, gateway_area, bus_index, branch_index)
+    sensor_area = np.sort(gateway_area)[ordered_sensors.gateway_index]
+    target_index, quantity_sensor, breaker_sensor = _find_targets(ordered_sensors, sensor_area)
+    kind, element_index, side = ordered_sensors.kind, ordered_sensors.element_index, ordered_sensors.side
+    system = System(
+        grid=ordered_grid,
+        sensors=ordered_sensors,
+        gateway_sensor_start=compute_group_starts(ordered_sensors.gateway_index, len(gateway_area)),
+        sensor_target_index=target_index,
+        quantities=Quantities(kind[quantity_sensor], element_index[quantity_sensor], side[quantity_sensor]),
+        breakers=Breakers(element_index[breaker_sensor], side[breaker_sensor], breaker_sensor),
+        partition=Partition(
+            bus_start=compute_group_starts(bus_area, area_count),
+            branch_start=compute_group_starts(bus_area[branches.from_bus_index], area_count),
+            gateway_start=compute_group_starts(gateway_area, area_count),
+            quantity_start=compute_group_starts(sensor_area[quantity_sensor], area_count),
+            breaker_start=compute_group_starts(sensor_area[breaker_sensor], area_count),
+            merge_children=merge_children,
+        ),
+        content_hash="",
+    )
+    return replace(system, content_hash=compute_content_hash(system))
+
+
+def _group_buses(grid: Grid, sensors: Sensors, home_bus: IndexArray) -> IndexArray:
+    """Return each bus's group: the buses that share a substation, a gateway or a near-zero impedance."""
+    branches, substation = grid.branches, grid.buses.substation_index
+    substation_count = len(grid.substations)
+    is_short = np.hypot(branches.resistance_pu, branches.reactance_pu) < MIN_TIE_IMPEDANCE_PU
+    _, component = find_components(
+        substation_count + len(sensors.gateway_id),
+        substation[np.concatenate([home_bus, branches.from_bus_index[is_short]])],
+        np.concatenate([substation_count + sensors.gateway_index, substation[branches.to_bus_index[is_short]]]),
+    )
+    return np.unique(component[substation], return_inverse=True)[1].astype(np.int32)
+
+
+def _reorder_grid(grid: Grid, bus_area: IndexArray) -> tuple[Grid, IndexArray, IndexArray]:
+    """Return the grid sorted by area, and the new index of each bus and of each branch."""
+    bus_order = np.argsort(bus_area, kind="stable")
+    branch_order = np.argsort(bus_area[grid.branches.from_bus_index], kind="stable")
+    bus_index = invert_permutation(bus_order)
+    ordered = replace(
+        grid,
+        buses=select_rows(grid.buses, bus_order),
+        branches=select_rows(
+            grid.branches,
+            branch_order,
+            from_bus_index=bus_index[grid.branches.from_bus_index[branch_order]],
+            to_bus_index=bus_index[grid.branches.to_bus_index[branch_order]],
+        ),
+        generators=replace(grid.generators, bus_index=bus_index[grid.generators.bus_index]),
+    )
+    return ordered, bus_index, invert_permutation(branch_order)
+
+
+def _reorder_sensors(
+    sensors: Sensors, gateway_area: IndexArray, bus_index: IndexArray, branch_index: IndexArray
+) -> Sensors:
+    gateway_order = np.argsort(gateway_area, kind="stable")
+    gateway_index = invert_permutation(gateway_order)[sensors.gateway_index]
+    order = np.argsort(gateway_index, kind="stable")
+    element_offset = np.where(sensors.kind >= FIRST_BRANCH_KIND, len(bus_index), 0)
+    element_index = np.concatenate([bus_index, branch_index])[sensors.element_index + element_offset]
+    return select_rows(
+        sensors,
+        order,
+        gateway_index=gateway_index[order],
+        element_index=element_index[order],
+        gateway_id=sensors.gateway_id[gateway_order],
+    )
+
+
+def _find_targets(sensors: Sensors, sensor_area: IndexArray) -> tuple[IndexArray, IndexArray, IndexArray]:
+    """Return each sensor's quantity or breaker row, and the first sensor of each quantity and of each breaker."""
+    key = ((sensor_area.astype(np.int64) * len(SensorKind) + sensors.kind) << 32) + 2 * sensors.element_index
+    key += sensors.side
+    target_index = np.empty(len(sensors), np.int32)
+    first_sensors = []
+    is_breaker = sensors.kind == SensorKind.BREAKER
+    for rows in (np.flatnonzero(~is_breaker), np.flatnonzero(is_breaker)):
+        _, first_row, target_index[rows] = np.unique(key[rows], return_index=True, return_inverse=True)
+        first_sensors.append(rows[first_row].astype(np.int32))
+    return target_index, first_sensors[0], first_sensors[1]

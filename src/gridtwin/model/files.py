@@ -1,0 +1,44 @@
+"""Whole-file input and output whose failures are reported as InvalidInputError."""
+
+import os
+from collections.abc import Iterable
+from pathlib import Path
+
+from gridtwin.errors import InvalidInputError
+
+MAX_FILE_BYTES = 2**31 - 2**20
+
+
+def read_file(path: Path) -> bytes:
+    try:
+        with path.open("rb") as file:
+            size = os.fstat(file.fileno()).st_size
+            # A pipe reports size 0, so the read has its own limit.
+            content = b"" if size > MAX_FILE_BYTES else file.read(size or MAX_FILE_BYTES + 1)
+    except OSError as error:
+        raise InvalidInputError(f"cannot read {path}: {error.strerror}") from error
+    if max(size, len(content)) > MAX_FILE_BYTES:
+        raise InvalidInputError(f"{path} is larger than the limit of {MAX_FILE_BYTES} bytes")
+    return content
+
+
+def write_file(path: Path, chunks: Iterable[bytes | memoryview]) -> None:
+    """Replace a regular file atomically, creating its directory. A device or a pipe is written directly."""
+    try:
+        if path.exists() and not path.is_file():
+            with path.open("wb") as file:
+                file.writelines(chunks)
+            return
+        target = path.resolve()
+        target.parent.mkdir(parents=True, exist_ok=True)
+        temporary_path = target.with_name(f".{target.name}.{os.getpid()}.tmp")
+        try:
+            with temporary_path.open("wb") as file:
+                file.writelines(chunks)
+                file.flush()
+                os.fsync(file.fileno())
+            temporary_path.replace(target)
+        finally:
+            temporary_path.unlink(missing_ok=True)
+    except OSError as error:
+        raise InvalidInputError(f"cannot write {path}: {error.strerror}") from error

@@ -1,0 +1,130 @@
+"""The system directory: `system.json` describes the arrays that `<content hash>.bin` holds, 64-byte aligned.
+
+The content hash is a SHA-256 prefix over the description and the array file. A save writes the array file first and
+then replaces `system.json` atomically, so a reader sees the old system or the new one.
+"""
+
+import hashlib
+import math
+import mmap
+import os
+import re
+from collections.abc import Iterable, Iterator
+from dataclasses import fields, is_dataclass
+from pathlib import Path
+from typing import Annotated, Any, get_type_hints
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from gridtwin.errors import InvalidInputError
+from gridtwin.model.files import read_file, write_file
+from gridtwin.model.system import System
+
+FORMAT_VERSION = 1
+MANIFEST_NAME = "system.json"
+_ALIGNMENT = 64
+_HASH_LENGTH = 32
+
+
+class _ArrayLayout(msgspec.Struct):
+    dtype: str
+    shape: tuple[int, ...]
+    offset: int
+
+
+class _Layout(msgspec.Struct):
+    base_mva: float
+    arrays: dict[str, _ArrayLayout]
+
+
+class _Header(msgspec.Struct):
+    format_version: int
+
+
+class _Manifest(_Header):
+    content_hash: Annotated[str, msgspec.Meta(pattern=rf"^[0-9a-f]{{{_HASH_LENGTH}}}\Z")]
+    layout: _Layout
+
+
+def compute_content_hash(system: System) -> str:
+    return _hash_content(*_serialize_system(system))
+
+
+def save_system(system: System, path: str | os.PathLike[str]) -> None:
+    """Write `system` to the directory `path`, replacing a system that is already there."""
+    directory = Path(path)
+    layout, chunks = _serialize_system(system)
+    content_hash = _hash_content(layout, chunks)
+    array_path = directory / f"{content_hash}.bin"
+    write_file(array_path, chunks)
+    manifest = msgspec.json.encode(_Manifest(FORMAT_VERSION, content_hash, layout))
+    write_file(directory / MANIFEST_NAME, [msgspec.json.format(manifest), b"\n"])
+    for other in directory.iterdir():
+        if other != array_path and re.fullmatch(rf"[0-9a-f]{{{_HASH_LENGTH}}}\.bin", other.name):
+            other.unlink(missing_ok=True)
+
+
+def load_system(path: str | os.PathLike[str]) -> System:
+    """Verify and memory-map the system in the directory `path`."""
+    manifest_path = Path(path) / MANIFEST_NAME
+    content = read_file(manifest_path)
+    try:
+        version = msgspec.json.decode(content, type=_Header).format_version
+        if version != FORMAT_VERSION:
+            raise InvalidInputError(f"{manifest_path}: format_version={version}; expected {FORMAT_VERSION}")
+        manifest = msgspec.json.decode(content, type=_Manifest)
+        with (Path(path) / f"{manifest.content_hash}.bin").open("rb") as file:
+            # Reading instead of hashing the mapping keeps unused pages out of the process's resident set.
+            actual_hash = _hash_content(manifest.layout, iter(lambda: file.read(1 << 20), b""))
+            if actual_hash != manifest.content_hash:
+                raise InvalidInputError(f"{file.name} is corrupt: hash={actual_hash}; expected {manifest.content_hash}")
+            # Copy-on-write arrays are writable, so Numba uses the same compiled kernels as for in-memory arrays.
+            buffer = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
+        values: dict[str, Any] = {"content_hash": manifest.content_hash, "grid.base_mva": manifest.layout.base_mva}
+        for name, array in manifest.layout.arrays.items():
+            values[name] = np.frombuffer(buffer, array.dtype, math.prod(array.shape), array.offset).reshape(array.shape)
+        system: System = _construct_dataclass(System, values, "")
+    except (OSError, ValueError, KeyError, TypeError, RecursionError, msgspec.DecodeError) as error:
+        raise InvalidInputError(f"{manifest_path} does not describe a valid system: {error}") from error
+    return system
+
+
+def _iterate_arrays(value: Any, prefix: str) -> Iterator[tuple[str, NDArray[Any]]]:
+    for field in fields(value):
+        member = getattr(value, field.name)
+        if is_dataclass(member):
+            yield from _iterate_arrays(member, f"{prefix}{field.name}.")
+        elif isinstance(member, np.ndarray):
+            yield prefix + field.name, member
+
+
+def _construct_dataclass(cls: Any, values: dict[str, Any], prefix: str) -> Any:
+    return cls(
+        **{
+            name: _construct_dataclass(hint, values, f"{prefix}{name}.")
+            if is_dataclass(hint)
+            else values[prefix + name]
+            for name, hint in get_type_hints(cls).items()
+        }
+    )
+
+
+def _serialize_system(system: System) -> tuple[_Layout, list[bytes | memoryview]]:
+    layout = _Layout(float(system.grid.base_mva), {})
+    chunks: list[bytes | memoryview] = []
+    offset = 0
+    for name, array in _iterate_arrays(system, ""):
+        layout.arrays[name] = _ArrayLayout(array.dtype.str, array.shape, offset)
+        padding = bytes(-array.nbytes % _ALIGNMENT)
+        chunks += [array.ravel().view(np.uint8).data, padding]
+        offset += array.nbytes + len(padding)
+    return layout, chunks
+
+
+def _hash_content(layout: _Layout, chunks: Iterable[bytes | memoryview]) -> str:
+    digest = hashlib.sha256(msgspec.json.encode(layout))
+    for chunk in chunks:
+        digest.update(chunk)
+    return digest.hexdigest()[:_HASH_LENGTH]

@@ -1,0 +1,58 @@
+"""Operations on tables (dataclasses whose fields are columns) and on text columns."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import fields, replace
+from typing import TYPE_CHECKING, Any, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gridtwin.arrays import BoolArray, IndexArray, TextArray
+
+if TYPE_CHECKING:
+    from _typeshed import DataclassInstance
+
+Table = TypeVar("Table", bound="DataclassInstance")
+
+
+def select_rows(table: Table, rows: NDArray[Any], **columns: NDArray[Any]) -> Table:
+    """Return `rows` (indices or a mask) of each column. `columns` replace their namesakes and are not indexed."""
+    selected = {field.name: getattr(table, field.name)[rows] for field in fields(table) if field.name not in columns}
+    return replace(table, **selected, **columns)
+
+
+def concatenate_tables(tables: Sequence[Table]) -> Table:
+    names = [field.name for field in fields(tables[0])]
+    return replace(tables[0], **{name: np.concatenate([getattr(table, name) for table in tables]) for name in names})
+
+
+def encode_text(values: Iterable[str]) -> TextArray:
+    return np.array([value.encode(errors="replace") for value in values], dtype=np.bytes_)
+
+
+def join_text(*parts: bytes | NDArray[Any]) -> TextArray:
+    """Concatenate constants, text columns and integer columns row by row, at the smallest width that fits."""
+    result: TextArray = np.array(b"")
+    for part in parts:
+        result = np.strings.add(result, np.asarray(part).astype(np.bytes_))
+    return result.astype(f"S{np.strings.str_len(result).max(initial=1)}")
+
+
+def find_rows(keys: NDArray[Any], queries: NDArray[Any]) -> tuple[IndexArray, BoolArray]:
+    """Return, for each query, its row in the unique `keys` (arbitrary if absent) and whether it is present."""
+    if len(keys) == 0:
+        return np.zeros(len(queries), np.int32), np.zeros(len(queries), np.bool_)
+    order = np.argsort(keys, kind="stable")
+    rows = order[np.minimum(np.searchsorted(keys[order], queries), len(keys) - 1)]
+    return rows.astype(np.int32), keys[rows] == queries
+
+
+def invert_permutation(order: NDArray[Any]) -> IndexArray:
+    inverse = np.empty(len(order), np.int32)
+    inverse[order] = np.arange(len(order), dtype=np.int32)
+    return inverse
+
+
+def compute_group_starts(group_index: NDArray[Any], group_count: int) -> IndexArray:
+    """Return the first row of each group, and the row count, for rows that are sorted by `group_index`."""
+    return np.concatenate([[0], np.cumsum(np.bincount(group_index, minlength=group_count))]).astype(np.int32)

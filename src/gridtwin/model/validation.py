@@ -1,0 +1,125 @@
+"""Checks of a grid and its sensors. Each error names the element, the field and the value."""
+
+from dataclasses import fields
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gridtwin.arrays import BoolArray, IndexArray
+from gridtwin.errors import InvalidInputError
+from gridtwin.model.grid import BranchKind, Grid
+from gridtwin.model.sensors import FIRST_BRANCH_KIND, SensorKind, Sensors, Side
+
+MAX_TEXT_BYTES = 256
+"""The limit for an ID or a name. Text columns have a fixed width, so one long value would widen every row."""
+MAX_MAGNITUDE = 1e12
+SIGMA_RANGE = (1e-12, 1e15)
+"""Frames hold variances in float32."""
+
+
+def format_value(value: Any) -> str:
+    """Return a short representation of an input value for an error message."""
+    value = value.item() if isinstance(value, np.generic) else value
+    text = repr(value.decode(errors="replace") if isinstance(value, bytes) else value)
+    return text if len(text) <= 80 else f"{text[:77]}..."
+
+
+def require_rows(
+    is_valid: BoolArray, element: str, ids: NDArray[Any], field: str, values: NDArray[Any], expected: str
+) -> None:
+    """Raise InvalidInputError for the first row that is not valid."""
+    if not is_valid.all():
+        rows = np.flatnonzero(~is_valid)
+        others = f" ({len(rows) - 1} more rows have this error)" if len(rows) > 1 else ""
+        raise InvalidInputError(
+            f"{element} {format_value(ids[rows[0]])}: {field}={format_value(values[rows[0]])}; "
+            f"expected {expected}{others}"
+        )
+
+
+def require_unique(element: str, ids: NDArray[Any]) -> None:
+    ordered = np.sort(ids, kind="stable")
+    duplicates = ordered[1:][ordered[1:] == ordered[:-1]]
+    if len(duplicates):
+        raise InvalidInputError(f"{element} {format_value(duplicates[0])} is defined more than once")
+
+
+def validate_grid(grid: Grid) -> None:
+    buses, branches, generators = grid.buses, grid.branches, grid.generators
+    if not 1 / MAX_MAGNITUDE < grid.base_mva < MAX_MAGNITUDE:
+        raise InvalidInputError(f"base_mva={grid.base_mva}; expected a positive finite number")
+    if len(buses) == 0:
+        raise InvalidInputError("the model has no buses")
+    _validate_table("bus", buses, buses.id, {"substation_index": len(grid.substations)})
+    bus_count = len(buses)
+    _validate_table("branch", branches, branches.id, {"from_bus_index": bus_count, "to_bus_index": bus_count})
+    _validate_table("generator", generators, generators.id, {"bus_index": bus_count})
+    _validate_table("substation", grid.substations, np.arange(len(grid.substations)), {})
+    require_rows(buses.base_kv >= 0, "bus", buses.id, "base_kv", buses.base_kv, "a positive value, or 0 if unknown")
+
+    from_bus, to_bus = branches.from_bus_index, branches.to_bus_index
+    is_coupler = branches.kind == BranchKind.COUPLER
+    impedance = np.hypot(branches.resistance_pu, branches.reactance_pu)
+    is_in_one_substation = buses.substation_index[from_bus] == buses.substation_index[to_bus]
+    for is_valid, field, values, expected in (
+        (branches.kind <= max(BranchKind), "kind", branches.kind, "a BranchKind"),
+        (from_bus != to_bus, "to_bus", buses.id[to_bus], "a bus other than from_bus"),
+        (branches.ratio > 1 / MAX_MAGNITUDE, "ratio", branches.ratio, "a positive value"),
+        (~(branches.rating_mva <= 0), "rating_mva", branches.rating_mva, "a positive value or none"),
+        (is_coupler | (impedance > 0), "impedance_pu", impedance, "a nonzero value for a line or transformer"),
+        (~is_coupler | (impedance == 0), "impedance_pu", impedance, "0 for a coupler"),
+        (~is_coupler | (branches.ratio == 1), "ratio", branches.ratio, "1 for a coupler"),
+        (~is_coupler | (branches.shift_deg == 0), "shift_deg", branches.shift_deg, "0 for a coupler"),
+        (~is_coupler | is_in_one_substation, "to_bus", buses.id[to_bus], "a bus in the coupler's substation"),
+    ):
+        require_rows(is_valid, "branch", branches.id, field, values, expected)
+
+
+_OPTIONAL_FIELDS = {"rating_mva", "voltage_setpoint_pu"}
+_LIMIT_FIELDS = {"min_p_mw", "max_p_mw", "min_q_mvar", "max_q_mvar", "max_voltage_pu"}
+
+
+def _validate_table(element: str, table: Any, ids: NDArray[Any], index_limits: dict[str, int]) -> None:
+    require_unique(element, ids)
+    for field in fields(table):
+        column = getattr(table, field.name)
+        if column.shape != ids.shape:
+            raise InvalidInputError(f"{element} column {field.name} has shape {column.shape}; expected {ids.shape}")
+        if field.name in index_limits:
+            limit = index_limits[field.name]
+            require_rows((column >= 0) & (column < limit), element, ids, field.name, column, f"0 to {limit - 1}")
+        elif column.dtype.kind == "f":
+            is_valid = ~np.isnan(column) if field.name in _LIMIT_FIELDS else np.abs(column) < MAX_MAGNITUDE
+            if field.name in _OPTIONAL_FIELDS:
+                is_valid |= np.isnan(column)
+            require_rows(is_valid, element, ids, field.name, column, f"a magnitude below {MAX_MAGNITUDE:g}")
+
+
+def find_home_buses(grid: Grid, kind: NDArray[Any], element_index: IndexArray, side: NDArray[Any]) -> IndexArray:
+    """Return the bus of each bus sensor, and the bus at the end of each branch sensor."""
+    home_bus = element_index.copy()
+    is_on_branch = kind >= FIRST_BRANCH_KIND
+    ends = np.stack([grid.branches.from_bus_index, grid.branches.to_bus_index])
+    home_bus[is_on_branch] = ends[side[is_on_branch], element_index[is_on_branch]]
+    return home_bus
+
+
+def validate_sensors(grid: Grid, sensors: Sensors) -> None:
+    require_unique("sensor", sensors.id)
+    require_unique("gateway", sensors.gateway_id)
+    is_on_branch = sensors.kind >= FIRST_BRANCH_KIND
+    element_count = np.where(is_on_branch, len(grid.branches), len(grid.buses))
+    element, gateway, sigma = sensors.element_index, sensors.gateway_index, sensors.sigma
+    is_sigma_valid = (sensors.kind == SensorKind.BREAKER) | ((sigma >= SIGMA_RANGE[0]) & (sigma <= SIGMA_RANGE[1]))
+    for is_valid, field, values, expected in (
+        (sensors.kind <= max(SensorKind), "kind", sensors.kind, "a SensorKind"),
+        ((element >= 0) & (element < element_count), "element_index", element, "a row of the model"),
+        ((gateway >= 0) & (gateway < len(sensors.gateway_id)), "gateway_index", gateway, "a row of gateway_id"),
+        (sensors.side <= np.where(is_on_branch, Side.TO, 0), "side", sensors.side, "0, or 1 on a branch"),
+        (is_sigma_valid, "sigma", sigma, "a positive value from {:g} to {:g}".format(*SIGMA_RANGE)),
+    ):
+        require_rows(is_valid, "sensor", sensors.id, field, values, expected)
+    base_kv = grid.buses.base_kv[find_home_buses(grid, sensors.kind, element, sensors.side)]
+    has_base = (sensors.kind != SensorKind.CURRENT_KA) | (base_kv > 0)
+    require_rows(has_base, "sensor", sensors.id, "base_kv", base_kv, "a positive base voltage at a current sensor")
