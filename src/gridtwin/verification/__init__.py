@@ -1,1 +1,1 @@
-"""The benchmark, the reference estimator and the promise checker."""
+"""The independent checker: a reference estimator, promise checks, and the benchmark that applies them."""
