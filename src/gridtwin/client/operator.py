@@ -1,0 +1,99 @@
+"""The Python client for people and their tools."""
+
+from collections.abc import Sequence
+from typing import Any, TypeVar
+
+import msgspec
+
+from gridtwin.client.operator_subscription import Subscription
+from gridtwin.client.operator_transport import OperatorTransport, Parameters
+from gridtwin.client.operator_update import CurrencyClaim, EncodedKeyframe, Update, read_monotonic_clock_s
+from gridtwin.protocol import operator as wire
+from gridtwin.protocol.subscription import STALE_AFTER_S, decode_update
+
+Result = TypeVar("Result")
+
+
+class OperatorClient(OperatorTransport):
+    """Reads versions from whichever API node answers, and never returns a lower one as the latest.
+
+    async with OperatorClient("clients/viewer.toml") as client, client.subscribe(areas=[0, 1]) as updates:
+        async for update in updates:
+            print(update.version, update.is_stale(), update.get_state(0).buses["value"][:, 0])
+    """
+
+    def subscribe(self, areas: Sequence[int] | None = None) -> Subscription:
+        """Follow `areas`, by default the whole grid."""
+        return Subscription(self, areas)
+
+    async def get_model(self) -> wire.GridModel:
+        return await self.get_typed("/v1/model", {}, wire.GridModel)
+
+    async def get_status(self, areas: Sequence[int] | None = None) -> wire.VersionStatus:
+        """Return the latest version's number and age. The age includes the time that this request took."""
+        requested_at_s = read_monotonic_clock_s()
+        status = await self.get_typed("/v1/status", {"areas": areas}, wire.VersionStatus)
+        status.age_s += read_monotonic_clock_s() - requested_at_s
+        status.stale |= status.age_s > STALE_AFTER_S
+        self._record_version(status.version)
+        return status
+
+    async def get_version(self, version: int) -> wire.VersionInfo:
+        return await self.get_typed(f"/v1/versions/{int(version)}", {}, wire.VersionInfo)
+
+    async def get_update(self, areas: Sequence[int] | None = None, *, version: int | None = None) -> Update:
+        """Return the latest or a stored version as NumPy arrays, exactly as a subscription delivers it."""
+        requested_at_s = read_monotonic_clock_s()
+        response = await self.request("GET", "/v1/encoded-state", {"areas": areas, "version": version})
+        header, entries = decode_update(response.body)
+        self._record_version(header.version)
+        claim = CurrencyClaim(requested_at_s, header.age_us / 1e6, frozenset(header.stale_areas))
+        encoded_areas = {area: (EncodedKeyframe(bytes(keyframe)), delta) for area, keyframe, delta in entries}
+        return Update(header.version, header.as_of_us, claim, encoded_areas)
+
+    async def get_state(self, areas: Sequence[int] | None = None, *, version: int | None = None) -> dict[str, Any]:
+        """Return the latest or a stored version as the API's JSON. The latest has `stale`, `stale_areas`, `age_s`."""
+        requested_at_s = read_monotonic_clock_s()
+        state: dict[str, Any] = await self.request_json("GET", "/v1/state", {"areas": areas, "version": version})
+        if version is None:
+            state["age_s"] += read_monotonic_clock_s() - requested_at_s
+            state["stale"] |= state["age_s"] > STALE_AFTER_S
+        self._record_version(state["version"])
+        return state
+
+    async def export_state(
+        self, export_format: wire.ExportFormat, areas: Sequence[int] | None = None, *, version: int | None = None
+    ) -> bytes:
+        """Return the latest or a stored version as the content of a file."""
+        response = await self.request("GET", "/v1/state", {"format": export_format, "areas": areas, "version": version})
+        self._record_version(int(response.headers["Gridtwin-Version"]))
+        return response.body
+
+    async def list_violations(
+        self, areas: Sequence[int] | None = None, *, version: int | None = None, limit: int = 100
+    ) -> wire.ViolationReport:
+        parameters: Parameters = {"areas": areas, "version": version, "limit": limit}
+        return await self.get_typed("/v1/violations", parameters, wire.ViolationReport)
+
+    async def list_rejections(
+        self, areas: Sequence[int] | None = None, *, version: int | None = None, limit: int = 100
+    ) -> wire.RejectionReport:
+        parameters: Parameters = {"areas": areas, "version": version, "limit": limit}
+        return await self.get_typed("/v1/rejections", parameters, wire.RejectionReport)
+
+    async def list_sensors(self, *, bus_id: int | None = None, branch_id: int | None = None) -> list[wire.SensorInfo]:
+        return await self.get_typed("/v1/sensors", {"bus_id": bus_id, "branch_id": branch_id}, list[wire.SensorInfo])
+
+    async def get_cluster_status(self) -> Any:
+        """Requires the administrator role."""
+        return await self.request_json("GET", "/v1/cluster")
+
+    async def list_audit_records(self, limit: int = 100) -> list[wire.AuditRecord]:
+        """Requires the administrator role."""
+        return await self.get_typed("/v1/audit", {"limit": limit}, list[wire.AuditRecord])
+
+    async def get_typed(self, path: str, parameters: Parameters, result_type: type[Result]) -> Result:
+        return msgspec.json.decode((await self.request("GET", path, parameters)).body, type=result_type)
+
+    def _record_version(self, version: int) -> None:
+        self.highest_version = max(self.highest_version, version)

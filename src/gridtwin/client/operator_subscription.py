@@ -1,0 +1,220 @@
+"""A subscription that stays connected to every API node and receives from the one that delivers."""
+
+import asyncio
+import contextlib
+import random
+from collections import OrderedDict
+from collections.abc import Sequence
+from types import TracebackType
+from typing import Self
+
+import aiohttp
+import msgspec
+
+from gridtwin.client.operator_transport import OperatorTransport
+from gridtwin.client.operator_update import CurrencyClaim, EncodedKeyframe, Update, read_monotonic_clock_s
+from gridtwin.errors import AuthenticationError, GridtwinError, InvalidInputError, PermissionDeniedError
+from gridtwin.protocol.subscription import (
+    CLOSE_INVALID_INPUT,
+    CLOSE_UNAUTHENTICATED,
+    SUBSCRIPTION_PATH,
+    Acknowledge,
+    ClientMessage,
+    Pause,
+    Subscribe,
+    decode_update,
+)
+
+FAILOVER_TIMEOUT_S = 0.25
+"""Without a later version for this long, one more node is asked for updates; the first to deliver is kept."""
+LAGGING_AGE_S = 1.0
+"""An update that is older than this on arrival does not count as proof that its node is healthy."""
+REQUEST_INTERVAL_S = 1.0
+CONNECT_TIMEOUT_S = 3.0
+HEARTBEAT_INTERVAL_S = 10.0
+RECONNECT_DELAY_S = 0.25
+MAX_PENDING_REQUESTS = 64
+
+_encoder = msgspec.json.Encoder()
+
+
+class _Connection:
+    """One open WebSocket with the requests and keyframes that are specific to it."""
+
+    def __init__(self, socket: aiohttp.ClientWebSocketResponse) -> None:
+        self.is_active = False
+        self.requested_at_s = 0.0
+        self._socket = socket
+        self._request_id = 0
+        self._request_times_s: OrderedDict[int, float] = OrderedDict()
+        self._received_version = 0
+        self._keyframes: dict[int, EncodedKeyframe] = {}
+
+    async def activate(self, areas: list[int] | None, min_version: int) -> None:
+        self.is_active = True
+        await self._send(Subscribe(self._create_request_id(), areas, min_version))
+
+    async def pause(self) -> None:
+        self.is_active = False
+        await self._send(Pause())
+
+    async def acknowledge(self) -> None:
+        await self._send(Acknowledge(self._create_request_id(), self._received_version))
+
+    def decode(self, message: bytes) -> Update:
+        header, entries = decode_update(message)
+        self._received_version = header.version
+        encoded_areas = {}
+        for area, keyframe, delta in entries:
+            if keyframe:
+                self._keyframes[area] = EncodedKeyframe(bytes(keyframe))
+            elif area not in self._keyframes:
+                raise InvalidInputError(f"version={header.version} has no keyframe for area={area}")
+            encoded_areas[area] = (self._keyframes[area], delta)
+        # A request that was evicted is older than the claim's lifetime, or as good as: treat it as expired.
+        requested_at_s = self._request_times_s.get(header.request_id, read_monotonic_clock_s() - MAX_PENDING_REQUESTS)
+        claim = CurrencyClaim(requested_at_s, header.age_us / 1e6, frozenset(header.stale_areas))
+        return Update(header.version, header.as_of_us, claim, encoded_areas)
+
+    def _create_request_id(self) -> int:
+        self._request_id += 1
+        self._request_times_s[self._request_id] = self.requested_at_s = read_monotonic_clock_s()
+        if len(self._request_times_s) > MAX_PENDING_REQUESTS:
+            self._request_times_s.popitem(last=False)
+        return self._request_id
+
+    async def _send(self, message: ClientMessage) -> None:
+        # The receive loop observes the same failure and reconnects.
+        with contextlib.suppress(aiohttp.ClientError, OSError):
+            await self._socket.send_frame(_encoder.encode(message), aiohttp.WSMsgType.TEXT)
+
+
+class Subscription:
+    """An async iterator of `Update`s with increasing versions. A slow consumer skips to the newest.
+
+    Use it as an async context manager. Iteration continues through any failure of nodes, and raises only if the
+    credential or the request is refused.
+    """
+
+    def __init__(self, transport: OperatorTransport, areas: Sequence[int] | None) -> None:
+        self.latest: Update | None = None
+        """The newest update received."""
+        self._transport = transport
+        self._areas = None if areas is None else [int(area) for area in areas]
+        self._connections: dict[int, _Connection] = {}
+        self._next_node_index = 0
+        self._progress_at_s = read_monotonic_clock_s()
+        self._yielded_version = 0
+        self._has_news = asyncio.Event()
+        self._error: BaseException | None = None
+        self._tasks: list[asyncio.Task[None]] = []
+
+    async def __aenter__(self) -> Self:
+        self._progress_at_s = read_monotonic_clock_s()
+        coroutines = [self._keep_connected(index) for index in range(len(self._transport.urls))]
+        self._tasks = [asyncio.create_task(coroutine) for coroutine in (*coroutines, self._watch_progress())]
+        for task in self._tasks:
+            task.add_done_callback(self._record_failure)
+        return self
+
+    async def __aexit__(
+        self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
+    ) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Update:
+        if not self._tasks:
+            raise GridtwinError("the subscription is not started; use it in an `async with` statement")
+        while True:
+            if self._error is not None:
+                raise self._error
+            min_version = max(self._yielded_version + 1, self._transport.highest_version)
+            if self.latest is not None and self.latest.version >= min_version:
+                self._yielded_version = self._transport.highest_version = self.latest.version
+                return self.latest
+            self._has_news.clear()
+            await self._has_news.wait()
+
+    def is_stale(self, area: int | None = None) -> bool:
+        """Return whether `area`, or by default the whole subscription, must be shown as stale now."""
+        return self.latest is None or self.latest.is_stale(area)
+
+    def _record_failure(self, task: asyncio.Task[None]) -> None:
+        if not task.cancelled():
+            self._error = task.exception()
+            self._has_news.set()
+
+    async def _activate(self, index: int) -> None:
+        self._next_node_index = index + 1
+        await self._connections[index].activate(self._areas, self.latest.version + 1 if self.latest else 0)
+
+    async def _activate_standby(self) -> None:
+        node_count = len(self._transport.urls)
+        for offset in range(node_count):
+            index = (self._next_node_index + offset) % node_count
+            if index in self._connections and not self._connections[index].is_active:
+                await self._activate(index)
+                return
+
+    async def _watch_progress(self) -> None:
+        while True:
+            remaining_s = self._progress_at_s + FAILOVER_TIMEOUT_S - read_monotonic_clock_s()
+            if remaining_s > 0:
+                await asyncio.sleep(remaining_s)
+                continue
+            self._progress_at_s = read_monotonic_clock_s()
+            await self._activate_standby()
+            for connection in list(self._connections.values()):
+                if connection.is_active and self._progress_at_s - connection.requested_at_s > REQUEST_INTERVAL_S:
+                    await connection.acknowledge()
+
+    async def _keep_connected(self, index: int) -> None:
+        url = self._transport.urls[index] + SUBSCRIPTION_PATH
+        while True:
+            try:
+                async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                    socket = await self._transport.session.ws_connect(
+                        url, max_msg_size=0, heartbeat=HEARTBEAT_INTERVAL_S, timeout=aiohttp.ClientWSTimeout(None, 0.2)
+                    )
+                try:
+                    await self._receive_updates(index, socket)
+                finally:
+                    self._connections.pop(index, None)
+                    await socket.close()
+            except aiohttp.WSServerHandshakeError as error:
+                if error.status == 401:
+                    raise AuthenticationError(f"{url} refused the credential") from None
+                if error.status == 403:
+                    raise PermissionDeniedError(f"{url} does not permit this subscription") from None
+            except (aiohttp.ClientError, OSError):
+                pass
+            if not any(connection.is_active for connection in self._connections.values()):
+                await self._activate_standby()
+            await asyncio.sleep(RECONNECT_DELAY_S * random.uniform(0.5, 1.5))
+
+    async def _receive_updates(self, index: int, socket: aiohttp.ClientWebSocketResponse) -> None:
+        connection = self._connections[index] = _Connection(socket)
+        # The first URL is preferred at the start, so that the order of URLs spreads clients over nodes.
+        may_start = index == 0 or self.latest is not None
+        if may_start and not any(other.is_active for other in self._connections.values()):
+            await self._activate(index)
+        while (message := await socket.receive()).type is aiohttp.WSMsgType.BINARY:
+            update = connection.decode(message.data)
+            if self.latest is None or update.version > self.latest.version:
+                self.latest = update
+                self._has_news.set()
+                if connection.is_active and update.get_age_s() < LAGGING_AGE_S:
+                    self._progress_at_s = read_monotonic_clock_s()
+                    for other in list(self._connections.values()):
+                        if other is not connection and other.is_active:
+                            await other.pause()
+            await connection.acknowledge()
+        if message.type is aiohttp.WSMsgType.CLOSE and message.data == CLOSE_UNAUTHENTICATED:
+            raise AuthenticationError(message.extra or "the credential was revoked")
+        if message.type is aiohttp.WSMsgType.CLOSE and message.data == CLOSE_INVALID_INPUT:
+            raise InvalidInputError(message.extra or "the subscription was refused")

@@ -1,0 +1,168 @@
+"""HTTP requests to a set of equivalent API nodes, with failover."""
+
+import asyncio
+import contextlib
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from types import TracebackType
+from typing import Any, NamedTuple, Self
+
+import aiohttp
+import msgspec
+
+from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError, create_error
+from gridtwin.runtime.profile import ConnectionProfile, load_profile
+
+PROBE_INTERVAL_S = 0.2
+"""A request that is unanswered for this long makes the client probe the node, and again at this interval."""
+PROBE_TIMEOUT_S = 0.2
+RETRY_DELAY_S = 0.05
+
+Parameters = Mapping[str, str | int | float | bool | Sequence[int] | None]
+
+
+class Response(NamedTuple):
+    body: bytes
+    headers: Mapping[str, str]
+
+
+def format_parameters(parameters: Parameters) -> dict[str, str]:
+    """Spell query values as the API expects: None is omitted, and lists are comma-separated."""
+    query = {}
+    for name, value in parameters.items():
+        if isinstance(value, bool):
+            query[name] = "true" if value else "false"
+        elif isinstance(value, str | int | float):
+            query[name] = str(value)
+        elif value is not None:
+            query[name] = ",".join(map(str, value))
+    return query
+
+
+def parse_error(status: int, body: bytes) -> GridtwinError:
+    try:
+        error = msgspec.json.decode(body)["error"]
+        return create_error(error["code"], error["message"], error.get("retry_after_s", RETRY_DELAY_S))
+    except (msgspec.DecodeError, KeyError, TypeError):
+        message = f"HTTP status {status}: {body[:200].decode(errors='replace')}"
+        return UnavailableError(message) if status >= 500 else GridtwinError(message)
+
+
+class OperatorTransport:
+    """Sends each request to the node that answered last, and to the next if that one is dead, hung or cut off."""
+
+    def __init__(
+        self, profile: ConnectionProfile | Path | str, *, first_node_index: int = 0, timeout_s: float = 30.0
+    ) -> None:
+        """`first_node_index`, modulo the node count, is the preferred API node; `timeout_s` includes retries."""
+        if not isinstance(profile, ConnectionProfile):
+            profile = load_profile(profile)
+        if not profile.addresses:
+            raise InvalidInputError("profile.addresses is empty; expected at least one API node")
+        first_node_index %= len(profile.addresses)
+        addresses = profile.addresses[first_node_index:] + profile.addresses[:first_node_index]
+        self.urls = [profile.get_url(address) for address in addresses]
+        self.timeout_s = timeout_s
+        self.highest_version = 0
+        """The highest version that this client has returned as the latest; subscriptions skip lower ones."""
+        self._credential = profile.credential
+        self._ssl_context = next(filter(None, map(profile.get_ssl_context, addresses)), None)
+        self._preferred_index = 0
+        self._session: aiohttp.ClientSession | None = None
+
+    @property
+    def session(self) -> aiohttp.ClientSession:
+        if self._session is None:
+            self._session = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(ssl=self._ssl_context or True, limit=0),
+                headers={"Authorization": f"Bearer {self._credential}"},
+                timeout=aiohttp.ClientTimeout(total=None),
+            )
+        return self._session
+
+    async def close(self) -> None:
+        if self._session is not None:
+            await self._session.close()
+            self._session = None
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(
+        self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
+    ) -> None:
+        await self.close()
+
+    async def request_json(self, method: str, path: str, parameters: Parameters | None = None, body: Any = None) -> Any:
+        return msgspec.json.decode((await self.request(method, path, parameters, body)).body)
+
+    async def request(self, method: str, path: str, parameters: Parameters | None = None, body: Any = None) -> Response:
+        """Send a request, with `body` as JSON. It may reach several nodes, so it must be idempotent.
+
+        A slow request is sent to a second node only if the first fails a readiness probe, and the first is not
+        abandoned. Raises the node's error, or UnavailableError if no node has answered after `timeout_s`.
+        """
+        query = format_parameters(parameters or {})
+        data = None if body is None else msgspec.json.encode(body)
+        loop = asyncio.get_running_loop()
+        node_count = len(self.urls)
+        order = [(self._preferred_index + offset) % node_count for offset in range(node_count)]
+        retry_at_s = dict.fromkeys(order, 0.0)  # The nodes without a request in flight.
+        attempts: dict[asyncio.Task[Response], int] = {}
+        probe: asyncio.Task[None] | None = None  # Ends when the node of the newest attempt is not ready.
+        last_failure = "no response"
+        try:
+            async with asyncio.timeout(self.timeout_s):
+                while True:
+                    wait_s = None
+                    if retry_at_s and (not attempts or probe is None or probe.done()):
+                        index = min(retry_at_s, key=retry_at_s.__getitem__)
+                        if (wait_s := retry_at_s[index] - loop.time()) <= 0:
+                            wait_s = None
+                            del retry_at_s[index]
+                            attempts[loop.create_task(self._send(self.urls[index] + path, method, query, data))] = index
+                            probe = loop.create_task(self._wait_until_unready(self.urls[index]))
+                    if not attempts:
+                        await asyncio.sleep(wait_s or 0.0)
+                        continue
+                    watched = [*attempts, probe] if probe is not None and not probe.done() else [*attempts]
+                    await asyncio.wait(watched, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
+                    for attempt in [attempt for attempt in attempts if attempt.done()]:
+                        index = attempts.pop(attempt)
+                        try:
+                            response = attempt.result()
+                        except UnavailableError as error:
+                            last_failure = f"{self.urls[index]}: {error}"
+                            retry_at_s[index] = loop.time() + max(error.retry_after_s, RETRY_DELAY_S)
+                            if probe is not None:
+                                probe.cancel()
+                                probe = None
+                        else:
+                            self._preferred_index = index
+                            return response
+        except TimeoutError:
+            raise UnavailableError(f"{method} {path} failed for timeout_s={self.timeout_s}: {last_failure}") from None
+        finally:
+            for task in (*attempts, probe):
+                # Retrieving the exception of a finished attempt keeps asyncio from logging it.
+                if task is not None and not task.cancel() and not task.cancelled():
+                    task.exception()
+
+    async def _wait_until_unready(self, url: str) -> None:
+        with contextlib.suppress(aiohttp.ClientError, OSError):
+            while True:
+                await asyncio.sleep(PROBE_INTERVAL_S)
+                async with asyncio.timeout(PROBE_TIMEOUT_S), self.session.get(url + "/readyz") as response:
+                    response.raise_for_status()
+                    await response.read()
+
+    async def _send(self, url: str, method: str, query: dict[str, str], data: bytes | None) -> Response:
+        headers = {} if data is None else {"Content-Type": "application/json"}
+        try:
+            async with self.session.request(method, url, params=query, data=data, headers=headers) as response:
+                body = await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            raise UnavailableError(str(error) or type(error).__name__, RETRY_DELAY_S) from error
+        if not response.ok:
+            raise parse_error(response.status, body)
+        return Response(body, response.headers)

@@ -1,0 +1,103 @@
+"""One version of some areas as a client holds it, with a claim to be current that expires."""
+
+import time
+from collections.abc import Mapping
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from gridtwin.arrays import RecordArray
+from gridtwin.errors import NotFoundError
+from gridtwin.model.frame import NO_AGE_US
+from gridtwin.model.sensors import MAX_READING_AGE_US
+from gridtwin.model.state import Label, Reason, State, ValueFlag
+from gridtwin.protocol.subscription import STALE_AFTER_S
+from gridtwin.versions import codec
+
+
+def read_monotonic_clock_s() -> float:
+    """Return a monotonic time that, on Linux, also advances while the machine is suspended."""
+    if hasattr(time, "CLOCK_BOOTTIME"):
+        return time.clock_gettime(time.CLOCK_BOOTTIME)
+    return time.monotonic()
+
+
+@dataclass(frozen=True, slots=True)
+class CurrencyClaim:
+    """A server's statement that a version was `age_at_request_s` old when a request of this client arrived."""
+
+    requested_at_s: float
+    """When the client sent that request, by `read_monotonic_clock_s`."""
+    age_at_request_s: float
+    stale_areas: frozenset[int] = frozenset()
+
+    def get_age_s(self) -> float:
+        """Return an upper bound on how far the version's as-of time is behind the newest acknowledged reading."""
+        return max(0.0, self.age_at_request_s + read_monotonic_clock_s() - self.requested_at_s)
+
+    def is_expired(self) -> bool:
+        return max(self.get_age_s(), read_monotonic_clock_s() - self.requested_at_s) > STALE_AFTER_S
+
+
+class EncodedKeyframe:
+    """A keyframe that is decoded on first use and then shared by the updates that refer to it."""
+
+    def __init__(self, data: bytes) -> None:
+        self._data = data
+
+    @cached_property
+    def decoded(self) -> codec.Keyframe:
+        return codec.decode_keyframe(self._data)
+
+
+class Update:
+    """The subscribed areas at exactly one version. An area is decoded when it is first read."""
+
+    def __init__(
+        self,
+        version: int,
+        as_of_us: int,
+        claim: CurrencyClaim,
+        encoded_areas: Mapping[int, tuple[EncodedKeyframe, bytes | memoryview]],
+    ) -> None:
+        self.version = version
+        self.as_of_us = as_of_us
+        self.claim = claim
+        self.areas = list(encoded_areas)
+        self._encoded_areas = encoded_areas
+        self._states: dict[int, State] = {}
+
+    def get_state(self, area: int) -> State:
+        """Return the area's values and labels as published, which hold at `as_of_us`."""
+        if area not in self._states:
+            if area not in self._encoded_areas:
+                raise NotFoundError(f"area={area} is not subscribed")
+            keyframe, delta = self._encoded_areas[area]
+            self._states[area] = codec.decode_state(keyframe.decoded, bytes(delta))
+        return self._states[area]
+
+    def get_current_breakers(self, area: int) -> RecordArray:
+        """Return the area's breakers as they may be shown now: evidence has aged, and expired evidence is unknown."""
+        breakers = self.get_state(area).breakers.copy()
+        age_us = breakers["evidence_age_us"].astype(np.int64) + round(self.get_age_s() * 1e6)
+        breakers["evidence_age_us"] = np.minimum(age_us, NO_AGE_US)
+        is_override = (breakers["flags"] & ValueFlag.OVERRIDE.value) != 0
+        is_expired = (age_us > MAX_READING_AGE_US) & (breakers["label"] != Label.UNKNOWN) & ~is_override
+        breakers["label"][is_expired] = Label.UNKNOWN
+        breakers["reason"][is_expired] = Reason.NO_EVIDENCE
+        breakers["position"][is_expired] = 0
+        return breakers
+
+    def get_age_s(self) -> float:
+        return self.claim.get_age_s()
+
+    def get_stale_areas(self) -> frozenset[int]:
+        """Return the areas that must be shown as stale now."""
+        return frozenset(self.areas) if self.claim.is_expired() else self.claim.stale_areas
+
+    def is_stale(self, area: int | None = None) -> bool:
+        """Return whether `area`, or by default the update as a whole, must be shown as stale now."""
+        if self.claim.is_expired():
+            return True
+        return len(self.claim.stale_areas) == len(self.areas) if area is None else area in self.claim.stale_areas

@@ -1,0 +1,173 @@
+"""The JSON bodies of the HTTP API that both the API node and `OperatorClient` know. Times are RFC 3339 text."""
+
+from typing import Any, Literal
+
+import msgspec
+
+ExportFormat = Literal["json", "arrow", "csv", "parquet", "matpower"]
+LabelName = Literal["observed", "inferred", "unknown"]
+
+
+class ErrorDetail(msgspec.Struct, omit_defaults=True):
+    code: str
+    message: str
+    retry_after_s: float | None = None
+
+
+class ErrorResponse(msgspec.Struct):
+    error: ErrorDetail
+
+
+class VersionStatus(msgspec.Struct, kw_only=True):
+    """The latest version, and a claim about its age that expires."""
+
+    version: int
+    as_of: str
+    stale: bool
+    stale_areas: list[int]
+    age_s: float
+    """How far `as_of` is behind the present. Add the time since the request was sent; above 5 s it is stale."""
+
+
+class VersionInfo(msgspec.Struct):
+    version: int
+    as_of: str
+    committed_at: str
+    model_hash: str
+
+
+class StateDocument(msgspec.Struct, kw_only=True):
+    """Each quantity of an element is an object with `value`, `label` and, if analog, `sigma`."""
+
+    version: int
+    as_of: str
+    buses: list[dict[str, Any]]
+    branches: list[dict[str, Any]]
+    breakers: list[dict[str, Any]]
+
+
+class AreaColumns(msgspec.Struct):
+    """Area a owns the rows from `start[a]` up to `start[a + 1]` of each table."""
+
+    bus_start: list[int]
+    branch_start: list[int]
+    breaker_start: list[int]
+    gateway_start: list[int]
+
+
+class BusColumns(msgspec.Struct):
+    id: list[int]
+    name: list[str]
+    substation_index: list[int]
+    base_kv: list[float]
+    min_voltage_pu: list[float | None]
+    max_voltage_pu: list[float | None]
+    is_zero_injection: list[bool]
+
+
+class BranchColumns(msgspec.Struct):
+    id: list[int]
+    name: list[str]
+    kind: list[int]
+    """0 is a line, 1 a transformer and 2 a coupler."""
+    from_bus_index: list[int]
+    to_bus_index: list[int]
+    rating_mva: list[float | None]
+    is_from_closed: list[bool]
+    is_to_closed: list[bool]
+
+
+class BreakerColumns(msgspec.Struct):
+    id: list[str]
+    branch_index: list[int]
+    side: list[int]
+    """0 is the from end and 1 the to end."""
+    gateway_index: list[int]
+
+
+class GeneratorColumns(msgspec.Struct):
+    id: list[int]
+    bus_index: list[int]
+
+
+class SubstationColumns(msgspec.Struct):
+    name: list[str]
+    x_km: list[float]
+    y_km: list[float]
+
+
+class GridModel(msgspec.Struct):
+    """The static model, as columns whose rows are in the order of the rows of a decoded state."""
+
+    model_hash: str
+    areas: AreaColumns
+    buses: BusColumns
+    branches: BranchColumns
+    breakers: BreakerColumns
+    generators: GeneratorColumns
+    substations: SubstationColumns
+    gateway_ids: list[str]
+
+    @property
+    def area_count(self) -> int:
+        return len(self.areas.bus_start) - 1
+
+
+class Violation(msgspec.Struct, kw_only=True):
+    kind: Literal["overload", "undervoltage", "overvoltage"]
+    element_id: int
+    """A branch for an overload, and otherwise a bus."""
+    name: str
+    area: int
+    value: float
+    """`loading_percent` or `voltage_pu`."""
+    sigma: float
+    label: LabelName
+    limit: float
+    probability: float
+    """That the true value is beyond the limit."""
+
+
+class ViolationReport(msgspec.Struct, kw_only=True):
+    version: int
+    as_of: str
+    violation_count: int
+    unknown_count: int
+    """Voltages and rated loadings that could not be checked."""
+    violations: list[Violation]
+
+
+class SensorInfo(msgspec.Struct, kw_only=True):
+    sensor_id: str
+    gateway_id: str
+    kind: str
+    element_id: int
+    side: Literal["from", "to"] | None
+    sigma: float | None
+    reporting: Literal["periodic", "on_change"]
+
+
+class RejectedSensor(msgspec.Struct, kw_only=True):
+    sensor: SensorInfo
+    reason: str
+    since: str
+
+
+class RejectionReport(msgspec.Struct, kw_only=True):
+    version: int
+    as_of: str
+    rejection_count: int
+    sensors: list[RejectedSensor]
+
+
+class AuditRecord(msgspec.Struct, kw_only=True):
+    id: str
+    time: str
+    name: str
+    role: str
+    method: str
+    path: str
+    body: str
+    status: int | None = None
+    """The HTTP status; null if the node failed while it executed the request."""
+    format_version: int = 1

@@ -1,0 +1,110 @@
+"""The WebSocket subscription protocol between an API node and an operator's client.
+
+The client sends JSON text messages. The server sends one binary message per version: a u32 header length, the JSON
+`UpdateHeader`, and one entry per area. An entry is three u32 (area, keyframe length, delta length) followed by those
+bytes, as `versions.codec` encoded them. A keyframe length of 0 selects the keyframe that this connection last
+carried for the area. Integers are little-endian.
+"""
+
+import struct
+from collections.abc import Iterable
+from typing import Annotated, NamedTuple
+
+import msgspec
+
+from gridtwin.errors import InvalidInputError
+
+SUBSCRIPTION_PATH = "/v1/subscribe"
+FORMAT_VERSION = 1
+MAX_UNACKNOWLEDGED_UPDATES = 4
+"""The server skips versions while this many updates await an acknowledgement, which bounds memory and queueing."""
+
+STALE_AFTER_S = 5.0
+"""An estimate is stale when it is older than this, or has not been confirmed for this long."""
+
+CLOSE_INVALID_INPUT = 4400
+CLOSE_UNAUTHENTICATED = 4401
+
+_LENGTH = struct.Struct("<I")
+_ENTRY = struct.Struct("<III")
+
+Unsigned = Annotated[int, msgspec.Meta(ge=0, lt=2**53)]
+
+
+class Subscribe(msgspec.Struct, tag="subscribe"):
+    """Start or replace the subscription. The first update is at least the head when this message arrived."""
+
+    request_id: Unsigned
+    areas: list[Unsigned] | None = None
+    """None selects every area."""
+    min_version: Unsigned = 0
+
+
+class Acknowledge(msgspec.Struct, tag="acknowledge"):
+    """Report the newest version received on this connection, and ask that the next update's age be confirmed."""
+
+    request_id: Unsigned
+    version: Unsigned
+
+
+class Pause(msgspec.Struct, tag="pause"):
+    """Stop updates and keep the connection as a standby."""
+
+
+ClientMessage = Subscribe | Acknowledge | Pause
+
+
+class UpdateHeader(msgspec.Struct):
+    format_version: int
+    model_hash: str
+    version: int
+    as_of_us: int
+    request_id: int
+    """The newest request that the server had received on this connection."""
+    age_us: int
+    """How far `as_of_us` was behind the present when that request arrived; negative if the request is older.
+
+    The client adds the time since it sent the request, so a message that was delayed anywhere renews nothing.
+    """
+    stale_areas: list[int]
+    """The subscribed areas that are stale regardless of age."""
+
+
+class AreaEntry(NamedTuple):
+    area: int
+    keyframe: bytes | memoryview
+    delta: bytes | memoryview
+
+
+_header_encoder = msgspec.json.Encoder()
+_header_decoder = msgspec.json.Decoder(UpdateHeader)
+
+
+def encode_update(header: UpdateHeader, entries: Iterable[AreaEntry]) -> bytes:
+    header_bytes = _header_encoder.encode(header)
+    parts: list[bytes | memoryview] = [_LENGTH.pack(len(header_bytes)), header_bytes]
+    for area, keyframe, delta in entries:
+        parts += (_ENTRY.pack(area, len(keyframe), len(delta)), keyframe, delta)
+    return b"".join(parts)
+
+
+def decode_update(message: bytes) -> tuple[UpdateHeader, list[AreaEntry]]:
+    """Split `message` without copying; the entries are views of it."""
+    view = memoryview(message)
+    entries = []
+    try:
+        offset = _LENGTH.size + _LENGTH.unpack_from(view)[0]
+        header = _header_decoder.decode(view[_LENGTH.size : offset])
+        if header.format_version != FORMAT_VERSION:
+            raise InvalidInputError(f"update has format_version={header.format_version}; expected {FORMAT_VERSION}")
+        while offset < len(view):
+            area, keyframe_length, delta_length = _ENTRY.unpack_from(view, offset)
+            keyframe_start = offset + _ENTRY.size
+            delta_start = keyframe_start + keyframe_length
+            offset = delta_start + delta_length
+            entries.append(AreaEntry(area, view[keyframe_start:delta_start], view[delta_start:offset]))
+    except (struct.error, msgspec.DecodeError) as error:
+        raise InvalidInputError(f"update of {len(view)} bytes is malformed: {error}") from error
+    if offset != len(view):
+        raise InvalidInputError(f"update has {len(view)} bytes; its entries need {offset}")
+    return header, entries
