@@ -24,7 +24,6 @@ from gridtwin.model.state import (
     ENERGIZED_DTYPE,
     REJECTION_DTYPE,
     State,
-    create_unknown_state,
 )
 from gridtwin.versions import codec_kernels as kernels
 
@@ -108,11 +107,6 @@ def decode_state(keyframe: Keyframe, delta: bytes | memoryview) -> State:
     scales = get_scales(shape.power_exponent)
     kernels.restore_state(state.buses, state.energized, state.branches, state.breakers, state.rejections, scales, image)
     return state
-
-
-def compile_kernels() -> None:
-    state = create_unknown_state(2, 2, 2)
-    decode_state(decode_keyframe(encode_keyframe(state, 100)[1]), encode_delta(encode_keyframe(state, 100)[0], state))
 
 
 def _quantize(state: State, shape: Shape) -> Int64Array:

@@ -7,6 +7,7 @@ import msgspec
 from gridtwin.versions.manifest import Manifest, PartRef
 
 HEARTBEAT_INTERVAL_S = 0.05
+MAX_ATTEMPT_TIMEOUT_S = 30.0
 
 
 class AttemptId(NamedTuple):

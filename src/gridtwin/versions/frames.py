@@ -1,0 +1,76 @@
+"""Fetches a worker's frames, so that each area's cut includes the one before."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Mapping
+
+import structlog
+
+from gridtwin.errors import UnavailableError
+from gridtwin.model.frame import Frame
+from gridtwin.telemetry.client import FrameClient
+
+FRAME_TIMEOUT_S = 0.35
+"""Long enough for a shard to fail over, and below the sequencer's shortest attempt timeout."""
+FAILED_SHARD_WAIT_S = 0.02
+"""How long an attempt waits for a shard whose last request failed, so that a lost shard slows nobody."""
+RETRY_DELAY_S = 0.01
+
+logger = structlog.get_logger()
+
+
+class FrameFetcher:
+    def __init__(self, client: FrameClient, shard_count: int) -> None:
+        self._client = client
+        self._shard_count = shard_count
+        self._failed_shards: set[int] = set()
+        self._probes: dict[int, asyncio.Task[tuple[list[Frame], bytes] | None]] = {}
+
+    async def fetch_frames(
+        self, as_of_us: int, previous_cuts: Mapping[int, bytes]
+    ) -> tuple[dict[int, Frame | None], dict[int, bytes]]:
+        """Return the frame and cut of each area in `previous_cuts`. An area without a frame keeps its cut."""
+        shard_areas: dict[int, list[int]] = defaultdict(list)
+        for area in previous_cuts:
+            shard_areas[area % self._shard_count].append(area)
+        requests = {}
+        for shard, areas in shard_areas.items():
+            if shard in self._failed_shards and not self._probes[shard].done():
+                continue
+            distinct_cuts = sorted({previous_cuts[area] for area in areas} - {b""})
+            task = asyncio.create_task(self._fetch_shard(shard, areas, as_of_us, distinct_cuts))
+            requests[shard] = self._probes[shard] = task
+        suspect = [task for shard, task in requests.items() if shard in self._failed_shards]
+        healthy = [task for shard, task in requests.items() if shard not in self._failed_shards]
+        if suspect:
+            await asyncio.wait(suspect, timeout=FAILED_SHARD_WAIT_S)
+        if healthy:
+            await asyncio.wait(healthy)
+        frames: dict[int, Frame | None] = dict.fromkeys(previous_cuts)
+        cuts = dict(previous_cuts)
+        for shard, task in requests.items():
+            if task.done() and (result := task.result()) is not None:
+                frames.update(zip(shard_areas[shard], result[0], strict=True))
+                cuts.update(dict.fromkeys(shard_areas[shard], result[1]))
+        return frames, cuts
+
+    async def _fetch_shard(
+        self, shard: int, areas: list[int], as_of_us: int, previous_cuts: list[bytes]
+    ) -> tuple[list[Frame], bytes] | None:
+        get_time_s = asyncio.get_running_loop().time
+        deadline_s = get_time_s() + FRAME_TIMEOUT_S
+        while True:
+            try:
+                reply = await self._client.fetch_frames(
+                    shard, areas, as_of_us, previous_cuts, max(deadline_s - get_time_s(), RETRY_DELAY_S)
+                )
+            except UnavailableError as error:
+                if get_time_s() + RETRY_DELAY_S < deadline_s:
+                    await asyncio.sleep(RETRY_DELAY_S)
+                    continue
+                if shard not in self._failed_shards:
+                    logger.warning("shard_has_no_frames", shard=shard, error=str(error))
+                self._failed_shards.add(shard)
+                return None
+            self._failed_shards.discard(shard)
+            return reply.frames, reply.cut

@@ -1,0 +1,83 @@
+"""Decides which workers take part in attempts, and which areas each gets. No I/O; time is an argument."""
+
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+
+SUSPICION_TIMEOUT_S = 0.3
+"""A worker or sequencer that has been silent for this long is replaced."""
+PROBATION_S = 1.0
+"""A worker must have been live for this long before it gets areas, so that a flapping one gets none."""
+MIN_QUARANTINE_S = 2.0
+MAX_QUARANTINE_S = 60.0
+
+
+@dataclass
+class _Worker:
+    heard_at_s: float = -1e9
+    live_since_s: float = 0.0
+    waiting_for: str | None = None
+    quarantined_at_s: float = -1e9
+    quarantine_s: float = 0.0
+
+
+class WorkerMonitor:
+    def __init__(self, names: Sequence[str]) -> None:
+        self._workers = {name: _Worker() for name in names}
+
+    def record_heartbeat(self, name: str, waiting_for: str | None, now_s: float) -> None:
+        worker = self._workers[name]
+        if not self.is_live(name, now_s):
+            worker.live_since_s = now_s
+        worker.heard_at_s, worker.waiting_for = now_s, waiting_for
+
+    def is_live(self, name: str, now_s: float) -> bool:
+        return now_s - self._workers[name].heard_at_s < SUSPICION_TIMEOUT_S
+
+    def quarantine(self, name: str, now_s: float) -> None:
+        """Exclude a worker that failed an attempt, for twice as long as last time if that was recent."""
+        worker = self._workers[name]
+        is_repeated = now_s - worker.quarantined_at_s < worker.quarantine_s + MAX_QUARANTINE_S
+        worker.quarantine_s = min(2 * worker.quarantine_s, MAX_QUARANTINE_S) if is_repeated else MIN_QUARANTINE_S
+        worker.quarantined_at_s = now_s
+
+    def select_workers(self, now_s: float) -> list[str]:
+        """Return the workers that should have areas, in configuration order."""
+        live = {name: worker for name, worker in self._workers.items() if self.is_live(name, now_s)}
+        quarantined = [name for name, worker in live.items() if now_s - worker.quarantined_at_s < worker.quarantine_s]
+        quarantined.sort(key=lambda name: -live[name].quarantined_at_s)
+        # If many workers fail, the cause is not theirs, and excluding them would only overload the rest.
+        excluded = set(quarantined[: min(len(live) - 1, max(1, len(live) // 4))])
+        trusted = [name for name in live if name not in excluded]
+        established = [name for name in trusted if now_s - live[name].live_since_s >= PROBATION_S]
+        return established if 2 * len(established) > len(trusted) else trusted
+
+    def find_stalled_worker(self, unfinished: Collection[str]) -> str:
+        """Return the worker to blame for a late attempt: the end of a chain of waits, not the workers on it.
+
+        A chain that ends at a finished worker, or in a cycle, means a lost message; its receiver is blamed.
+        """
+        name = min(unfinished)
+        visited = {name}
+        while (awaited := self._workers[name].waiting_for) in unfinished and awaited not in visited:
+            assert awaited is not None
+            name = awaited
+            visited.add(name)
+        return name
+
+
+def place_areas(home_worker: Sequence[int], live_indices: Sequence[int]) -> list[int]:
+    """Return, for each area, an index into `live_indices`.
+
+    An area stays on its home worker where that is live. The others go to the owner of the nearest such area in
+    merge-tree order, so that a failed worker's areas split between its two neighbours and no other area moves.
+    """
+    position = {worker: index for index, worker in enumerate(live_indices)}
+    anchors = [area for area, worker in enumerate(home_worker) if worker in position]
+    if not anchors:
+        return [0] * len(home_worker)
+    placement, cursor = [], 0
+    for area in range(len(home_worker)):
+        while cursor + 1 < len(anchors) and anchors[cursor + 1] - area < area - anchors[cursor]:
+            cursor += 1
+        placement.append(position[home_worker[anchors[cursor]]])
+    return placement

@@ -1,0 +1,47 @@
+"""Encodes a worker's states and stores them in the log."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from gridtwin.log.blobs import BlobRef, BlobStore
+from gridtwin.model.frame import Frame
+from gridtwin.model.state import State
+from gridtwin.versions.codec import Keyframe, encode_delta, encode_keyframe
+from gridtwin.versions.manifest import Part, PartArea, PartRef, encode_record
+
+KEYFRAME_INTERVAL = 64
+"""In attempts. Measurement noise makes a delta reach its full size within a second, so more keyframes gain little."""
+
+
+@dataclass
+class _StoredKeyframes:
+    keyframes: list[Keyframe]
+    blob: BlobRef
+
+
+class PartWriter:
+    """Serves one generation, whose areas are fixed. `phase` staggers the keyframes of different workers."""
+
+    def __init__(self, blob_store: BlobStore, base_mva: float, phase: float) -> None:
+        self._blob_store = blob_store
+        self._base_mva = base_mva
+        self._part_count = int(phase * KEYFRAME_INTERVAL)
+        self._stored: _StoredKeyframes | None = None
+
+    async def store_part(
+        self, states: Mapping[int, State], frames: Mapping[int, Frame | None], cuts: Mapping[int, bytes]
+    ) -> PartRef:
+        areas = tuple(sorted(states))
+        self._part_count += 1
+        stored = None if self._part_count % KEYFRAME_INTERVAL == 0 else self._stored
+        encoded = [] if stored else [encode_keyframe(states[area], self._base_mva) for area in areas]
+        keyframes = stored.keyframes if stored else [keyframe for keyframe, _ in encoded]
+        cut_index = {cut: index for index, cut in enumerate(dict.fromkeys(cuts.values()))}
+        items = [
+            PartArea(encode_delta(keyframe, states[area]), cut_index[cuts[area]], frames[area] is not None)
+            for area, keyframe in zip(areas, keyframes, strict=True)
+        ]
+        blob = await self._blob_store.put(encode_record(Part(items, list(cut_index), [data for _, data in encoded])))
+        if stored is None:
+            self._stored = stored = _StoredKeyframes(keyframes, blob)
+        return PartRef(areas, blob, stored.blob)

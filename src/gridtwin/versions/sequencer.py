@@ -1,0 +1,279 @@
+"""The sequencer role: starts attempts, commits them in order, and takes over from a silent leader."""
+
+import asyncio
+import random
+import statistics
+from collections import deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+
+import structlog
+
+from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
+from gridtwin.estimation.placement import assign_areas
+from gridtwin.log.blobs import BlobStore
+from gridtwin.log.client import ShardClient
+from gridtwin.runtime.context import NodeContext
+from gridtwin.versions.head import HeadWriter, TermLostError
+from gridtwin.versions.membership import PROBATION_S, SUSPICION_TIMEOUT_S, WorkerMonitor, place_areas
+from gridtwin.versions.messages import (
+    HEARTBEAT_INTERVAL_S,
+    MAX_ATTEMPT_TIMEOUT_S,
+    AttemptId,
+    AttemptResult,
+    AttemptSolved,
+    Generation,
+    RunAttempt,
+    SequencerHeartbeat,
+    VersionCommitted,
+    WorkerHeartbeat,
+)
+from gridtwin.versions.statistics import PipelineStatistics
+
+TICK_S = 0.025
+MIN_ATTEMPT_TIMEOUT_S = 0.55
+MAX_OPEN_ATTEMPTS = 3
+COMMIT_STALL_S = 0.25
+"""A leader whose commit takes longer stops its heartbeats, so that a standby that can reach the stores takes over."""
+
+logger = structlog.get_logger()
+
+
+@dataclass
+class _Attempt:
+    id: AttemptId
+    as_of_us: int
+    started_at_s: float
+    deadline_s: float
+    """On the sequencer's `_running_s` clock."""
+    pending: set[str]
+    results: dict[str, AttemptResult] = field(default_factory=dict)
+    failed_worker: str | None = None
+    is_solved: bool = False
+
+
+class Sequencer:
+    def __init__(
+        self, context: NodeContext, blob_store: BlobStore, home_worker: Sequence[int], generator: random.Random
+    ) -> None:
+        self._context = context
+        self._home_worker = home_worker
+        self._generator = generator
+        self._addresses = {node.name: node.rpc_address for node in context.config.get_nodes("worker")}
+        self._monitor = WorkerMonitor(list(self._addresses))
+        self._writer = HeadWriter(context.metadata, blob_store)
+        self._statistics = PipelineStatistics()
+        self._get_time_s: Callable[[], float] = asyncio.get_running_loop().time
+        self._changed = asyncio.Event()
+        self._running_s = 0.0
+        """Stands still while this process is paused or starved, so that it then suspects nobody."""
+        self._is_leader = False
+        self._leader_heard_at_s = 0.0
+        self._commit_started_at_s: float | None = None
+        self._attempts: deque[_Attempt] = deque()
+        self._attempt_number = 0
+        self._attempt_durations_s: deque[float] = deque(maxlen=21)
+        self._timeout_count = 0
+        self._placement: dict[str, int] = {}
+
+    async def run(self) -> None:
+        server = self._context.server
+        server.register(WorkerHeartbeat, self._handle_worker_heartbeat)
+        server.register(SequencerHeartbeat, self._handle_sequencer_heartbeat)
+        server.register(AttemptSolved, self._handle_attempt_solved)
+        self._context.add_status("sequencer", self._get_status)
+        self._context.set_ready()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._run_ticks())
+            while True:
+                try:
+                    await self._wait_for_takeover()
+                    await self._lead()
+                except (TermLostError, UnavailableError) as error:
+                    if self._is_leader:
+                        logger.warning("sequencer_term_ended", term=self._writer.head.term, error=str(error))
+                    await asyncio.sleep(TICK_S)
+                finally:
+                    self._is_leader = False
+
+    async def _run_ticks(self) -> None:
+        peers = [node.rpc_address for node in self._context.config.get_nodes("sequencer") if node != self._context.node]
+        heartbeat_at_s = 0.0
+        while True:
+            before_s = self._get_time_s()
+            await asyncio.sleep(TICK_S)
+            self._running_s += min(self._get_time_s() - before_s, 2 * TICK_S)
+            self._changed.set()
+            started_at_s = self._commit_started_at_s
+            is_stalled = started_at_s is not None and self._running_s - started_at_s > COMMIT_STALL_S
+            if self._is_leader and not is_stalled and self._running_s - heartbeat_at_s >= HEARTBEAT_INTERVAL_S:
+                heartbeat_at_s = self._running_s
+                for address in peers:
+                    self._context.peers.get(address).notify(SequencerHeartbeat(self._writer.head.term))
+
+    async def _wait_for_takeover(self) -> None:
+        """Return as the leader of a new term, once the last one has neither sent heartbeats nor committed."""
+        timeout_s = SUSPICION_TIMEOUT_S + self._generator.uniform(0, HEARTBEAT_INTERVAL_S)
+        revision = self._writer.revision
+        while True:
+            await asyncio.sleep(TICK_S)
+            if self._running_s - self._leader_heard_at_s < 2 * HEARTBEAT_INTERVAL_S:
+                revision = -1
+                continue
+            await self._writer.read_head()
+            if revision not in (-1, self._writer.revision):
+                self._leader_heard_at_s = self._running_s - 2 * HEARTBEAT_INTERVAL_S
+            elif revision != -1 and self._running_s - self._leader_heard_at_s >= timeout_s and self._select_workers():
+                await self._writer.start_term()
+                return
+            revision = self._writer.revision
+
+    async def _lead(self) -> None:
+        logger.info("sequencer_term_started", term=self._writer.head.term)
+        self._is_leader = True
+        generation = 0
+        while workers := self._select_workers():
+            generation += 1
+            self._attempts.clear()
+            starter = asyncio.create_task(self._start_attempts(generation, workers))
+            try:
+                await self._commit_attempts(workers)
+            finally:
+                starter.cancel()
+            await asyncio.sleep(0.002)
+        raise UnavailableError("no worker is live")
+
+    def _select_workers(self) -> list[str]:
+        return self._monitor.select_workers(self._running_s)
+
+    async def _wait_for_change(self) -> None:
+        self._changed.clear()
+        await self._changed.wait()
+
+    async def _start_attempts(self, generation_number: int, workers: list[str]) -> None:
+        names = list(self._addresses)
+        area_worker = place_areas(self._home_worker, [names.index(name) for name in workers])
+        self._placement = {name: area_worker.count(index) for index, name in enumerate(workers)}
+        logger.info("areas_placed", generation=generation_number, area_counts=self._placement)
+        base = self._writer.head.manifest
+        generation: Generation | None = Generation(workers, area_worker, base)
+        as_of_us = base.as_of_us if base else 0
+        settings = self._context.config.estimation
+        while True:
+            lagged_time_us = self._context.clock.get_time_us() - int(settings.as_of_lag_ms * 1000)
+            as_of_us = max(as_of_us + 1000, lagged_time_us // 1000 * 1000)
+            self._attempt_number += 1
+            attempt_id = AttemptId(self._writer.head.term, generation_number, self._attempt_number)
+            pending = {name for name in workers if self._placement[name]}
+            attempt = _Attempt(attempt_id, as_of_us, self._get_time_s(), self._get_deadline_s(), pending)
+            self._attempts.append(attempt)
+            request = RunAttempt(attempt_id, as_of_us, self._context.node.name, generation)
+            for name in sorted(pending):
+                client = self._context.peers.get(self._addresses[name])
+                reply = client.send_request(request, AttemptResult, MAX_ATTEMPT_TIMEOUT_S)
+                reply.add_done_callback(partial(self._handle_result, attempt, name))
+            generation = None
+            await asyncio.sleep(settings.version_interval_ms / 1000)
+            while not attempt.is_solved or len(self._attempts) >= MAX_OPEN_ATTEMPTS:
+                await self._wait_for_change()
+
+    def _get_deadline_s(self) -> float:
+        """Allow a multiple of the usual duration, doubled by each consecutive timeout so that progress is certain."""
+        usual_s = statistics.median(self._attempt_durations_s) if self._attempt_durations_s else MAX_ATTEMPT_TIMEOUT_S
+        timeout_s = max(MIN_ATTEMPT_TIMEOUT_S, 4 * usual_s) * 2.0 ** min(self._timeout_count, 10)
+        return self._running_s + min(timeout_s, MAX_ATTEMPT_TIMEOUT_S)
+
+    async def _commit_attempts(self, workers: list[str]) -> None:
+        """Commit finished attempts until `workers` must change."""
+        started_at_s = checked_at_s = self._running_s
+        while True:
+            attempt = self._attempts[0] if self._attempts else None
+            if attempt is not None and not attempt.pending:
+                await self._commit_attempt()
+                if self._running_s - started_at_s > PROBATION_S and set(self._select_workers()) - set(workers):
+                    return
+                continue
+            if failed := next((item.failed_worker for item in self._attempts if item.failed_worker), None):
+                self._quarantine(failed, "failed")
+                return
+            if self._running_s > checked_at_s:
+                checked_at_s = self._running_s
+                if silent := [name for name in workers if not self._monitor.is_live(name, self._running_s)]:
+                    self._quarantine(silent[0], "silent")
+                    return
+                if attempt is not None and self._running_s > attempt.deadline_s:
+                    self._timeout_count += 1
+                    self._quarantine(self._monitor.find_stalled_worker(attempt.pending), "late")
+                    return
+            await self._wait_for_change()
+
+    async def _commit_attempt(self) -> None:
+        """Commit the newest of the leading finished attempts; each includes the cuts of those before it."""
+        attempt = self._attempts.popleft()
+        while self._attempts and not self._attempts[0].pending:
+            attempt = self._attempts.popleft()
+        self._changed.set()
+        finished_at_s = self._get_time_s()
+        parts = tuple(sorted((result.part for result in attempt.results.values()), key=lambda part: part.areas))
+        self._commit_started_at_s = self._running_s
+        try:
+            manifest = await self._writer.commit_version(
+                attempt.as_of_us, self._context.clock.get_time_us(), self._context.system.content_hash, parts
+            )
+        finally:
+            self._commit_started_at_s = None
+        for node in self._context.config.get_nodes("api"):
+            self._context.peers.get(node.rpc_address).notify(VersionCommitted(manifest))
+        self._timeout_count = 0
+        self._attempt_durations_s.append(finished_at_s - attempt.started_at_s)
+        self._statistics.record_version(
+            manifest.version,
+            [result.stage_durations_s for result in attempt.results.values()],
+            commit_s=self._get_time_s() - finished_at_s,
+            attempt_s=self._get_time_s() - attempt.started_at_s,
+        )
+
+    def _quarantine(self, name: str, reason: str) -> None:
+        logger.warning("worker_quarantined", worker=name, reason=reason)
+        self._monitor.quarantine(name, self._running_s)
+        self._statistics.record_abandoned_attempt(reason)
+
+    def _handle_result(self, attempt: _Attempt, name: str, reply: asyncio.Future[AttemptResult]) -> None:
+        try:
+            attempt.results[name] = reply.result()
+            attempt.pending.discard(name)
+            attempt.is_solved = True
+        except GridtwinError as error:
+            if attempt.failed_worker is None and self._is_leader and any(item is attempt for item in self._attempts):
+                logger.warning("attempt_failed", worker=name, error=str(error))
+                attempt.failed_worker = name
+        self._changed.set()
+
+    def _handle_attempt_solved(self, message: AttemptSolved) -> None:
+        if self._attempts and self._attempts[-1].id == message.attempt:
+            self._attempts[-1].is_solved = True
+            self._changed.set()
+
+    def _handle_worker_heartbeat(self, message: WorkerHeartbeat) -> None:
+        model_hash = self._context.system.content_hash
+        if message.name not in self._addresses or message.model_hash != model_hash:
+            raise InvalidInputError(
+                f"worker {message.name} with model {message.model_hash} is not configured; expected model {model_hash}"
+            )
+        self._monitor.record_heartbeat(message.name, message.waiting_for, self._running_s)
+
+    def _handle_sequencer_heartbeat(self, message: SequencerHeartbeat) -> None:
+        if message.term >= self._writer.head.term:
+            self._leader_heard_at_s = self._running_s
+
+    def _get_status(self) -> dict[str, object]:
+        status: dict[str, object] = {"is_leader": self._is_leader, "term": self._writer.head.term}
+        if self._is_leader:
+            status |= {"area_counts": self._placement, **self._statistics.get_summary()}
+        return status
+
+
+async def run_node(context: NodeContext) -> None:
+    home_worker = assign_areas(context.system.partition, len(context.config.get_nodes("worker"))).tolist()
+    await Sequencer(context, BlobStore(ShardClient(context)), home_worker, random.Random()).run()

@@ -1,0 +1,152 @@
+"""The estimator worker role. It holds no durable state: a generation starts from the newest committed version."""
+
+import asyncio
+import contextlib
+import time
+from collections import deque
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from gridtwin.arrays import IndexArray
+from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.estimation.estimator import Estimator
+from gridtwin.log.blobs import BlobRef, BlobStore
+from gridtwin.log.client import ShardClient
+from gridtwin.runtime.context import NodeContext
+from gridtwin.telemetry.client import FrameClient
+from gridtwin.versions.exchange import MessageRouter, SocketExchange
+from gridtwin.versions.frames import FRAME_TIMEOUT_S, FrameFetcher
+from gridtwin.versions.heartbeat import start_heartbeat_thread
+from gridtwin.versions.manifest import Manifest, PartRef
+from gridtwin.versions.messages import (
+    MAX_ATTEMPT_TIMEOUT_S,
+    AttemptResult,
+    AttemptSolved,
+    BoundaryMessage,
+    RunAttempt,
+    WorkerHeartbeat,
+)
+from gridtwin.versions.parts import PartWriter
+from gridtwin.versions.reader import VersionReader, decode_area
+from gridtwin.versions.warmup import warm_up_kernels
+
+
+@dataclass
+class _Generation:
+    key: tuple[int, int]
+    """(term, generation number)."""
+    workers: list[str]
+    worker_index: int
+    area_worker: IndexArray
+    base: Manifest | None
+    """None once it has been adopted."""
+    cuts: dict[int, bytes]
+    writer: PartWriter
+    fetch_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    tasks: set[asyncio.Task[AttemptResult]] = field(default_factory=set)
+
+
+class Worker:
+    def __init__(
+        self, context: NodeContext, estimator: Estimator, frame_client: FrameClient, blob_store: BlobStore
+    ) -> None:
+        self._context = context
+        self._estimator = estimator
+        self._blob_store = blob_store
+        self._fetcher = FrameFetcher(frame_client, context.config.shard_count)
+        self._reader = VersionReader(context, blob_store)
+        self._router = MessageRouter()
+        self._addresses = {node.name: node.rpc_address for node in context.config.nodes}
+        self._solve_lock = asyncio.Lock()
+        self._generation: _Generation | None = None
+        self._recent_blobs: deque[BlobRef] = deque(maxlen=16)
+        context.server.register(RunAttempt, self._start_attempt)
+        context.server.register(BoundaryMessage, self._router.deliver_message)
+
+    def create_heartbeat(self) -> WorkerHeartbeat:
+        return WorkerHeartbeat(self._context.node.name, self._context.system.content_hash, self._router.awaited_worker)
+
+    def _start_attempt(self, request: RunAttempt) -> asyncio.Task[AttemptResult]:
+        key = request.attempt[:2]
+        previous = self._generation
+        if request.generation is not None and (previous is None or key > previous.key):
+            for task in previous.tasks if previous else ():
+                task.cancel()
+            workers = request.generation.workers
+            index = workers.index(self._context.node.name)
+            area_worker = np.array(request.generation.area_worker, np.int32)
+            known_cuts = previous.cuts if previous else {}
+            cuts = {area: known_cuts.get(area, b"") for area in np.flatnonzero(area_worker == index).tolist()}
+            writer = PartWriter(self._blob_store, self._context.system.grid.base_mva, index / len(workers))
+            self._generation = _Generation(key, workers, index, area_worker, request.generation.base, cuts, writer)
+        generation = self._generation
+        if generation is None or generation.key != key:
+            raise UnavailableError(f"{request.attempt} is not in this worker's generation {previous and previous.key}")
+        task = asyncio.create_task(self._run_attempt(request, generation))
+        generation.tasks.add(task)
+        task.add_done_callback(generation.tasks.discard)
+        return task
+
+    async def _run_attempt(self, request: RunAttempt, generation: _Generation) -> AttemptResult:
+        started_at_s = time.monotonic()
+        peers = self._context.peers
+        try:
+            async with asyncio.timeout(MAX_ATTEMPT_TIMEOUT_S):
+                # Both locks are fair, so attempts fetch and solve in the order of their numbers.
+                async with generation.fetch_lock:
+                    await self._adopt_base(generation)
+                    frames, cuts = await self._fetcher.fetch_frames(request.as_of_us, generation.cuts)
+                    generation.cuts = cuts
+                async with self._solve_lock:
+                    fetched_at_s = time.monotonic()
+                    clients = [peers.get(self._addresses[name]) for name in generation.workers]
+                    index = generation.worker_index
+                    exchange = SocketExchange(self._router, request.attempt, index, generation.workers, clients)
+                    states = await self._estimator.estimate(
+                        request.as_of_us, frames, generation.area_worker, index, exchange
+                    )
+                solved_at_s = time.monotonic()
+                peers.get(self._addresses[request.sequencer]).notify(AttemptSolved(request.attempt))
+                part = await generation.writer.store_part(states, frames, cuts)
+        except TimeoutError as error:
+            raise UnavailableError(f"{request.attempt} took over {MAX_ATTEMPT_TIMEOUT_S} s") from error
+        self._recent_blobs.append(part.blob)
+        durations_s = {
+            "frames": fetched_at_s - started_at_s,
+            "solve": solved_at_s - fetched_at_s,
+            "store": time.monotonic() - solved_at_s,
+        }
+        return AttemptResult(part, durations_s)
+
+    async def _adopt_base(self, generation: _Generation) -> None:
+        """Load the cuts, warm starts and verdicts of the areas that another worker published last."""
+        base, generation.base = generation.base, None
+        if base is None or base.model_hash != self._context.system.content_hash:
+            return
+        parts = [part for part in base.parts if not generation.cuts.keys().isdisjoint(part.areas)]
+        await asyncio.gather(*(self._adopt_part(generation, part) for part in parts))
+
+    async def _adopt_part(self, generation: _Generation, part: PartRef) -> None:
+        is_own = part.blob in self._recent_blobs
+        # A part on a lost shard must not stop every version; its areas then start cold.
+        with contextlib.suppress(GridtwinError, TimeoutError):
+            async with asyncio.timeout(FRAME_TIMEOUT_S):
+                records = await self._reader.read_part(part)
+            for record in records:
+                if record.area in generation.cuts:
+                    generation.cuts[record.area] = record.cut
+                    if not is_own:
+                        self._estimator.adopt(record.area, decode_area(record))
+
+
+async def run_node(context: NodeContext) -> None:
+    system = context.system
+    estimator = Estimator(system, context.config.estimation.scheme)
+    warm_up_kernels()
+    estimator.prepare(range(system.partition.area_count))
+    shard_client = ShardClient(context)
+    worker = Worker(context, estimator, FrameClient(shard_client), BlobStore(shard_client))
+    start_heartbeat_thread(context, worker.create_heartbeat)
+    context.set_ready()
+    await asyncio.Event().wait()
