@@ -1,0 +1,282 @@
+"""AC power flow on a `Grid`, solved by lightsim2grid's Newton-Raphson method. Reactive limits are not enforced.
+
+Ground truth and what-if simulations use this module. The estimator and the reference estimator must not.
+"""
+
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+import numpy as np
+from lightsim2grid import lightsim2grid_cpp as lightsim
+from numpy.typing import NDArray
+from scipy.sparse import csc_matrix, diags_array
+from scipy.sparse.linalg import splu
+
+from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
+from gridtwin.model.graph import find_components, find_group_maxima
+from gridtwin.model.grid import Branches, BranchKind, Grid
+from gridtwin.model.tables import compute_group_starts, invert_permutation
+
+_TOLERANCE_PU = 1e-8
+_WARM_ITERATION_LIMIT = 8
+_COLD_ITERATION_LIMIT = 25
+_MIN_VOLTAGE_PU = 0.3
+"""A solution with a lower voltage is taken to be on the unstable branch of the PV curve, and is discarded."""
+
+_Value = TypeVar("_Value")
+
+
+@dataclass(frozen=True)
+class PowerFlow:
+    """Values are 0 in a de-energized island and NaN in an island that did not converge."""
+
+    voltage_pu: ComplexArray
+    injection_mva: ComplexArray
+    """Generation minus load at each bus, without shunts."""
+    from_power_mva: ComplexArray
+    """Positive into the branch. Couplers that form a loop share their flow as equal impedances would."""
+    to_power_mva: ComplexArray
+    generator_p_mw: FloatArray
+    """Including each generator's share of the slack."""
+    island_index: IndexArray
+    is_energized: BoolArray
+
+    @property
+    def is_converged(self) -> bool:
+        return not np.isnan(self.voltage_pu).any()
+
+
+@dataclass(frozen=True)
+class _Network:
+    """The grid's nodes: buses merged across closed couplers, and sorted by island."""
+
+    bus_node: IndexArray
+    node_island: IndexArray
+    island_start: IndexArray
+    from_node: IndexArray
+    to_node: IndexArray
+    branch_admittance: ComplexArray
+    """Shape (4, branch_count): y_ff, y_ft, y_tf and y_tt."""
+    admittance: csc_matrix
+    is_closed: BoolArray
+
+
+def solve_power_flow(
+    grid: Grid,
+    *,
+    is_from_closed: BoolArray | None = None,
+    is_to_closed: BoolArray | None = None,
+    load_p_mw: FloatArray | None = None,
+    load_q_mvar: FloatArray | None = None,
+    generator_p_mw: FloatArray | None = None,
+    is_generator_in_service: BoolArray | None = None,
+    initial_voltage: ComplexArray | None = None,
+    distribute_slack: bool = True,
+) -> PowerFlow:
+    """Solve each island separately. An argument that is None takes the grid's column.
+
+    An island is energized if it has a slack bus or a voltage-regulating generator in service. Its angle reference is
+    its slack bus at the model's angle, or else its lowest bus ID at 0. With `distribute_slack`, its regulating
+    generators share the imbalance in proportion to `max_p_mw`; otherwise one bus takes all of it.
+    """
+    buses, branches, generators = grid.buses, grid.branches, grid.generators
+    bus_count, generator_bus = len(buses), generators.bus_index
+    network = _build_network(
+        grid, _get_default(is_from_closed, branches.is_from_closed), _get_default(is_to_closed, branches.is_to_closed)
+    )
+    bus_node, node_count = network.bus_node, len(network.node_island)
+    is_in_service = _get_default(is_generator_in_service, generators.is_in_service)
+    is_regulating = is_in_service & ~np.isnan(generators.voltage_setpoint_pu)
+    generation_mw = _get_default(generator_p_mw, generators.p_mw) * is_in_service
+    generation_mva = generation_mw + 1j * generators.q_mvar * (is_in_service & ~is_regulating)
+    scheduled_mva = _sum_by_index(generator_bus, generation_mva, bus_count)
+    scheduled_mva -= _get_default(load_p_mw, buses.load_p_mw) + 1j * _get_default(load_q_mvar, buses.load_q_mvar)
+
+    capacity_mw = np.clip(generators.max_p_mw, 1e-3, 1e5) * is_regulating
+    bus_capacity_mw = np.bincount(generator_bus, capacity_mw, bus_count).astype(np.float64)
+    bus_capacity_mw[buses.is_slack & (bus_capacity_mw == 0)] = 1.0
+    node_capacity_mw = np.bincount(bus_node, bus_capacity_mw, node_count)
+    setpoint = np.full(node_count, np.nan)
+    setpoint[bus_node[buses.is_slack]] = np.where(buses.voltage_pu > 0, buses.voltage_pu, 1)[buses.is_slack]
+    setpoint[bus_node[generator_bus[is_regulating]]] = generators.voltage_setpoint_pu[is_regulating]
+    bus_island = network.node_island[bus_node]
+    slack_node = bus_node[find_group_maxima(bus_island, np.where(buses.is_slack, np.inf, bus_capacity_mw))]
+    slack_weight = node_capacity_mw * (distribute_slack | np.isin(np.arange(node_count), slack_node))
+
+    start = np.empty(node_count, np.complex128)
+    stored = buses.voltage_pu * np.exp(1j * np.deg2rad(buses.angle_deg))
+    start[bus_node] = np.nan_to_num(_get_default(initial_voltage, stored))
+    power = _sum_by_index(bus_node, scheduled_mva, node_count) / grid.base_mva
+    node_voltage = _solve_islands(branches, network, power, setpoint, slack_node, slack_weight, start)
+    voltage = _rotate_to_references(grid, node_voltage[bus_node], bus_island)
+    node_voltage[bus_node] = voltage
+
+    is_energized = voltage != 0
+    balancing_mva = (node_voltage * np.conj(network.admittance @ node_voltage) - power) * grid.base_mva
+    balancing_per_mw = (balancing_mva / np.where(node_capacity_mw > 0, node_capacity_mw, np.inf))[bus_node]
+    injection_mva = (scheduled_mva + balancing_per_mw * bus_capacity_mw) * is_energized
+    generation_mw = (generation_mw + balancing_per_mw.real[generator_bus] * capacity_mw) * is_energized[generator_bus]
+    from_power_mva, to_power_mva = _compute_flows(grid, network, voltage, injection_mva)
+    return PowerFlow(voltage, injection_mva, from_power_mva, to_power_mva, generation_mw, bus_island, is_energized)
+
+
+def solve_linear_flows(
+    first: NDArray[Any], second: NDArray[Any], weight: FloatArray, injection: NDArray[Any]
+) -> FloatArray:
+    """Return potentials x such that the edge flows weight * (x[first] - x[second]) balance `injection`.
+
+    The lowest vertex of each component has x = 0 and takes the component's imbalance.
+    """
+    vertex_count = len(injection)
+    grounding = np.zeros(vertex_count)
+    grounding[np.unique(find_components(vertex_count, first, second)[1], return_index=True)[1]] = 1e12
+    laplacian = _assemble_matrix(first, second, np.stack([weight, -weight, -weight, weight]), grounding)
+    factor = splu(laplacian, permc_spec="MMD_AT_PLUS_A", diag_pivot_thresh=0.01, options={"SymmetricMode": True})
+    return np.asarray(factor.solve(injection))
+
+
+def _get_default(value: _Value | None, default: _Value) -> _Value:
+    return default if value is None else value
+
+
+def _sum_by_index(index: IndexArray, values: NDArray[Any], count: int) -> ComplexArray:
+    return np.asarray(np.bincount(index, values.real, count) + 1j * np.bincount(index, values.imag, count))
+
+
+def _assemble_matrix(
+    first: NDArray[Any], second: NDArray[Any], blocks: NDArray[Any], diagonal: NDArray[Any]
+) -> csc_matrix:
+    rows, columns = np.concatenate([first, first, second, second]), np.concatenate([first, second, first, second])
+    matrix = csc_matrix((blocks.ravel(), (rows, columns)), shape=(len(diagonal), len(diagonal)))
+    return csc_matrix(matrix + diags_array(diagonal))
+
+
+def _build_network(grid: Grid, is_from_closed: BoolArray, is_to_closed: BoolArray) -> _Network:
+    buses, branches = grid.buses, grid.branches
+    from_bus, to_bus = branches.from_bus_index, branches.to_bus_index
+    is_closed, is_coupler = is_from_closed & is_to_closed, branches.kind == BranchKind.COUPLER
+    is_merged = is_closed & is_coupler
+    node_count, bus_node = find_components(len(buses), from_bus[is_merged], to_bus[is_merged])
+    island_count, island = find_components(node_count, bus_node[from_bus[is_closed]], bus_node[to_bus[is_closed]])
+    order = np.argsort(island, kind="stable")
+    bus_node = invert_permutation(order)[bus_node]
+
+    series = ~is_coupler / (branches.resistance_pu + 1j * branches.reactance_pu + is_coupler)
+    tap = branches.ratio * np.exp(1j * np.deg2rad(branches.shift_deg))
+    y_ff = (series + branches.from_conductance_pu + 1j * branches.from_susceptance_pu) / branches.ratio**2
+    y_tt = series + branches.to_conductance_pu + 1j * branches.to_susceptance_pu
+    y_ft, y_tf = -series / np.conj(tap), -series / tap
+    # No current flows at an open end, which eliminates that end's voltage from the other end's equation.
+    blocks = np.stack([y_ff * is_from_closed, y_ft * is_closed, y_tf * is_closed, y_tt * is_to_closed])
+    for block, is_end_closed, other_end in ((0, is_from_closed, y_tt), (3, is_to_closed, y_ff)):
+        rows = np.flatnonzero(is_end_closed & ~is_closed & ~is_coupler)
+        blocks[block, rows] -= y_ft[rows] * y_tf[rows] / other_end[rows]
+    shunt = _sum_by_index(bus_node, buses.shunt_conductance_pu + 1j * buses.shunt_susceptance_pu, node_count)
+    from_node, to_node = bus_node[from_bus], bus_node[to_bus]
+    admittance = _assemble_matrix(from_node, to_node, blocks, shunt)
+    island_start = compute_group_starts(island, island_count)
+    return _Network(bus_node, island[order], island_start, from_node, to_node, blocks, admittance, is_closed)
+
+
+def _solve_islands(
+    branches: Branches,
+    network: _Network,
+    power: ComplexArray,
+    setpoint: FloatArray,
+    slack_node: IndexArray,
+    slack_weight: FloatArray,
+    start: ComplexArray,
+) -> ComplexArray:
+    """Return node voltages. An island is solved from `start` or, failing that, from a DC power flow."""
+    island_weight = np.bincount(network.node_island, slack_weight)
+    slack_share = slack_weight / np.where(island_weight > 0, island_weight, 1)[network.node_island]
+    magnitude = np.where(np.isnan(setpoint), np.where(start != 0, np.abs(start), 1.0), setpoint)
+    warm_start = magnitude * np.exp(1j * np.angle(start))
+    cold_start = None
+    voltage = np.zeros(len(power), np.complex128)
+    for island in np.flatnonzero(island_weight):
+        first_node = network.island_start[island]
+        nodes = slice(first_node, network.island_start[island + 1])
+        if nodes.stop == first_node + 1:
+            voltage[nodes] = warm_start[nodes]
+            continue
+        problem = (network.admittance[nodes, nodes], power[nodes], setpoint[nodes], slack_share[nodes])
+        reference = int(slack_node[island] - first_node)
+        solution = _run_newton(*problem, reference, warm_start[nodes], False) if start[nodes].all() else None
+        if solution is None:
+            if cold_start is None:
+                cold_start = magnitude * np.exp(1j * _solve_dc_angles(branches, network, power.real, slack_share))
+            solution = _run_newton(*problem, reference, cold_start[nodes], True)
+        voltage[nodes] = np.nan if solution is None else solution
+    return voltage
+
+
+def _run_newton(
+    admittance: csc_matrix,
+    power: ComplexArray,
+    setpoint: FloatArray,
+    slack_share: FloatArray,
+    reference: int,
+    start: ComplexArray,
+    is_cold: bool,
+) -> ComplexArray | None:
+    is_slack, is_regulated = slack_share > 0, ~np.isnan(setpoint)
+    others = np.flatnonzero(is_slack)
+    slack = np.concatenate([[reference], others[others != reference]]).astype(np.int32)
+    pv, pq = np.flatnonzero(is_regulated & ~is_slack).astype(np.int32), np.flatnonzero(~is_regulated).astype(np.int32)
+    solver = lightsim.NR_KLU()
+    if is_cold:
+        solver.set_scaling_policy(lightsim.ScalingPolicyType.MaxVoltageChange)
+    iteration_limit = _COLD_ITERATION_LIMIT if is_cold else _WARM_ITERATION_LIMIT
+    # Rounding errors in the mismatch grow with the largest admittance.
+    tolerance = max(_TOLERANCE_PU, 1e-14 * np.abs(admittance.data).max(initial=0))
+    if not solver.compute_pf(admittance, start, power, slack, slack_share, pv, pq, iteration_limit, tolerance):
+        return None
+    voltage = np.array(solver.get_V())
+    return voltage if np.abs(voltage).min() > _MIN_VOLTAGE_PU else None
+
+
+def _solve_dc_angles(branches: Branches, network: _Network, power: FloatArray, slack_share: FloatArray) -> FloatArray:
+    rows = np.flatnonzero(network.is_closed & (branches.kind != BranchKind.COUPLER))
+    from_node, to_node = network.from_node[rows], network.to_node[rows]
+    weight = np.abs(network.branch_admittance[1, rows])
+    shift_flow = weight * np.deg2rad(branches.shift_deg[rows])
+    injection = power - slack_share * np.bincount(network.node_island, power)[network.node_island]
+    injection += np.bincount(from_node, shift_flow, len(power)) - np.bincount(to_node, shift_flow, len(power))
+    return solve_linear_flows(from_node, to_node, weight, injection)
+
+
+def _rotate_to_references(grid: Grid, voltage: ComplexArray, bus_island: IndexArray) -> ComplexArray:
+    buses = grid.buses
+    order = np.lexsort((buses.id, ~buses.is_slack))
+    reference = order[np.unique(bus_island[order], return_index=True)[1]]
+    angle = np.deg2rad(buses.angle_deg[reference]) * buses.is_slack[reference] - np.angle(voltage[reference])
+    return np.where(voltage == 0, 0, voltage * np.exp(1j * angle)[bus_island])
+
+
+def _compute_flows(
+    grid: Grid, network: _Network, voltage: ComplexArray, injection_mva: ComplexArray
+) -> tuple[ComplexArray, ComplexArray]:
+    buses, branches = grid.buses, grid.branches
+    from_bus, to_bus = branches.from_bus_index, branches.to_bus_index
+    # Zeros keep NaN from crossing open branches; it is restored below.
+    is_failed, voltage = np.isnan(voltage), np.nan_to_num(voltage)
+    y_ff, y_ft, y_tf, y_tt = network.branch_admittance
+    from_mva = voltage[from_bus] * np.conj(y_ff * voltage[from_bus] + y_ft * voltage[to_bus]) * grid.base_mva
+    to_mva = voltage[to_bus] * np.conj(y_tf * voltage[from_bus] + y_tt * voltage[to_bus]) * grid.base_mva
+    couplers = np.flatnonzero(network.is_closed & (branches.kind == BranchKind.COUPLER))
+    if len(couplers):
+        shunt_mva = (
+            np.abs(voltage) ** 2 * (buses.shunt_conductance_pu - 1j * buses.shunt_susceptance_pu) * grid.base_mva
+        )
+        surplus = np.nan_to_num(injection_mva) - shunt_mva
+        surplus -= _sum_by_index(from_bus, from_mva, len(buses)) + _sum_by_index(to_bus, to_mva, len(buses))
+        coupled, ends = np.unique(np.concatenate([from_bus[couplers], to_bus[couplers]]), return_inverse=True)
+        first, second = ends.reshape(2, -1)
+        parts = np.column_stack([surplus.real[coupled], surplus.imag[coupled]])
+        potential = solve_linear_flows(first, second, np.ones(len(couplers)), parts) @ np.array([1, 1j])
+        from_mva[couplers] = potential[first] - potential[second]
+        to_mva[couplers] = -from_mva[couplers]
+    from_mva[is_failed[from_bus] & (network.is_closed | (y_ff != 0))] = np.nan
+    to_mva[is_failed[to_bus] & (network.is_closed | (y_tt != 0))] = np.nan
+    return from_mva, to_mva
