@@ -72,7 +72,7 @@ class TrafficSpec(Section, frozen=True):
     flush_interval_ms: Annotated[int, Meta(ge=10, le=1000)] = 100
     report_interval_s: PositiveSeconds = 2.0
     """Every periodic sensor reports at least this often."""
-    integrity_interval_s: PositiveSeconds = 10.0
+    integrity_interval_s: Annotated[float, Meta(ge=0.1, le=10.0)] = 8.0
     """A gateway reports all its on-change sensors this often, and whenever it comes online."""
     zipf_exponent: Exponent = 0.8
     front_factor: Annotated[float, Meta(ge=1.0, le=1000.0)] = 1.0

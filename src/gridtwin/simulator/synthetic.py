@@ -33,8 +33,8 @@ _CHARGING_PU = np.array([0.00035, 0.004, 0.00002, 0, 0, 0, 0])
 _MAX_ANGLE_RAD = np.array([0.025, 0.04, 0.005, 0.06, 0.08, 0.05, 1])
 _MIN_RATING_MVA = np.array([60, 500, 10, 200, 100, 25, 200])
 
-_NAME_STEMS = b"Ald Ash Bel Birk Bram Cold Dal East Elm Fair Fern Glen Hart High Holm Kes Lang Lin Mar Mill".split()  # noqa: SIM905
-_NAME_ENDINGS = b"bridge brook bury by cliff combe dale field ford gate ham haven holt ley mere stead ton wick".split()  # noqa: SIM905
+_NAME_STEMS = b"Ald Ash Bel Birk Bram Cold Dal East Elm Fair Fern Glen Hart High Holm Kes Lang Lin Mar Mill".split()
+_NAME_ENDINGS = b"bridge brook bury by cliff combe dale field ford gate ham haven holt ley mere stead ton wick".split()
 
 
 def create_synthetic_grid(bus_count: int, seed: int) -> Grid:

@@ -1,0 +1,19 @@
+"""Compiles the simulator's kernels ahead of a run."""
+
+import numpy as np
+
+from gridtwin.simulator.encoding import DigestBuilder, encode_flushes
+from gridtwin.simulator.traffic import Traffic
+
+
+def warm_up_traffic(traffic: Traffic) -> None:
+    """Call each kernel of a gateway process once, so that none is compiled or loaded while it keeps a schedule."""
+    gateways = np.zeros(1, np.int32)
+    interval_us = traffic.schedule.flush_interval_us
+    flushes, readings = traffic.generate_flushes(gateways, 0)
+    encode_flushes(flushes, readings, 0)
+    DigestBuilder(np.zeros(1, np.int64), -interval_us, interval_us, interval_us).add_offered(
+        flushes, readings, gateways
+    )
+    if len(traffic.backlog_window_starts_us):
+        traffic.generate_backlog_window(int(traffic.backlog_counts.argmax()), len(traffic.backlog_window_starts_us) - 1)

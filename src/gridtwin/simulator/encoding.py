@@ -1,0 +1,101 @@
+"""Encodes generated readings as batch bodies, and keeps their digests without using any server code."""
+
+import numpy as np
+
+from gridtwin.arrays import IndexArray, Int64Array, RecordArray
+from gridtwin.jit import compile_kernel
+from gridtwin.protocol import batch
+from gridtwin.simulator.kernels import mix_bits
+from gridtwin.simulator.record import DigestTable
+from gridtwin.simulator.tables import DUPLICATE_FLAG
+
+
+@compile_kernel
+def write_body(readings: RecordArray, latest_base_us: int, body: RecordArray) -> tuple[int, int]:
+    """Encode `readings` into `body`. Return the base time, at most `latest_base_us`, and the newest time."""
+    base_us, newest_us = latest_base_us, -(1 << 62)
+    for index in range(len(readings)):
+        base_us, newest_us = min(base_us, readings[index].time_us), max(newest_us, readings[index].time_us)
+    for index in range(len(readings)):
+        reading, row = readings[index], body[index]
+        row.wire_index, row.value = reading.sensor, reading.value
+        row.stamp = (reading.time_us - base_us) << 8 | reading.quality
+    return base_us, newest_us
+
+
+@compile_kernel
+def write_bodies(
+    flushes: RecordArray, readings: RecordArray, latest_base_us: int, body: RecordArray, times_us: Int64Array
+) -> None:
+    for position in range(len(flushes)):
+        start, end = flushes[position].start, flushes[position].end
+        times_us[position, 0], times_us[position, 1] = write_body(readings[start:end], latest_base_us, body[start:end])
+
+
+def encode_flushes(flushes: RecordArray, readings: RecordArray, latest_base_us: int) -> tuple[memoryview, Int64Array]:
+    """Return the flushes' concatenated bodies, and each one's base time and newest time."""
+    body = np.empty(flushes["end"][-1], batch.READING_DTYPE)
+    times_us = np.empty((len(flushes), 2), np.int64)
+    write_bodies(flushes, readings, latest_base_us, body, times_us)
+    return body.view(np.uint8).data, times_us
+
+
+@compile_kernel
+def add_digests(
+    flushes: RecordArray,
+    readings: RecordArray,
+    rows: IndexArray,
+    epoch_us: Int64Array,
+    start_us: Int64Array,
+    interval_us: int,
+    digests: RecordArray,
+) -> None:
+    """Add each flush's first copies to `digests[row, interval]`, a (count, checksum) pair of uint64."""
+    for position in range(len(flushes)):
+        row = rows[position]
+        interval, interval_start_us = 0, start_us[row]
+        for index in range(flushes[position].start, flushes[position].end):
+            reading = readings[index]
+            if reading.flags & DUPLICATE_FLAG:
+                continue
+            event_time_us = epoch_us[row] + reading.time_us
+            if not 0 <= event_time_us - interval_start_us < interval_us:
+                interval = (event_time_us - start_us[row]) // interval_us
+                interval_start_us = start_us[row] + interval * interval_us
+                if not 0 <= interval < digests.shape[1]:
+                    raise IndexError("an event time lies outside the digest table")
+            value_bits = np.uint64(np.float32(reading.value).view(np.uint32))
+            content = np.uint64(reading.sensor) << np.uint64(32) | value_bits
+            digests[row, interval, 0] += np.uint64(1)
+            digests[row, interval, 1] += mix_bits(mix_bits(np.uint64(event_time_us)) ^ content)
+
+
+class DigestBuilder:
+    """Accumulates the digests of some gateways' readings, whose offsets lie in [first_us, last_us]."""
+
+    def __init__(self, epoch_us: Int64Array, first_us: int, last_us: int, interval_us: int) -> None:
+        """`epoch_us` is what each gateway's clock shows at the start of the run."""
+        self._epoch_us = epoch_us
+        self._start_us = (epoch_us + first_us) // interval_us * interval_us
+        self._interval_us = interval_us
+        shape = (len(epoch_us), (last_us - first_us) // interval_us + 2, 2)
+        self._offered = np.zeros(shape, np.uint64)
+        self._unacknowledged = np.zeros(shape, np.uint64)
+
+    def add_offered(self, flushes: RecordArray, readings: RecordArray, rows: IndexArray) -> None:
+        add_digests(flushes, readings, rows, self._epoch_us, self._start_us, self._interval_us, self._offered)
+
+    def add_unacknowledged(self, flushes: RecordArray, readings: RecordArray, rows: IndexArray) -> None:
+        """Exclude offered readings from the acknowledged digests."""
+        add_digests(flushes, readings, rows, self._epoch_us, self._start_us, self._interval_us, self._unacknowledged)
+
+    def build_table(self) -> DigestTable:
+        offered, acknowledged = self._offered, self._offered - self._unacknowledged
+        return DigestTable(
+            self._start_us,
+            self._interval_us,
+            offered[..., 0].astype(np.int64),
+            offered[..., 1],
+            acknowledged[..., 0].astype(np.int64),
+            acknowledged[..., 1],
+        )

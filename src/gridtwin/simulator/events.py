@@ -1,0 +1,212 @@
+"""Plans what happens to the grid in a run: the times of the power flows, and what changes in each."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, IndexArray, Int64Array, RecordArray
+from gridtwin.errors import InvalidInputError
+from gridtwin.model.graph import find_components
+from gridtwin.model.grid import BranchKind, Grid
+from gridtwin.model.system import System
+from gridtwin.simulator.scenario import RegionEventSpec, Scenario
+from gridtwin.simulator.tables import LIVE_START_US, LOAD_CHANGE_DTYPE, TRIP_DTYPE, find_active, get_injection_sigmas
+
+LOAD_STEP_SIGMAS = (22.0, 26.0)
+"""The range of a load change. It leaves a margin above 20 sigma for simultaneous load drift."""
+BACKLOG_FLOW_INTERVAL_US = 60_000_000
+MAX_DRAW_COUNT = 60
+
+
+@dataclass(frozen=True)
+class Region:
+    spec: RegionEventSpec
+    contains_bus: BoolArray
+    start_row: int
+    end_row: int
+
+
+@dataclass(frozen=True)
+class EventPlan:
+    """A trip or a load change is in effect in the rows [start_row, end_row) of the truth table."""
+
+    flow_times_us: Int64Array
+    regions: list[Region]
+    trips: RecordArray
+    boundary_trip_count: int
+    """The first trips disconnect islands and blackouts; the others are random."""
+    load_changes: RecordArray
+
+
+def create_generator(seed: int, purpose: str) -> np.random.Generator:
+    """Return a random generator that is independent of those for other purposes."""
+    return np.random.default_rng([seed, *purpose.encode()])
+
+
+def get_flow_time_us(scenario: Scenario, start_s: float) -> int:
+    """Return the time of the power flow that applies a scheduled event."""
+    return scenario.get_offset_us(start_s) // 4 * 4 + 5
+
+
+def find_event_rows(scenario: Scenario, flow_times_us: Int64Array, start_s: float, duration_s: float) -> list[int]:
+    """Return the first rows at or after a scheduled event's start and its end."""
+    times_us = [get_flow_time_us(scenario, start_s), get_flow_time_us(scenario, start_s + duration_s)]
+    return [int(row) for row in np.searchsorted(flow_times_us, times_us)]
+
+
+def plan_flow_times(scenario: Scenario, seed: int) -> Int64Array:
+    rate = scenario.events.flows_per_s
+    gaps_s = create_generator(seed, "flows").uniform(0.2, 1.8, int(scenario.length_us * 1e-6 * rate * 5) + 1) / rate
+    times_us = [LIVE_START_US, *(np.cumsum(gaps_s * 1e6).astype(np.int64) // 4 * 4 + 1)]
+    for event in scenario.region_events:
+        times_us += [get_flow_time_us(scenario, event.start_s + delay_s) for delay_s in (0.0, event.duration_s)]
+    if scenario.backlog:
+        times_us += range(LIVE_START_US - scenario.backlog.span_s * 1_000_000, LIVE_START_US, BACKLOG_FLOW_INTERVAL_US)
+    return np.unique(np.array([time_us for time_us in times_us if time_us < scenario.length_us], np.int64))
+
+
+def get_end_buses(grid: Grid) -> IndexArray:
+    return np.stack([grid.branches.from_bus_index, grid.branches.to_bus_index], axis=1)
+
+
+def get_closed_ends(grid: Grid, trips: RecordArray, row: int) -> BoolArray:
+    """Return, with shape (branch_count, 2), which branch ends are closed in `row`."""
+    is_closed = np.stack([grid.branches.is_from_closed, grid.branches.is_to_closed], axis=1)
+    active = trips[find_active(trips, row)]
+    np.logical_and.at(is_closed, active["branch_index"], ~active["is_opened"])
+    return is_closed
+
+
+def find_islands(grid: Grid, is_closed: BoolArray) -> tuple[int, IndexArray]:
+    """Return the number of connected components, and each bus's component."""
+    ends = get_end_buses(grid)[is_closed.all(axis=1)]
+    return find_components(len(grid.buses), ends[:, 0], ends[:, 1])
+
+
+RegionTest = Callable[[Region, RecordArray], bool]
+"""Decides whether the grid has a usable power flow once a region has been disconnected by the given trips."""
+
+
+class EventPlanner:
+    def __init__(self, scenario: Scenario, system: System, seed: int) -> None:
+        self._scenario = scenario
+        self._system = system
+        self._grid = grid = system.grid
+        self._random = create_generator(seed, "events")
+        self.flow_times_us = plan_flow_times(scenario, seed)
+        self._trips = np.zeros(0, TRIP_DTYPE)
+        self._has_breaker = np.zeros((len(grid.branches), 2), bool)
+        self._has_breaker[system.breakers.branch_index, system.breakers.side] = True
+        self._is_in_service = grid.branches.is_from_closed & grid.branches.is_to_closed
+        self._is_coupler = grid.branches.kind == BranchKind.COUPLER
+
+    def plan_events(self, is_region_usable: RegionTest) -> EventPlan:
+        regions: list[Region] = []
+        for spec in self._scenario.region_events:
+            regions.append(self._plan_region(spec, regions, is_region_usable))
+        boundary_trip_count = len(self._trips)
+        is_operable = self._is_in_service & self._has_breaker.any(axis=1)
+        for region in regions:
+            self._plan_unreported_trips(region, is_operable & ~self._is_coupler)
+        self._plan_random_trips(is_operable)
+        return EventPlan(self.flow_times_us, regions, self._trips, boundary_trip_count, self._plan_load_changes())
+
+    def _plan_region(self, spec: RegionEventSpec, others: list[Region], is_usable: RegionTest) -> Region:
+        substations = self._grid.substations
+        start_row, end_row = find_event_rows(self._scenario, self.flow_times_us, spec.start_s, spec.duration_s)
+        for _ in range(MAX_DRAW_COUNT):
+            centre = self._random.integers(len(substations))
+            distance = np.hypot(
+                substations.x_km - substations.x_km[centre], substations.y_km - substations.y_km[centre]
+            )
+            nearest = np.argsort(distance, kind="stable")[: max(1, round(spec.size_fraction * len(substations)))]
+            region = Region(spec, np.isin(self._grid.buses.substation_index, nearest), start_row, end_row)
+            if spec.kind == "gateway_outage":
+                return region
+            is_inside = region.contains_bus[get_end_buses(self._grid)]
+            boundary = np.flatnonzero((is_inside[:, 0] != is_inside[:, 1]) & self._is_in_service)
+            trips = np.zeros(len(boundary), TRIP_DTYPE)
+            trips["branch_index"], trips["is_opened"] = boundary, self._has_breaker[boundary]
+            trips["start_row"], trips["end_row"] = start_row, end_row
+            is_disjoint = not any(
+                other.spec.kind != "gateway_outage" and (other.contains_bus & region.contains_bus).any()
+                for other in others
+            )
+            has_slack = self._grid.buses.is_slack[region.contains_bus].any()
+            if is_disjoint and not has_slack and trips["is_opened"].any(axis=1).all() and is_usable(region, trips):
+                self._trips = np.concatenate([self._trips, trips])
+                return region
+        raise InvalidInputError(
+            f"region_events: none of {MAX_DRAW_COUNT} random regions with size_fraction={spec.size_fraction} can form "
+            f"a region of kind={spec.kind!r} that has a power flow solution; change size_fraction or the seed"
+        )
+
+    def _plan_unreported_trips(self, region: Region, is_candidate: BoolArray) -> None:
+        candidates = np.flatnonzero(is_candidate & region.contains_bus[get_end_buses(self._grid)].all(axis=1))
+        if region.end_row - region.start_row < 2:
+            return
+        for row in self._random.integers(region.start_row + 1, region.end_row, region.spec.trip_count):
+            # The branch is still open when its gateways return.
+            self._add_trip(
+                candidates, [(int(row), self._draw_end_row(min(region.end_row, len(self.flow_times_us) - 1)))]
+            )
+
+    def _plan_random_trips(self, is_operable: BoolArray) -> None:
+        spec = self._scenario.events
+        couplers = np.flatnonzero(is_operable & self._is_coupler)
+        branches = np.flatnonzero(is_operable & ~self._is_coupler)
+        for row, count in enumerate(self._count_starts(spec.breaker_operations_per_s)):
+            for _ in range(count):
+                periods = [(row, self._draw_end_row(row))]
+                if self._random.random() < spec.reclose_fraction:
+                    periods = [(row, row + 1), (row + 2, max(row + 3, periods[0][1]))]
+                is_split = len(couplers) and self._random.random() < spec.bus_split_fraction
+                self._add_trip(couplers if is_split else branches, periods)
+
+    def _add_trip(self, candidates: Int64Array, periods: list[tuple[int, int]]) -> None:
+        """Open a random candidate that is otherwise undisturbed, during each of `periods`."""
+        spec = self._scenario.events
+        start_row, end_row = periods[0][0], periods[-1][1]
+        concurrent = self._trips[(self._trips["start_row"] <= end_row) & (start_row <= self._trips["end_row"])]
+        concurrent["start_row"], concurrent["end_row"] = 0, 1
+        is_closed = get_closed_ends(self._grid, concurrent, 0)
+        component_count = find_islands(self._grid, is_closed)[0]
+        for branch in self._random.choice(candidates, MAX_DRAW_COUNT) if len(candidates) else []:
+            if not is_closed[branch].all():
+                continue
+            is_closed[branch] = False
+            if spec.trips_radial_branches or find_islands(self._grid, is_closed)[0] == component_count:
+                is_opened = self._has_breaker[branch].copy()
+                if is_opened.all() and self._random.random() < spec.one_end_fraction:
+                    is_opened[self._random.integers(2)] = False
+                trips = np.array([(branch, is_opened, *period) for period in periods], TRIP_DTYPE)
+                self._trips = np.concatenate([self._trips, trips])
+                return
+            is_closed[branch] = True
+
+    def _plan_load_changes(self) -> RecordArray:
+        buses = self._grid.buses
+        sigma_mw = get_injection_sigmas(self._system)
+        is_candidate = (sigma_mw > 0) & (buses.load_p_mw != 0) & ~buses.is_slack
+        busy_until_row = np.zeros(len(buses), np.int64)
+        changes = []
+        for row, count in enumerate(self._count_starts(self._scenario.events.load_steps_per_s)):
+            candidates = np.flatnonzero(is_candidate & (busy_until_row <= row))
+            for bus in self._random.choice(candidates, min(count, len(candidates)), replace=False):
+                change_mw = sigma_mw[bus] * self._random.uniform(*LOAD_STEP_SIGMAS)
+                is_decrease = change_mw < buses.load_p_mw[bus] and self._random.random() < 0.5
+                end_row = self._draw_end_row(row)
+                changes.append((bus, -change_mw if is_decrease else change_mw, row, end_row))
+                busy_until_row[bus] = self._draw_end_row(min(end_row, len(self.flow_times_us) - 1)) + 1
+        return np.array(changes, LOAD_CHANGE_DTYPE)
+
+    def _count_starts(self, steps_per_s: float) -> list[int]:
+        """Return how many changes begin in each row. Each change makes two steps; a backlog row has one second's."""
+        elapsed_s = np.diff(np.maximum(self.flow_times_us, 0), prepend=0) * 1e-6
+        elapsed_s[1:][self.flow_times_us[1:] < LIVE_START_US] = 1.0
+        return [int(count) for count in np.diff(np.floor(np.cumsum(elapsed_s) * steps_per_s / 2), prepend=0)]
+
+    def _draw_end_row(self, start_row: int) -> int:
+        hold_us = self._scenario.events.hold_s * 1e6 * self._random.uniform(0.75, 1.25)
+        return int(np.searchsorted(self.flow_times_us, self.flow_times_us[start_row] + hold_us))
