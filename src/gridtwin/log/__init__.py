@@ -1,1 +1,1 @@
-"""The replicated log: streams, segments, replication and recovery."""
+"""The replicated log: payload-agnostic, leaderless, and acknowledged after two fsyncs. See docs/log.md."""

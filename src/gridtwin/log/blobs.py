@@ -1,0 +1,88 @@
+"""Immutable byte strings that are stored in the log: result parts, manifests and answers."""
+
+import functools
+import random
+import time
+
+import msgspec
+
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.log.client import ShardClient
+from gridtwin.log.entries import MAX_PAYLOAD_BYTES
+from gridtwin.protocol.rpc import call_hedged
+
+PUT_CHANNEL = "blob-put"
+GET_CHANNEL = "blob-get"
+MIN_HEDGE_DELAY_S = 0.025
+HEDGE_BYTES_PER_S = 20e6
+"""A transfer is not presumed stalled while it could be proceeding at this rate."""
+MAX_PUT_SHARD_COUNT = 3
+SHARD_ROTATION_INTERVAL_S = 10.0
+
+
+class BlobRef(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
+    shard: int
+    stream_id: int
+    index: int
+    size: int
+
+
+class PutBlob(msgspec.Struct, array_like=True):
+    data: bytes
+
+
+class GetBlob(msgspec.Struct, array_like=True):
+    ref: BlobRef
+
+
+class BlobStore:
+    def __init__(self, shard_client: ShardClient) -> None:
+        self._client = shard_client
+        self._shard = 0
+        self._rotation_due_s = 0.0
+        self._put_latency_s = 0.0
+
+    async def put(self, data: bytes, timeout_s: float = 5.0) -> BlobRef:
+        """Return once `data` is synced on two nodes of any shard. A hedged attempt may leave an unused copy."""
+        if len(data) > MAX_PAYLOAD_BYTES:
+            raise InvalidInputError(f"blob has {len(data)} bytes; expected at most {MAX_PAYLOAD_BYTES}")
+        client, start_s = self._client, time.monotonic()
+        if start_s >= self._rotation_due_s:
+            # One connection at a time stays warm, and the disks still fill evenly.
+            self._shard = random.randrange(client.shard_count)
+            self._rotation_due_s = start_s + SHARD_ROTATION_INTERVAL_S
+        # Other shards come before other replicas of the first, which share its slow or missing members.
+        other_shards = random.sample(range(client.shard_count), min(client.shard_count, MAX_PUT_SHARD_COUNT))
+        shards = list(dict.fromkeys([self._shard, *other_shards]))[:MAX_PUT_SHARD_COUNT]
+        ranked = [
+            (rank, shard, member)
+            for shard in shards
+            for rank, member in enumerate(client.order_members(shard, PUT_CHANNEL))
+        ]
+        ranked.sort(key=lambda target: target[0])
+        request, deadline_s = PutBlob(data), start_s + timeout_s
+        attempts = [
+            functools.partial(client.call_member, member, request, BlobRef, deadline_s, PUT_CHANNEL)
+            for _, _, member in ranked
+        ]
+        hedge_delay_s = max(MIN_HEDGE_DELAY_S, 3 * self._put_latency_s) + len(data) / HEDGE_BYTES_PER_S
+        position, ref = await call_hedged(attempts, hedge_delay_s)
+        for _, shard, member in ranked[:position]:
+            members = client.order_members(shard, PUT_CHANNEL)
+            if members[0] == member:
+                client.prefer_member(shard, PUT_CHANNEL, members[1])
+        _, self._shard, member = ranked[position]
+        client.prefer_member(self._shard, PUT_CHANNEL, member)
+        # Under overload the delay grows with the latency, so that hedging does not multiply the load.
+        self._put_latency_s += 0.05 * (min(time.monotonic() - start_s, 0.2) - self._put_latency_s)
+        return ref
+
+    async def get(self, ref: BlobRef, timeout_s: float = 5.0) -> bytes:
+        """Return the data of `ref`, or raise UnavailableError if no replica of its shard can supply it."""
+        hedge_delay_s = MIN_HEDGE_DELAY_S + ref.size / HEDGE_BYTES_PER_S
+        data = await self._client.call(
+            ref.shard, GetBlob(ref), bytes, timeout_s, hedge_delay_s=hedge_delay_s, channel=GET_CHANNEL
+        )
+        if len(data) != ref.size:
+            raise UnavailableError(f"blob {ref} was returned with {len(data)} bytes")
+        return data

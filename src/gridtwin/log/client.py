@@ -1,0 +1,99 @@
+"""Calls the replicas of any shard from another node."""
+
+import asyncio
+import contextlib
+import functools
+import time
+import zlib
+from typing import TYPE_CHECKING, TypeVar
+
+import msgspec
+
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.log.membership import fetch_changed_memberships, get_initial_membership
+from gridtwin.protocol.rpc import call_hedged
+from gridtwin.runtime.config import NodeConfig
+
+if TYPE_CHECKING:
+    from gridtwin.runtime.context import NodeContext
+
+Response = TypeVar("Response")
+
+HEDGE_FRACTION = 0.1
+"""By default the next replica is asked after this fraction of the timeout."""
+MEMBERSHIP_REFRESH_INTERVAL_S = 2.0
+
+
+class ShardClient:
+    def __init__(self, context: "NodeContext") -> None:
+        self.shard_count = context.config.shard_count
+        self._context = context
+        self._memberships = [get_initial_membership(context.config, shard) for shard in range(self.shard_count)]
+        self._name_hash = zlib.crc32(context.node.name.encode())
+        self._preferred_names: dict[tuple[int, str], str] = {}
+        self._refresh_task: asyncio.Task[None] | None = None
+        self._refresh_due_s = 0.0
+
+    def get_members(self, shard: int) -> tuple[NodeConfig, ...]:
+        """Return the last known replicas of `shard`. Use of this client keeps them current."""
+        if not 0 <= shard < self.shard_count:
+            raise InvalidInputError(f"shard={shard} does not exist; expected 0 to {self.shard_count - 1}")
+        if time.monotonic() >= self._refresh_due_s and (self._refresh_task is None or self._refresh_task.done()):
+            self._refresh_due_s = time.monotonic() + MEMBERSHIP_REFRESH_INTERVAL_S
+            self._refresh_task = asyncio.get_running_loop().create_task(self._refresh_memberships())
+        return self._memberships[shard].members
+
+    async def call(
+        self,
+        shard: int,
+        request: msgspec.Struct,
+        response_type: type[Response],
+        timeout_s: float,
+        *,
+        hedge_delay_s: float | None = None,
+        channel: str = "",
+    ) -> Response:
+        """Return the first response from a replica of `shard`, or raise UnavailableError within `timeout_s`.
+
+        The replica that last answered on `channel` is asked first; the next follows when it declines or after
+        `hedge_delay_s`. Each `channel` has its own connections, so give bulk responses their own.
+        """
+        members = self.order_members(shard, channel)
+        deadline_s = time.monotonic() + timeout_s
+        attempts = [
+            functools.partial(self.call_member, member, request, response_type, deadline_s, channel)
+            for member in members
+        ]
+        delay_s = HEDGE_FRACTION * timeout_s if hedge_delay_s is None else hedge_delay_s
+        position, response = await call_hedged(attempts, delay_s)
+        self.prefer_member(shard, channel, members[position])
+        return response
+
+    def call_member(
+        self,
+        member: NodeConfig,
+        request: msgspec.Struct,
+        response_type: type[Response],
+        deadline_s: float,
+        channel: str,
+    ) -> asyncio.Future[Response]:
+        """Send `request` to one replica; `deadline_s` is on the monotonic clock."""
+        client = self._context.peers.get(member.rpc_address, channel)
+        return client.send_request(request, response_type, max(0.0, deadline_s - time.monotonic()))
+
+    def order_members(self, shard: int, channel: str) -> list[NodeConfig]:
+        """Return the replicas of `shard` with the preferred one first. Different nodes start with different ones."""
+        members = self.get_members(shard)
+        names = [member.name for member in members]
+        preferred_name = self._preferred_names.get((shard, channel))
+        first = names.index(preferred_name) if preferred_name in names else (self._name_hash + shard) % len(members)
+        return [*members[first:], *members[:first]]
+
+    def prefer_member(self, shard: int, channel: str, member: NodeConfig) -> None:
+        self._preferred_names[shard, channel] = member.name
+
+    async def _refresh_memberships(self) -> None:
+        with contextlib.suppress(UnavailableError):
+            for membership in await fetch_changed_memberships(self._context.metadata):
+                if membership.shard < self.shard_count and membership.epoch > self._memberships[membership.shard].epoch:
+                    self._memberships[membership.shard] = membership

@@ -1,0 +1,191 @@
+"""A log node's dealings with the metadata store: its disk token, its shard's epoch, draining and replacement.
+
+Replication never waits for any of this, so ingest continues while the metadata store has no quorum.
+"""
+
+import asyncio
+import math
+import secrets
+import time
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+import msgspec
+import structlog
+
+from gridtwin.errors import UnavailableError
+from gridtwin.log.identity import IdentityFile
+from gridtwin.log.membership import (
+    REPLICA_COUNT,
+    Membership,
+    NodeRecord,
+    fetch_changed_memberships,
+    fetch_membership,
+    fetch_node_record,
+    fetch_node_records,
+    get_initial_membership,
+    store_membership,
+    update_node_record,
+)
+from gridtwin.log.reconfiguration import can_add_member, find_removable_member, rank_spares
+from gridtwin.log.replica import Replica
+from gridtwin.log.status import GetLogStatus, LogNodeStatus
+from gridtwin.runtime.config import NodeConfig
+
+if TYPE_CHECKING:
+    from gridtwin.runtime.context import NodeContext
+
+POLL_INTERVAL_S = 1.0
+CHANGE_POLL_INTERVAL_S = 0.1
+TOKEN_INTERVAL_S = 10.0
+"""A disk image that is older than this is recognized as old, even if it stems from the node's last run."""
+SPARE_TIMEOUT_S = 1.0
+
+logger = structlog.get_logger()
+
+
+class Coordinator:
+    def __init__(self, context: "NodeContext", identity: IdentityFile) -> None:
+        self._context = context
+        self._identity = identity
+        self._name = context.node.name
+        self._registered_s = -math.inf
+        self._adoption_lock = asyncio.Lock()
+
+    async def wait_for_membership(self) -> Membership:
+        """Return the membership of the node's shard as soon as the node is in it, as far as it knows."""
+        membership, shard = self._identity.value.membership, self._context.node.shard
+        if membership is None and shard is not None:
+            membership = get_initial_membership(self._context.config, shard)
+        while membership is None or self._name not in membership.names:
+            try:
+                await self._register_disk()
+                for candidate in await fetch_changed_memberships(self._context.metadata):
+                    if self._name in candidate.names and (membership is None or candidate.epoch > membership.epoch):
+                        await asyncio.to_thread(self._identity.update, membership=candidate)
+                        return candidate
+            except (OSError, UnavailableError) as error:
+                logger.debug("log_coordination_failed", error=str(error))
+            self._context.set_ready()
+            await asyncio.sleep(POLL_INTERVAL_S / 2)
+        return membership
+
+    async def run(self, replica: Replica) -> None:
+        """Keep `replica` in step with the metadata store. Returns when the node is no longer a member."""
+        poll_task = asyncio.create_task(self._poll_metadata(replica))
+        notice_task = asyncio.create_task(self._follow_notices(replica))
+        try:
+            done, _ = await asyncio.wait((poll_task, notice_task), return_when=asyncio.FIRST_COMPLETED)
+            done.pop().result()
+        finally:
+            poll_task.cancel()
+            notice_task.cancel()
+
+    def _is_member(self) -> bool:
+        membership = self._identity.value.membership
+        return membership is None or self._name in membership.names
+
+    async def _follow_notices(self, replica: Replica) -> None:
+        while self._is_member():
+            try:
+                await self._adopt_membership(replica, await replica.membership_notices.get())
+            except OSError as error:
+                logger.error("log_identity_write_failed", error=str(error))
+
+    async def _poll_metadata(self, replica: Replica) -> None:
+        core = replica.core
+        while self._is_member():
+            try:
+                await self._synchronize(replica)
+                is_urgent = core.is_draining or (core.membership.epoch > 0 and len(core.peers) < REPLICA_COUNT - 1)
+            except (OSError, UnavailableError) as error:
+                logger.debug("log_coordination_failed", error=str(error))
+                is_urgent = not core.is_in_standing
+            if self._is_member():
+                await asyncio.sleep(CHANGE_POLL_INTERVAL_S if is_urgent else POLL_INTERVAL_S)
+
+    async def _synchronize(self, replica: Replica) -> None:
+        context, core = self._context, replica.core
+        membership, revision = await fetch_membership(context.metadata, context.config, replica.shard)
+        await self._adopt_membership(replica, membership)
+        if not self._is_member():
+            return
+        core.is_epoch_confirmed = True
+        record = await self._register_disk()
+        if self._identity.value.is_in_standing:
+            core.is_in_standing = True
+        elif core.is_in_standing:
+            await asyncio.to_thread(self._identity.update, is_in_standing=True)
+        if core.membership.epoch == membership.epoch:
+            await self._reconfigure(replica, record, revision)
+
+    async def _adopt_membership(self, replica: Replica, membership: Membership) -> None:
+        async with self._adoption_lock:
+            if membership.epoch > replica.core.membership.epoch and self._is_member():
+                await asyncio.to_thread(self._identity.update, membership=membership)
+                logger.info("log_epoch_adopted", epoch=membership.epoch, members=membership.names)
+                if self._is_member():
+                    replica.set_membership(membership)
+
+    async def _register_disk(self) -> NodeRecord:
+        """Return the node's record, after replacing its disk token if that is due."""
+        metadata, node = self._context.metadata, self._context.node
+        record = await fetch_node_record(metadata, self._name)
+        if record is not None and time.monotonic() - self._registered_s < TOKEN_INTERVAL_S:
+            return record
+        token = secrets.randbits(53)
+        await asyncio.to_thread(self._identity.propose_token, record, token)
+
+        def replace_token(current: NodeRecord | None) -> NodeRecord:
+            return msgspec.structs.replace(current or NodeRecord(node, token, node.shard), node=node, disk_token=token)
+
+        record = await update_node_record(metadata, self._name, replace_token)
+        assert record is not None
+        self._registered_s = time.monotonic()
+        return record
+
+    async def _reconfigure(self, replica: Replica, record: NodeRecord, revision: int) -> None:
+        """Make at most one change. The compare-and-swap on `revision` decides between members that both try."""
+        core, metadata = replica.core, self._context.metadata
+        membership = core.membership
+        if not record.is_drain_requested:
+            core.is_draining = False
+        elif not core.is_draining and self._has_two_storing_peers(replica):
+            core.is_draining = await self._claim_spare(membership, self._name) is not None
+        elif not self._has_two_storing_peers(replica):
+            # A peer has failed during the drain, so this replica is needed for the quorum.
+            core.is_draining = False
+        changed = None
+        if (name := find_removable_member(core, time.monotonic())) is not None:
+            if await self._claim_spare(membership, name) and find_removable_member(core, time.monotonic()) == name:
+                changed = membership.remove_member(name)
+        elif can_add_member(core, time.monotonic()) and (spare := await self._claim_spare(membership, None)):
+            changed = membership.add_member(spare)
+        if changed is not None and await store_membership(metadata, changed, revision):
+            await self._adopt_membership(replica, changed)
+
+    def _has_two_storing_peers(self, replica: Replica) -> bool:
+        return len(replica.core.get_storing_statuses(time.monotonic())) == REPLICA_COUNT - 1
+
+    async def _claim_spare(self, membership: Membership, replaced_name: str | None) -> NodeConfig | None:
+        """Return a running spare that is reserved for this shard, or None if there is none."""
+        metadata = self._context.metadata
+        for record in rank_spares(await fetch_node_records(metadata), membership, replaced_name):
+            try:
+                await self._context.peers.get(record.node.rpc_address).call(
+                    GetLogStatus(), LogNodeStatus, SPARE_TIMEOUT_S
+                )
+            except UnavailableError:
+                continue
+            if record.shard is not None or await update_node_record(metadata, record.node.name, _claim(membership)):
+                return record.node
+        return None
+
+
+def _claim(membership: Membership) -> Callable[[NodeRecord | None], NodeRecord | None]:
+    def claim_record(record: NodeRecord | None) -> NodeRecord | None:
+        if record is None or record.shard not in (None, membership.shard):
+            return None
+        return msgspec.structs.replace(record, shard=membership.shard)
+
+    return claim_record

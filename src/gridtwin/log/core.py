@@ -1,0 +1,467 @@
+"""The replication protocol of one replica. It reads no clock and does no I/O: events come in, actions go out.
+
+Rules (docs/log.md gives the reasons):
+
+1. A stream has one writer, ever. A replica stores a prefix of each stream and never truncates it.
+2. An entry is committed once two members have reported it synced, and visible where it is committed and synced.
+3. A peer's reports count only while it is a member and until another incarnation of it is accepted.
+4. A replica is in good standing if every acknowledged entry that it lacks is on both other members. It is so if its
+   disk is known to be intact, or once every member has found its own entries on two members after seeing it restart.
+5. A replica stores nothing until it has confirmed its epoch, with the metadata store or with every peer.
+
+The caller passes monotonic times, calls `handle_tick` about every 10 ms and executes `take_actions` after each event.
+"""
+
+import math
+import random
+from collections.abc import Mapping
+
+from gridtwin.errors import UnavailableError
+from gridtwin.log.catch_up import CatchUpPlanner
+from gridtwin.log.completeness import CompletenessTracker
+from gridtwin.log.disk import REFUSAL_STATE, DiskState
+from gridtwin.log.entries import READING_KINDS, Entry, StreamKind, create_stream_id, get_stream_kind
+from gridtwin.log.membership import Membership
+from gridtwin.log.messages import LogEntries, LogEpochNotice, LogFetch, LogStatus, PeerMessage, Probe
+from gridtwin.log.state import (
+    AcknowledgeEntries,
+    Action,
+    AdoptMembership,
+    OwnStream,
+    PeerState,
+    ProtocolLimits,
+    PublishEntries,
+    SendMessage,
+    ServeFetch,
+    StreamState,
+    WriteEntry,
+)
+
+MAX_STREAM_ENTRY_COUNT = 2**31
+DISK_RETRY_DELAY_S = 5.0
+
+
+class ReplicationCore:
+    def __init__(
+        self,
+        name: str,
+        membership: Membership,
+        stored_counts: Mapping[int, tuple[int, int]],
+        limits: ProtocolLimits,
+        random_source: random.Random,
+        now_s: float,
+    ) -> None:
+        """`stored_counts` maps each stream on this replica's disk to its durable and its committed count."""
+        self.name = name
+        self.membership = membership
+        self.limits = limits
+        self.streams: dict[int, StreamState] = {}
+        self.unsettled_streams: dict[int, StreamState] = {}
+        """The streams with an entry, here or on a peer, that is not visible here."""
+        self.peers: dict[str, PeerState] = {}
+        self.live_completeness = CompletenessTracker([StreamKind.LIVE])
+        self.reading_completeness = CompletenessTracker(READING_KINDS)
+        self.is_in_standing = False
+        """The caller sets this too, if the metadata store confirms that the disk is intact."""
+        self.is_epoch_confirmed = False
+        """The caller sets this too, after it has read the membership from the metadata store and applied it."""
+        self.is_draining = False
+        self.disk_state = DiskState.NORMAL
+        self._random = random_source
+        self._incarnation = random_source.randrange(1, 2**63)
+        self._sequence = 0
+        self._change_sequences: dict[int, int] = {}
+        """For each stream the first status that reports its present counts, in increasing order."""
+        self._redundancy_counts: dict[int, int] = {}
+        self._own_streams: dict[StreamKind, OwnStream] = {}
+        self._rotation_intervals_s = dict.fromkeys(StreamKind, limits.min_rotation_interval_s)
+        self._queued_bytes = dict.fromkeys(StreamKind, 0)
+        self._write_retry_s = -math.inf
+        self._catch_up = CatchUpPlanner(name, limits)
+        self._actions: list[Action] = []
+        for stream_id, (durable_count, committed_count) in stored_counts.items():
+            stream = self._get_stream(stream_id)
+            stream.received_count = stream.durable_count = durable_count
+            stream.committed_count = min(committed_count, durable_count)
+            self._mark_changed(stream)
+        self.set_membership(membership, now_s)
+
+    @property
+    def is_redundant(self) -> bool:
+        return not self._redundancy_counts
+
+    def is_storing(self, now_s: float) -> bool:
+        return (
+            self.is_epoch_confirmed
+            and not self.is_draining
+            and self.disk_state < DiskState.FULL
+            and now_s >= self._write_retry_s
+        )
+
+    def is_drained(self) -> bool:
+        """Whether this replica has stopped storing and every peer has all of its entries."""
+        return self.is_draining and all(
+            stream.peer_counts.get(name, 0) >= stream.received_count
+            for stream in self.streams.values()
+            for name in self.peers
+        )
+
+    def get_suspects(self, now_s: float) -> list[str]:
+        timeout_s = self.limits.replacement_timeout_s
+        return [name for name, peer in self.peers.items() if peer.get_silence_s(now_s) > timeout_s]
+
+    def get_current_statuses(self, now_s: float) -> list[LogStatus]:
+        """Return the newest status of each peer that is in contact and in the same epoch."""
+        return [
+            peer.status
+            for peer in self.peers.values()
+            if peer.status is not None
+            and peer.status.epoch == self.membership.epoch
+            and now_s - peer.contact_s < self.limits.contact_timeout_s
+        ]
+
+    def check_writable(self, kind: StreamKind, now_s: float) -> None:
+        """Raise UnavailableError, naming the cause, if an entry of `kind` would not be acknowledged soon."""
+        refusal_state = REFUSAL_STATE[kind]
+        if self.disk_state >= refusal_state:
+            raise UnavailableError(f"log node {self.name} has disk_state={self.disk_state.name}", DISK_RETRY_DELAY_S)
+        if not self.is_storing(now_s):
+            raise UnavailableError(f"log node {self.name} is starting, draining or recovering from a failed write")
+        peer_states = [status.disk_state for status in self.get_storing_statuses(now_s)]
+        if not peer_states:
+            raise UnavailableError(f"log node {self.name} reaches no other replica that stores entries")
+        # Replay must not use any replica's reserve; the other kinds need only a quorum.
+        peer_state = max(peer_states) if kind == StreamKind.REPLAY else min(peer_states)
+        if peer_state >= refusal_state:
+            raise UnavailableError(f"a peer of {self.name} has disk_state={peer_state.name}", DISK_RETRY_DELAY_S)
+        own = self._own_streams.get(kind)
+        if not self._has_queue_space(kind) or (own is not None and own.state.committed_count < own.window_start_index):
+            raise UnavailableError(f"log node {self.name} has over {self.limits.window_bytes} bytes awaiting fsync")
+
+    def append(self, kind: StreamKind, payload: bytes, min_event_us: int, max_event_us: int, now_s: float) -> Entry:
+        self.check_writable(kind, now_s)
+        own = self._own_streams.get(kind)
+        if own is None or own.state.received_count >= MAX_STREAM_ENTRY_COUNT:
+            stream_id = create_stream_id(kind, self._random.getrandbits(61))
+            own = self._own_streams[kind] = OwnStream(self._get_stream(stream_id), now_s)
+            own.state.is_written_here = True
+        stream, limits = own.state, self.limits
+        starts_segment = (
+            own.segment_bytes >= limits.segment_bytes
+            or now_s - own.segment_start_s >= limits.segment_duration_s
+            or now_s - own.append_s >= limits.segment_idle_s
+        )
+        if starts_segment:
+            own.segment_bytes, own.segment_start_s = 0, now_s
+        entry = Entry(stream.stream_id, stream.received_count, min_event_us, max_event_us, payload, starts_segment)
+        message = LogEntries(self.name, stream.stream_id, [entry], False)
+        recipients = [name for name in self.peers if stream.peer_counts.get(name, 0) >= own.window_start_index]
+        self._store_entry(stream, entry, now_s)
+        self._actions.extend(SendMessage(name, message) for name in recipients)
+        own.append_s = now_s
+        own.segment_bytes += len(payload)
+        own.window.append(len(payload))
+        own.window_bytes += len(payload)
+        while own.window_bytes > limits.window_bytes and len(own.window) > 1:
+            own.window_bytes -= own.window.popleft()
+        return entry
+
+    def set_membership(self, membership: Membership, now_s: float) -> None:
+        """Apply `membership`, which is already durable and includes this replica."""
+        self.membership = membership
+        for name in list(self.peers):
+            if name not in membership.names:
+                self._forget_reports(self.peers.pop(name))
+        for name in membership.names:
+            if name != self.name:
+                self.peers.setdefault(name, PeerState(name, now_s)).is_status_due = True
+        self._start_redundancy_check()
+
+    def handle_message(self, message: PeerMessage, now_s: float) -> None:
+        if isinstance(message, LogEpochNotice):
+            if message.membership.shard == self.membership.shard and message.membership.epoch > self.membership.epoch:
+                self._actions.append(AdoptMembership(message.membership))
+        elif message.sender not in self.peers:
+            return
+        elif isinstance(message, LogStatus):
+            self._handle_status(self.peers[message.sender], message, now_s)
+        elif isinstance(message, LogEntries):
+            self._handle_entries(message, now_s)
+        else:
+            self._handle_fetch(message)
+
+    def handle_synced(self, stream_id: int, durable_count: int, payload_bytes: int) -> None:
+        """Note that the entries below `durable_count` are synced; `payload_bytes` is the size of the new ones."""
+        stream = self.streams[stream_id]
+        stream.durable_count = durable_count
+        stream.queued_bytes -= payload_bytes
+        self._queued_bytes[stream.kind] -= payload_bytes
+        self._mark_changed(stream)
+        self._update_stream(stream)
+        for peer in self.peers.values():
+            peer.is_status_due |= stream.writer_name in (None, peer.name)
+
+    def handle_write_failure(self, stream_id: int, now_s: float) -> None:
+        """Note that the caller has dropped every unsynced entry of the stream. They are fetched again later."""
+        stream = self.streams[stream_id]
+        stream.received_count = stream.durable_count
+        self._queued_bytes[stream.kind] -= stream.queued_bytes
+        stream.queued_bytes = 0
+        self._write_retry_s = now_s + self.limits.write_retry_delay_s
+        if self._is_own_stream(stream):
+            # The dropped entries may exist on a peer, so their indexes must never be assigned again.
+            del self._own_streams[stream.kind]
+        self._update_stream(stream)
+
+    def begin_install(self, stream_id: int, first_index: int, now_s: float) -> bool:
+        """Return whether the caller may copy a committed segment that starts at `first_index` as a whole file.
+
+        If so, the stream accepts no entries until `handle_installed`.
+        """
+        stream = self._get_stream(stream_id)
+        is_next = stream.received_count == stream.durable_count == first_index
+        if not is_next or stream.is_installing or not self.is_storing(now_s):
+            return False
+        stream.is_installing = True
+        return True
+
+    def handle_installed(self, stream_id: int, durable_count: int) -> None:
+        """End an installation; `durable_count` is unchanged if it failed."""
+        stream = self.streams[stream_id]
+        stream.is_installing = False
+        self._catch_up.cancel_fetch(stream_id)
+        if durable_count > stream.durable_count:
+            stream.received_count = durable_count
+            stream.reordered, stream.reordered_bytes, stream.writer_name = {}, 0, None
+            stream.committed_count = max(stream.committed_count, durable_count)
+            self.handle_synced(stream_id, durable_count, 0)
+
+    def handle_tick(self, now_s: float) -> None:
+        limits = self.limits
+        for peer in self.peers.values():
+            is_silent = peer.get_silence_s(now_s) > limits.contact_timeout_s
+            interval_s = limits.silent_heartbeat_interval_s if is_silent else limits.heartbeat_interval_s
+            peer.is_status_due |= now_s - peer.sent_s >= interval_s
+        self._rotate_streams(now_s)
+        for stream in self.unsettled_streams.values():
+            if stream.reordered and now_s - stream.progress_s > 5 * limits.fetch_timeout_s:
+                stream.reordered, stream.reordered_bytes = {}, 0
+        if self.is_storing(now_s):
+            streams = (
+                stream
+                for stream in self.unsettled_streams.values()
+                if self._queued_bytes[stream.kind] < limits.window_bytes // 2 and not stream.is_installing
+            )
+            self._actions.extend(self._catch_up.plan_fetches(streams, self.peers, now_s))
+
+    def take_actions(self, now_s: float) -> list[Action]:
+        for peer in self.peers.values():
+            if peer.is_status_due:
+                self._send_status(peer, now_s)
+        actions, self._actions = self._actions, []
+        return actions
+
+    def _get_stream(self, stream_id: int) -> StreamState:
+        stream = self.streams.get(stream_id)
+        if stream is None:
+            stream = self.streams[stream_id] = StreamState(stream_id, get_stream_kind(stream_id))
+        return stream
+
+    def _is_own_stream(self, stream: StreamState) -> bool:
+        own = self._own_streams.get(stream.kind)
+        return own is not None and own.state is stream
+
+    def _has_queue_space(self, kind: StreamKind) -> bool:
+        return self._queued_bytes[kind] < 2 * self.limits.window_bytes
+
+    def get_storing_statuses(self, now_s: float) -> list[LogStatus]:
+        return [
+            peer.status
+            for peer in self.peers.values()
+            if peer.status is not None
+            and peer.status.is_storing
+            and now_s - peer.contact_s < self.limits.contact_timeout_s
+        ]
+
+    def _mark_changed(self, stream: StreamState) -> None:
+        self._change_sequences.pop(stream.stream_id, None)
+        self._change_sequences[stream.stream_id] = self._sequence + 1
+
+    def _store_entry(self, stream: StreamState, entry: Entry, now_s: float) -> None:
+        stream.received_count += 1
+        stream.queued_bytes += len(entry.payload)
+        stream.progress_s = now_s
+        self._queued_bytes[stream.kind] += len(entry.payload)
+        self.unsettled_streams[stream.stream_id] = stream
+        self._actions.append(WriteEntry(entry))
+
+    def _update_stream(self, stream: StreamState, reported_committed_count: int = 0) -> None:
+        stream_id = stream.stream_id
+        *_, two_disk_count, highest_count = sorted((0, stream.durable_count, *stream.peer_counts.values()))
+        committed_count = max(two_disk_count, reported_committed_count)
+        if committed_count > stream.committed_count:
+            stream.committed_count = committed_count
+            self._mark_changed(stream)
+            if stream.is_written_here:
+                self._actions.append(AcknowledgeEntries(stream_id, committed_count))
+            if committed_count > stream.durable_count and self._is_own_stream(stream):
+                # The peers acknowledge only to the writer, so they would otherwise wait for its slower disk.
+                for peer in self.peers.values():
+                    peer.is_status_due = True
+        visible_count = min(stream.durable_count, stream.committed_count)
+        if visible_count > stream.visible_count:
+            stream.visible_count = visible_count
+            self._actions.append(PublishEntries(stream_id, visible_count))
+            self.live_completeness.handle_visible(stream)
+            self.reading_completeness.handle_visible(stream)
+        if self._redundancy_counts.get(stream_id, math.inf) <= two_disk_count:
+            del self._redundancy_counts[stream_id]
+        if stream.reordered or visible_count < max(highest_count, stream.received_count, stream.committed_count):
+            self.unsettled_streams[stream_id] = stream
+        else:
+            stream.fetch_time_s = None
+            self.unsettled_streams.pop(stream_id, None)
+
+    def _forget_reports(self, peer: PeerState) -> None:
+        for stream in self.streams.values():
+            stream.peer_counts.pop(peer.name, None)
+        self.live_completeness.remove_witness(peer.name)
+        self.reading_completeness.remove_witness(peer.name)
+
+    def _start_redundancy_check(self) -> None:
+        for stream in self.streams.values():
+            self._redundancy_counts[stream.stream_id] = max(stream.durable_count, stream.committed_count)
+            self._update_stream(stream)
+
+    def _rotate_streams(self, now_s: float) -> None:
+        """Close each own stream that a storing peer cannot follow, so that the peer can acknowledge the next one."""
+        limits = self.limits
+        for kind, own in list(self._own_streams.items()):
+            interval_s, age_s = self._rotation_intervals_s[kind], now_s - own.opened_s
+            if age_s >= interval_s and any(
+                own.state.peer_counts.get(status.sender, 0) < own.window_start_index
+                for status in self.get_storing_statuses(now_s)
+            ):
+                del self._own_streams[kind]
+                # Back off, or a peer that is always too slow would cause a new stream every second.
+                is_recurring = age_s < 4 * interval_s
+                self._rotation_intervals_s[kind] = (
+                    min(2 * interval_s, limits.max_rotation_interval_s)
+                    if is_recurring
+                    else limits.min_rotation_interval_s
+                )
+
+    def _send_status(self, peer: PeerState, now_s: float) -> None:
+        changes = []
+        for stream_id in reversed(self._change_sequences):
+            if self._change_sequences[stream_id] <= peer.confirmed_sequence:
+                break
+            stream = self.streams[stream_id]
+            changes.append((stream_id, stream.durable_count, stream.committed_count))
+        self._sequence += 1
+        status = LogStatus(
+            sender=self.name,
+            epoch=self.membership.epoch,
+            probe=Probe(self._incarnation, self._sequence, now_s),
+            echo=peer.probe,
+            accepted_incarnation=peer.incarnation,
+            applied_sequence=peer.applied_sequence,
+            base_sequence=peer.confirmed_sequence,
+            streams=changes,
+            is_in_standing=self.is_in_standing,
+            is_redundant=self.is_redundant,
+            is_storing=self.is_storing(now_s),
+            is_drained=self.is_drained(),
+            disk_state=self.disk_state,
+            suspects=self.get_suspects(now_s),
+        )
+        peer.sent_s, peer.is_status_due = now_s, False
+        self._actions.append(SendMessage(peer.name, status))
+
+    def _accept_status(self, peer: PeerState, status: LogStatus) -> Probe | None:
+        """Return the probe that `status` echoes if the status is the newest of the peer's newest incarnation."""
+        probe, echo = status.probe, status.echo
+        if peer.probe is None or peer.probe.incarnation != probe.incarnation:
+            peer.probe, peer.is_status_due = probe, True
+        elif probe.sequence > peer.probe.sequence:
+            peer.probe = probe
+        if echo is None or echo.incarnation != self._incarnation:
+            return None
+        if probe.incarnation != peer.incarnation:
+            # An earlier incarnation had ended before the last switch, so it cannot echo a later probe.
+            if echo.sequence <= peer.switch_sequence:
+                return None
+            peer.incarnation, peer.switch_sequence = probe.incarnation, self._sequence
+            peer.status, peer.applied_sequence, peer.is_status_due = None, 0, True
+            self._forget_reports(peer)
+            self._start_redundancy_check()
+        return echo if peer.status is None or probe.sequence > peer.status.probe.sequence else None
+
+    def _handle_status(self, peer: PeerState, status: LogStatus, now_s: float) -> None:
+        if status.epoch < self.membership.epoch:
+            self._actions.append(SendMessage(peer.name, LogEpochNotice(self.membership)))
+        echo = self._accept_status(peer, status)
+        if echo is None:
+            return
+        peer.status = status
+        peer.contact_s = max(peer.contact_s, echo.sent_s)
+        peer.confirmed_sequence = status.applied_sequence if status.accepted_incarnation == self._incarnation else 0
+        for stream_id, durable_count, committed_count in status.streams:
+            stream = self._get_stream(stream_id)
+            if durable_count != stream.peer_counts.get(peer.name) or committed_count > stream.committed_count:
+                stream.peer_counts[peer.name] = durable_count
+                self._update_stream(stream, committed_count)
+        if status.base_sequence > peer.applied_sequence:
+            return
+        peer.applied_sequence = status.probe.sequence
+        if not (self.is_in_standing and self.is_epoch_confirmed):
+            self._update_standing(now_s)
+        if self.is_in_standing and status.is_in_standing and status.epoch == self.membership.epoch:
+            self.live_completeness.add_witness(peer.name, echo.sent_s, self.unsettled_streams.values())
+            self.reading_completeness.add_witness(peer.name, echo.sent_s, self.unsettled_streams.values())
+
+    def _update_standing(self, now_s: float) -> None:
+        statuses = self.get_current_statuses(now_s)
+        if len(statuses) < len(self.peers):
+            return
+        self.is_epoch_confirmed = True
+        if self.is_redundant and all(
+            status.is_redundant and status.accepted_incarnation == self._incarnation for status in statuses
+        ):
+            self.is_in_standing = True
+
+    def _handle_entries(self, message: LogEntries, now_s: float) -> None:
+        stream = self._get_stream(message.stream_id)
+        if message.is_response:
+            self._catch_up.handle_response(stream, message.sender, not message.entries, now_s)
+        if stream.is_installing or not self.is_storing(now_s):
+            return
+        for entry in message.entries:
+            if entry.index == stream.received_count and self._has_queue_space(stream.kind):
+                stream.writer_name = None if message.is_response else message.sender
+                if not message.is_response:
+                    stream.fetch_time_s = None
+                self._store_consecutive_entries(stream, entry, now_s)
+            elif entry.index > stream.received_count and entry.index not in stream.reordered:
+                self._buffer_entry(stream, entry, now_s)
+
+    def _store_consecutive_entries(self, stream: StreamState, entry: Entry, now_s: float) -> None:
+        self._store_entry(stream, entry, now_s)
+        while (next_entry := stream.reordered.pop(stream.received_count, None)) is not None:
+            stream.reordered_bytes -= len(next_entry.payload)
+            self._store_entry(stream, next_entry, now_s)
+
+    def _buffer_entry(self, stream: StreamState, entry: Entry, now_s: float) -> None:
+        if stream.reordered_bytes < self.limits.window_bytes:
+            if not stream.reordered:
+                stream.progress_s = now_s
+            stream.reordered[entry.index] = entry
+            stream.reordered_bytes += len(entry.payload)
+            self.unsettled_streams[stream.stream_id] = stream
+
+    def _handle_fetch(self, request: LogFetch) -> None:
+        stream = self.streams.get(request.stream_id)
+        if stream is not None and request.start_index < request.end_index <= stream.durable_count:
+            self._actions.append(ServeFetch(request))
+        else:
+            self._actions.append(SendMessage(request.sender, LogEntries(self.name, request.stream_id, [], True)))

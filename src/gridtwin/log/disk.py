@@ -1,0 +1,42 @@
+"""How full a log node's disk is, and which appends that still permits."""
+
+import shutil
+from enum import IntEnum
+from pathlib import Path
+
+from gridtwin.log.entries import StreamKind
+
+MAX_FILE_SYSTEM_RESERVE_BYTES = 2**30
+
+
+class DiskState(IntEnum):
+    NORMAL = 0
+    ALARM = 1
+    REPLAY_REFUSED = 2
+    READINGS_REFUSED = 3
+    RESULTS_REFUSED = 4
+    FULL = 5
+    """The replica no longer stores its peers' entries either."""
+
+
+REFUSAL_STATE = {
+    StreamKind.REPLAY: DiskState.REPLAY_REFUSED,
+    StreamKind.LIVE: DiskState.READINGS_REFUSED,
+    StreamKind.BLOB: DiskState.RESULTS_REFUSED,
+    StreamKind.CHECKPOINT: DiskState.FULL,
+}
+"""The lowest state in which appends of each kind are refused."""
+
+_STATE_THRESHOLDS = (0.75, 0.85, 0.93, 0.98, 1.0)
+
+
+def classify_disk_usage(used_bytes: int, capacity_bytes: int) -> DiskState:
+    return DiskState(sum(used_bytes >= threshold * capacity_bytes for threshold in _STATE_THRESHOLDS))
+
+
+def measure_capacity(directory: Path, used_bytes: int, max_data_bytes: int | None) -> int:
+    """Return how large the log in `directory` may become, leaving 3% or 1 GiB of the file system for others."""
+    usage = shutil.disk_usage(directory)
+    reserve_bytes = min(MAX_FILE_SYSTEM_RESERVE_BYTES, usage.total * 3 // 100)
+    capacity_bytes = used_bytes + max(0, usage.free - reserve_bytes)
+    return capacity_bytes if max_data_bytes is None else min(capacity_bytes, max_data_bytes)

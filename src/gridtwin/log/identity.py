@@ -1,0 +1,82 @@
+"""What a log node remembers about itself, and how it learns whether its disk is the one that it last used."""
+
+import threading
+from pathlib import Path
+
+import msgspec
+import structlog
+from xxhash import xxh3_64_hexdigest
+
+from gridtwin.errors import InvalidInputError
+from gridtwin.log.membership import Membership, NodeRecord
+from gridtwin.runtime.files import write_file_atomically
+
+IDENTITY_VERSION = 1
+
+logger = structlog.get_logger()
+
+
+class Identity(msgspec.Struct, frozen=True):
+    name: str
+    format_version: int = IDENTITY_VERSION
+    membership: Membership | None = None
+    """The newest known membership of the node's shard, if its epoch is above 0."""
+    is_in_standing: bool = True
+    """Meaningful only if the node's record has one of the two tokens below."""
+    has_store: bool = False
+    """The node has created a shard directory, so a missing one means that entries are lost."""
+    registered_token: int | None = None
+    proposed_token: int | None = None
+
+
+def propose_token(identity: Identity, record: NodeRecord | None, token: int) -> Identity:
+    """Return the identity to store before `token` replaces the one in `record`.
+
+    An empty disk has no token and an old disk has an earlier one. Either may lack entries that the node acknowledged,
+    so it loses its standing. A node without a record and without a token has never run.
+    """
+    recorded_token = None if record is None else record.disk_token
+    is_intact = recorded_token == identity.registered_token or (
+        recorded_token is not None and recorded_token == identity.proposed_token
+    )
+    return msgspec.structs.replace(
+        identity,
+        is_in_standing=identity.is_in_standing and is_intact,
+        registered_token=recorded_token,
+        proposed_token=token,
+    )
+
+
+class IdentityFile:
+    """A line with a checksum, then the Identity as JSON. Blocking and thread-safe."""
+
+    def __init__(self, path: Path, name: str) -> None:
+        self._path = path
+        self._lock = threading.Lock()
+        self.value = Identity(name)
+        if not path.exists():
+            return
+        checksum, _, body = path.read_bytes().partition(b"\n")
+        if checksum != xxh3_64_hexdigest(body).encode():
+            logger.error("log_identity_damaged", path=str(path))
+            self.value = Identity(name, is_in_standing=False)
+            return
+        version = msgspec.json.decode(body).get("format_version")
+        if version != IDENTITY_VERSION:
+            raise InvalidInputError(f"{path} has format_version={version}; expected {IDENTITY_VERSION}")
+        self.value = msgspec.json.decode(body, type=Identity)
+        if self.value.name != name:
+            raise InvalidInputError(f"{path} belongs to node {self.value.name!r}, not to node {name!r}")
+
+    def update(self, **changes: object) -> None:
+        with self._lock:
+            self._store(msgspec.structs.replace(self.value, **changes))
+
+    def propose_token(self, record: NodeRecord | None, token: int) -> None:
+        with self._lock:
+            self._store(propose_token(self.value, record, token))
+
+    def _store(self, identity: Identity) -> None:
+        body = msgspec.json.encode(identity)
+        write_file_atomically(self._path, xxh3_64_hexdigest(body).encode() + b"\n" + body)
+        self.value = identity

@@ -1,0 +1,194 @@
+"""A replica's background work: sealing, disk accounting, repair, scrubbing, compaction and archiving."""
+
+import asyncio
+import contextlib
+import random
+import time
+from collections.abc import Awaitable, Callable
+
+import msgspec
+import structlog
+
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.log import metrics
+from gridtwin.log.disk import DiskState, classify_disk_usage, measure_capacity
+from gridtwin.log.replica import Replica
+from gridtwin.log.segment import CorruptSegmentError, Segment, SegmentFormat, compute_file_checksum
+from gridtwin.log.status import count_missing_entries
+from gridtwin.log.transfer import SegmentTransfer
+from gridtwin.runtime.config import LogConfig
+
+DISK_CHECK_INTERVAL_S = 0.1
+WORK_INTERVAL_S = 1.0
+SCRUB_BYTES_PER_S = 16e6
+CANDIDATE_COUNT = 24
+"""How many of the oldest segments are considered at a time for compaction or archiving."""
+COMPACTION_TAKEOVER_S = 120.0
+"""How long a replica waits for the responsible peer to compact a segment before it does so itself."""
+
+logger = structlog.get_logger()
+
+
+class Maintenance:
+    def __init__(self, replica: Replica, transfer: SegmentTransfer, config: LogConfig) -> None:
+        self._replica = replica
+        self._store = replica.store
+        self._transfer = transfer
+        self._config = config
+        self._stored_committed_counts = {key: item.committed_count for key, item in replica.core.streams.items()}
+        self._awaited_since_s: dict[tuple[int, int], float] = {}
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._repeat(self.check_disk, DISK_CHECK_INTERVAL_S))
+            for work in (self.seal_segments, self.repair_segments, self.compact_segments, self.archive_segments):
+                tasks.create_task(self._repeat(work, WORK_INTERVAL_S))
+            # The first pass starts at a random time, so that nodes that restart often are scrubbed too.
+            await asyncio.sleep(random.uniform(0.01, 0.1) * self._config.scrub_interval_s)
+            await self._repeat(self.scrub_segments, self._config.scrub_interval_s)
+
+    async def check_disk(self) -> None:
+        if self._store.catalog.is_corrupt:
+            raise self._store.catalog.report_corruption("the node has to restart")
+        core, used_bytes = self._replica.core, self._store.get_used_bytes()
+        capacity_bytes = measure_capacity(self._store.directory, used_bytes, self._config.max_data_bytes)
+        state = classify_disk_usage(used_bytes, capacity_bytes)
+        if state != core.disk_state:
+            report = logger.info if state == DiskState.NORMAL else logger.warning
+            report("log_disk_state", state=state.name.lower(), used_bytes=used_bytes, capacity_bytes=capacity_bytes)
+            core.disk_state = state
+        metrics.DATA_BYTES.set(used_bytes)
+        metrics.CAPACITY_BYTES.set(capacity_bytes)
+        metrics.DISK_STATE.set(state)
+
+    async def seal_segments(self) -> None:
+        core = self._replica.core
+        metrics.MISSING_ENTRIES.set(count_missing_entries(self._replica))
+        metrics.STORING_PEERS.set(len(core.get_storing_statuses(time.monotonic())))
+        # The writer starts a new segment after a shorter pause, so replicas rarely disagree about boundaries.
+        self._replica.writer.close_idle_segments(2 * core.limits.segment_idle_s)
+        await asyncio.to_thread(self._store.seal_segments)
+        counts = {
+            stream_id: stream.visible_count
+            for stream_id, stream in core.streams.items()
+            if stream.visible_count != self._stored_committed_counts.get(stream_id, 0)
+        }
+        if counts:
+            await asyncio.to_thread(self._store.catalog.store_committed_counts, counts)
+            self._stored_committed_counts |= counts
+
+    async def repair_segments(self) -> None:
+        metrics.DAMAGED_SEGMENTS.set(len(self._store.damaged_segments))
+        for stream_id, first_index in list(self._store.damaged_segments):
+            segment = await asyncio.to_thread(self._store.catalog.find_segment, stream_id, first_index)
+            if segment is None:
+                self._replica.writer.close_segment(stream_id)
+                continue
+            try:
+                await self._transfer.repair_segment(segment)
+            except UnavailableError as error:
+                logger.error("log_segment_repair_failed", segment=str(segment), error=str(error))
+            else:
+                logger.warning("log_segment_repaired", segment=str(segment))
+                metrics.SEGMENT_OPERATIONS.labels("repair").inc()
+
+    async def scrub_segments(self) -> None:
+        """Read every local sealed segment once. A damaged one is thereby queued for repair."""
+        catalog = self._store.catalog
+        await asyncio.to_thread(catalog.check_integrity)
+        rows = await asyncio.to_thread(catalog.list_streams)
+        for row in random.sample(rows, len(rows)):
+            index = 0
+            while index < row.sealed_count:
+                segment = await asyncio.to_thread(catalog.find_segment, row.stream_id, index)
+                if segment is None:
+                    raise catalog.report_corruption(f"entry {index} of stream {row.stream_id:016x} has no segment")
+                if not segment.is_archived:
+                    with contextlib.suppress(CorruptSegmentError):
+                        await asyncio.to_thread(self._store.verify_file, segment)
+                    metrics.SEGMENT_OPERATIONS.labels("scrub").inc()
+                    await asyncio.sleep(segment.file_bytes / SCRUB_BYTES_PER_S)
+                index = segment.end_index
+
+    async def compact_segments(self) -> None:
+        """Compact the segments for which this replica is responsible, and copy the others from its peers."""
+        if self._store.codec is None or not self._config.compaction:
+            return
+        has_progressed = True
+        while has_progressed:
+            has_progressed = False
+            for segment in await self._find_candidates(True, self._config.compact_after_s):
+                has_progressed |= await self._compact_segment(segment)
+
+    async def archive_segments(self) -> None:
+        store = self._store
+        if store.archive is None:
+            return
+        is_short_of_space = self._replica.core.disk_state >= DiskState.ALARM
+        age_s = min(self._config.archive_after_s, 60.0) if is_short_of_space else self._config.archive_after_s
+        segments = await self._find_candidates(False, age_s)
+        if is_short_of_space or store.codec is None or not self._config.compaction:
+            segments += await self._find_candidates(True, age_s)
+        for segment in segments:
+            await asyncio.to_thread(store.archive_segment, segment)
+            metrics.SEGMENT_OPERATIONS.labels("archive").inc()
+
+    async def _repeat(self, work: Callable[[], Awaitable[None]], interval_s: float) -> None:
+        while True:
+            try:
+                await work()
+            except (OSError, UnavailableError) as error:
+                if self._store.catalog.is_corrupt:
+                    raise
+                logger.warning("log_maintenance_failed", work=work.__name__, error=str(error))
+            await asyncio.sleep(interval_s)
+
+    async def _find_candidates(self, is_compactable: bool, age_s: float) -> list[Segment]:
+        sealed_before_us = int((time.time() - age_s) * 1e6)
+        segments = await asyncio.to_thread(
+            self._store.catalog.find_local_segments, is_compactable, sealed_before_us, CANDIDATE_COUNT
+        )
+        streams = self._replica.core.streams
+        return [
+            segment
+            for segment in segments
+            if segment.end_index <= streams[segment.stream_id].visible_count
+            and (segment.stream_id, segment.first_index) not in self._store.damaged_segments
+        ]
+
+    async def _compact_segment(self, segment: Segment) -> bool:
+        key, now_s = (segment.stream_id, segment.first_index), time.monotonic()
+        if not await self._transfer.copy_compacted_segment(segment):
+            core = self._replica.core
+            names = sorted([core.name, *(status.sender for status in core.get_storing_statuses(now_s))])
+            responsible_name = names[hash(key) % len(names)]
+            is_overdue = now_s - self._awaited_since_s.setdefault(key, now_s) > COMPACTION_TAKEOVER_S
+            is_awaited = responsible_name != core.name and not is_overdue
+            if is_awaited and await self._transfer.has_same_segment(responsible_name, segment):
+                return False
+            await self._run_codec(segment)
+        self._awaited_since_s.pop(key, None)
+        return True
+
+    async def _run_codec(self, segment: Segment) -> None:
+        store = self._store
+        assert store.codec is not None
+        raw_path = store.get_sealed_path(segment)
+        with self._transfer.create_temporary_path() as path:
+            try:
+                await store.codec.compact_segment(segment, raw_path, path)
+            except CorruptSegmentError:
+                await asyncio.to_thread(store.verify_file, store.find_segment(segment.stream_id, segment.first_index))
+                raise
+            except InvalidInputError as error:
+                logger.error("log_segment_not_compactable", segment=str(segment), error=str(error))
+                await asyncio.to_thread(store.keep_raw_segment, segment)
+                return
+            compacted = msgspec.structs.replace(
+                segment,
+                format=SegmentFormat.COMPACTED,
+                file_bytes=path.stat().st_size,
+                file_checksum=await asyncio.to_thread(compute_file_checksum, path),
+            )
+            await asyncio.to_thread(store.install_segment, compacted, path)
+        metrics.SEGMENT_OPERATIONS.labels("compact").inc()

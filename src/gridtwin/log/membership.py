@@ -1,0 +1,90 @@
+"""Shard membership and log node records, as stored in the metadata store."""
+
+from collections.abc import Callable
+
+import msgspec
+
+from gridtwin.errors import InvalidInputError
+from gridtwin.metadata.store import MetadataStore
+from gridtwin.runtime.config import ClusterConfig, NodeConfig
+
+REPLICA_COUNT = 3
+SHARD_PREFIX = "log/v1/shards/"
+NODE_PREFIX = "log/v1/nodes/"
+
+
+class Membership(msgspec.Struct, frozen=True):
+    """The replicas of a shard. Epoch 0 comes from the configuration; each later epoch adds or removes one member."""
+
+    shard: int
+    epoch: int
+    members: tuple[NodeConfig, ...]
+
+    @property
+    def names(self) -> list[str]:
+        return [member.name for member in self.members]
+
+    def remove_member(self, name: str) -> "Membership":
+        return Membership(self.shard, self.epoch + 1, tuple(node for node in self.members if node.name != name))
+
+    def add_member(self, node: NodeConfig) -> "Membership":
+        return Membership(self.shard, self.epoch + 1, (*self.members, node))
+
+
+class NodeRecord(msgspec.Struct, frozen=True):
+    node: NodeConfig
+    disk_token: int
+    """A random number that the node also has on its disk, replaced at each start and periodically."""
+    shard: int | None
+    """The only shard that the node may ever serve; None for a spare that no shard has claimed."""
+    is_drain_requested: bool = False
+
+
+def get_initial_membership(config: ClusterConfig, shard: int) -> Membership:
+    members = tuple(node for node in config.get_nodes("log") if node.shard == shard)
+    if not 2 <= len(members) <= REPLICA_COUNT:
+        raise InvalidInputError(f"shard={shard} has {len(members)} log nodes; expected 2 or {REPLICA_COUNT}")
+    return Membership(shard, 0, members)
+
+
+async def fetch_membership(metadata: MetadataStore, config: ClusterConfig, shard: int) -> tuple[Membership, int]:
+    """Return the present membership of `shard` and the revision of its key."""
+    stored = await metadata.get(f"{SHARD_PREFIX}{shard}")
+    if stored is None:
+        return get_initial_membership(config, shard), 0
+    return msgspec.json.decode(stored.value, type=Membership), stored.revision
+
+
+async def fetch_changed_memberships(metadata: MetadataStore) -> list[Membership]:
+    """Return the memberships of the shards whose epoch is above 0."""
+    stored = await metadata.list_prefix(SHARD_PREFIX)
+    return [msgspec.json.decode(item.value, type=Membership) for item in stored.values()]
+
+
+async def store_membership(metadata: MetadataStore, membership: Membership, expected_revision: int) -> bool:
+    key = f"{SHARD_PREFIX}{membership.shard}"
+    return await metadata.compare_and_swap(key, expected_revision, msgspec.json.encode(membership)) is not None
+
+
+async def fetch_node_record(metadata: MetadataStore, name: str) -> NodeRecord | None:
+    stored = await metadata.get(NODE_PREFIX + name)
+    return None if stored is None else msgspec.json.decode(stored.value, type=NodeRecord)
+
+
+async def fetch_node_records(metadata: MetadataStore) -> list[NodeRecord]:
+    stored = await metadata.list_prefix(NODE_PREFIX)
+    return [msgspec.json.decode(stored[key].value, type=NodeRecord) for key in sorted(stored)]
+
+
+async def update_node_record(
+    metadata: MetadataStore, name: str, update: Callable[[NodeRecord | None], NodeRecord | None]
+) -> NodeRecord | None:
+    """Atomically replace the record of node `name` with the result of `update`, unless that is None."""
+    while True:
+        stored = await metadata.get(NODE_PREFIX + name)
+        record = update(None if stored is None else msgspec.json.decode(stored.value, type=NodeRecord))
+        if record is None:
+            return None
+        revision = 0 if stored is None else stored.revision
+        if await metadata.compare_and_swap(NODE_PREFIX + name, revision, msgspec.json.encode(record)) is not None:
+            return record

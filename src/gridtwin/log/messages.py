@@ -1,0 +1,75 @@
+"""Messages between the replicas of a shard. Any of them may be lost, duplicated, delayed or reordered."""
+
+import msgspec
+
+from gridtwin.log.disk import DiskState
+from gridtwin.log.entries import Entry
+from gridtwin.log.membership import Membership
+from gridtwin.log.segment import Segment
+
+
+class Probe(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Identifies one LogStatus. A status that echoes a probe was created after it, whatever the clocks say."""
+
+    incarnation: int
+    """Random for each start of a replica; never 0."""
+    sequence: int
+    sent_s: float
+    """On the sender's monotonic clock; only the sender interprets it."""
+
+
+class LogStatus(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Heartbeat, acknowledgement and inventory in one message."""
+
+    sender: str
+    epoch: int
+    probe: Probe
+    echo: Probe | None
+    """The newest probe from the receiver."""
+    accepted_incarnation: int
+    """The receiver's incarnation whose reports the sender counts; 0 for none."""
+    applied_sequence: int
+    """The newest status of that incarnation up to which the sender knows every change."""
+    base_sequence: int
+    streams: list[tuple[int, int, int]]
+    """(stream_id, durable_count, committed_count) of each stream that changed after status `base_sequence`."""
+    is_in_standing: bool
+    is_redundant: bool
+    """Whatever the sender held when it last saw a new epoch or incarnation is on two present members."""
+    is_storing: bool
+    is_drained: bool
+    disk_state: DiskState
+    suspects: list[str]
+    """The members that the sender has not reached for the replacement timeout."""
+
+
+class LogEntries(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Consecutive entries: pushed by their writer, or in response to LogFetch (none if the read failed)."""
+
+    sender: str
+    stream_id: int
+    entries: list[Entry]
+    is_response: bool
+
+
+class LogFetch(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    sender: str
+    stream_id: int
+    start_index: int
+    end_index: int
+
+
+class LogSegmentOffer(msgspec.Struct, frozen=True, array_like=True):
+    """The response to LogFetch if the entries are compacted or archived: the requester copies the whole file."""
+
+    sender: str
+    segment: Segment
+
+
+class LogEpochNotice(msgspec.Struct, frozen=True, array_like=True):
+    """Tells a member with a lower epoch about the sender's."""
+
+    membership: Membership
+
+
+PeerMessage = LogStatus | LogEntries | LogFetch | LogEpochNotice

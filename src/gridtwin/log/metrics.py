@@ -1,0 +1,18 @@
+"""Prometheus metrics of a log node."""
+
+from prometheus_client import Counter, Gauge, Histogram
+
+_LATENCY_BUCKETS_S = (0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.25, 1.0)
+
+ACKNOWLEDGED_BYTES = Counter("gridtwin_log_acknowledged_bytes", "Payload appended here and synced twice", ["kind"])
+ACKNOWLEDGEMENT_SECONDS = Histogram(
+    "gridtwin_log_acknowledgement_seconds", "From append to the second fsync", ["kind"], buckets=_LATENCY_BUCKETS_S
+)
+WRITE_FAILURES = Counter("gridtwin_log_write_failures", "Segment writes that failed")
+DATA_BYTES = Gauge("gridtwin_log_data_bytes", "Size of the local segments")
+CAPACITY_BYTES = Gauge("gridtwin_log_capacity_bytes", "Size at which the disk counts as full")
+DISK_STATE = Gauge("gridtwin_log_disk_state", "0 normal, 1 alarm, 2 to 4 refusing replay, readings, results, 5 full")
+MISSING_ENTRIES = Gauge("gridtwin_log_missing_entries", "Entries that a peer has synced and this replica has not")
+STORING_PEERS = Gauge("gridtwin_log_storing_peers", "Peers that are in contact and store entries; normally 2")
+DAMAGED_SEGMENTS = Gauge("gridtwin_log_damaged_segments", "Segments that await repair")
+SEGMENT_OPERATIONS = Counter("gridtwin_log_segment_operations", "Background work on segments", ["operation"])

@@ -1,0 +1,26 @@
+"""The log role: a replica with the gateway listener and the frame service on top of it."""
+
+import asyncio
+import sys
+
+from gridtwin.ingest.server import IngestServer
+from gridtwin.log.replica import Replica
+from gridtwin.log.service import LogService
+from gridtwin.runtime.context import NodeContext
+from gridtwin.telemetry.service import FrameService
+
+THREAD_SWITCH_INTERVAL_S = 0.0005
+"""A writer thread needs the GIL before and after each write; by default it could wait 5 ms each time."""
+
+
+async def run_node(context: NodeContext) -> None:
+    sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
+
+    async def run_application(replica: Replica) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(FrameService(context, replica).run())
+            group.create_task(IngestServer(context, replica).run())
+            await asyncio.sleep(0)
+            context.set_ready()
+
+    await LogService(context, run_application).run()

@@ -1,0 +1,49 @@
+"""When a shard's membership may change. These rules read no clock and do no I/O.
+
+A member is replaced in two epochs. The first removes it, which fences it: the two survivors durably stop counting it.
+The second adds a spare once both survivors hold every committed entry, so the spare is in good standing at once and
+copies the history in the background.
+"""
+
+from collections.abc import Iterable
+
+from gridtwin.log.core import ReplicationCore
+from gridtwin.log.membership import REPLICA_COUNT, Membership, NodeRecord
+
+
+def find_removable_member(core: ReplicationCore, now_s: float) -> str | None:
+    """Return a member that is drained, or that both others have not reached for the replacement timeout."""
+    if len(core.membership.members) < REPLICA_COUNT or not core.is_in_standing or core.is_draining:
+        return None
+    statuses = core.get_current_statuses(now_s)
+    drained_names = [status.sender for status in statuses if status.is_drained]
+    for survivor in statuses:
+        if survivor.is_in_standing and survivor.is_storing:
+            suspects = [name for name in core.get_suspects(now_s) if name in survivor.suspects]
+            for name in drained_names + suspects:
+                if name != survivor.sender:
+                    return name
+    return None
+
+
+def can_add_member(core: ReplicationCore, now_s: float) -> bool:
+    if len(core.membership.members) >= REPLICA_COUNT or not (core.is_in_standing and core.is_redundant):
+        return False
+    statuses = core.get_current_statuses(now_s)
+    return len(statuses) == len(core.peers) and all(item.is_in_standing and item.is_redundant for item in statuses)
+
+
+def rank_spares(records: Iterable[NodeRecord], membership: Membership, replaced_name: str | None) -> list[NodeRecord]:
+    """Return the nodes that may take the place of `replaced_name`, best first."""
+    survivors = [member for member in membership.members if member.name != replaced_name]
+    domains = {member.failure_domain for member in survivors} - {None}
+    hosts = {member.host for member in survivors}
+    spares = [
+        record
+        for record in records
+        if record.shard in (None, membership.shard)
+        and record.node.name not in membership.names
+        and record.node.failure_domain not in domains
+        and not record.is_drain_requested
+    ]
+    return sorted(spares, key=lambda record: (record.node.host in hosts, record.shard is None, record.node.name))

@@ -1,0 +1,365 @@
+"""One replica of a shard: connects the protocol in `core` to the disk, the network and its users."""
+
+import asyncio
+import random
+import time
+from collections import OrderedDict, defaultdict, deque
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+import structlog
+
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.log import metrics
+from gridtwin.log.core import ReplicationCore
+from gridtwin.log.cuts import CutTracker
+from gridtwin.log.entries import MAX_PAYLOAD_BYTES, READING_KINDS, Entry, EntryId, StreamKind, get_stream_kind
+from gridtwin.log.membership import Membership
+from gridtwin.log.messages import LogEntries, LogEpochNotice, LogFetch, LogSegmentOffer, LogStatus, PeerMessage
+from gridtwin.log.segment import SegmentFormat
+from gridtwin.log.state import (
+    AcknowledgeEntries,
+    ProtocolLimits,
+    PublishEntries,
+    SendMessage,
+    ServeFetch,
+    WriteEntry,
+)
+from gridtwin.log.store import SegmentStore
+from gridtwin.log.writer import DiskWriter
+from gridtwin.protocol.rpc import RpcClient, RpcPool, RpcServer
+from gridtwin.runtime.config import NodeConfig
+
+TICK_INTERVAL_S = 0.01
+APPEND_TIMEOUT_S = 10.0
+FETCH_BYTES = 2**20
+BLOB_CACHE_BYTES = 32 * 2**20
+POLL_INTERVAL_S = 0.002
+
+logger = structlog.get_logger()
+
+
+class _PendingAppend(NamedTuple):
+    entry_index: int
+    payload_bytes: int
+    started_s: float
+    future: asyncio.Future[EntryId]
+
+
+class Replica:
+    """Every method runs on the event loop, except that `scan_entries` and `contains_cut` may run on any thread."""
+
+    def __init__(
+        self,
+        name: str,
+        membership: Membership,
+        store: SegmentStore,
+        stored_counts: Mapping[int, tuple[int, int]],
+        peers: RpcPool,
+        limits: ProtocolLimits,
+    ) -> None:
+        self.shard = membership.shard
+        self.store = store
+        self.core = ReplicationCore(name, membership, stored_counts, limits, random.SystemRandom(), time.monotonic())
+        self.writer = DiskWriter(store, self._handle_synced, self._handle_write_failure)
+        self.membership_notices: asyncio.Queue[Membership] = asyncio.Queue(1)
+        """Newer memberships that peers have reported; they apply only once they are durable."""
+        self._pool = peers
+        self._loop = asyncio.get_running_loop()
+        self._read_executor = ThreadPoolExecutor(4, "log-reader")
+        self._cuts = CutTracker(self._read_checkpoint)
+        self._listeners: list[Callable[[Entry], None]] = []
+        self._unpublished: defaultdict[int, deque[Entry]] = defaultdict(deque)
+        self._pending: dict[int, deque[_PendingAppend]] = {}
+        self._pending_bytes = dict.fromkeys(StreamKind, 0)
+        self._blobs: OrderedDict[EntryId, bytes] = OrderedDict()
+        self._blob_bytes = 0
+        self._is_closed = False
+        self._metrics = {
+            kind: (metrics.ACKNOWLEDGED_BYTES.labels(label), metrics.ACKNOWLEDGEMENT_SECONDS.labels(label))
+            for kind, label in ((kind, kind.name.lower()) for kind in StreamKind)
+        }
+        self._execute_actions()
+
+    def register_handlers(self, server: RpcServer) -> None:
+        server.register(LogStatus, self._handle_message)
+        server.register(LogEntries, self._handle_message)
+        server.register(LogFetch, self._handle_message)
+        server.register(LogEpochNotice, self._handle_message)
+
+    async def run(self) -> None:
+        checkpoint_task = asyncio.create_task(self._write_checkpoints())
+        try:
+            while True:
+                now_s = time.monotonic()
+                self.core.handle_tick(now_s)
+                self._execute_actions()
+                self._expire_appends(now_s - APPEND_TIMEOUT_S)
+                await asyncio.sleep(TICK_INTERVAL_S)
+        finally:
+            checkpoint_task.cancel()
+
+    def close(self) -> None:
+        self._is_closed = True
+        self.core.is_draining = True
+        self._expire_appends(time.monotonic())
+        self._read_executor.shutdown(wait=False, cancel_futures=True)
+        self.writer.close()
+
+    def get_members(self) -> tuple[NodeConfig, ...]:
+        return self.core.membership.members
+
+    def get_peer_client(self, name: str, channel: str) -> RpcClient:
+        for member in self.core.membership.members:
+            if member.name == name:
+                return self._pool.get(member.rpc_address, channel)
+        raise UnavailableError(f"log node {name} is not a member of shard {self.shard}")
+
+    def set_membership(self, membership: Membership) -> None:
+        self.core.set_membership(membership, time.monotonic())
+        self._execute_actions()
+
+    def check_writable(self, kind: StreamKind) -> None:
+        """Raise UnavailableError, naming the cause, if `append` would refuse an entry of `kind`."""
+        self.core.check_writable(kind, time.monotonic())
+
+    def get_pending_bytes(self, kind: StreamKind) -> int:
+        """Return the payload bytes that were appended here and are not yet acknowledged."""
+        return self._pending_bytes[kind]
+
+    def append(self, kind: StreamKind, payload: bytes, min_event_us: int, max_event_us: int) -> asyncio.Future[EntryId]:
+        """Return a future that is done when `payload` is synced on two nodes.
+
+        It fails with UnavailableError if the entry is refused or times out; the entry may then still be stored.
+        """
+        future: asyncio.Future[EntryId] = self._loop.create_future()
+        now_s = time.monotonic()
+        try:
+            if len(payload) > MAX_PAYLOAD_BYTES:
+                raise InvalidInputError(f"payload has {len(payload)} bytes; expected at most {MAX_PAYLOAD_BYTES}")
+            entry = self.core.append(kind, bytes(payload), int(min_event_us), int(max_event_us), now_s)
+        except (InvalidInputError, UnavailableError) as error:
+            future.set_exception(error)
+            return future
+        self._pending.setdefault(entry.stream_id, deque()).append(
+            _PendingAppend(entry.index, len(payload), now_s, future)
+        )
+        self._pending_bytes[kind] += len(payload)
+        self._execute_actions()
+        return future
+
+    def add_listener(self, listener: Callable[[Entry], None]) -> bytes:
+        """Call `listener` with each entry of readings that becomes visible, and return the cut of the earlier ones.
+
+        Entries that are so old that a peer has compacted them join the cut without a call.
+        """
+        self._listeners.append(listener)
+        return self.get_cut()
+
+    def get_cut(self) -> bytes:
+        """Return the opaque name of the set of visible readings. Every replica of the shard understands it, forever."""
+        return self._cuts.get_cut()
+
+    def contains_cut(self, cut: bytes) -> bool:
+        try:
+            return self._cuts.contains_cut(cut)
+        except UnavailableError:
+            return False
+
+    def is_complete(self, max_age_s: float) -> bool:
+        """Whether every live entry that any replica acknowledged more than `max_age_s` ago is visible here."""
+        return time.monotonic() - self.core.live_completeness.complete_s <= max_age_s
+
+    async def wait_for_cut(self, cut: bytes, timeout_s: float) -> None:
+        await self._wait_until(lambda: self.contains_cut(cut), timeout_s, "does not contain the requested cut")
+
+    async def wait_until_complete(self, timeout_s: float) -> bytes:
+        """Return a cut that contains every live and replayed entry that was acknowledged before this call."""
+        start_s = time.monotonic()
+        await self._wait_until(
+            lambda: self.core.reading_completeness.complete_s >= start_s, timeout_s, "has not caught up with a peer"
+        )
+        return self.get_cut()
+
+    def scan_entries(
+        self, start_us: int, end_us: int, cut: bytes, areas: Sequence[int] | None = None
+    ) -> Iterator[Entry]:
+        """Yield, in no particular order, the entries of `cut` whose event time bounds overlap [start_us, end_us].
+
+        It blocks. A compacted entry is rebuilt in an equivalent form, and only with the content that `areas` need.
+        """
+        if not self.contains_cut(cut):
+            raise UnavailableError(f"log node {self.core.name} does not contain the requested cut")
+        return self.store.scan_entries(start_us, end_us, self._cuts.resolve_cut(cut), areas)
+
+    def read_blob(self, entry_id: EntryId) -> bytes | asyncio.Future[bytes]:
+        payload = self._blobs.get(entry_id)
+        if payload is not None:
+            return payload
+        return self._loop.run_in_executor(
+            self._read_executor, lambda: self.store.read_entry(entry_id.stream_id, entry_id.index).payload
+        )
+
+    def handle_installed(self, stream_id: int, entry_count: int) -> None:
+        """End the copying of a committed segment from a peer; `entry_count` is unchanged if it failed."""
+        durable_count = self.core.streams[stream_id].durable_count
+        if entry_count > durable_count and get_stream_kind(stream_id) in READING_KINDS:
+            self._publish_entries(stream_id, durable_count)
+            self._cuts.advance(stream_id, entry_count)
+        self.core.handle_installed(stream_id, entry_count)
+        self._execute_actions()
+
+    async def _wait_until(self, is_satisfied: Callable[[], bool], timeout_s: float, failure: str) -> None:
+        deadline_s = time.monotonic() + timeout_s
+        while not is_satisfied():
+            if time.monotonic() >= deadline_s:
+                raise UnavailableError(f"log node {self.core.name} {failure} after timeout_s={timeout_s:g}")
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    def _read_checkpoint(self, entry_id: EntryId) -> bytes:
+        return self.store.read_entry(entry_id.stream_id, entry_id.index).payload
+
+    async def _write_checkpoints(self) -> None:
+        while True:
+            if self._cuts.is_checkpoint_due and self.core.is_in_standing:
+                payload = self._cuts.create_checkpoint()
+                try:
+                    entry_id = await self.append(StreamKind.CHECKPOINT, payload, 0, 0)
+                    stream = self.core.streams[entry_id.stream_id]
+                    while stream.visible_count <= entry_id.index:
+                        await asyncio.sleep(TICK_INTERVAL_S)
+                except UnavailableError:
+                    await asyncio.sleep(0.1)
+                    continue
+                self._cuts.adopt_checkpoint(entry_id, payload)
+                await asyncio.sleep(1.0)
+            await asyncio.sleep(0.1)
+
+    def _handle_message(self, message: PeerMessage) -> None:
+        if not self._is_closed:
+            self.core.handle_message(message, time.monotonic())
+            self._execute_actions()
+
+    def _handle_synced(self, stream_id: int, durable_count: int, payload_bytes: int) -> None:
+        self.core.handle_synced(stream_id, durable_count, payload_bytes)
+        self._execute_actions()
+
+    def _handle_write_failure(self, stream_id: int) -> None:
+        self.core.handle_write_failure(stream_id, time.monotonic())
+        entries = self._unpublished.get(stream_id)
+        while entries and entries[-1].index >= self.core.streams[stream_id].durable_count:
+            entries.pop()
+        self._execute_actions()
+
+    def _execute_actions(self) -> None:
+        publications = []
+        for action in self.core.take_actions(time.monotonic()):
+            if isinstance(action, SendMessage):
+                self._send_message(*action)
+            elif isinstance(action, WriteEntry):
+                self._write_entry(action.entry)
+            elif isinstance(action, PublishEntries):
+                publications.append(action)
+            elif isinstance(action, AcknowledgeEntries):
+                self._acknowledge_entries(*action)
+            elif isinstance(action, ServeFetch):
+                self._read_executor.submit(self._serve_fetch, action.request)
+            elif self.membership_notices.empty():
+                self.membership_notices.put_nowait(action.membership)
+        # Listeners run last, so that peers and the disk work meanwhile.
+        for stream_id, visible_count in publications:
+            if get_stream_kind(stream_id) in READING_KINDS:
+                self._publish_entries(stream_id, visible_count)
+
+    def _send_message(self, peer_name: str, message: PeerMessage | LogSegmentOffer) -> None:
+        channel = "log"
+        if isinstance(message, LogEntries):
+            channel = f"log-{'fetch' if message.is_response else 'push'}-{message.stream_id & 3}"
+        if peer_name in self.core.peers and not self._is_closed:
+            self.get_peer_client(peer_name, channel).notify(message)
+
+    def _write_entry(self, entry: Entry) -> None:
+        self.writer.write_entry(entry)
+        kind = entry.kind
+        if kind in READING_KINDS:
+            self._unpublished[entry.stream_id].append(entry)
+        elif kind == StreamKind.BLOB and (entry_id := EntryId(entry.stream_id, entry.index)) not in self._blobs:
+            self._blobs[entry_id] = entry.payload
+            self._blob_bytes += len(entry.payload) + 256
+            while self._blob_bytes > BLOB_CACHE_BYTES:
+                self._blob_bytes -= len(self._blobs.popitem(last=False)[1]) + 256
+
+    def _publish_entries(self, stream_id: int, visible_count: int) -> None:
+        entries = self._unpublished[stream_id]
+        start_index = self._cuts.counts.get(stream_id, 0)
+        if self._listeners or entries:
+            for index in range(start_index, visible_count):
+                if entries and entries[0].index == index:
+                    entry = entries.popleft()
+                elif not self._listeners:
+                    continue
+                else:
+                    entry = self._read_recovered_entry(stream_id, index)
+                self._cuts.advance(stream_id, index + 1)
+                self._notify_listeners(entry)
+        if visible_count > start_index:
+            self._cuts.advance(stream_id, visible_count)
+        if not entries:
+            del self._unpublished[stream_id]
+
+    def _read_recovered_entry(self, stream_id: int, index: int) -> Entry:
+        """Read an entry that was synced shortly before the restart and was not then known to be committed."""
+        try:
+            return self.store.read_entry(stream_id, index)
+        except (OSError, UnavailableError) as error:
+            # Listeners would silently miss the entry. After a restart, recovery or repair deals with the damage.
+            raise SystemExit(f"entry {index} of stream {stream_id:016x} is unreadable: {error}") from error
+
+    def _notify_listeners(self, entry: Entry) -> None:
+        for listener in self._listeners:
+            try:
+                listener(entry)
+            except Exception:
+                logger.exception("log_listener_failed", stream=f"{entry.stream_id:016x}", index=entry.index)
+
+    def _acknowledge_entries(self, stream_id: int, committed_count: int) -> None:
+        appends = self._pending.get(stream_id)
+        kind = get_stream_kind(stream_id)
+        byte_counter, latency_histogram = self._metrics[kind]
+        while appends and appends[0].entry_index < committed_count:
+            index, payload_bytes, started_s, future = appends.popleft()
+            self._pending_bytes[kind] -= payload_bytes
+            byte_counter.inc(payload_bytes)
+            latency_histogram.observe(time.monotonic() - started_s)
+            if not future.done():
+                future.set_result(EntryId(stream_id, index))
+
+    def _expire_appends(self, started_before_s: float) -> None:
+        for stream_id, appends in list(self._pending.items()):
+            while appends and appends[0].started_s <= started_before_s:
+                _, payload_bytes, _, future = appends.popleft()
+                self._pending_bytes[get_stream_kind(stream_id)] -= payload_bytes
+                if not future.done():
+                    future.set_exception(UnavailableError(f"log node {self.core.name} got no second fsync in time"))
+            if not appends:
+                del self._pending[stream_id]
+
+    def _serve_fetch(self, request: LogFetch) -> None:
+        """Runs on a reader thread."""
+        name, stream_id = self.core.name, request.stream_id
+        response: LogEntries | LogSegmentOffer
+        try:
+            segment = self.store.find_segment(stream_id, request.start_index)
+            is_raw = segment.format == SegmentFormat.RAW
+            if (segment.is_archived or not is_raw) and segment.first_index == request.start_index:
+                response = LogSegmentOffer(name, segment)
+            else:
+                # Any read of a compacted segment decodes all of it, so fewer and larger responses are cheaper.
+                max_bytes = FETCH_BYTES if is_raw else 8 * FETCH_BYTES
+                entries = self.store.read_entries(stream_id, request.start_index, request.end_index, max_bytes)
+                response = LogEntries(name, stream_id, entries, True)
+        except (OSError, UnavailableError) as error:
+            logger.warning("log_fetch_failed", peer=request.sender, error=str(error))
+            response = LogEntries(name, stream_id, [], True)
+        self._loop.call_soon_threadsafe(self._send_message, request.sender, response)

@@ -1,0 +1,226 @@
+"""The raw segment file: consecutive entries of one stream.
+
+Each entry is one record: RECORD_HEADER, the header's checksum, the payload, and zeros up to a multiple of BLOCK_BYTES.
+No block is ever written twice, so a torn write cannot damage an entry that was synced before it.
+"""
+
+import errno
+import mmap
+import os
+import struct
+import threading
+from collections.abc import Sequence
+from enum import IntEnum
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from xxhash import xxh3_64, xxh3_64_intdigest
+
+from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.log.entries import MAX_PAYLOAD_BYTES, Entry
+from gridtwin.runtime.files import sync_directory
+
+RECORD_MAGIC = b"GTLE"
+RECORD_VERSION = 1
+RECORD_HEADER = struct.Struct("<4sH?xqIIIqqQ")
+HEADER_CHECKSUM = struct.Struct("<Q")
+HEADER_BYTES = RECORD_HEADER.size + HEADER_CHECKSUM.size
+BLOCK_BYTES = 4096
+REUSED_BUFFER_BYTES = 4 * 2**20
+
+_ZEROS = memoryview(bytes(BLOCK_BYTES))
+_thread_state = threading.local()
+
+
+class CorruptSegmentError(UnavailableError):
+    """Stored data is missing or fails its checksum. Another replica can answer, and this one repairs itself."""
+
+
+class RecordHeader(NamedTuple):
+    magic: bytes
+    version: int
+    starts_segment: bool
+    stream_id: int
+    entry_index: int
+    synced_count: int
+    """The stream's entries that were synced before this record's write began. It tells corruption from a torn tail."""
+    payload_bytes: int
+    min_event_us: int
+    max_event_us: int
+    payload_checksum: int
+
+
+class EntryLocation(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    offset: int
+    payload_bytes: int
+    min_event_us: int
+    max_event_us: int
+
+
+class SegmentFormat(IntEnum):
+    RAW = 0
+    COMPACTED = 1
+
+
+class Segment(msgspec.Struct, array_like=True):
+    """The index of one segment file. A segment's range of entries never changes once it is sealed."""
+
+    stream_id: int
+    first_index: int
+    locations: list[EntryLocation]
+    """Offsets and sizes refer to the raw format."""
+    file_bytes: int = 0
+    format: SegmentFormat = SegmentFormat.RAW
+    file_checksum: int | None = None
+    """Of a compacted or archived file, or of a raw file that cannot be compacted. Records have their own too."""
+    is_archived: bool = False
+
+    @property
+    def end_index(self) -> int:
+        return self.first_index + len(self.locations)
+
+    @property
+    def local_bytes(self) -> int:
+        return 0 if self.is_archived else self.file_bytes
+
+    @property
+    def suffix(self) -> str:
+        return ".seg" if self.format == SegmentFormat.RAW else ".parquet"
+
+    def __str__(self) -> str:
+        return f"{self.stream_id:016x}-{self.first_index:010d}"
+
+
+def get_record_bytes(payload_bytes: int) -> int:
+    return -(-(HEADER_BYTES + payload_bytes) // BLOCK_BYTES) * BLOCK_BYTES
+
+
+def encode_records(entries: Sequence[Entry], buffer: memoryview, file_offset: int) -> list[EntryLocation]:
+    """Write the records of `entries` to the start of `buffer`, which will be stored at `file_offset`."""
+    locations = []
+    start = 0
+    for entry in entries:
+        size = len(entry.payload)
+        header = RECORD_HEADER.pack(
+            RECORD_MAGIC,
+            RECORD_VERSION,
+            entry.starts_segment,
+            entry.stream_id,
+            entry.index,
+            entries[0].index,
+            size,
+            entry.min_event_us,
+            entry.max_event_us,
+            xxh3_64_intdigest(entry.payload),
+        )
+        payload_end, end = start + HEADER_BYTES + size, start + get_record_bytes(size)
+        buffer[start : start + HEADER_BYTES] = header + HEADER_CHECKSUM.pack(xxh3_64_intdigest(header))
+        buffer[start + HEADER_BYTES : payload_end] = entry.payload
+        buffer[payload_end:end] = _ZEROS[: end - payload_end]
+        locations.append(EntryLocation(file_offset + start, size, entry.min_event_us, entry.max_event_us))
+        start = end
+    return locations
+
+
+def decode_header(data: bytes, stream_id: int) -> RecordHeader | None:
+    """Return the header at the start of `data`, or None if it is not an intact header of `stream_id`."""
+    if len(data) < HEADER_BYTES or not data.startswith(RECORD_MAGIC):
+        return None
+    if HEADER_CHECKSUM.unpack_from(data, RECORD_HEADER.size)[0] != xxh3_64_intdigest(data[: RECORD_HEADER.size]):
+        return None
+    header = RecordHeader(*RECORD_HEADER.unpack_from(data))
+    if header.stream_id != stream_id:
+        return None
+    if header.version != RECORD_VERSION:
+        raise GridtwinError(f"log record has format version={header.version}; expected {RECORD_VERSION}")
+    return header if header.payload_bytes <= MAX_PAYLOAD_BYTES else None
+
+
+def read_record(descriptor: int, offset: int, stream_id: int, index: int) -> Entry | None:
+    """Return entry `index` from the record at `offset`, or None if that record is not intact."""
+    header = decode_header(os.pread(descriptor, HEADER_BYTES, offset), stream_id)
+    if header is None or header.entry_index != index:
+        return None
+    payload = os.pread(descriptor, header.payload_bytes, offset + HEADER_BYTES)
+    if xxh3_64_intdigest(payload) != header.payload_checksum:
+        return None
+    return Entry(stream_id, index, header.min_event_us, header.max_event_us, payload, header.starts_segment)
+
+
+def drop_cached_pages(descriptor: int) -> None:
+    """Make the next read come from the disk; after a failed fsync the page cache can hold data that the disk lacks."""
+    if hasattr(os, "posix_fadvise"):
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def compute_file_checksum(path: Path) -> int:
+    """Return the checksum of the file as it is on the disk."""
+    digest = xxh3_64()
+    with path.open("rb", buffering=0) as file:
+        drop_cached_pages(file.fileno())
+        while chunk := file.read(2**20):
+            digest.update(chunk)
+    return digest.intdigest()
+
+
+def recover_segment(path: Path, stream_id: int, first_index: int) -> tuple[Segment, bool]:
+    """Sync and index the intact prefix of the file at `path`, and return whether a synced record after it is lost."""
+    segment = Segment(stream_id, first_index, [])
+    with path.open("rb", buffering=0) as file:
+        descriptor = file.fileno()
+        os.fsync(descriptor)
+        drop_cached_pages(descriptor)
+        while (entry := read_record(descriptor, segment.file_bytes, stream_id, segment.end_index)) is not None:
+            size = len(entry.payload)
+            segment.locations.append(EntryLocation(segment.file_bytes, size, entry.min_event_us, entry.max_event_us))
+            segment.file_bytes += get_record_bytes(size)
+        for offset in range(segment.file_bytes, os.fstat(descriptor).st_size, BLOCK_BYTES):
+            header = decode_header(os.pread(descriptor, HEADER_BYTES, offset), stream_id)
+            if header is not None and header.synced_count > segment.end_index:
+                return segment, True
+    return segment, False
+
+
+def _get_aligned_buffer(size: int) -> memoryview:
+    if size > REUSED_BUFFER_BYTES:
+        return memoryview(mmap.mmap(-1, size))
+    if not hasattr(_thread_state, "buffer"):
+        _thread_state.buffer = memoryview(mmap.mmap(-1, REUSED_BUFFER_BYTES, flags=mmap.MAP_PRIVATE))
+    buffer: memoryview = _thread_state.buffer
+    return buffer[:size]
+
+
+class SegmentWriter:
+    """Creates a segment file and appends to it with synchronous writes that bypass the page cache."""
+
+    def __init__(self, path: Path, segment: Segment) -> None:
+        self.segment = segment
+        flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_DSYNC
+        try:
+            self._descriptor = os.open(path, flags | getattr(os, "O_DIRECT", 0), 0o600)
+        except OSError as error:
+            if error.errno != errno.EINVAL:
+                raise
+            # The file system does not support O_DIRECT.
+            self._descriptor = os.open(path, flags, 0o600)
+        try:
+            sync_directory(path.parent)
+        except OSError:
+            self.close()
+            raise
+
+    def write_entries(self, entries: Sequence[Entry]) -> None:
+        """Return when `entries` are synced. After an OSError the writer must be closed."""
+        segment = self.segment
+        size = sum(get_record_bytes(len(entry.payload)) for entry in entries)
+        buffer = _get_aligned_buffer(size)
+        locations = encode_records(entries, buffer, segment.file_bytes)
+        written_bytes = os.pwrite(self._descriptor, buffer, segment.file_bytes)
+        if written_bytes != size:
+            raise OSError(errno.ENOSPC, f"wrote {written_bytes} of {size} bytes to segment {segment}")
+        segment.locations.extend(locations)
+        segment.file_bytes += size
+
+    def close(self) -> None:
+        os.close(self._descriptor)

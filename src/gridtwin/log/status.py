@@ -1,0 +1,76 @@
+"""The status that a log node reports to administrators."""
+
+import math
+import time
+
+import msgspec
+
+from gridtwin.log.replica import Replica
+
+
+class GetLogStatus(msgspec.Struct):
+    pass
+
+
+class PeerStatus(msgspec.Struct):
+    name: str
+    contact_age_s: float | None
+    missing_entry_count: int
+    """Entries that the reporting replica has synced and this peer has not."""
+
+
+class LogNodeStatus(msgspec.Struct):
+    state: str
+    """spare, starting, recovering (not in good standing), catching_up, serving or draining."""
+    shard: int | None = None
+    epoch: int = 0
+    peers: list[PeerStatus] = []
+    complete_age_s: float | None = None
+    missing_entry_count: int = 0
+    """Entries that a peer has synced and this replica has not."""
+    stream_count: int = 0
+    data_bytes: int = 0
+    disk_state: str = "normal"
+    damaged_segment_count: int = 0
+
+
+def _get_age_s(time_s: float) -> float | None:
+    return round(time.monotonic() - time_s, 3) if math.isfinite(time_s) else None
+
+
+def count_missing_entries(replica: Replica) -> int:
+    return sum(
+        max(stream.durable_count, stream.committed_count, *stream.peer_counts.values()) - stream.durable_count
+        for stream in replica.core.unsettled_streams.values()
+    )
+
+
+def describe_replica(replica: Replica) -> LogNodeStatus:
+    core = replica.core
+    if core.is_draining:
+        state = "draining"
+    elif not core.is_in_standing:
+        state = "recovering"
+    else:
+        state = "serving" if replica.is_complete(core.limits.contact_timeout_s) else "catching_up"
+    streams = core.streams.values()
+    peers = [
+        PeerStatus(
+            name,
+            _get_age_s(peer.contact_s),
+            sum(max(0, stream.durable_count - stream.peer_counts.get(name, 0)) for stream in streams),
+        )
+        for name, peer in core.peers.items()
+    ]
+    return LogNodeStatus(
+        state=state,
+        shard=replica.shard,
+        epoch=core.membership.epoch,
+        peers=peers,
+        complete_age_s=_get_age_s(core.live_completeness.complete_s),
+        missing_entry_count=count_missing_entries(replica),
+        stream_count=len(streams),
+        data_bytes=replica.store.get_used_bytes(),
+        disk_state=core.disk_state.name.lower(),
+        damaged_segment_count=len(replica.store.damaged_segments),
+    )

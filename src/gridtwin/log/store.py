@@ -1,0 +1,334 @@
+"""A replica's entries on disk.
+
+open/<stream>-<first index>.seg           being written, or not yet in the catalog; scanned at a restart
+sealed/<kind>/<stream>/<segment>.seg      immutable and indexed by the catalog
+sealed/<kind>/<stream>/<segment>.parquet  the same after compaction
+damaged/                                  copies of files that recovery could not use completely
+"""
+
+import os
+import re
+import shutil
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Protocol
+
+import structlog
+from msgspec.structs import replace
+
+from gridtwin.errors import UnavailableError
+from gridtwin.log.archive import Archive
+from gridtwin.log.catalog import Catalog
+from gridtwin.log.entries import Entry, get_stream_kind
+from gridtwin.log.segment import (
+    CorruptSegmentError,
+    Segment,
+    SegmentFormat,
+    SegmentWriter,
+    compute_file_checksum,
+    read_record,
+    recover_segment,
+)
+from gridtwin.runtime.files import sync_directory
+
+logger = structlog.get_logger()
+_OPEN_NAME = re.compile(r"([0-7][0-9a-f]{15})-(\d{10})\.seg")
+
+
+class SegmentCodec(Protocol):
+    """Converts segments of readings to and from a smaller format. Only the codec interprets payloads."""
+
+    async def compact_segment(self, segment: Segment, raw_path: Path, output_path: Path) -> None:
+        """Write the compacted form of `segment`, or raise InvalidInputError if its payloads cannot be compacted."""
+        ...
+
+    def expand_segment(self, path: Path, indexes: Sequence[int], areas: Sequence[int] | None) -> Iterator[bytes]:
+        """Yield payloads that are equivalent, for `areas`, to the entries at the increasing `indexes`.
+
+        Raises CorruptSegmentError if the file is damaged.
+        """
+        ...
+
+
+class SegmentStore:
+    """Blocking and thread-safe, provided that the writes of one stream do not overlap."""
+
+    def __init__(self, directory: Path, codec: SegmentCodec | None = None, archive: Archive | None = None) -> None:
+        self.directory = directory
+        self.codec = codec
+        self.archive = archive
+        self.temporary_directory = directory / "temporary"
+        self.damaged_segments: set[tuple[int, int]] = set()
+        """(stream_id, first_index) of the segments that failed a read and await repair."""
+        shutil.rmtree(self.temporary_directory, ignore_errors=True)
+        for path in (directory / "open", self.temporary_directory):
+            path.mkdir(parents=True, exist_ok=True)
+        self.catalog = Catalog(directory / "catalog.sqlite")
+        for path in (directory, directory.parent):
+            sync_directory(path)
+        self._lock = threading.Lock()
+        self._replacement_lock = threading.RLock()
+        self._open_segments: dict[int, list[Segment]] = {}
+        self._writers: dict[int, SegmentWriter] = {}
+        self._sealed_bytes = 0
+
+    def recover(self, report_damage: Callable[[], None]) -> dict[int, tuple[int, int]]:
+        """Index the open files and return each stream's durable and committed count.
+
+        `report_damage` is called before anything is changed if entries that had been synced are lost.
+        """
+        rows = self.catalog.list_streams()
+        self._sealed_bytes = sum(row.local_bytes for row in rows)
+        counts = {row.stream_id: row.sealed_count for row in rows}
+        matches = map(_OPEN_NAME.fullmatch, os.listdir(self.directory / "open"))
+        keys = sorted((int(match[1], 16), int(match[2])) for match in matches if match)
+        for position, (stream_id, first_index) in enumerate(keys):
+            path = self._get_open_path(Segment(stream_id, first_index, []))
+            count = counts.get(stream_id, 0)
+            if first_index < count:
+                self._move_to_sealed(Segment(stream_id, first_index, []))
+                continue
+            segment, is_damaged = recover_segment(path, stream_id, first_index)
+            if keys[position + 1 : position + 2] and keys[position + 1][0] == stream_id:
+                # Records from a write that reported a failure were stored again in the next file.
+                del segment.locations[keys[position + 1][1] - first_index :]
+            if is_damaged or first_index > count:
+                logger.error("log_segment_damaged", segment=str(segment), intact_count=len(segment.locations))
+                report_damage()
+                (self.directory / "damaged").mkdir(exist_ok=True)
+                os.link(path, self.directory / "damaged" / f"{segment}-{time.time_ns()}.seg")
+            if first_index > count or not segment.locations:
+                path.unlink()
+                continue
+            self._open_segments.setdefault(stream_id, []).append(segment)
+            counts[stream_id] = segment.end_index
+        sync_directory(self.directory / "open")
+        committed_counts = {row.stream_id: row.committed_count for row in rows}
+        return {stream_id: (count, committed_counts.get(stream_id, 0)) for stream_id, count in counts.items()}
+
+    def close(self) -> None:
+        for stream_id in list(self._writers):
+            self.close_segment(stream_id)
+        self.catalog.close()
+
+    def get_used_bytes(self) -> int:
+        with self._lock:
+            open_bytes = sum(segment.file_bytes for items in self._open_segments.values() for segment in items)
+            return self._sealed_bytes + open_bytes
+
+    def write_entries(self, entries: Sequence[Entry]) -> None:
+        """Append and sync consecutive entries, of which only the first may start a segment."""
+        stream_id = entries[0].stream_id
+        if entries[0].starts_segment:
+            self.close_segment(stream_id)
+        try:
+            writer = self._writers.get(stream_id)
+            if writer is None:
+                segment = Segment(stream_id, entries[0].index, [])
+                writer = SegmentWriter(self._get_open_path(segment), segment)
+                with self._lock:
+                    self._writers[stream_id] = writer
+                    self._open_segments.setdefault(stream_id, []).append(segment)
+            writer.write_entries(entries)
+        except OSError:
+            self.close_segment(stream_id)
+            raise
+
+    def close_segment(self, stream_id: int) -> None:
+        """End the segment that is being written for `stream_id`, if any, so that it can be sealed."""
+        with self._lock:
+            writer = self._writers.pop(stream_id, None)
+            if writer is not None and not writer.segment.locations:
+                self._remove_open_segment(writer.segment)
+        if writer is not None:
+            writer.close()
+            if not writer.segment.locations:
+                self._get_open_path(writer.segment).unlink(missing_ok=True)
+
+    def seal_segments(self) -> None:
+        """Move every closed segment into the catalog."""
+        with self._replacement_lock:
+            with self._lock:
+                active_ids = {id(writer.segment) for writer in self._writers.values()}
+                segments = [item for items in self._open_segments.values() for item in items]
+            for segment in segments:
+                if id(segment) not in active_ids:
+                    growth_bytes = self.catalog.store_segment(segment, time.time_ns() // 1000)
+                    with self._lock:
+                        self._sealed_bytes += growth_bytes
+                        self._remove_open_segment(segment)
+                    self._move_to_sealed(segment)
+
+    def install_segment(self, segment: Segment, source_path: Path | None) -> None:
+        """Store `segment` as a new form of a sealed segment, or as the next one of a stream without open segments.
+
+        `source_path` is its synced file, or None if that is in place or in the archive.
+        """
+        path = self.get_sealed_path(segment)
+        with self._replacement_lock:
+            previous = self.catalog.find_segment(segment.stream_id, segment.first_index)
+            if source_path is not None:
+                path.parent.mkdir(parents=True, exist_ok=True)
+                source_path.replace(path)
+                for directory in path.parents[:4]:
+                    sync_directory(directory)
+            growth_bytes = self.catalog.store_segment(segment, time.time_ns() // 1000)
+            with self._lock:
+                self._sealed_bytes += growth_bytes
+            self.damaged_segments.discard((segment.stream_id, segment.first_index))
+            if previous is not None and (segment.is_archived or previous.format != segment.format):
+                self.get_sealed_path(previous).unlink(missing_ok=True)
+
+    def find_segment(self, stream_id: int, index: int) -> Segment:
+        with self._lock:
+            open_segments = list(self._open_segments.get(stream_id, ()))
+        for segment in open_segments:
+            if segment.first_index <= index < segment.end_index:
+                return segment
+        sealed_segment = self.catalog.find_segment(stream_id, index)
+        if sealed_segment is None:
+            raise UnavailableError(f"this replica does not have entry {index} of stream {stream_id:016x}")
+        return sealed_segment
+
+    def read_entries(self, stream_id: int, start_index: int, end_index: int, max_bytes: int) -> list[Entry]:
+        """Return entries from `start_index` on: at least one, from one segment, and little more than `max_bytes`."""
+        segment = self.find_segment(stream_id, start_index)
+        stop_index, size = start_index, 0
+        while stop_index < min(end_index, segment.end_index) and size < max_bytes:
+            size += segment.locations[stop_index - segment.first_index].payload_bytes + 256
+            stop_index += 1
+        return list(self.read_segment(segment, range(start_index, stop_index)))
+
+    def read_entry(self, stream_id: int, index: int) -> Entry:
+        return self.read_entries(stream_id, index, index + 1, 1)[0]
+
+    def scan_entries(
+        self, start_us: int, end_us: int, counts: Mapping[int, int], areas: Sequence[int] | None
+    ) -> Iterator[Entry]:
+        """Yield the entries below `counts` whose event time bounds overlap [start_us, end_us]."""
+        # Open segments are listed first, so that one that is sealed meanwhile is still found.
+        with self._lock:
+            keys = {(item.stream_id, item.first_index) for items in self._open_segments.values() for item in items}
+        keys.update(self.catalog.find_overlapping_segments(start_us, end_us))
+        for stream_id, first_index in sorted(keys):
+            entry_count = counts.get(stream_id, 0) - first_index
+            if entry_count > 0:
+                segment = self.find_segment(stream_id, first_index)
+                indexes = [
+                    index
+                    for index, location in enumerate(segment.locations[:entry_count], first_index)
+                    if location.min_event_us <= end_us and location.max_event_us >= start_us
+                ]
+                if indexes:
+                    yield from self.read_segment(segment, indexes, areas)
+
+    def read_segment(
+        self, segment: Segment, indexes: Sequence[int], areas: Sequence[int] | None = None
+    ) -> Iterator[Entry]:
+        read_count = 0
+        while True:
+            try:
+                for entry in self._read_file(segment, indexes[read_count:], areas):
+                    read_count += 1
+                    yield entry
+                return
+            except (OSError, CorruptSegmentError) as error:
+                with self._replacement_lock:
+                    current = self.find_segment(segment.stream_id, segment.first_index)
+                if current == segment:
+                    self.damaged_segments.add((segment.stream_id, segment.first_index))
+                    raise CorruptSegmentError(f"segment {segment} is unreadable: {error}") from error
+                # The segment was compacted, archived or repaired during the read.
+                segment = current
+
+    def verify_file(self, segment: Segment) -> None:
+        """Read the local, sealed `segment` from the disk, and raise CorruptSegmentError if it is damaged."""
+        path = self.get_sealed_path(segment)
+        try:
+            if segment.file_checksum is None:
+                is_intact = (
+                    recover_segment(path, segment.stream_id, segment.first_index)[0].end_index >= segment.end_index
+                )
+            else:
+                is_intact = compute_file_checksum(path) == segment.file_checksum
+        except OSError:
+            is_intact = False
+        with self._replacement_lock:
+            if not is_intact and self.find_segment(segment.stream_id, segment.first_index) == segment:
+                self.damaged_segments.add((segment.stream_id, segment.first_index))
+                raise CorruptSegmentError(f"segment {segment} is unreadable or fails its checksum")
+
+    def keep_raw_segment(self, segment: Segment) -> None:
+        """Exclude the sealed, raw `segment` from compaction."""
+        self._replace_segment(segment, self._add_file_checksum(segment))
+
+    def archive_segment(self, segment: Segment) -> None:
+        """Move the local, sealed `segment` to the archive."""
+        assert self.archive is not None
+        archived = replace(self._add_file_checksum(segment), is_archived=True)
+        self.archive.store_segment(archived, self.get_sealed_path(segment))
+        self._replace_segment(segment, archived)
+
+    def _add_file_checksum(self, segment: Segment) -> Segment:
+        self.verify_file(segment)
+        if segment.file_checksum is not None:
+            return segment
+        path = self.get_sealed_path(segment)
+        return replace(segment, file_checksum=compute_file_checksum(path), file_bytes=path.stat().st_size)
+
+    def _replace_segment(self, expected: Segment, segment: Segment) -> None:
+        with self._replacement_lock:
+            if self.find_segment(segment.stream_id, segment.first_index) == expected:
+                self.install_segment(segment, None)
+
+    def get_sealed_path(self, segment: Segment) -> Path:
+        kind_name = get_stream_kind(segment.stream_id).name.lower()
+        return self.directory / "sealed" / kind_name / f"{segment.stream_id:016x}" / f"{segment}{segment.suffix}"
+
+    def locate_file(self, segment: Segment) -> Path:
+        """Return a local path of the sealed `segment`, downloading it from the archive if necessary."""
+        if not segment.is_archived:
+            return self.get_sealed_path(segment)
+        if self.archive is None:
+            raise UnavailableError(f"segment {segment} is archived, but log.archive is not configured")
+        return self.archive.fetch_segment(segment)
+
+    def _read_file(self, segment: Segment, indexes: Sequence[int], areas: Sequence[int] | None) -> Iterator[Entry]:
+        if segment.format == SegmentFormat.COMPACTED:
+            if self.codec is None:
+                raise UnavailableError(f"segment {segment} is compacted, but this replica has no codec")
+            payloads = self.codec.expand_segment(self.locate_file(segment), indexes, areas)
+            for index, payload in zip(indexes, payloads, strict=True):
+                location = segment.locations[index - segment.first_index]
+                is_first = index == segment.first_index
+                yield Entry(segment.stream_id, index, location.min_event_us, location.max_event_us, payload, is_first)
+            return
+        try:
+            descriptor = os.open(self._get_open_path(segment), os.O_RDONLY)
+        except FileNotFoundError:
+            descriptor = os.open(self.locate_file(segment), os.O_RDONLY)
+        try:
+            for index in indexes:
+                offset = segment.locations[index - segment.first_index].offset
+                entry = read_record(descriptor, offset, segment.stream_id, index)
+                if entry is None:
+                    raise CorruptSegmentError(f"entry {index} at offset {offset} fails its checksum")
+                yield entry
+        finally:
+            os.close(descriptor)
+
+    def _get_open_path(self, segment: Segment) -> Path:
+        return self.directory / "open" / f"{segment}.seg"
+
+    def _move_to_sealed(self, segment: Segment) -> None:
+        path = self.get_sealed_path(segment)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        self._get_open_path(segment).replace(path)
+
+    def _remove_open_segment(self, segment: Segment) -> None:
+        segments = self._open_segments[segment.stream_id]
+        segments[:] = [item for item in segments if item is not segment]
+        if not segments:
+            del self._open_segments[segment.stream_id]

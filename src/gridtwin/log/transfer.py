@@ -1,0 +1,187 @@
+"""Copies sealed segments between replicas: to repair one, to catch up, or to avoid compacting it again."""
+
+import asyncio
+import os
+import time
+import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import msgspec
+import structlog
+
+from gridtwin.errors import UnavailableError
+from gridtwin.log import metrics
+from gridtwin.log.entries import Entry
+from gridtwin.log.messages import LogSegmentOffer
+from gridtwin.log.replica import Replica
+from gridtwin.log.segment import Segment, SegmentFormat, SegmentWriter, compute_file_checksum
+from gridtwin.protocol.rpc import RpcServer
+
+CHANNEL = "log-transfer"
+CHUNK_BYTES = 2**20
+REPAIR_BYTES = 8 * 2**20
+TIMEOUT_S = 30.0
+DESCRIBE_TIMEOUT_S = 5.0
+PAUSE_FRACTION = 1.0
+"""A copy pauses for this fraction of each chunk's duration, leaving bandwidth for appends."""
+MAX_INSTALLATION_COUNT = 2
+
+logger = structlog.get_logger()
+
+
+class DescribeSegment(msgspec.Struct, array_like=True):
+    stream_id: int
+    index: int
+
+
+class ReadSegmentFile(msgspec.Struct, array_like=True):
+    stream_id: int
+    first_index: int
+    offset: int
+
+
+class ReadSegmentEntries(msgspec.Struct, array_like=True):
+    stream_id: int
+    start_index: int
+    end_index: int
+
+
+class SegmentTransfer:
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+        self._store = replica.store
+        self._offers: asyncio.Queue[LogSegmentOffer] = asyncio.Queue(4 * MAX_INSTALLATION_COUNT)
+
+    def register_handlers(self, server: RpcServer) -> None:
+        store = self._store
+        server.register(LogSegmentOffer, self._handle_offer)
+        server.register(DescribeSegment, lambda item: asyncio.to_thread(store.find_segment, item.stream_id, item.index))
+        server.register(ReadSegmentFile, lambda request: asyncio.to_thread(self._read_chunk, request))
+        server.register(
+            ReadSegmentEntries,
+            lambda item: asyncio.to_thread(
+                store.read_entries, item.stream_id, item.start_index, item.end_index, REPAIR_BYTES
+            ),
+        )
+
+    async def run(self) -> None:
+        await asyncio.gather(*(self._install_offers() for _ in range(MAX_INSTALLATION_COUNT)))
+
+    @contextmanager
+    def create_temporary_path(self) -> Iterator[Path]:
+        path = self._store.temporary_directory / uuid.uuid4().hex
+        try:
+            yield path
+        finally:
+            path.unlink(missing_ok=True)
+
+    async def has_same_segment(self, peer_name: str, segment: Segment) -> bool:
+        return await self._find_same_segment(peer_name, segment) is not None
+
+    async def copy_compacted_segment(self, segment: Segment) -> bool:
+        """Replace the sealed `segment` with a peer's compacted file of the same entries, if there is one."""
+        for status in self._replica.core.get_current_statuses(time.monotonic()):
+            other = await self._find_same_segment(status.sender, segment)
+            if other is not None and other.format == SegmentFormat.COMPACTED:
+                try:
+                    await self._copy_file(status.sender, other)
+                except UnavailableError as error:
+                    logger.info("log_segment_copy_failed", segment=str(segment), peer=status.sender, error=str(error))
+                else:
+                    return True
+        return False
+
+    async def repair_segment(self, segment: Segment) -> None:
+        """Replace the damaged, sealed `segment`. Each part of it may come from a different peer."""
+        if segment.format == SegmentFormat.COMPACTED and await self.copy_compacted_segment(segment):
+            return
+        repaired = Segment(segment.stream_id, segment.first_index, [])
+        with self.create_temporary_path() as path:
+            writer = await asyncio.to_thread(SegmentWriter, path, repaired)
+            try:
+                while repaired.end_index < segment.end_index:
+                    entries = await self._fetch_entries(segment, repaired.end_index)
+                    await asyncio.to_thread(writer.write_entries, entries)
+            finally:
+                writer.close()
+            await asyncio.to_thread(self._store.install_segment, repaired, path)
+
+    async def _find_same_segment(self, peer_name: str, segment: Segment) -> Segment | None:
+        request = DescribeSegment(segment.stream_id, segment.first_index)
+        try:
+            other = await self._replica.get_peer_client(peer_name, CHANNEL).call(request, Segment, DESCRIBE_TIMEOUT_S)
+        except UnavailableError:
+            return None
+        return other if (other.first_index, other.end_index) == (segment.first_index, segment.end_index) else None
+
+    async def _fetch_entries(self, segment: Segment, start_index: int) -> list[Entry]:
+        # If a range fails everywhere, each of its entries can still be intact on some replica, this one included.
+        for end_index in (segment.end_index, start_index + 1):
+            request = ReadSegmentEntries(segment.stream_id, start_index, end_index)
+            for status in self._replica.core.get_current_statuses(time.monotonic()):
+                try:
+                    return await self._replica.get_peer_client(status.sender, CHANNEL).call(
+                        request, list[Entry], TIMEOUT_S
+                    )
+                except UnavailableError as error:
+                    logger.debug("log_repair_read_failed", segment=str(segment), peer=status.sender, error=str(error))
+        return [await asyncio.to_thread(self._store.read_entry, segment.stream_id, start_index)]
+
+    def _handle_offer(self, offer: LogSegmentOffer) -> None:
+        segment = offer.segment
+        if not self._offers.full() and self._replica.core.begin_install(
+            segment.stream_id, segment.first_index, time.monotonic()
+        ):
+            self._offers.put_nowait(offer)
+
+    async def _install_offers(self) -> None:
+        while True:
+            offer = await self._offers.get()
+            segment = offer.segment
+            try:
+                # The catalog must have the stream's earlier segments first, or a restart would skip their files.
+                self._replica.writer.close_segment(segment.stream_id)
+                await asyncio.to_thread(self._store.seal_segments)
+                await self._copy_file(offer.sender, segment)
+                self._replica.handle_installed(segment.stream_id, segment.end_index)
+            except (OSError, UnavailableError) as error:
+                logger.warning("log_segment_install_failed", segment=str(segment), peer=offer.sender, error=str(error))
+                await asyncio.sleep(1.0)
+                self._replica.core.streams[segment.stream_id].failed_source = offer.sender
+                self._replica.handle_installed(segment.stream_id, segment.first_index)
+
+    async def _copy_file(self, peer_name: str, segment: Segment) -> None:
+        store = self._store
+        is_damaged = (segment.stream_id, segment.first_index) in store.damaged_segments
+        can_share = segment.is_archived and not is_damaged
+        if can_share and store.archive is not None and await asyncio.to_thread(store.archive.has_segment, segment):
+            await asyncio.to_thread(store.install_segment, segment, None)
+            return
+        client = self._replica.get_peer_client(peer_name, CHANNEL)
+        with self.create_temporary_path() as path:
+            with await asyncio.to_thread(path.open, "wb", 0) as file:
+                while (offset := file.tell()) < segment.file_bytes:
+                    start_s = time.monotonic()
+                    request = ReadSegmentFile(segment.stream_id, segment.first_index, offset)
+                    chunk = await client.call(request, bytes, TIMEOUT_S)
+                    if not chunk:
+                        break
+                    await asyncio.to_thread(file.write, chunk)
+                    await asyncio.to_thread(os.fsync, file.fileno())
+                    await asyncio.sleep(min(0.1, PAUSE_FRACTION * (time.monotonic() - start_s)))
+            if await asyncio.to_thread(compute_file_checksum, path) != segment.file_checksum:
+                raise UnavailableError(f"the copy of segment {segment} from {peer_name} fails its checksum")
+            await asyncio.to_thread(store.install_segment, msgspec.structs.replace(segment, is_archived=False), path)
+        metrics.SEGMENT_OPERATIONS.labels("copy").inc()
+
+    def _read_chunk(self, request: ReadSegmentFile) -> bytes:
+        segment = self._store.find_segment(request.stream_id, request.first_index)
+        if request.offset == 0 and not segment.is_archived:
+            self._store.verify_file(segment)
+        try:
+            with self._store.locate_file(segment).open("rb") as file:
+                return os.pread(file.fileno(), CHUNK_BYTES, request.offset)
+        except OSError as error:
+            raise UnavailableError(f"segment {segment} is unreadable: {error}") from error

@@ -1,0 +1,119 @@
+"""Runs a replica's synchronous writes in threads, one write for each stream at a time."""
+
+import asyncio
+import math
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from queue import SimpleQueue
+
+import structlog
+
+from gridtwin.log import metrics
+from gridtwin.log.entries import Entry, StreamKind
+from gridtwin.log.segment import REUSED_BUFFER_BYTES, get_record_bytes
+from gridtwin.log.store import SegmentStore
+
+THREAD_COUNTS = {StreamKind.LIVE: 4, StreamKind.REPLAY: 2, StreamKind.BLOB: 4, StreamKind.CHECKPOINT: 1}
+
+logger = structlog.get_logger()
+
+
+@dataclass(slots=True)
+class _StreamQueue:
+    entries: deque[Entry] = field(default_factory=deque)
+    is_writing: bool = False
+    written_s: float = 0.0
+
+
+class DiskWriter:
+    """Entries that arrive during a write share the next one. Each kind has its own threads."""
+
+    def __init__(
+        self,
+        store: SegmentStore,
+        handle_synced: Callable[[int, int, int], None],
+        handle_failure: Callable[[int], None],
+    ) -> None:
+        """`handle_synced` gets the stream, its durable count and the payload bytes written."""
+        self._store = store
+        self._handle_synced = handle_synced
+        self._handle_failure = handle_failure
+        self._loop = asyncio.get_running_loop()
+        self._streams: dict[int, _StreamQueue] = {}
+        self._jobs: dict[StreamKind, SimpleQueue[list[Entry] | None]] = {kind: SimpleQueue() for kind in StreamKind}
+        self._is_closed = False
+        self._threads = [
+            threading.Thread(target=self._run_thread, args=(self._jobs[kind],), name="log-writer", daemon=True)
+            for kind, count in THREAD_COUNTS.items()
+            for _ in range(count)
+        ]
+        for thread in self._threads:
+            thread.start()
+
+    def write_entry(self, entry: Entry) -> None:
+        queue = self._streams.get(entry.stream_id)
+        if queue is None:
+            queue = self._streams[entry.stream_id] = _StreamQueue()
+        queue.entries.append(entry)
+        if not queue.is_writing:
+            self._start_write(queue)
+
+    def close_idle_segments(self, idle_s: float) -> None:
+        for stream_id, queue in list(self._streams.items()):
+            if time.monotonic() - queue.written_s >= idle_s:
+                self.close_segment(stream_id)
+
+    def close_segment(self, stream_id: int) -> None:
+        """End the stream's open segment, unless a write is in progress."""
+        if stream_id in self._streams and not self._streams[stream_id].is_writing:
+            del self._streams[stream_id]
+            self._store.close_segment(stream_id)
+
+    def close(self) -> None:
+        """Drop the queued entries and wait for the writes in progress."""
+        self._is_closed = True
+        for kind, count in THREAD_COUNTS.items():
+            for _ in range(count):
+                self._jobs[kind].put(None)
+        for thread in self._threads:
+            thread.join()
+
+    def _start_write(self, queue: _StreamQueue) -> None:
+        entries = [queue.entries.popleft()]
+        size = get_record_bytes(len(entries[0].payload))
+        while queue.entries and not queue.entries[0].starts_segment:
+            size += get_record_bytes(len(queue.entries[0].payload))
+            if size > REUSED_BUFFER_BYTES:
+                break
+            entries.append(queue.entries.popleft())
+        queue.is_writing, queue.written_s = True, math.inf
+        self._jobs[entries[0].kind].put(entries)
+
+    def _run_thread(self, jobs: SimpleQueue[list[Entry] | None]) -> None:
+        while (entries := jobs.get()) is not None:
+            failure = None
+            try:
+                self._store.write_entries(entries)
+            except Exception as error:
+                failure = error
+            self._loop.call_soon_threadsafe(self._finish_write, entries, failure)
+            del entries
+
+    def _finish_write(self, entries: list[Entry], failure: Exception | None) -> None:
+        if self._is_closed:
+            return
+        stream_id = entries[0].stream_id
+        queue = self._streams[stream_id]
+        queue.is_writing, queue.written_s = False, time.monotonic()
+        if failure is not None:
+            logger.error("log_write_failed", stream=f"{stream_id:016x}", index=entries[0].index, error=repr(failure))
+            metrics.WRITE_FAILURES.inc()
+            queue.entries.clear()
+            self._handle_failure(stream_id)
+            return
+        if queue.entries:
+            self._start_write(queue)
+        self._handle_synced(stream_id, entries[-1].index + 1, sum(len(entry.payload) for entry in entries))
