@@ -131,8 +131,7 @@ class Subscription:
         if not self._tasks:
             raise GridtwinError("the subscription is not started; use it in an `async with` statement")
         while True:
-            if self._error is not None:
-                raise self._error
+            self.raise_if_failed()
             min_version = max(self._yielded_version + 1, self._transport.highest_version)
             if self.latest is not None and self.latest.version >= min_version:
                 self._yielded_version = self._transport.highest_version = self.latest.version
@@ -143,6 +142,11 @@ class Subscription:
     def is_stale(self, area: int | None = None) -> bool:
         """Return whether `area`, or by default the whole subscription, must be shown as stale now."""
         return self.latest is None or self.latest.is_stale(area)
+
+    def raise_if_failed(self) -> None:
+        """Raise the error that ended the subscription, for a consumer that polls `latest` instead of iterating."""
+        if self._error is not None:
+            raise self._error
 
     def _record_failure(self, task: asyncio.Task[None]) -> None:
         if not task.cancelled():

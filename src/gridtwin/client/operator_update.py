@@ -44,11 +44,11 @@ class EncodedKeyframe:
     """A keyframe that is decoded on first use and then shared by the updates that refer to it."""
 
     def __init__(self, data: bytes) -> None:
-        self._data = data
+        self.data = data
 
     @cached_property
     def decoded(self) -> codec.Keyframe:
-        return codec.decode_keyframe(self._data)
+        return codec.decode_keyframe(self.data)
 
 
 class Update:
@@ -65,15 +65,15 @@ class Update:
         self.as_of_us = as_of_us
         self.claim = claim
         self.areas = list(encoded_areas)
-        self._encoded_areas = encoded_areas
+        self.encoded_areas = encoded_areas
         self._states: dict[int, State] = {}
 
     def get_state(self, area: int) -> State:
         """Return the area's values and labels as published, which hold at `as_of_us`."""
         if area not in self._states:
-            if area not in self._encoded_areas:
+            if area not in self.encoded_areas:
                 raise NotFoundError(f"area={area} is not subscribed")
-            keyframe, delta = self._encoded_areas[area]
+            keyframe, delta = self.encoded_areas[area]
             self._states[area] = codec.decode_state(keyframe.decoded, bytes(delta))
         return self._states[area]
 
