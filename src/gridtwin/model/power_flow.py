@@ -95,7 +95,7 @@ def solve_power_flow(
     capacity_mw = np.clip(generators.max_p_mw, 1e-3, 1e5) * is_regulating
     bus_capacity_mw = np.bincount(generator_bus, capacity_mw, bus_count).astype(np.float64)
     bus_capacity_mw[buses.is_slack & (bus_capacity_mw == 0)] = 1.0
-    node_capacity_mw = np.bincount(bus_node, bus_capacity_mw, node_count)
+    node_capacity_mw = np.bincount(bus_node, bus_capacity_mw, node_count).astype(np.float64)
     setpoint = np.full(node_count, np.nan)
     setpoint[bus_node[buses.is_slack]] = np.where(buses.voltage_pu > 0, buses.voltage_pu, 1)[buses.is_slack]
     setpoint[bus_node[generator_bus[is_regulating]]] = generators.voltage_setpoint_pu[is_regulating]

@@ -192,7 +192,7 @@ def _solve_base_case(grid: Grid, topology: Topology, random: np.random.Generator
         buses=replace(
             buses,
             shunt_susceptance_pu=susceptance + 0.0,
-            voltage_pu=np.round(np.abs(flow.voltage_pu), 4),
+            voltage_pu=np.abs(flow.voltage_pu).round(4),
             angle_deg=np.round(np.angle(flow.voltage_pu, deg=True), 3) + 0.0,
         ),
         branches=replace(grid.branches, rating_mva=np.maximum(rating_mva, _MIN_RATING_MVA[topology.branch_role])),

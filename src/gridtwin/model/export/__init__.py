@@ -1,0 +1,56 @@
+"""Encoding of a labelled state as JSON, Arrow, CSV, Parquet or a MATPOWER case (docs/models.md)."""
+
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+from gridtwin.errors import InvalidInputError
+from gridtwin.model.export.json_state import JsonEncoder
+from gridtwin.model.export.matpower import encode_matpower
+from gridtwin.model.state import State
+from gridtwin.model.system import System
+from gridtwin.model.times import format_time
+
+MEDIA_TYPES = {
+    "json": "application/json",
+    "arrow": "application/vnd.apache.arrow.file",
+    "csv": "text/csv",
+    "parquet": "application/vnd.apache.parquet",
+    "matpower": "text/plain",
+}
+FILE_EXTENSIONS = {"json": ".json", "arrow": ".arrow", "csv": ".csv", "parquet": ".parquet", "matpower": ".m"}
+
+
+def get_file_format(path: Path) -> str:
+    """Return the format that the extension of `path` names; JSON if it has none."""
+    for file_format, extension in FILE_EXTENSIONS.items():
+        if (path.suffix.lower() or ".json") == extension:
+            return file_format
+    raise InvalidInputError(
+        f"output={str(path)!r} has an unknown extension; expected one of {', '.join(FILE_EXTENSIONS.values())}"
+    )
+
+
+def create_header(version: int, as_of_us: int) -> dict[str, object]:
+    return {"version": version, "as_of": format_time(as_of_us)}
+
+
+def export_state(
+    system: System,
+    state: State,
+    areas: Sequence[int] | None,
+    version: int,
+    as_of_us: int,
+    file_format: str,
+    metadata: Mapping[str, str] | None = None,
+) -> bytes:
+    """Encode `state`, the concatenated states of `areas` (None for all). CSV has no field for `metadata`."""
+    if file_format not in MEDIA_TYPES:
+        raise InvalidInputError(f"format={file_format[:80]!r}; expected one of {', '.join(MEDIA_TYPES)}")
+    header = {**create_header(version, as_of_us), "model_hash": system.content_hash, **(metadata or {})}
+    if file_format == "json":
+        return JsonEncoder(system).encode(state, areas, header)
+    if file_format == "matpower":
+        return encode_matpower(system, state, areas, header)
+    from gridtwin.model.export import table  # Importing pyarrow is slow, and the text formats do not need it.
+
+    return table.encode_table(table.create_table(system, state, areas, version, as_of_us, metadata), file_format)

@@ -1,0 +1,132 @@
+"""A state as a MATPOWER case whose power flow solution is the estimate. Unknown values are NaN."""
+
+import re
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from gridtwin.arrays import FloatArray, RecordArray
+from gridtwin.errors import InvalidInputError
+from gridtwin.model.export.selection import get_names, round_sigmas, round_values, select_elements
+from gridtwin.model.grid import BranchKind, Grid
+from gridtwin.model.sensors import Position
+from gridtwin.model.state import Label, State
+from gridtwin.model.system import System
+from gridtwin.model.tables import select_rows
+
+COUPLER_REACTANCE_PU = 1e-7
+"""MATPOWER cannot solve a case with a zero impedance."""
+
+_PREAMBLE = """\
+function mpc = gridtwin_state
+% A state estimate by gridtwin. NaN is an unknown value.
+% PD and QD are each bus's estimated net load, including generation, so PG and QG are 0.
+% Columns of bus_label: VM VA PD QD BUS_TYPE. Columns of bus_sigma: VM VA PD QD.
+% Columns of branch_label: PF QF PT QT and the two of branch_end_status. Columns of branch_sigma: PF QF PT QT.
+% The label "model" marks the status of a branch end that has no breaker sensor.
+mpc.version = '2';
+"""
+
+
+def encode_matpower(system: System, state: State, areas: Sequence[int] | None, header: Mapping[str, object]) -> bytes:
+    area_count, grid = system.partition.area_count, system.grid
+    if areas is not None and sorted(areas) != list(range(area_count)):
+        raise InvalidInputError(f"format=matpower needs all {area_count} areas; {len(areas)} were selected")
+    bus_rows, branch_rows, breaker_rows = select_elements(system, state, areas)
+    bus_order, branch_order = bus_rows.system_index, branch_rows.system_index
+    buses, branches = select_rows(grid.buses, bus_order), select_rows(grid.branches, branch_order)
+    bus_cells, energized = state.buses[bus_rows.state_index], state.energized[bus_rows.state_index]
+    flow_cells = state.branches[branch_rows.state_index, :4]
+    voltage, angle, p_mw, q_mvar = _get_values(bus_cells).T
+    number = grid.buses.id + max(0, 1 - int(grid.buses.id.min()))
+
+    label_names = np.array([*get_names(Label), "model"], object)
+    end_status = np.column_stack([grid.branches.is_from_closed, grid.branches.is_to_closed]).astype(np.float64)
+    end_label = np.full(end_status.shape, len(label_names) - 1)
+    breakers = state.breakers[breaker_rows.state_index]
+    ends = system.breakers.branch_index[breaker_rows.system_index], system.breakers.side[breaker_rows.system_index]
+    end_status[ends] = np.where(breakers["label"] == Label.UNKNOWN, np.nan, breakers["position"] == Position.CLOSED)
+    end_label[ends] = breakers["label"]
+    status = np.where((end_status == 0).any(axis=1), 0, end_status.min(axis=1))
+    shunt = _compute_shunts(grid, end_status)[bus_order] * grid.base_mva
+
+    generators = grid.generators
+    is_source = grid.buses.is_slack.copy()
+    is_source[generators.bus_index[generators.is_in_service & ~np.isnan(generators.voltage_setpoint_pu)]] = True
+    is_source = is_source[bus_order]
+    is_de_energized = (energized["label"] != Label.UNKNOWN) & (energized["value"] == 0)
+    bus_type = np.select([is_de_energized, buses.is_slack, is_source], [4, 3, 2], 1)
+    is_nominal = branches.kind != BranchKind.TRANSFORMER
+    members = {
+        "bus": _format_matrix(
+            *(number[bus_order], bus_type, 0.0 - p_mw, 0.0 - q_mvar, shunt.real, shunt.imag, bus_rows.area + 1),
+            *(voltage, angle, buses.base_kv, 1, buses.max_voltage_pu, buses.min_voltage_pu),
+        ),
+        "gen": _format_matrix(
+            *(number[bus_order][is_source], 0, 0, 1e9, -1e9, voltage[is_source], grid.base_mva),
+            *(1 - is_de_energized[is_source], 1e9, -1e9, *[0] * 11),
+        ),
+        "branch": _format_matrix(
+            *(number[branches.from_bus_index], number[branches.to_bus_index], branches.resistance_pu),
+            np.where(branches.kind == BranchKind.COUPLER, COUPLER_REACTANCE_PU, branches.reactance_pu),
+            *(branches.from_susceptance_pu + branches.to_susceptance_pu, np.nan_to_num(branches.rating_mva), 0, 0),
+            *(np.where(is_nominal & (branches.ratio == 1), 0, branches.ratio), branches.shift_deg),
+            *(status[branch_order], -360, 360, *_get_values(flow_cells).T),
+        ),
+        "bus_id": _format_matrix(buses.id),
+        "bus_name": _format_cells(np.array([[_escape_text(name.decode())] for name in buses.name.tolist()], object)),
+        "bus_label": _format_cells(label_names[np.column_stack([bus_cells["label"], energized["label"]])]),
+        "bus_sigma": _format_matrix(*round_sigmas(bus_cells["sigma"]).T),
+        "branch_id": _format_matrix(branches.id),
+        "branch_end_status": _format_matrix(*end_status[branch_order].T),
+        "branch_label": _format_cells(label_names[np.column_stack([flow_cells["label"], end_label[branch_order]])]),
+        "branch_sigma": _format_matrix(*round_sigmas(flow_cells["sigma"]).T),
+    }
+    lines = [_PREAMBLE, f"mpc.baseMVA = {float(grid.base_mva)!r};\n"]
+    for key, value in header.items():
+        text = str(value) if isinstance(value, int) else f"'{_escape_text(str(value))}'"
+        lines.append(f"mpc.gridtwin.{re.sub(r'[^A-Za-z0-9]', '_', key)} = {text};\n")
+    lines += [f"mpc.{name} = {text};\n" for name, text in members.items()]
+    return "".join(lines).encode()
+
+
+def _compute_shunts(grid: Grid, end_status: FloatArray) -> NDArray[np.complex128]:
+    """Return bus shunts, with what MATPOWER branches cannot hold: asymmetric end shunts and half-open branches."""
+    branches = grid.branches
+    is_coupler = branches.kind == BranchKind.COUPLER
+    impedance = branches.resistance_pu + 1j * branches.reactance_pu
+    end_shunts = (
+        branches.from_conductance_pu + 1j * branches.from_susceptance_pu,
+        branches.to_conductance_pu + 1j * branches.to_susceptance_pu,
+    )
+    half_charging = 0.5j * (branches.from_susceptance_pu + branches.to_susceptance_pu)
+    shunt = grid.buses.shunt_conductance_pu + 1j * grid.buses.shunt_susceptance_pu
+    for side, (bus, scale) in enumerate(((branches.from_bus_index, branches.ratio**-2), (branches.to_bus_index, 1))):
+        remote = end_shunts[1 - side]
+        extra = np.where(end_status[:, 1 - side] == 0, remote / (1 + remote * impedance), -half_charging)
+        np.add.at(shunt, bus, (end_shunts[side] + extra) * scale * ((end_status[:, side] != 0) & ~is_coupler))
+    return np.asarray(shunt)
+
+
+def _get_values(cells: RecordArray) -> FloatArray:
+    return np.where(cells["label"] == Label.UNKNOWN, np.nan, round_values(cells["value"]))
+
+
+def _format_matrix(*columns: NDArray[Any] | float) -> str:
+    arrays = np.broadcast_arrays(*columns)
+    # JSON has no infinity; 1e99 is as unbounded for a limit.
+    lists = [(array.clip(-1e99, 1e99) if array.dtype.kind == "f" else array).tolist() for array in arrays]
+    body = msgspec.json.encode(list(zip(*lists, strict=True)))[2:-2].decode()
+    return "[\n" + body.replace("],[", ";\n").replace(",", "\t").replace("null", "NaN") + "\n]"
+
+
+def _format_cells(texts: NDArray[np.object_]) -> str:
+    return "{\n" + "".join(["'" + "' '".join(row) + "';\n" for row in texts.tolist()]) + "}"
+
+
+def _escape_text(text: str) -> str:
+    """Return the body of a MATLAB character vector. The case is a program, so `text` must not end the literal."""
+    return re.sub(r"[\x00-\x1f\x7f\x85\u2028\u2029]", " ", text).replace("'", "''")
