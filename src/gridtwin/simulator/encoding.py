@@ -7,7 +7,14 @@ from gridtwin.jit import compile_kernel
 from gridtwin.protocol import batch
 from gridtwin.simulator.kernels import mix_bits
 from gridtwin.simulator.record import DigestTable
-from gridtwin.simulator.tables import DUPLICATE_FLAG
+from gridtwin.simulator.tables import DUPLICATE_FLAG, FLUSH_DTYPE
+
+
+def describe_flush(readings: RecordArray) -> RecordArray:
+    """Return a FLUSH_DTYPE table whose one row covers all of `readings`."""
+    flushes = np.zeros(1, FLUSH_DTYPE)
+    flushes["end"] = len(readings)
+    return flushes
 
 
 @compile_kernel

@@ -262,7 +262,6 @@ def select_exceptions(
             flush.lost_status_count += 1
         elif is_moved or is_forced:
             flush.end = append_identity(readings, flush.end, local_index, time_us, 0)
-            flush.status_count += sensor.is_on_change
 
 
 @compile_kernel
@@ -282,7 +281,6 @@ def select_statuses(
             corruption = corruptions[sensor.corruption_index]
             if corruption.kind == CorruptionKind.CHATTER and is_active(corruption, row):
                 flush.end = append_identity(readings, flush.end, local_index, end_us - 1, 0)
-                flush.status_count += sensor.is_on_change
         if flush.is_integrity and sensor.is_on_change:
             flush.end = append_identity(readings, flush.end, local_index, end_us, 0)
 
@@ -301,7 +299,7 @@ def generate_flushes(
     for position in range(len(gateways)):
         gateway, flush = int(gateways[position]), flushes[position]
         flush.start = flush.end = count
-        flush.status_count = flush.lost_status_count = 0
+        flush.lost_status_count = 0
         flush.is_online = is_gateway_online(schedule, gateway, flush_index)
         flush.is_integrity = flush.is_online and (
             (flush_index + gateway) % schedule.integrity_interval == 0

@@ -109,8 +109,7 @@ FLUSH_DTYPE = np.dtype(
     [
         ("start", "<i8"),  # The flush's rows in the reading buffer.
         ("end", "<i8"),
-        ("status_count", "<i4"),  # Change reports of on-change sensors.
-        ("lost_status_count", "<i4"),
+        ("lost_status_count", "<i4"),  # Change reports that the gateway lost, which make a sequence gap.
         ("is_online", "?"),
         ("is_integrity", "?"),
     ],

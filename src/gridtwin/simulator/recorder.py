@@ -1,0 +1,141 @@
+"""Collects the GatewayRecord of one gateway process. A `row` is a gateway's position within the process."""
+
+import numpy as np
+
+from gridtwin.arrays import IndexArray, Int64Array, RecordArray
+from gridtwin.protocol.batch import MAX_READING_COUNT
+from gridtwin.simulator.encoding import DigestBuilder, describe_flush
+from gridtwin.simulator.record import FLUSH_RECORD_DTYPE, GatewayRecord, GatewaySummary
+from gridtwin.simulator.simulation import Simulation
+from gridtwin.simulator.tables import LIVE_START_US
+
+LIVE_DIGEST_INTERVAL_US = 1_000_000
+BACKLOG_DIGEST_INTERVAL_US = 60_000_000
+MAX_SCHEDULE_LAG_P99_MS = 25.0
+"""The schedule is held if 99% of the measured flushes are at most this late and none is skipped. Lag is never
+deducted from freshness."""
+
+BacklogToken = tuple[int, int, int]
+"""A backlog batch: its window, and the range of that window's readings."""
+
+
+class Recorder:
+    def __init__(self, simulation: Simulation, gateways: IndexArray) -> None:
+        self._simulation = simulation
+        self._gateways = gateways
+        scenario = simulation.scenario
+        self._flushes = np.zeros((len(gateways), scenario.flush_count), FLUSH_RECORD_DTYPE)
+        self._reading_counts = self._flushes["reading_count"]
+        self._acknowledged_at_us = self._flushes["acknowledged_at_us"]
+        self._partial_counts: dict[tuple[int, int], int] = {}
+        epoch_us = simulation.start_time_us + simulation.clock_offset_us[gateways]
+        self._epoch_us = epoch_us
+        self._live = DigestBuilder(epoch_us, -scenario.flush_interval_us, scenario.length_us, LIVE_DIGEST_INTERVAL_US)
+        backlog_start_us = int(simulation.traffic.backlog_window_starts_us.min(initial=LIVE_START_US))
+        self._backlog = DigestBuilder(epoch_us, backlog_start_us, LIVE_START_US, BACKLOG_DIGEST_INTERVAL_US)
+        self._pending_backlog: set[tuple[int, BacklogToken]] = set()
+        self._rejected_backlog: set[tuple[int, BacklogToken]] = set()
+        self._backlog_reading_count = 0
+        self._backlog_end_us: int | None = None
+        self.skipped_flush_count = 0
+
+    def add_flushes(
+        self, rows: IndexArray, flush_index: int, flushes: RecordArray, readings: RecordArray, newest_us: Int64Array
+    ) -> None:
+        """Record the content of one flush of consecutive `rows`; `newest_us` holds offsets."""
+        self._live.add_offered(flushes, readings, rows)
+        selection = slice(rows[0], rows[-1] + 1)
+        counts = self._reading_counts[selection, flush_index] = flushes["end"] - flushes["start"]
+        self._flushes["newest_event_time_us"][selection, flush_index] = (self._epoch_us[selection] + newest_us) * (
+            counts > 0
+        )
+
+    def add_transmission(self, rows: IndexArray, flush_index: int, flushes: RecordArray, now_us: int) -> None:
+        self._flushes["sent_at_us"][rows[0] : rows[-1] + 1, flush_index] = flushes["is_online"] * now_us
+
+    def add_discard(self, row: int, flush_index: int) -> None:
+        self._flushes["is_discarded"][row, flush_index] = True
+
+    def add_backlog_batch(self, row: int, token: BacklogToken, readings: RecordArray) -> None:
+        self._backlog.add_offered(describe_flush(readings), readings, np.array([row], np.int32))
+        self._pending_backlog.add((row, token))
+
+    def add_acknowledgement(self, row: int, token: int | BacklogToken, reading_count: int, now_us: int) -> None:
+        if not isinstance(token, int):
+            self._pending_backlog.discard((row, token))
+            self._backlog_reading_count += reading_count
+            self._backlog_end_us = now_us
+            return
+        if self._reading_counts[row, token] > MAX_READING_COUNT:  # The client has split this flush.
+            reading_count += self._partial_counts.pop((row, token), 0)
+            if reading_count < self._reading_counts[row, token]:
+                self._partial_counts[row, token] = reading_count
+                return
+        self._acknowledged_at_us[row, token] = now_us
+
+    def add_refusal(self, row: int, token: int | BacklogToken, now_us: int) -> None:
+        if isinstance(token, int):
+            flush = self._flushes[row, token]
+            flush["refusal_count"] += 1
+            flush["refused_at_us"] = flush["refused_at_us"] or now_us
+
+    def add_rejection(self, row: int, token: int | BacklogToken, reading_count: int) -> None:
+        if isinstance(token, int):
+            self._flushes["rejected_count"][row, token] += reading_count
+        else:
+            self._rejected_backlog.add((row, token))
+
+    def build_record(self, cpu_cores: float) -> GatewayRecord:
+        """Call this once, after the last response."""
+        traffic, flushes = self._simulation.traffic, self._flushes
+        is_incomplete = (flushes["acknowledged_at_us"] == 0) | (flushes["rejected_count"] > 0)
+        is_incomplete &= flushes["reading_count"] > 0
+        for flush_index in np.flatnonzero(is_incomplete.any(axis=0)).tolist():
+            rows = np.flatnonzero(is_incomplete[:, flush_index]).astype(np.int32)
+            for group in np.array_split(rows, len(rows) // 64 + 1):
+                self._live.add_unacknowledged(*traffic.generate_flushes(self._gateways[group], flush_index), group)
+        for row, (window_index, start, end) in self._pending_backlog | self._rejected_backlog:
+            readings = traffic.generate_backlog_window(int(self._gateways[row]), window_index)[start:end]
+            self._backlog.add_unacknowledged(describe_flush(readings), readings, np.array([row], np.int32))
+        summary = self._summarize_run(cpu_cores)
+        return GatewayRecord(self._gateways, flushes, self._live.build_table(), self._backlog.build_table(), summary)
+
+    def _summarize_run(self, cpu_cores: float) -> GatewaySummary:
+        simulation, scenario = self._simulation, self._simulation.scenario
+        first_index = min(scenario.get_offset_us(0) // scenario.flush_interval_us, scenario.flush_count - 1)
+        flushes = self._flushes[:, first_index:]
+        scheduled_us = simulation.tables.gateways["phase_us"][self._gateways, None] + simulation.start_time_us
+        scheduled_us = scheduled_us + np.arange(first_index, scenario.flush_count) * scenario.flush_interval_us
+        is_sent, is_acknowledged = flushes["sent_at_us"] > 0, flushes["acknowledged_at_us"] > 0
+        lag_ms = (flushes["sent_at_us"] - scheduled_us)[is_sent] / 1000 if is_sent.any() else np.zeros(1)
+        response_ms = (flushes["acknowledged_at_us"] - flushes["sent_at_us"])[is_acknowledged] / 1000
+        reconnect_s = []
+        for row, index in np.argwhere(is_sent[:, 1:] & ~is_sent[:, :-1]):
+            times_us = flushes["acknowledged_at_us"][row, index + 1 :]
+            first_us = times_us[times_us > 0].min(initial=simulation.end_us)
+            reconnect_s.append(max(0.0, float(first_us - scheduled_us[row, index + 1]) / 1e6))
+        backlog_count = int(simulation.traffic.backlog_counts[self._gateways].sum())
+        lag_p99_ms = float(np.percentile(lag_ms, 99))
+        backlog = scenario.backlog
+        return GatewaySummary(
+            gateway_count=len(self._gateways),
+            offered_reading_count=int(flushes["reading_count"].sum()),
+            acknowledged_reading_count=int(
+                (flushes["reading_count"] - flushes["rejected_count"])[is_acknowledged].sum()
+            ),
+            rejected_reading_count=int(flushes["rejected_count"].sum()),
+            discarded_reading_count=int(flushes["reading_count"][flushes["is_discarded"]].sum()),
+            retry_count=int(flushes["refusal_count"].sum()),
+            acknowledgement_p50_ms=float(np.percentile(response_ms, 50)) if len(response_ms) else None,
+            acknowledgement_p99_ms=float(np.percentile(response_ms, 99)) if len(response_ms) else None,
+            schedule_lag_p99_ms=lag_p99_ms,
+            schedule_lag_max_ms=float(lag_ms.max()),
+            skipped_flush_count=self.skipped_flush_count,
+            is_schedule_held=lag_p99_ms <= MAX_SCHEDULE_LAG_P99_MS and not self.skipped_flush_count,
+            cpu_cores=cpu_cores,
+            reconnect_max_s=max(reconnect_s, default=None),
+            backlog_reading_count=self._backlog_reading_count,
+            backlog_remaining_count=backlog_count - self._backlog_reading_count,
+            backlog_start_us=simulation.start_time_us + scenario.get_offset_us(backlog.start_s) if backlog else None,
+            backlog_end_us=self._backlog_end_us,
+        )

@@ -1,0 +1,175 @@
+"""A gateway process: sends its share of the gateways' flushes on schedule, open loop."""
+
+import asyncio
+import gc
+import itertools
+import math
+import signal
+import time
+from collections.abc import Mapping
+from pathlib import Path
+
+import numpy as np
+import structlog
+import uvloop
+
+from gridtwin.arrays import IndexArray
+from gridtwin.client.gateway import get_system_time_us
+from gridtwin.errors import InvalidInputError
+from gridtwin.protocol.batch import READING_SIZE
+from gridtwin.runtime.process import raise_open_file_limit
+from gridtwin.runtime.profile import ConnectionProfile, load_gateway_profiles
+from gridtwin.simulator.compilation import warm_up_traffic
+from gridtwin.simulator.encoding import encode_flushes
+from gridtwin.simulator.gateway import SimulatedGateway
+from gridtwin.simulator.record import GatewayRecord
+from gridtwin.simulator.recorder import Recorder
+from gridtwin.simulator.simulation import Simulation
+
+MAX_LAG_US = 3_000_000
+"""A flush that is later than this is skipped, as after a suspension of the machine."""
+DRAIN_TIMEOUT_S = 10.0
+PROCESS_BUFFER_BYTES = 768 << 20
+"""The limit for unacknowledged flushes, divided among the process's gateways by their peak rates."""
+MIN_GATEWAY_BUFFER_BYTES = 1 << 20
+
+logger = structlog.get_logger()
+
+
+class GatewayProcess:
+    """Runs the gateways g with g % count == index."""
+
+    def __init__(
+        self,
+        simulation: Simulation,
+        profiles: Mapping[str, ConnectionProfile],
+        index: int,
+        count: int,
+        is_recorded: bool,
+    ) -> None:
+        traffic = simulation.traffic
+        if not 0 <= index < count <= traffic.gateway_count:
+            raise InvalidInputError(f"{index=} and {count=}; expected 0 <= index < count <= {traffic.gateway_count}")
+        warm_up_traffic(traffic)
+        self._simulation = simulation
+        indices = np.arange(index, traffic.gateway_count, count, dtype=np.int32)
+        indices = indices[np.argsort(traffic.schedule.phase_us[indices], kind="stable")]
+        phases_us, starts = np.unique(traffic.schedule.phase_us[indices], return_index=True)
+        row_groups = np.split(np.arange(len(indices), dtype=np.int32), starts[1:])
+        self._slots = [(int(phase), rows, indices[rows]) for phase, rows in zip(phases_us, row_groups, strict=True)]
+        self.recorder = Recorder(simulation, indices) if is_recorded else None
+        peak_counts = traffic.schedule.extra_counts[:, indices].max(axis=0) + 1.0
+        buffer_sizes = np.maximum(MIN_GATEWAY_BUFFER_BYTES, PROCESS_BUFFER_BYTES * peak_counts / peak_counts.sum())
+        self._gateways = []
+        for row, gateway_index in enumerate(indices.tolist()):
+            gateway_id = simulation.system.sensors.gateway_id[gateway_index].decode()
+            if gateway_id not in profiles:
+                raise InvalidInputError(f"the cluster has no {gateway_id=}; it was initialized for another grid")
+            profile, size = profiles[gateway_id], int(buffer_sizes[row])
+            self._gateways.append(SimulatedGateway(simulation, gateway_index, row, profile, self.recorder, size))
+        self.cpu_cores = 0.0
+        """The CPU used by this process during the measured period."""
+
+    async def run_schedule(self, repeat: bool = False) -> None:
+        """Send every flush of the run and wait for the responses. With `repeat`, run until cancelled."""
+        simulation, scenario = self._simulation, self._simulation.scenario
+        interval_us = scenario.flush_interval_us
+        replay_index = scenario.get_offset_us(scenario.backlog.start_s) // interval_us if scenario.backlog else None
+        start_cpu_s, start_s = time.process_time(), time.monotonic()
+        try:
+            for gateway in self._gateways:
+                gateway.client.start()
+            for flush_index in itertools.count() if repeat else range(scenario.flush_count):
+                if flush_index == scenario.get_offset_us(0) // interval_us:
+                    start_cpu_s, start_s = time.process_time(), time.monotonic()
+                if flush_index == replay_index:
+                    for gateway in self._gateways:
+                        gateway.start_replay()
+                if get_system_time_us() > simulation.start_time_us + flush_index * interval_us + MAX_LAG_US:
+                    self._skip_flush(flush_index)
+                    continue
+                for phase_us, rows, indices in self._slots:
+                    await self._send_slot(flush_index, flush_index * interval_us + phase_us, rows, indices)
+            self.cpu_cores = (time.process_time() - start_cpu_s) / max(time.monotonic() - start_s, 1e-3)
+            await self._drain_gateways()
+        finally:
+            for gateway in self._gateways:
+                await gateway.client.close(0.0)
+
+    async def _send_slot(self, flush_index: int, end_us: int, rows: IndexArray, indices: IndexArray) -> None:
+        """Generate the flushes that are due at offset `end_us` ahead of that time, and send them at that time."""
+        simulation, recorder = self._simulation, self.recorder
+        start_us = end_us - simulation.scenario.flush_interval_us
+        flushes, readings = simulation.traffic.generate_flushes(indices, flush_index)
+        bodies, times_us = encode_flushes(flushes, readings, start_us)
+        if recorder is not None:
+            recorder.add_flushes(rows, flush_index, flushes, readings, times_us[:, 1])
+        # The event loop's timers have a resolution of 1 ms. Even without a delay, this lets it read responses.
+        delay_ms = math.ceil((simulation.start_time_us + end_us - get_system_time_us()) / 1000)
+        await asyncio.sleep(max(0, delay_ms) / 1000)
+        for row, flush, base_us in zip(rows.tolist(), flushes.tolist(), times_us[:, 0].tolist(), strict=True):
+            first, last, lost_status_count, is_online, _ = flush
+            gateway = self._gateways[row]
+            if not is_online:
+                gateway.go_offline()
+                continue
+            if lost_status_count:
+                gateway.report_gap(end_us)
+            body = bodies[first * READING_SIZE : last * READING_SIZE].tobytes()
+            gateway.send_flush(flush_index, body, base_us, start_us, end_us)
+        if recorder is not None:
+            recorder.add_transmission(rows, flush_index, flushes, get_system_time_us())
+
+    def _skip_flush(self, flush_index: int) -> None:
+        interval_us = self._simulation.scenario.flush_interval_us
+        for phase_us, rows, _ in self._slots:
+            for row in rows:
+                self._gateways[row].report_gap(flush_index * interval_us + phase_us)
+        if self.recorder is not None:
+            self.recorder.skipped_flush_count += len(self._gateways)
+
+    async def _drain_gateways(self) -> None:
+        for gateway in self._gateways:
+            gateway.stop_replay()
+            gateway.client.start()
+        deadline_s = time.monotonic() + DRAIN_TIMEOUT_S
+        while time.monotonic() < deadline_s and any(gateway.client.unacknowledged_count for gateway in self._gateways):
+            await asyncio.sleep(0.05)
+
+
+def run_gateways(simulation: Simulation, config_path: Path, index: int = 0, count: int = 1) -> GatewayRecord:
+    """Run one process's gateways against the cluster of `config_path` for the whole scenario."""
+    process = _create_process(simulation, config_path, index, count, is_recorded=True)
+    uvloop.run(process.run_schedule())
+    assert process.recorder is not None
+    record = process.recorder.build_record(process.cpu_cores)
+    if not record.summary.is_schedule_held:
+        summary = record.summary
+        logger.warning("schedule_missed", lag_p99_ms=summary.schedule_lag_p99_ms, skipped=summary.skipped_flush_count)
+    return record
+
+
+def repeat_gateways(simulation: Simulation, config_path: Path, index: int = 0, count: int = 1) -> None:
+    """Run one process's gateways until SIGTERM or SIGINT, repeating ground truth and keeping no record."""
+
+    async def run_until_signal() -> None:
+        task = asyncio.create_task(process.run_schedule(repeat=True))
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        await asyncio.wait([task])
+        if not task.cancelled():
+            task.result()
+
+    process = _create_process(simulation, config_path, index, count, is_recorded=False)
+    uvloop.run(run_until_signal())
+
+
+def _create_process(
+    simulation: Simulation, config_path: Path, index: int, count: int, is_recorded: bool
+) -> GatewayProcess:
+    raise_open_file_limit()
+    profiles = load_gateway_profiles(Path(config_path).parent / "clients" / "gateways.toml")
+    process = GatewayProcess(simulation, profiles, index, count, is_recorded)
+    gc.collect()
+    gc.freeze()  # A full collection of Numba's objects would delay the schedule by about 100 ms.
+    return process
