@@ -2,7 +2,6 @@
 
 import asyncio
 
-from gridtwin.errors import UnavailableError
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.metadata.store import MetadataStore
 from gridtwin.versions.manifest import HEAD_KEY, Head, Manifest, PartRef, create_ancestors, decode_record, encode_record
@@ -26,6 +25,12 @@ class HeadWriter:
         stored = await self._metadata.get(HEAD_KEY)
         if stored is not None and stored.revision != self.revision:
             self._set_head(decode_record(stored.value, Head), stored.revision)
+
+    async def confirm_term(self) -> None:
+        revision = self.revision
+        await self.read_head()
+        if self.revision != revision:
+            raise TermLostError(f"the head has term={self.head.term}")
 
     async def start_term(self) -> None:
         """Increment the term, which makes every earlier commit that is still in flight fail."""
@@ -61,7 +66,6 @@ class HeadWriter:
 
     def _store_manifest(self) -> None:
         """Start to store the head's manifest, off the critical path of the next commit."""
-        if self.head.manifest is None:
-            raise UnavailableError("the head has no manifest")
+        assert self.head.manifest is not None
         self._manifest_blob = asyncio.create_task(self._blob_store.put(encode_record(self.head.manifest)))
         self._manifest_blob.add_done_callback(lambda task: task.cancelled() or task.exception())

@@ -15,7 +15,6 @@ Record = TypeVar("Record", bound=msgspec.Struct)
 
 class PartArea(msgspec.Struct, array_like=True):
     delta: bytes
-    cut_index: int
     has_frame: bool
 
 
@@ -23,7 +22,6 @@ class Part(msgspec.Struct):
     """One worker's result for one attempt; `areas` and `keyframes` follow the order of `PartRef.areas`."""
 
     areas: list[PartArea]
-    cuts: list[bytes]
     keyframes: list[bytes]
     """Empty unless this part is its own `PartRef.keyframe_blob`."""
 
@@ -32,6 +30,12 @@ class PartRef(msgspec.Struct, frozen=True, array_like=True):
     areas: tuple[int, ...]
     blob: BlobRef
     keyframe_blob: BlobRef
+    cuts: tuple[bytes, ...]
+    """The distinct cuts. They are in the manifest so that a new generation gets them even if `blob` is unreachable."""
+    cut_indices: tuple[int, ...]
+
+    def get_area_cuts(self) -> dict[int, bytes]:
+        return {area: self.cuts[index] for area, index in zip(self.areas, self.cut_indices, strict=True)}
 
 
 class Ancestor(msgspec.Struct, frozen=True, array_like=True):

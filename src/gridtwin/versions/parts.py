@@ -38,10 +38,10 @@ class PartWriter:
         keyframes = stored.keyframes if stored else [keyframe for keyframe, _ in encoded]
         cut_index = {cut: index for index, cut in enumerate(dict.fromkeys(cuts.values()))}
         items = [
-            PartArea(encode_delta(keyframe, states[area]), cut_index[cuts[area]], frames[area] is not None)
+            PartArea(encode_delta(keyframe, states[area]), frames[area] is not None)
             for area, keyframe in zip(areas, keyframes, strict=True)
         ]
-        blob = await self._blob_store.put(encode_record(Part(items, list(cut_index), [data for _, data in encoded])))
+        blob = await self._blob_store.put(encode_record(Part(items, [data for _, data in encoded])))
         if stored is None:
             self._stored = stored = _StoredKeyframes(keyframes, blob)
-        return PartRef(areas, blob, stored.blob)
+        return PartRef(areas, blob, stored.blob, tuple(cut_index), tuple(cut_index[cuts[area]] for area in areas))

@@ -112,8 +112,9 @@ class VersionReader:
     async def read_part(self, reference: PartRef) -> list[AreaRecord]:
         part = await self._read_record(reference.blob, Part)
         keyframes = (await self._read_record(reference.keyframe_blob, Part)).keyframes
+        cuts = reference.get_area_cuts()
         return [
-            AreaRecord(area, reference.keyframe_blob, keyframe, item.delta, part.cuts[item.cut_index], item.has_frame)
+            AreaRecord(area, reference.keyframe_blob, keyframe, item.delta, cuts[area], item.has_frame)
             for area, item, keyframe in zip(reference.areas, part.areas, keyframes, strict=True)
         ]
 

@@ -33,6 +33,8 @@ from gridtwin.versions.statistics import PipelineStatistics
 
 TICK_S = 0.025
 MIN_ATTEMPT_TIMEOUT_S = 0.55
+INITIAL_DURATION_S = 0.3
+"""The assumed duration of an attempt until this sequencer has measured one."""
 MAX_OPEN_ATTEMPTS = 3
 COMMIT_STALL_S = 0.25
 """A leader whose commit takes longer stops its heartbeats, so that a standby that can reach the stores takes over."""
@@ -141,7 +143,8 @@ class Sequencer:
                 await self._commit_attempts(workers)
             finally:
                 starter.cancel()
-            await asyncio.sleep(0.002)
+            # Workers also fail the attempts of a leader that has been replaced without noticing.
+            await self._writer.confirm_term()
         raise UnavailableError("no worker is live")
 
     def _select_workers(self) -> list[str]:
@@ -180,7 +183,7 @@ class Sequencer:
 
     def _get_deadline_s(self) -> float:
         """Allow a multiple of the usual duration, doubled by each consecutive timeout so that progress is certain."""
-        usual_s = statistics.median(self._attempt_durations_s) if self._attempt_durations_s else MAX_ATTEMPT_TIMEOUT_S
+        usual_s = statistics.median(self._attempt_durations_s) if self._attempt_durations_s else INITIAL_DURATION_S
         timeout_s = max(MIN_ATTEMPT_TIMEOUT_S, 4 * usual_s) * 2.0 ** min(self._timeout_count, 10)
         return self._running_s + min(timeout_s, MAX_ATTEMPT_TIMEOUT_S)
 

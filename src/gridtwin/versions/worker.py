@@ -16,7 +16,7 @@ from gridtwin.log.client import ShardClient
 from gridtwin.runtime.context import NodeContext
 from gridtwin.telemetry.client import FrameClient
 from gridtwin.versions.exchange import MessageRouter, SocketExchange
-from gridtwin.versions.frames import FRAME_TIMEOUT_S, FrameFetcher
+from gridtwin.versions.frames import FrameFetcher
 from gridtwin.versions.heartbeat import start_heartbeat_thread
 from gridtwin.versions.manifest import Manifest, PartRef
 from gridtwin.versions.messages import (
@@ -30,6 +30,9 @@ from gridtwin.versions.messages import (
 from gridtwin.versions.parts import PartWriter
 from gridtwin.versions.reader import VersionReader, decode_area
 from gridtwin.versions.warmup import warm_up_kernels
+
+
+ADOPTION_TIMEOUT_S = 0.15
 
 
 @dataclass
@@ -76,10 +79,15 @@ class Worker:
             workers = request.generation.workers
             index = workers.index(self._context.node.name)
             area_worker = np.array(request.generation.area_worker, np.int32)
-            known_cuts = previous.cuts if previous else {}
+            base = request.generation.base
+            if base is not None and base.model_hash != self._context.system.content_hash:
+                base = None
+            known_cuts = {
+                area: cut for part in (base.parts if base else ()) for area, cut in part.get_area_cuts().items()
+            }
             cuts = {area: known_cuts.get(area, b"") for area in np.flatnonzero(area_worker == index).tolist()}
             writer = PartWriter(self._blob_store, self._context.system.grid.base_mva, index / len(workers))
-            self._generation = _Generation(key, workers, index, area_worker, request.generation.base, cuts, writer)
+            self._generation = _Generation(key, workers, index, area_worker, base, cuts, writer)
         generation = self._generation
         if generation is None or generation.key != key:
             raise UnavailableError(f"{request.attempt} is not in this worker's generation {previous and previous.key}")
@@ -120,24 +128,23 @@ class Worker:
         return AttemptResult(part, durations_s)
 
     async def _adopt_base(self, generation: _Generation) -> None:
-        """Load the cuts, warm starts and verdicts of the areas that another worker published last."""
+        """Load the warm starts and verdicts of the areas that another worker published last."""
         base, generation.base = generation.base, None
-        if base is None or base.model_hash != self._context.system.content_hash:
+        if base is None:
             return
         parts = [part for part in base.parts if not generation.cuts.keys().isdisjoint(part.areas)]
-        await asyncio.gather(*(self._adopt_part(generation, part) for part in parts))
+        await asyncio.gather(
+            *(self._adopt_part(generation, part) for part in parts if part.blob not in self._recent_blobs)
+        )
 
     async def _adopt_part(self, generation: _Generation, part: PartRef) -> None:
-        is_own = part.blob in self._recent_blobs
         # A part on a lost shard must not stop every version; its areas then start cold.
         with contextlib.suppress(GridtwinError, TimeoutError):
-            async with asyncio.timeout(FRAME_TIMEOUT_S):
+            async with asyncio.timeout(ADOPTION_TIMEOUT_S):
                 records = await self._reader.read_part(part)
             for record in records:
                 if record.area in generation.cuts:
-                    generation.cuts[record.area] = record.cut
-                    if not is_own:
-                        self._estimator.adopt(record.area, decode_area(record))
+                    self._estimator.adopt(record.area, decode_area(record))
 
 
 async def run_node(context: NodeContext) -> None:

@@ -1,0 +1,278 @@
+"""Runs the real sequencer and worker on virtual time, with a simulated network, log and metadata store."""
+
+import asyncio
+import contextvars
+import random
+import selectors
+from collections import defaultdict
+from types import SimpleNamespace
+
+import msgspec
+import numpy as np
+
+from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.log.blobs import BlobRef
+from gridtwin.metadata.store import Versioned
+from gridtwin.model.state import Label, create_unknown_state
+from gridtwin.runtime.config import ClusterConfig, NodeConfig
+from gridtwin.versions.heartbeat import send_heartbeats
+from gridtwin.versions.manifest import Head, decode_record
+from gridtwin.versions.sequencer import Sequencer
+from gridtwin.versions.worker import Worker
+
+AREA_COUNT = 6
+WORKERS = ["worker-0", "worker-1", "worker-2"]
+SEQUENCERS = ["sequencer-0", "sequencer-1"]
+STORES = "stores"
+CURRENT_PROCESS = contextvars.ContextVar("process", default=None)
+
+
+class VirtualSelector(selectors.SelectSelector):
+    time_s = 0.0
+
+    def select(self, timeout=None):
+        self.time_s += timeout
+        return []
+
+
+class VirtualLoop(asyncio.SelectorEventLoop):
+    """Time advances only when nothing can run. The callbacks of a paused process wait."""
+
+    def __init__(self):
+        super().__init__(VirtualSelector())
+
+    def time(self):
+        return self._selector.time_s
+
+    def call_soon(self, callback, *args, context=None):
+        return super().call_soon(self.run_callback, callback, args, context=context)
+
+    def call_at(self, when, callback, *args, context=None):
+        return super().call_at(when, self.run_callback, callback, args, context=context)
+
+    def run_callback(self, callback, args):
+        process = CURRENT_PROCESS.get()
+        if process is None or process.is_running:
+            callback(*args)
+        else:
+            process.deferred.append((callback, args))
+
+
+class Process:
+    """One start of a node. It is also that node's RPC server, metadata store, blob store and frame client."""
+
+    def __init__(self, world, name):
+        self.world, self.name = world, name
+        self.is_running, self.is_crashed = True, False
+        self.deferred, self.handlers = [], {}
+        self.variables = contextvars.Context()
+        self.variables.run(CURRENT_PROCESS.set, self)
+
+    def register(self, request_type, handler):
+        self.handlers[request_type] = handler
+
+    def resume(self):
+        self.is_running = True
+        for callback, args in self.deferred:
+            self.world.loop.call_soon(callback, *args, context=self.variables.copy())
+        self.deferred = []
+
+    async def call_stores(self, operation, timeout_s=0.25):
+        return await Link(self, STORES).send_request(operation, None, timeout_s)
+
+    async def put(self, data):
+        return await self.call_stores(lambda: self.world.put_blob(data))
+
+    async def get(self, key):
+        return await self.call_stores(lambda: self.world.head if isinstance(key, str) else self.world.blobs[key])
+
+    async def compare_and_swap(self, key, expected_revision, value):
+        return await self.call_stores(lambda: self.world.swap_head(self.name, expected_revision, value))
+
+    async def fetch_frames(self, shard, areas, as_of_us, previous_cuts, timeout_s):
+        def create_frames():
+            if shard in self.world.lost_shards:
+                raise UnavailableError("every replica is down")
+            # The replica is as far behind as the request's previous cuts permit.
+            offset = max((int(cut) for cut in previous_cuts), default=0) + self.world.generator.randrange(2)
+            return SimpleNamespace(frames=[as_of_us] * len(areas), cut=b"%d" % offset)
+
+        return await self.call_stores(create_frames, timeout_s)
+
+
+class Link:
+    def __init__(self, process, target):
+        self.process, self.target, self.address = process, target, target
+
+    def notify(self, message):
+        self.process.world.transmit(self.process.name, self.target, lambda: self.handle_request(message))
+
+    def handle_request(self, message, reply=lambda outcome: None):
+        handlers = self.process.world.processes[self.target].handlers
+        try:
+            result = message() if callable(message) else handlers[type(message)](message)
+        except GridtwinError as error:
+            result = error
+        if asyncio.isfuture(result):
+            cancelled = UnavailableError("cancelled")
+            result.add_done_callback(
+                lambda task: reply(cancelled if task.cancelled() else task.exception() or task.result())
+            )
+        else:
+            reply(result)
+
+    def send_request(self, message, response_type, timeout_s):
+        world = self.process.world
+        future = world.loop.create_future()
+
+        def finish(outcome):
+            timer.cancel()
+            if not future.done():
+                (future.set_exception if isinstance(outcome, Exception) else future.set_result)(outcome)
+
+        def reply(outcome):
+            if not self.process.is_crashed:
+                world.transmit(self.target, self.process.name, lambda: finish(outcome))
+
+        timer = world.loop.call_later(timeout_s, finish, UnavailableError("timeout"))
+        world.transmit(self.process.name, self.target, lambda: self.handle_request(message, reply))
+        return future
+
+    call = send_request
+
+
+class TracingEstimator:
+    """Exchanges its as-of time with every other worker, and publishes the time of the data that it used."""
+
+    def __init__(self, world, name):
+        self.world, self.name = world, name
+
+    def adopt(self, area, state):
+        assert state.buses.shape == (1, 4)
+
+    async def estimate(self, as_of_us, frames, area_worker, worker_index, exchange):
+        await asyncio.sleep(self.world.solve_duration_s.get(self.name, 0.03))
+        others = sorted(set(area_worker.tolist()) - {worker_index})
+        for other in others:
+            exchange.send(other, 0, b"%d" % as_of_us)
+        for other in others:
+            if int(bytes(await exchange.receive(other, 0))) != as_of_us:
+                self.world.failures.append("a boundary message crossed attempts")
+        states = {area: create_unknown_state(1, 0, 0) for area in frames}
+        for area, frame_time_us in frames.items():
+            if frame_time_us is not None:
+                states[area].buses[0, 2] = (frame_time_us // 1000, 0, Label.INFERRED, 0, 0)
+        return states
+
+
+class World:
+    def __init__(self, seed):
+        self.loop = asyncio.get_running_loop()
+        self.generator = random.Random(seed)
+        nodes = [NodeConfig(name, name.split("-")[0], 1, name) for name in WORKERS + SEQUENCERS]
+        nodes += [NodeConfig(f"log-{shard}", "log", 1, shard=shard) for shard in range(2)]
+        self.config = ClusterConfig(1, tuple(nodes))
+        self.processes = {STORES: Process(self, STORES)}
+        self.blocked_links, self.lost_shards, self.solve_duration_s = set(), set(), {}
+        self.delivery_time_s = defaultdict(float)
+        self.blobs, self.head = {}, None
+        self.commits, self.failures, self.leader = [], [], SEQUENCERS[0]
+        for name in WORKERS + SEQUENCERS:
+            self.start_process(name)
+
+    def transmit(self, source, target, deliver):
+        if (source, target) in self.blocked_links:
+            return
+        delay_s = self.generator.expovariate(1000)
+        time_s = max(self.delivery_time_s[source, target] + 1e-6, self.loop.time() + delay_s)
+        self.delivery_time_s[source, target] = time_s
+        self.loop.call_at(time_s, deliver, context=self.processes[target].variables.copy())
+
+    def put_blob(self, data):
+        fields = {field.name: len(self.blobs) for field in msgspec.structs.fields(BlobRef) if field.type is int}
+        others = {field.name: field.type() for field in msgspec.structs.fields(BlobRef) if field.type is not int}
+        blob = BlobRef(**fields, **others)
+        self.blobs[blob] = data
+        return blob
+
+    def swap_head(self, writer, expected_revision, value):
+        revision = self.head.revision if self.head else 0
+        if expected_revision != revision:
+            return None
+        previous = decode_record(self.head.value, Head) if self.head else Head(0, None)
+        head = decode_record(value, Head)
+        if head.term > previous.term:
+            self.leader = writer
+        if head.term < previous.term or writer != self.leader:
+            self.failures.append(f"{writer} wrote term {head.term} after term {previous.term} of {self.leader}")
+        if head.manifest != previous.manifest:
+            self.commits.append((self.loop.time(), head.manifest))
+        self.head = Versioned(value, revision + 1)
+        return revision + 1
+
+    def create_context(self, process):
+        return SimpleNamespace(
+            config=self.config,
+            node=next((node for node in self.config.nodes if node.name == process.name), None),
+            system=SimpleNamespace(content_hash="model", grid=SimpleNamespace(base_mva=100.0)),
+            clock=SimpleNamespace(get_time_us=lambda: int((self.loop.time() + 1) * 1e6)),
+            metadata=process,
+            server=process,
+            peers=SimpleNamespace(get=lambda address: Link(process, address.host)),
+            add_status=lambda name, get_status: None,
+            set_ready=lambda: None,
+        )
+
+    def start_process(self, name):
+        process = self.processes[name] = Process(self, name)
+        context = self.create_context(process)
+
+        async def run_node():
+            if name in SEQUENCERS:
+                home_worker = np.repeat(range(len(WORKERS)), AREA_COUNT // len(WORKERS)).tolist()
+                await Sequencer(context, process, home_worker, self.generator).run()
+            worker = Worker(context, TracingEstimator(self, name), process, process)
+            await asyncio.gather(*(send_heartbeats(Link(process, to), worker.create_heartbeat) for to in SEQUENCERS))
+
+        process.handlers = defaultdict(lambda: lambda message: UnavailableError("starting"))
+        process.task = self.loop.create_task(run_node(), context=process.variables.copy())
+
+    def inject_fault(self, kind, name):
+        """Apply one fault to node `name`, and return the function that ends it."""
+        process = self.processes[name]
+        others = [other for other in self.processes if other != name]
+        if kind in ("pause", "crash"):
+            process.is_running, process.is_crashed = False, kind == "crash" or process.is_crashed
+            return lambda: self.start_process(name) if self.processes[name].is_crashed else process.resume()
+        if kind == "slow":
+            self.solve_duration_s[name] = 3.0
+            return lambda: self.solve_duration_s.pop(name, None)
+        outbound, inbound = {(name, other) for other in others}, {(other, name) for other in others}
+        links = {
+            "isolate": outbound | inbound,
+            "outbound": outbound,
+            "inbound": inbound,
+            "link": {self.generator.choice(sorted(outbound | inbound))},
+        }[kind]
+        self.blocked_links |= links
+        return lambda: self.blocked_links.difference_update(links)
+
+
+def run_simulation(scenario, seed):
+    """Run the coroutine function `scenario` on a new world, and return that world."""
+
+    async def run_world():
+        world = World(seed)
+        await scenario(world)
+        world.end_time_s = world.loop.time()
+        for name in WORKERS + SEQUENCERS:
+            if world.processes[name].task.done():
+                world.processes[name].task.result()
+        return world
+
+    loop = VirtualLoop()
+    loop.set_exception_handler(lambda loop, details: None)
+    try:
+        return loop.run_until_complete(run_world())
+    finally:
+        loop.close()

@@ -1,0 +1,141 @@
+"""Seeded fault schedules for the version protocol."""
+
+import asyncio
+from itertools import pairwise
+from types import SimpleNamespace
+
+import pytest
+import structlog
+
+from gridtwin.errors import NotFoundError
+from gridtwin.versions.codec import decode_keyframe, decode_state
+from gridtwin.versions.manifest import Part, decode_record
+from gridtwin.versions.reader import VersionReader
+from tests.versions.simulation import AREA_COUNT, SEQUENCERS, STORES, WORKERS, run_simulation
+
+FAULT_KINDS = ["pause", "crash", "isolate", "outbound", "inbound", "link", "slow"]
+# Crashed processes leave suspended coroutines, whose finalizers find the loop closed.
+pytestmark = pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning", "ignore::RuntimeWarning")
+
+
+@pytest.fixture(autouse=True)
+def capture_logs():
+    with structlog.testing.capture_logs():
+        yield
+
+
+def read_areas(world, manifest):
+    """Return (frame time in ms or NaN, cut offset) by area."""
+    areas = {}
+    for reference in manifest.parts:
+        part = decode_record(world.blobs[reference.blob], Part)
+        keyframes = decode_record(world.blobs[reference.keyframe_blob], Part).keyframes
+        for area, item, keyframe in zip(reference.areas, part.areas, keyframes, strict=True):
+            assert area not in areas
+            value = decode_state(decode_keyframe(keyframe), item.delta).buses["value"][0, 2]
+            areas[area] = (value if item.has_frame else None, int(reference.get_area_cuts()[area] or 0))
+    return areas
+
+
+def check_safety(world):
+    assert world.failures == []
+    manifests = [manifest for _, manifest in world.commits]
+    assert [manifest.version for manifest in manifests] == list(range(1, len(manifests) + 1))
+    assert all(first.as_of_us < second.as_of_us for first, second in pairwise(manifests))
+    offsets = [0] * AREA_COUNT
+    for manifest in manifests:
+        areas = read_areas(world, manifest)
+        assert sorted(areas) == list(range(AREA_COUNT))
+        for area, (frame_time_ms, offset) in areas.items():
+            assert frame_time_ms in (None, manifest.as_of_us // 1000), "an area's values stem from another attempt"
+            assert offset >= offsets[area], "a cut does not include its predecessor"
+            offsets[area] = offset
+
+
+def get_max_gap_s(world, start_s):
+    times_s = [time_s for time_s, manifest in world.commits if time_s > start_s]
+    return max(second - first for first, second in pairwise([start_s, *times_s, world.end_time_s]))
+
+
+@pytest.mark.parametrize("kind", FAULT_KINDS)
+@pytest.mark.parametrize("role", ["worker", "sequencer"])
+def test_one_fault_pauses_versions_for_at_most_a_second(role, kind):
+    async def run_scenario(world):
+        await asyncio.sleep(1.5 + world.generator.random())
+        end_fault = world.inject_fault(kind, world.generator.choice(WORKERS) if role == "worker" else world.leader)
+        await asyncio.sleep(world.generator.choice([0.1, 0.33, 1, 4]))
+        end_fault()
+        await asyncio.sleep(1.5)
+
+    for seed in range(30):
+        world = run_simulation(run_scenario, seed)
+        check_safety(world)
+        assert get_max_gap_s(world, 1.4) <= 1.0, f"seed={seed}"
+
+
+@pytest.mark.parametrize("first_seed", range(0, 1000, 100))
+def test_overlapping_faults_keep_versions_safe(first_seed):
+    async def run_scenario(world):
+        async def run_fault(name):
+            await asyncio.sleep(0.6 + 2 * world.generator.random())
+            end_fault = world.inject_fault(world.generator.choice(FAULT_KINDS[name == STORES and 2 :]), name)
+            await asyncio.sleep(world.generator.expovariate(2))
+            end_fault()
+
+        await asyncio.gather(*map(run_fault, world.generator.sample([*WORKERS, *SEQUENCERS, STORES], 5)))
+        version_count = len(world.commits)
+        async with asyncio.timeout(40):
+            while len(world.commits) < version_count + 3:
+                await asyncio.sleep(0.1)
+
+    for seed in range(first_seed, first_seed + 100):
+        check_safety(run_simulation(run_scenario, seed))
+
+
+def test_paused_worker_does_not_cause_a_takeover():
+    async def run_scenario(world):
+        await asyncio.sleep(2)
+        world.first_leader = world.leader
+        world.inject_fault("pause", WORKERS[1])
+        await asyncio.sleep(3)
+
+    world = run_simulation(run_scenario, 0)
+    assert world.leader == world.first_leader
+    assert len(world.commits[-1][1].parts) == 2
+
+
+def test_lost_shard_leaves_only_its_areas_without_frames():
+    async def run_scenario(world):
+        await asyncio.sleep(2)
+        world.lost_shards.add(1)
+        await asyncio.sleep(3)
+        world.during_loss = world.commits[-1][1]
+        world.lost_shards.clear()
+        await asyncio.sleep(1)
+
+    world = run_simulation(run_scenario, 0)
+    check_safety(world)
+    assert [area for area, item in sorted(read_areas(world, world.during_loss).items()) if not item[0]] == [1, 3, 5]
+    assert all(frame_time_ms for frame_time_ms, _ in read_areas(world, world.commits[-1][1]).values())
+    assert get_max_gap_s(world, 2.6) < 0.15
+
+
+def test_reader_finds_every_version_by_number_and_time():
+    async def run_scenario(world):
+        await asyncio.sleep(4)
+        world.inject_fault("crash", world.leader)
+        await asyncio.sleep(4)
+        process = world.processes[STORES]
+        reader = VersionReader(SimpleNamespace(metadata=process), process)
+        manifests = [manifest for _, manifest in world.commits]
+        assert len(manifests) > 100
+        for manifest, successor in pairwise(manifests):
+            assert await reader.get_manifest(manifest.version) == manifest
+            assert await reader.find_version_at(manifest.committed_at_us) == manifest
+            assert await reader.find_version_at(successor.committed_at_us - 1) == manifest
+        with pytest.raises(NotFoundError, match="expected 1 to"):
+            await reader.get_manifest(10**9)
+        with pytest.raises(NotFoundError, match="or later"):
+            await reader.find_version_at(0)
+
+    run_simulation(run_scenario, 0)
