@@ -4,6 +4,8 @@ from typing import Literal
 
 import msgspec
 
+from gridtwin.errors import NotFoundError
+
 Role = Literal["log", "worker", "sequencer", "api", "history", "whatif", "metadata", "etcd"]
 TlsMode = Literal["off_loopback", "always"]
 
@@ -13,11 +15,11 @@ class Address(msgspec.Struct, frozen=True, array_like=True):
     port: int
 
     def __str__(self) -> str:
-        return f"{self.host}:{self.port}"
+        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
 
 
 class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """One process. It uses the three ports that start at `port`."""
+    """One process. It uses the three ports that start at `port`; an etcd member uses four."""
 
     name: str
     role: Role
@@ -28,12 +30,21 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     failure_domain: str | None = None
 
     @property
+    def domain(self) -> str:
+        """The effective failure domain: the host, unless `failure_domain` names a larger unit such as a rack."""
+        return self.failure_domain or self.host
+
+    @property
+    def ports(self) -> range:
+        return range(self.port, self.port + (4 if self.role == "etcd" else 3))
+
+    @property
     def rpc_address(self) -> Address:
         return Address(self.host, self.port)
 
     @property
     def public_address(self) -> Address:
-        """Where a log node accepts gateways and an API node accepts HTTP."""
+        """Where a log node accepts gateways, an API node accepts HTTP and an etcd member accepts clients."""
         return Address(self.host, self.port + 1)
 
     @property
@@ -78,3 +89,9 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
 
     def get_nodes(self, role: Role) -> list[NodeConfig]:
         return [node for node in self.nodes if node.role == role]
+
+    def get_node(self, name: str) -> NodeConfig:
+        for node in self.nodes:
+            if node.name == name:
+                return node
+        raise NotFoundError(f"node name={name!r} is not in the configuration")

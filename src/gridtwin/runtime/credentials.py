@@ -87,6 +87,8 @@ class CredentialRegistry:
         self._signing_key = signing_key
         self._records: dict[str, CredentialRecord] = {}
         self._listeners: list[Callable[[], None]] = []
+        self._marker_revision = 0
+        self._next_full_refresh_s = 0.0
 
     def sign(self, principal: Principal) -> str:
         body = f"{_TOKEN_PREFIX}.{principal.role}.{_encode_base64(principal.name.encode())}.{principal.generation}"
@@ -130,9 +132,14 @@ class CredentialRegistry:
         """Invalidate every credential of `name`. Each node applies this within `REFRESH_INTERVAL_S`."""
         await self._write_next_generation(store, "gateway" if is_gateway else "viewer", name, is_revoked=True)
 
-    async def refresh(self, store: MetadataStore) -> None:
-        entries = await store.list_prefix(_RECORD_PREFIX)
-        self._merge([msgspec.json.decode(entry.value, type=CredentialRecord) for entry in entries.values()])
+    async def refresh_if_changed(self, store: MetadataStore) -> None:
+        marker = await store.get(_CHANGE_MARKER_KEY)
+        revision = marker.revision if marker else 0
+        # The periodic refresh covers a writer that failed between the record and the marker.
+        if revision != self._marker_revision or time.monotonic() >= self._next_full_refresh_s:
+            entries = await store.list_prefix(_RECORD_PREFIX)
+            self._merge([msgspec.json.decode(entry.value, type=CredentialRecord) for entry in entries.values()])
+            self._marker_revision, self._next_full_refresh_s = revision, time.monotonic() + FULL_REFRESH_INTERVAL_S
 
     def load_cache(self, cache_path: Path) -> None:
         """Apply the records that `follow` saved, so that a restart without a quorum forgets no revocation."""
@@ -145,17 +152,10 @@ class CredentialRegistry:
 
     async def follow(self, store: MetadataStore, cache_path: Path) -> None:
         """Keep the local records current until cancelled. Without a quorum the last known records apply."""
-        marker_revision = 0
-        next_full_refresh_s = 0.0
         saved_records: list[CredentialRecord] = []
         while True:
             try:
-                marker = await store.get(_CHANGE_MARKER_KEY)
-                revision = marker.revision if marker else 0
-                # The periodic refresh covers a writer that failed between the record and the marker.
-                if revision != marker_revision or time.monotonic() >= next_full_refresh_s:
-                    await self.refresh(store)
-                    marker_revision, next_full_refresh_s = revision, time.monotonic() + FULL_REFRESH_INTERVAL_S
+                await self.refresh_if_changed(store)
                 if (records := self.get_records()) != saved_records:
                     await asyncio.to_thread(write_file_atomically, cache_path, msgspec.json.encode(records))
                     saved_records = records

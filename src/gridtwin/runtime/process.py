@@ -1,17 +1,27 @@
 """Settings of the current process."""
 
 import contextlib
+import math
 import os
 import resource
+import tempfile
+from pathlib import Path
 
+from gridtwin.errors import InvalidInputError
+
+PACKAGE_DIRECTORY = Path(__file__).parents[1]
 THREAD_COUNT_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS")
 MAX_OPEN_FILE_COUNT = 1 << 20
+CLOCK_OFFSET_VARIABLE = "GRIDTWIN_FAULT_CLOCK_OFFSET_S"
+"""For fault tests: seconds that a node adds to its wall clock."""
 
 
 def configure_environment() -> None:
-    """Make BLAS single-threaded, since parallelism comes from processes. Call this before importing NumPy."""
+    """Make BLAS single-threaded and the kernel cache writable. Call this before importing NumPy or Numba."""
     for variable in THREAD_COUNT_VARIABLES:
         os.environ.setdefault(variable, "1")
+    if "NUMBA_CACHE_DIR" not in os.environ and not os.access(PACKAGE_DIRECTORY, os.W_OK):
+        os.environ["NUMBA_CACHE_DIR"] = str(_select_writable_cache_directory())
 
 
 def raise_open_file_limit() -> int:
@@ -21,3 +31,35 @@ def raise_open_file_limit() -> int:
     with contextlib.suppress(ValueError, OSError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
     return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+
+
+def get_core_count() -> int:
+    """Return the number of cores that this process may use, given its affinity and its cgroup's quota."""
+    core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    with contextlib.suppress(OSError, ValueError):
+        quota_us, period_us = Path("/sys/fs/cgroup/cpu.max").read_text().split()
+        core_count = min(core_count, math.ceil(int(quota_us) / int(period_us)))
+    return core_count
+
+
+def get_temporary_directory() -> Path:
+    """Return a directory that only this user can write, shared by all of the user's gridtwin processes."""
+    directory = Path(tempfile.gettempdir()) / f"gridtwin-{os.getuid()}"
+    directory.mkdir(mode=0o700, exist_ok=True)
+    status = directory.lstat()
+    if status.st_uid != os.getuid() or status.st_mode & 0o022:
+        raise InvalidInputError(f"{directory} is writable by another user; remove it or set TMPDIR")
+    return directory
+
+
+def get_kernel_cache_directory() -> Path:
+    return Path(os.environ.get("NUMBA_CACHE_DIR") or PACKAGE_DIRECTORY / "__pycache__")
+
+
+def _select_writable_cache_directory() -> Path:
+    with contextlib.suppress(OSError, RuntimeError):
+        directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "gridtwin"
+        directory.mkdir(parents=True, exist_ok=True)
+        if os.access(directory, os.W_OK):
+            return directory
+    return get_temporary_directory() / "kernels"

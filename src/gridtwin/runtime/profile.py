@@ -25,7 +25,7 @@ class ConnectionProfile(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
     def __repr__(self) -> str:
         return f"ConnectionProfile(addresses={self.addresses!r}, credential=<hidden>)"
 
-    def __rich_repr__(self) -> list[tuple[str, object]]:  # type: ignore[override]
+    def __rich_repr__(self) -> list[tuple[str, object]]:
         return [("addresses", self.addresses)]
 
     def get_ssl_context(self, address: Address) -> ssl.SSLContext | None:
@@ -33,8 +33,7 @@ class ConnectionProfile(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
         return _create_client_context(self.ca_certificate) if requires_tls(self.tls, address) else None
 
     def get_url(self, address: Address) -> str:
-        host = f"[{address.host}]" if ":" in address.host else address.host
-        return f"{'https' if requires_tls(self.tls, address) else 'http'}://{host}:{address.port}"
+        return f"{'https' if requires_tls(self.tls, address) else 'http'}://{address}"
 
 
 class _GatewayEntry(msgspec.Struct, array_like=True):

@@ -1,0 +1,115 @@
+"""Creates a cluster's directory: configuration, model, secrets and the clients' connection profiles."""
+
+import os
+import shutil
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from gridtwin.cluster.layout import Layout, choose_layout
+from gridtwin.cluster.placement import place_nodes
+from gridtwin.errors import InvalidInputError
+from gridtwin.model.storage import save_system
+from gridtwin.model.system import System
+from gridtwin.runtime.certificates import create_secrets
+from gridtwin.runtime.config import ClusterConfig
+from gridtwin.runtime.config_file import CONFIG_FILE_NAME, FORMAT_VERSION, load_config, save_config, validate_config
+from gridtwin.runtime.credentials import PERSON_ROLES, Principal
+from gridtwin.runtime.files import sync_directory
+from gridtwin.runtime.process import get_core_count
+from gridtwin.runtime.profile import ConnectionProfile, save_gateway_profiles, save_profile
+from gridtwin.runtime.security import SecretPaths, Security
+
+CLIENTS_DIRECTORY_NAME = "clients"
+
+
+def initialize_cluster(
+    directory: Path,
+    system: System,
+    layout: Layout | None = None,
+    *,
+    hosts: Sequence[str] = (),
+    base_port: int | None = None,
+    **settings: Any,
+) -> Path:
+    """Fill `directory`, which must be empty or absent, and return the path of the configuration file.
+
+    Args:
+        layout: By default, one that fits the grid and this machine.
+        hosts: Each is `HOST` or `HOST@FAILURE_DOMAIN`. By default every node is on loopback.
+        base_port: The first port on each host. By default a loopback cluster takes free ports.
+        settings: Other fields of ClusterConfig, such as `tls`, `log`, `ingest` and `estimation`.
+    """
+    directory = Path(directory).absolute()
+    require_empty_directory(directory)
+    area_count = system.partition.area_count
+    if layout is None:
+        layout = choose_layout(int(system.partition.bus_start[-1]), get_core_count()).limit_to_areas(area_count)
+    if layout.shard_count > area_count:
+        raise InvalidInputError(f"shard_count={layout.shard_count}; expected at most area_count={area_count}")
+    config = ClusterConfig(FORMAT_VERSION, place_nodes(layout, hosts, base_port), **settings)
+    validate_config(config)
+    directory.mkdir(parents=True, exist_ok=True)
+    config_path = directory / CONFIG_FILE_NAME
+    try:
+        save_system(system, directory / config.model_path)
+        create_secrets(directory / config.secrets_directory, (node.host for node in config.nodes))
+        save_config(config, config_path)
+        _save_profiles(load_config(config_path), system, directory / CLIENTS_DIRECTORY_NAME)
+        _sync_tree(directory)
+    except BaseException:
+        for path in directory.iterdir():
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        raise
+    return config_path
+
+
+def require_empty_directory(directory: Path) -> None:
+    if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
+        raise InvalidInputError(f"directory={str(directory)!r} is not empty; an existing cluster is never overwritten")
+
+
+def get_profile_path(config_path: Path, name: str) -> Path:
+    """Return an initial profile's path. `name` is `viewer`, `operator`, `administrator` or `gateways`."""
+    return config_path.parent / CLIENTS_DIRECTORY_NAME / f"{name}.toml"
+
+
+def get_gateway_shards(config: ClusterConfig, system: System) -> dict[str, int]:
+    areas = np.repeat(np.arange(system.partition.area_count), np.diff(system.partition.gateway_start))
+    return dict(zip(map(str, system.sensors.gateway_id), (areas % config.shard_count).tolist(), strict=True))
+
+
+def create_profile(config: ClusterConfig, credential: str, shard: int | None = None) -> ConnectionProfile:
+    """Return a person's profile or, with `shard`, a gateway's."""
+    nodes = config.get_nodes("api") if shard is None else [node for node in config.nodes if node.shard == shard]
+    ca_certificate = SecretPaths(Path(config.secrets_directory)).ca_certificate.read_text()
+    return ConnectionProfile(tuple(node.public_address for node in nodes), credential, ca_certificate, config.tls)
+
+
+def _save_profiles(config: ClusterConfig, system: System, directory: Path) -> None:
+    directory.mkdir(mode=0o700)
+    registry = Security.from_config(config).credentials
+    for role in PERSON_ROLES:
+        save_profile(create_profile(config, registry.sign(Principal(role, role))), directory / f"{role}.toml")
+    templates = [create_profile(config, "", shard) for shard in range(config.shard_count)]
+    profiles = {
+        gateway_id: msgspec.structs.replace(
+            templates[shard], credential=registry.sign(Principal("gateway", gateway_id))
+        )
+        for gateway_id, shard in get_gateway_shards(config, system).items()
+    }
+    save_gateway_profiles(profiles, directory / "gateways.toml")
+
+
+def _sync_tree(directory: Path) -> None:
+    """A cluster that loses its model or its keys in a power failure cannot read its own log."""
+    for path in (*directory.rglob("*"), directory):
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+    sync_directory(directory.parent)

@@ -1,0 +1,88 @@
+"""Compiles the Numba kernels once, so that the nodes only load them from the cache.
+
+As a script, `python -m gridtwin.cluster.kernels PACKAGE` compiles the kernels of one package.
+"""
+
+import fcntl
+import hashlib
+import importlib
+import importlib.metadata
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
+
+from gridtwin.runtime.launcher import bind_to_parent, get_module_command
+from gridtwin.runtime.process import (
+    PACKAGE_DIRECTORY,
+    configure_environment,
+    get_core_count,
+    get_kernel_cache_directory,
+)
+
+PROGRESS_INTERVAL_S = 5.0
+
+ProgressCallback = Callable[[str], None]
+
+
+def ignore_progress(message: str) -> None:
+    """The default ProgressCallback."""
+
+
+def compile_kernels(report_progress: ProgressCallback = ignore_progress) -> None:
+    """Run `warm_up_kernels` of every `gridtwin.<package>.warmup`, unless that was done for the current sources."""
+    configure_environment()
+    cache_directory = get_kernel_cache_directory()
+    cache_directory.mkdir(parents=True, exist_ok=True)
+    fingerprint = _compute_fingerprint()
+    with (cache_directory / "kernels.stamp").open("a+") as stamp_file:
+        fcntl.flock(stamp_file, fcntl.LOCK_EX)
+        stamp_file.seek(0)
+        if stamp_file.read() != fingerprint and _run_warmups(report_progress):
+            stamp_file.truncate(0)
+            stamp_file.write(fingerprint)
+
+
+def _compute_fingerprint() -> str:
+    sources = [(str(path), path.stat().st_mtime_ns) for path in sorted(PACKAGE_DIRECTORY.rglob("*.py"))]
+    return hashlib.sha256(repr((sys.version, importlib.metadata.version("numba"), sources)).encode()).hexdigest()
+
+
+def _run_warmups(report_progress: ProgressCallback) -> bool:
+    packages = sorted(path.parent.name for path in PACKAGE_DIRECTORY.glob("*/warmup.py"))
+    report_progress("Compiling numerical kernels (only after an installation or upgrade)")
+    start_time_s = report_time_s = time.monotonic()
+    has_succeeded = True
+    processes: list[subprocess.Popen[str]] = []
+
+    def compile_package(package: str) -> tuple[int, str]:
+        command = bind_to_parent(get_module_command(__name__, package))
+        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        processes.append(process)
+        output, _ = process.communicate()
+        return process.returncode, output
+
+    with ThreadPoolExecutor(get_core_count()) as executor:
+        pending = {executor.submit(compile_package, package): package for package in packages}
+        try:
+            while pending:
+                for future in wait(pending, PROGRESS_INTERVAL_S, FIRST_COMPLETED).done:
+                    package, (exit_status, output) = pending.pop(future), future.result()
+                    if exit_status != 0:
+                        has_succeeded = False
+                        report_progress(f"Compiling {package} failed; each node will retry: {output[-600:].strip()}")
+                if pending and time.monotonic() - report_time_s >= PROGRESS_INTERVAL_S:
+                    report_time_s = time.monotonic()
+                    report_progress(
+                        f"  {report_time_s - start_time_s:3.0f} s, remaining: {', '.join(pending.values())}"
+                    )
+        finally:
+            executor.shutdown(wait=False, cancel_futures=True)
+            for process in processes:
+                process.kill()
+    return has_succeeded
+
+
+if __name__ == "__main__":
+    importlib.import_module(f"gridtwin.{sys.argv[1]}.warmup").warm_up_kernels()

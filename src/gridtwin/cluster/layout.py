@@ -1,0 +1,60 @@
+"""How many nodes of each role a cluster has."""
+
+import importlib.util
+from typing import Literal
+
+import msgspec
+
+from gridtwin.errors import InvalidInputError
+from gridtwin.runtime.config_file import MAX_NODE_COUNT
+
+FULL_SIZE_BUS_COUNT = 38_000
+FULL_SIZE_CORE_COUNT = 16
+
+
+def _get_default_count(role: str, count: int) -> int:
+    return count if importlib.util.find_spec(f"gridtwin.{role}.node") else 0
+
+
+class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The defaults are the full-size layout for one machine."""
+
+    shard_count: int = 4
+    worker_count: int = 8
+    sequencer_count: int = 2
+    api_count: int = 2
+    history_count: int = _get_default_count("history", 2)
+    whatif_count: int = _get_default_count("whatif", 2)
+    spare_count: int = 0
+    """Log nodes without a shard, which replace a failed replica."""
+    metadata: Literal["embedded", "etcd"] = "embedded"
+
+    def __post_init__(self) -> None:
+        minimums = {"shard": 1, "worker": 1, "sequencer": 1, "api": 1, "history": 0, "whatif": 0, "spare": 0}
+        for name, minimum in minimums.items():
+            if not minimum <= (count := getattr(self, f"{name}_count")) <= MAX_NODE_COUNT:
+                raise InvalidInputError(f"{name}_count={count}; expected {minimum} to {MAX_NODE_COUNT}")
+        if self.metadata not in ("embedded", "etcd"):
+            raise InvalidInputError(f"metadata={self.metadata!r}; expected 'embedded' or 'etcd'")
+
+    def limit_to_areas(self, area_count: int) -> "Layout":
+        """Drop the shards that would have no area, and all but one such worker, which remains as a backup."""
+        return msgspec.structs.replace(
+            self, shard_count=min(self.shard_count, area_count), worker_count=min(self.worker_count, area_count + 1)
+        )
+
+
+def choose_layout(bus_count: int, core_count: int) -> Layout:
+    """Scale the full-size layout down to the smaller of what the grid needs and what the cores can run."""
+    full_size = Layout()
+    scale = min(bus_count / FULL_SIZE_BUS_COUNT, core_count / FULL_SIZE_CORE_COUNT, 1.0)
+    standby_count = 1 if core_count > 4 else 0
+    background_count = 2 if scale > 0.5 else 1
+    return Layout(
+        shard_count=max(1, round(scale * full_size.shard_count)),
+        worker_count=max(2, round(scale * full_size.worker_count)),
+        sequencer_count=1 + standby_count,
+        api_count=1 + standby_count,
+        history_count=_get_default_count("history", background_count),
+        whatif_count=_get_default_count("whatif", background_count),
+    )

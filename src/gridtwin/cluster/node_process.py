@@ -1,0 +1,196 @@
+"""The main function of one node process: `python -m gridtwin.cluster.node_process CONFIG NAME`."""
+
+import asyncio
+import contextlib
+import gc
+import importlib
+import os
+import secrets
+import signal
+import sys
+import time
+from collections.abc import Coroutine
+from pathlib import Path
+from typing import Any, NoReturn
+
+import msgspec
+import psutil
+import structlog
+import uvloop
+
+from gridtwin.errors import GridtwinError
+from gridtwin.metadata.factory import create_store
+from gridtwin.protocol.rpc import RpcPool, RpcServer
+from gridtwin.runtime.clock import ClusterClock, GetWallTime, get_wall_time_us
+from gridtwin.runtime.config import ClusterConfig, NodeConfig, Role
+from gridtwin.runtime.config_file import load_config
+from gridtwin.runtime.context import NodeContext
+from gridtwin.runtime.files import sync_directory
+from gridtwin.runtime.logs import configure_logging
+from gridtwin.runtime.monitoring import serve_monitoring
+from gridtwin.runtime.process import CLOCK_OFFSET_VARIABLE, raise_open_file_limit
+from gridtwin.runtime.security import Security
+from gridtwin.runtime.status import GetNodeStatus, ProcessStatus, RestartNode
+
+ROLE_MODULES: dict[Role, str] = {
+    "log": "gridtwin.log.node",
+    "worker": "gridtwin.versions.worker",
+    "sequencer": "gridtwin.versions.sequencer",
+    "api": "gridtwin.api.node",
+    "history": "gridtwin.history.node",
+    "whatif": "gridtwin.whatif.node",
+    "metadata": "gridtwin.metadata.node",
+    "etcd": "gridtwin.metadata.etcd_member",
+}
+BACKGROUND_ROLES = ("history", "whatif")
+PUBLIC_ROLES = ("log", "api")
+STORE_ROLES = ("metadata", "etcd")
+BACKGROUND_NICENESS = 15
+SHUTDOWN_TIMEOUT_S = 4.0
+GC_THRESHOLDS = (20_000, 20, 50)
+"""The default of 700 allocations would run a collection for every few batches."""
+
+logger = structlog.get_logger()
+
+
+class _StatusReporter:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._process = psutil.Process()
+        self._start_time_s = time.monotonic()
+        self.instance_id = secrets.token_hex(8)
+
+    def get_status(self, request: GetNodeStatus) -> ProcessStatus:
+        cpu_time_s, resident_bytes = 0.0, 0
+        # Listing children scans every process of the machine, which the latency-critical roles cannot afford.
+        has_children = self._context.node.role in ("etcd", *BACKGROUND_ROLES)
+        for process in (self._process, *(self._process.children(recursive=True) if has_children else ())):
+            with contextlib.suppress(psutil.Error):
+                cpu_time_s += sum(process.cpu_times()[:4])
+                resident_bytes += process.memory_info().rss
+        return ProcessStatus(
+            pid=os.getpid(),
+            instance_id=self.instance_id,
+            is_ready=self._context.ready.is_set(),
+            uptime_s=time.monotonic() - self._start_time_s,
+            cpu_time_s=cpu_time_s,
+            resident_bytes=resident_bytes,
+            clock_error_ms=self._context.clock.get_local_error_us() / 1000,
+            details={name: msgspec.to_builtins(get()) for name, get in self._context.status_providers.items()},
+        )
+
+
+def _create_context(config: ClusterConfig, node: NodeConfig) -> NodeContext:
+    security = Security.from_config(config, node.host)
+    data_directory = Path(config.data_directory) / node.name
+    data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    for directory in data_directory.parents[:2]:
+        sync_directory(directory)
+    clock_offset_us = round(float(os.environ.get(CLOCK_OFFSET_VARIABLE, 0)) * 1e6)
+    return NodeContext(
+        config=config,
+        node=node,
+        data_directory=data_directory,
+        security=security,
+        clock=ClusterClock(lambda: get_wall_time_us() + clock_offset_us),
+        metadata=create_store(config, security),
+        server=RpcServer(node.rpc_address, security),
+        peers=RpcPool(security),
+    )
+
+
+async def _run_role(context: NodeContext) -> None:
+    # The import takes seconds on a busy machine, during which this node must answer other nodes' clock requests.
+    module = await asyncio.to_thread(importlib.import_module, ROLE_MODULES[context.node.role])
+    if context.node.role not in STORE_ROLES:
+        while not context.clock.synchronized.is_set():
+            try:
+                await asyncio.wait_for(context.clock.synchronized.wait(), 10.0)
+            except TimeoutError:
+                logger.warning("clock_unsynchronized", reason="no two reachable nodes agree on the time")
+    await module.run_node(context)
+    raise GridtwinError(f"role={context.node.role} stopped without being cancelled")
+
+
+async def _freeze_heap_when_ready(context: NodeContext) -> None:
+    """Exclude modules and compiled kernels from later collections, which would otherwise scan them each time."""
+    await context.ready.wait()
+    gc.freeze()
+    logger.info("node_ready")
+
+
+async def _serve(config: ClusterConfig, node: NodeConfig) -> None:
+    """Run until a signal or a restart request arrives, or raise the first failure of any task."""
+    loop = asyncio.get_running_loop()
+    stop_requested = asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        loop.add_signal_handler(signal_number, stop_requested.set)
+    context = _create_context(config, node)
+    reporter = _StatusReporter(context)
+
+    def handle_restart(request: RestartNode) -> None:
+        if request.instance_id == reporter.instance_id:
+            stop_requested.set()
+
+    context.server.register(GetWallTime, context.clock.handle_request)
+    context.server.register(GetNodeStatus, reporter.get_status)
+    context.server.register(RestartNode, handle_restart)
+    # Binding comes first: it also prevents a second process from opening this node's files.
+    await context.server.start()
+    services: list[Coroutine[Any, Any, Any]] = [
+        stop_requested.wait(),
+        serve_monitoring(context),
+        context.clock.follow(config, context.peers),
+        _run_role(context),
+    ]
+    if node.role in PUBLIC_ROLES:
+        cache_path = context.data_directory / "revocations.json"
+        context.security.credentials.load_cache(cache_path)
+        services.append(context.security.credentials.follow(context.metadata, cache_path))
+    tasks = [asyncio.create_task(service) for service in services]
+    freeze_task = asyncio.create_task(_freeze_heap_when_ready(context))
+    done, pending = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    context.ready.clear()
+    for task in (*pending, freeze_task):
+        task.cancel()
+    await asyncio.wait(pending, timeout=SHUTDOWN_TIMEOUT_S)
+    for task in done:
+        task.result()
+
+
+async def _serve_and_exit(config: ClusterConfig, node: NodeConfig) -> NoReturn:
+    exit_status = 1
+    try:
+        await _serve(config, node)
+        logger.info("node_stopped")
+        exit_status = 0
+    except (GridtwinError, OSError) as error:
+        logger.error("node_failed", error=str(error))
+    except BaseException as error:
+        logger.error("node_failed", error=repr(error), exc_info=error)
+    finally:
+        # A normal exit would wait for threads that are blocked on a failed disk or in a long kernel.
+        os._exit(exit_status)
+
+
+def _lower_priority() -> None:
+    os.nice(BACKGROUND_NICENESS)
+    with contextlib.suppress(AttributeError, psutil.Error, OSError):
+        psutil.Process().ionice(psutil.IOPRIO_CLASS_BE, 7)
+
+
+def run_node_process(config_path: Path, name: str) -> None:
+    """Run the node `name` in this process, which then exits. The caller must have run `configure_environment`."""
+    config = load_config(config_path)
+    node = config.get_node(name)
+    configure_logging(name)
+    open_file_limit = raise_open_file_limit()
+    if node.role in BACKGROUND_ROLES:
+        _lower_priority()
+    gc.set_threshold(*GC_THRESHOLDS)
+    logger.info("node_starting", role=node.role, address=str(node.rpc_address), open_file_limit=open_file_limit)
+    uvloop.run(_serve_and_exit(config, node))
+
+
+if __name__ == "__main__":
+    run_node_process(Path(sys.argv[1]), sys.argv[2])

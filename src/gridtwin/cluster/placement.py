@@ -1,0 +1,146 @@
+"""Assigns the nodes of a layout to hosts and ports."""
+
+import fcntl
+import socket
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from gridtwin.cluster.layout import Layout
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.runtime.config import NodeConfig, Role
+from gridtwin.runtime.config_file import REPLICA_COUNT, validate_host
+from gridtwin.runtime.process import get_temporary_directory
+from gridtwin.runtime.security import is_loopback
+
+PORTS_PER_NODE = 4
+DEFAULT_BASE_PORT = 7400
+AUTOMATIC_PORTS = range(10_000, 32_000)
+"""Below Linux's ephemeral range, so that no outgoing connection takes the port of a restarting node."""
+ETCD_MEMBER_COUNT = 3
+
+_ROLE_LOAD: dict[Role, int] = {
+    "log": 10,
+    "worker": 10,
+    "api": 6,
+    "history": 4,
+    "whatif": 4,
+    "etcd": 3,
+    "metadata": 3,
+    "sequencer": 2,
+}
+_SHARED_DISK_PENALTY = 8
+"""Log writes delay etcd's fsyncs, and with them every commit."""
+
+
+class Host(NamedTuple):
+    name: str
+    failure_domain: str | None = None
+
+    @property
+    def domain(self) -> str:
+        return self.failure_domain or self.name
+
+
+class _Group(NamedTuple):
+    """Nodes that should not fail together."""
+
+    role: Role
+    names: list[str]
+    shard: int | None = None
+
+
+def parse_host(text: str) -> Host:
+    """Parse `HOST` or `HOST@FAILURE_DOMAIN`."""
+    name, _, failure_domain = text.strip().partition("@")
+    validate_host(name)
+    return Host(name, failure_domain or None)
+
+
+def place_nodes(layout: Layout, hosts: Sequence[str] = (), base_port: int | None = None) -> tuple[NodeConfig, ...]:
+    """Put each node on the least loaded host among the failure domains that its group uses least.
+
+    Without `hosts` every node is on loopback. Without `base_port` a loopback cluster takes free ports.
+    """
+    parsed_hosts = [parse_host(text) for text in hosts] or [Host("127.0.0.1")]
+    _validate_hosts(parsed_hosts)
+    groups = list(_create_groups(layout))
+    if base_port is None:
+        is_local = len(parsed_hosts) == 1 and is_loopback(parsed_hosts[0].name)
+        port_count = PORTS_PER_NODE * sum(len(group.names) for group in groups)
+        base_port = allocate_ports(port_count) if is_local else DEFAULT_BASE_PORT
+    load = dict.fromkeys(parsed_hosts, 0)
+    node_counts: Counter[Host] = Counter()
+    log_hosts: set[Host] = set()
+    nodes = []
+    for role, names, shard in groups:
+        domain_counts = dict.fromkeys((host.domain for host in parsed_hosts), 0)
+        for name in names:
+            penalty = _SHARED_DISK_PENALTY if role in ("etcd", "metadata") else 0
+            # Workers hold no data, so balance matters more for them than spreading over domains.
+            spread = 0 if role == "worker" else 1
+            host = min(
+                parsed_hosts,
+                key=lambda host: (spread * domain_counts[host.domain], load[host] + penalty * (host in log_hosts)),
+            )
+            port = base_port + PORTS_PER_NODE * node_counts[host]
+            nodes.append(NodeConfig(name, role, port, host.name, shard, host.failure_domain))
+            load[host] += _ROLE_LOAD[role]
+            node_counts[host] += 1
+            domain_counts[host.domain] += 1
+            if role == "log":
+                log_hosts.add(host)
+    return tuple(nodes)
+
+
+def allocate_ports(port_count: int) -> int:
+    """Return the first of `port_count` consecutive free loopback ports.
+
+    A cursor file makes successive calls, also from other processes, return disjoint ranges before any is bound.
+    """
+    with (get_temporary_directory() / "port_cursor").open("a+") as cursor_file:
+        fcntl.flock(cursor_file, fcntl.LOCK_EX)
+        cursor_file.seek(0)
+        port = int(text) if (text := cursor_file.read()).isdigit() else AUTOMATIC_PORTS.start
+        for _ in range(len(AUTOMATIC_PORTS) // port_count):
+            if port not in AUTOMATIC_PORTS or port + port_count > AUTOMATIC_PORTS.stop:
+                port = AUTOMATIC_PORTS.start
+            if all(map(_is_port_free, range(port, port + port_count))):
+                cursor_file.truncate(0)
+                cursor_file.write(str(port + port_count))
+                return port
+            port += port_count
+    raise UnavailableError(f"no {port_count} consecutive ports are free in {AUTOMATIC_PORTS}")
+
+
+def _is_port_free(port: int) -> bool:
+    with socket.socket() as probe:
+        try:
+            probe.bind(("127.0.0.1", port))
+        except OSError:
+            return False
+    return True
+
+
+def _validate_hosts(hosts: Sequence[Host]) -> None:
+    name, count = Counter(host.name for host in hosts).most_common(1)[0]
+    if count > 1:
+        raise InvalidInputError(f"hosts lists host={name!r} {count} times")
+    domains = sorted({host.domain for host in hosts})
+    if len(hosts) > 1 and len(domains) < REPLICA_COUNT:
+        raise InvalidInputError(f"hosts has the failure domains {domains}; expected one host, or at least 3 domains")
+
+
+def _create_groups(layout: Layout) -> Iterator[_Group]:
+    def create_group(role: Role, count: int, prefix: str | None = None) -> _Group:
+        return _Group(role, [f"{prefix or role}-{index}" for index in range(count)])
+
+    for shard in range(layout.shard_count):
+        yield create_group("log", REPLICA_COUNT, f"log-{shard}")._replace(shard=shard)
+    yield create_group("worker", layout.worker_count)
+    yield create_group("api", layout.api_count)
+    yield create_group("etcd", ETCD_MEMBER_COUNT) if layout.metadata == "etcd" else create_group("metadata", 1)
+    yield create_group("sequencer", layout.sequencer_count)
+    yield create_group("history", layout.history_count)
+    yield create_group("whatif", layout.whatif_count)
+    yield create_group("log", layout.spare_count, "spare")

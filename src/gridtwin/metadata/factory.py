@@ -1,0 +1,16 @@
+"""Selects the metadata store that a configuration names."""
+
+from gridtwin.metadata.embedded import EmbeddedStore
+from gridtwin.metadata.etcd import EtcdStore
+from gridtwin.metadata.store import MetadataStore
+from gridtwin.protocol.rpc import RpcClient
+from gridtwin.runtime.config import ClusterConfig
+from gridtwin.runtime.security import Security
+
+
+def create_store(config: ClusterConfig, security: Security) -> MetadataStore:
+    """Return a client, which connects on first use."""
+    if members := config.get_nodes("etcd"):
+        # Client certificates are etcd's authentication, so it uses TLS on loopback too.
+        return EtcdStore([member.public_address for member in members], security.mutual_client_context)
+    return EmbeddedStore(RpcClient(config.get_nodes("metadata")[0].rpc_address, security))

@@ -1,0 +1,126 @@
+"""The cluster clock: the median of a few nodes' wall clocks, tracked on this node's monotonic clock."""
+
+import asyncio
+import statistics
+import time
+from collections.abc import Callable, Sequence
+
+import msgspec
+from prometheus_client import Gauge
+
+from gridtwin.errors import GridtwinError
+from gridtwin.protocol.rpc import RpcPool
+from gridtwin.runtime.config import ClusterConfig, NodeConfig
+
+SOURCE_COUNT = 5
+MAX_CANDIDATE_COUNT = 20
+MAX_DISAGREEMENT_US = 1_000_000
+"""Two clocks that are further apart than this need a third to decide between them."""
+SAMPLE_TIMEOUT_S = 1.0
+STARTUP_INTERVAL_S = 0.1
+
+_SOURCE_ROLE_ORDER = ("sequencer", "api", "log", "worker", "etcd", "metadata", "history", "whatif")
+_MONOTONIC_CLOCK_ID = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
+
+LOCAL_CLOCK_ERROR = Gauge("gridtwin_clock_error_seconds", "This node's wall clock minus the cluster clock.")
+
+
+class GetWallTime(msgspec.Struct):
+    pass
+
+
+class WallTime(msgspec.Struct, array_like=True):
+    time_us: int
+
+
+def get_wall_time_us() -> int:
+    return time.time_ns() // 1000
+
+
+def get_monotonic_time_us() -> int:
+    return time.clock_gettime_ns(_MONOTONIC_CLOCK_ID) // 1000
+
+
+def select_candidates(config: ClusterConfig) -> list[NodeConfig]:
+    """Return the nodes whose clocks may count, in an order that every node agrees on.
+
+    Each failure domain contributes one. With fewer than three domains no vote can expose a wrong machine clock,
+    so every process counts instead.
+    """
+    nodes = sorted(config.nodes, key=lambda node: _SOURCE_ROLE_ORDER.index(node.role))
+    node_by_domain: dict[str, NodeConfig] = {}
+    for node in nodes:
+        node_by_domain.setdefault(node.domain, node)
+    return (list(node_by_domain.values()) if len(node_by_domain) >= 3 else nodes)[:MAX_CANDIDATE_COUNT]
+
+
+class ClusterClock:
+    """Until `follow` has synchronized it, the clock continues from the local wall time at construction.
+
+    It follows the majority even backwards, so a caller that needs a non-decreasing time must enforce that.
+    """
+
+    def __init__(
+        self,
+        get_wall_us: Callable[[], int] = get_wall_time_us,
+        get_monotonic_us: Callable[[], int] = get_monotonic_time_us,
+    ) -> None:
+        self._get_wall_us = get_wall_us
+        self._get_monotonic_us = get_monotonic_us
+        self._offset_us = get_wall_us() - get_monotonic_us()
+        self._source_offsets_us: dict[str, int] = {}
+        self.synchronized = asyncio.Event()
+
+    def get_time_us(self) -> int:
+        return self._get_monotonic_us() + self._offset_us
+
+    def get_local_error_us(self) -> int:
+        return self._get_wall_us() - self.get_time_us()
+
+    def handle_request(self, request: GetWallTime) -> WallTime:
+        return WallTime(self._get_wall_us())
+
+    def add_sample(self, source: str, sent_us: int, wall_time_us: int, received_us: int) -> None:
+        """Record that `source` read `wall_time_us` between two local monotonic times.
+
+        The estimate moves only as far as the sample proves necessary, so a slow reply adds no error.
+        """
+        offset_us = self._source_offsets_us.get(source, self._offset_us)
+        self._source_offsets_us[source] = min(max(offset_us, wall_time_us - received_us), wall_time_us - sent_us)
+
+    def adopt_median(self, sources: Sequence[str], candidate_count: int) -> bool:
+        """Follow the median of `sources`, unless a single wrong clock among them could determine it."""
+        offsets_us = [self._source_offsets_us[source] for source in sources]
+        if len(offsets_us) < min(2, candidate_count):
+            return False
+        if len(offsets_us) == 2 and abs(offsets_us[0] - offsets_us[1]) > MAX_DISAGREEMENT_US:
+            return False
+        self._offset_us = statistics.median_low(offsets_us)
+        self.synchronized.set()
+        return True
+
+    async def follow(self, config: ClusterConfig, peers: RpcPool) -> None:
+        """Sample the sources until cancelled. While too few answer, the time advances on the monotonic clock."""
+        candidates = select_candidates(config)
+        # Each source serves about 100 requests per second at most.
+        interval_s = min(max(len(config.nodes) / 100, 1.0), 10.0)
+        while True:
+            sources: list[str] = []
+            for start in range(0, len(candidates), SOURCE_COUNT):
+                group = candidates[start : start + SOURCE_COUNT]
+                has_answered = await asyncio.gather(*(self._sample_source(node, peers) for node in group))
+                sources += [node.name for node, is_fresh in zip(group, has_answered, strict=True) if is_fresh]
+                if len(sources) >= 3:
+                    break
+            self.adopt_median(sources, len(candidates))
+            LOCAL_CLOCK_ERROR.set(self.get_local_error_us() / 1e6)
+            await asyncio.sleep(interval_s if self.synchronized.is_set() else STARTUP_INTERVAL_S * interval_s)
+
+    async def _sample_source(self, node: NodeConfig, peers: RpcPool) -> bool:
+        sent_us = self._get_monotonic_us()
+        try:
+            reply = await peers.get(node.rpc_address).call(GetWallTime(), WallTime, SAMPLE_TIMEOUT_S)
+        except GridtwinError:
+            return False
+        self.add_sample(node.name, sent_us, reply.time_us, self._get_monotonic_us())
+        return True

@@ -1,0 +1,132 @@
+"""Reading, validating and writing the cluster configuration file."""
+
+import ipaddress
+import math
+import re
+from collections import Counter, defaultdict
+from pathlib import Path
+
+import msgspec
+
+from gridtwin.errors import InvalidInputError
+from gridtwin.runtime.config import ClusterConfig, NodeConfig, Role
+from gridtwin.runtime.files import read_toml, write_file_atomically
+from gridtwin.runtime.security import is_loopback
+
+FORMAT_VERSION = 1
+CONFIG_FILE_NAME = "cluster.toml"
+REPLICA_COUNT = 3
+MAX_NODE_COUNT = 4096
+
+_NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9_-]{0,62}")
+_HOST_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9.-]{0,200}")
+_REQUIRED_ROLES: tuple[Role, ...] = ("log", "worker", "sequencer", "api")
+
+
+def resolve_config_path(path: Path | str) -> Path:
+    """Accept the configuration file or its directory."""
+    path = Path(path).absolute()
+    return path / CONFIG_FILE_NAME if path.is_dir() else path
+
+
+def load_config(path: Path | str) -> ClusterConfig:
+    """Return the validated configuration, with absolute paths."""
+    path = resolve_config_path(path)
+    config = read_toml(path, ClusterConfig, format_version=FORMAT_VERSION)
+    try:
+        validate_config(config)
+    except InvalidInputError as error:
+        raise InvalidInputError(f"{path}: {error}") from None
+    return msgspec.structs.replace(
+        config,
+        model_path=str(path.parent / config.model_path),
+        secrets_directory=str(path.parent / config.secrets_directory),
+        data_directory=str(path.parent / config.data_directory),
+    )
+
+
+def save_config(config: ClusterConfig, path: Path) -> None:
+    validate_config(config)
+    write_file_atomically(path, msgspec.toml.encode(config), mode=0o644)
+
+
+def validate_config(config: ClusterConfig) -> None:
+    if len(config.nodes) > MAX_NODE_COUNT:
+        raise InvalidInputError(f"nodes has {len(config.nodes)} entries; expected at most {MAX_NODE_COUNT}")
+    for node in config.nodes:
+        _validate_node(node)
+    _validate_uniqueness(config)
+    for role in _REQUIRED_ROLES:
+        if not config.get_nodes(role):
+            raise InvalidInputError(f"nodes has no entry with role={role!r}; expected at least one")
+    store_counts = (len(config.get_nodes("metadata")), len(config.get_nodes("etcd")))
+    if store_counts not in ((1, 0), (0, 1), (0, 3), (0, 5)):
+        raise InvalidInputError(
+            f"nodes has {store_counts[0]} with role='metadata' and {store_counts[1]} with role='etcd'; "
+            "expected either one metadata node or 1, 3 or 5 etcd members"
+        )
+    _validate_shards(config)
+    for name in config.__struct_fields__:
+        if isinstance(section := getattr(config, name), msgspec.Struct):
+            _validate_numbers(name, section)
+
+
+def validate_host(host: str) -> None:
+    try:
+        is_valid = not ipaddress.ip_address(host).is_unspecified and "%" not in host
+    except ValueError:
+        is_valid = _HOST_PATTERN.fullmatch(host) is not None
+    if not is_valid:
+        raise InvalidInputError(f"host={host[:80]!r} is not a host name or address that other nodes can connect to")
+
+
+def _validate_node(node: NodeConfig) -> None:
+    if not _NAME_PATTERN.fullmatch(node.name):
+        raise InvalidInputError(f"node name={node.name[:80]!r} must match {_NAME_PATTERN.pattern}")
+    validate_host(node.host)
+    if node.port < 1 or node.ports[-1] > 65535:
+        raise InvalidInputError(f"node {node.name} has port={node.port}; expected 1 to {65536 - len(node.ports)}")
+    if node.shard is not None and node.role != "log":
+        raise InvalidInputError(f"node {node.name} has shard={node.shard}, which requires role='log'")
+
+
+def _validate_uniqueness(config: ClusterConfig) -> None:
+    for name, count in Counter(node.name for node in config.nodes).items():
+        if count > 1:
+            raise InvalidInputError(f"node name={name!r} occurs {count} times")
+    owners: dict[tuple[str, int], str] = {}
+    for node in config.nodes:
+        for port in node.ports:
+            if (owner := owners.setdefault((node.host, port), node.name)) != node.name:
+                raise InvalidInputError(
+                    f"nodes {owner} and {node.name} both use port={port} on host={node.host}; "
+                    "a node uses three consecutive ports, and an etcd member four"
+                )
+    if len({is_loopback(node.host) for node in config.nodes}) > 1:
+        raise InvalidInputError("nodes mixes loopback hosts with other hosts, from which they are unreachable")
+
+
+def _validate_shards(config: ClusterConfig) -> None:
+    replicas: dict[int, list[NodeConfig]] = defaultdict(list)
+    for node in config.nodes:
+        if node.shard is not None:
+            replicas[node.shard].append(node)
+    if not replicas or sorted(replicas) != list(range(len(replicas))):
+        raise InvalidInputError(f"the shard numbers are {sorted(replicas)}; expected consecutive numbers from 0")
+    is_single_domain = len({node.domain for node in config.nodes}) == 1
+    for shard, nodes in replicas.items():
+        if len(nodes) != REPLICA_COUNT:
+            raise InvalidInputError(f"shard={shard} has {len(nodes)} log nodes; expected {REPLICA_COUNT}")
+        domains = [node.domain for node in nodes]
+        if not is_single_domain and len(set(domains)) < REPLICA_COUNT:
+            raise InvalidInputError(f"shard={shard} has replicas in failure domains {domains}; expected distinct ones")
+
+
+def _validate_numbers(section_name: str, section: msgspec.Struct) -> None:
+    for name, value in msgspec.structs.asdict(section).items():
+        if isinstance(value, bool) or not isinstance(value, int | float):
+            continue
+        must_be_positive = "interval" in name or name.startswith("max_")
+        if not math.isfinite(value) or value < 0 or (must_be_positive and value == 0):
+            expected = "positive" if must_be_positive else "non-negative"
+            raise InvalidInputError(f"{section_name}.{name}={value}; expected a finite, {expected} number")
