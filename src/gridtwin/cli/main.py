@@ -15,6 +15,7 @@ COMMAND_MODULES = (
     "cluster",
     "node",
     "credentials",
+    "log",
     "estimate",
     "watch",
     "export",

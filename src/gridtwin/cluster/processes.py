@@ -46,9 +46,10 @@ class ProcessSet:
         self._is_closed = False
         self._thread = threading.Thread(target=self._monitor, name="supervisor", daemon=True)
 
-    def add(self, name: str, command: Sequence[str], log_path: Path) -> None:
+    def add(self, name: str, command: Sequence[str], log_path: Path, prefix: Sequence[str] = ()) -> None:
+        # The prefix runs first, because a change of user or group would clear the binding to the parent.
         with self._condition:
-            self._children[name] = _Child(command, log_path)
+            self._children[name] = _Child([*prefix, *bind_to_parent(command)], log_path)
 
     def start(self, names: Sequence[str], environment: Mapping[str, str] | None = None) -> None:
         """Return once each process has been started. `environment` applies until the next call for that name."""
@@ -149,7 +150,7 @@ class ProcessSet:
             with child.log_path.open("ab") as log_file:
                 # A process group, not a session: Linux's autogroups would cancel niceness between sessions.
                 child.process = subprocess.Popen(
-                    bind_to_parent(child.command),
+                    child.command,
                     stdin=subprocess.DEVNULL,
                     stdout=log_file,
                     stderr=subprocess.STDOUT,

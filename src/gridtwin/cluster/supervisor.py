@@ -8,7 +8,7 @@ import os
 import shutil
 import signal
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import IO, Self
 
@@ -35,11 +35,17 @@ def get_lock_path(config: ClusterConfig, host: str) -> Path:
 class Supervisor:
     """Entering the context starts the nodes of `host`; leaving it stops them. All methods are thread-safe.
 
-    `host` may be omitted if the configuration has only one.
+    `host` may be omitted if the configuration has only one. `command_prefixes` maps a node's name to a command,
+    such as `taskset`, that executes the node in its own process.
     """
 
     def __init__(
-        self, config_path: Path, host: str | None = None, report_progress: ProgressCallback = ignore_progress
+        self,
+        config_path: Path,
+        host: str | None = None,
+        report_progress: ProgressCallback = ignore_progress,
+        *,
+        command_prefixes: Mapping[str, Sequence[str]] | None = None,
     ) -> None:
         self.config_path = resolve_config_path(config_path)
         self.config = load_config(self.config_path)
@@ -51,7 +57,8 @@ class Supervisor:
         self._lock_file: IO[str] | None = None
         for node in self.nodes:
             command = get_module_command("gridtwin.cluster.node_process", self.config_path, node.name)
-            self.processes.add(node.name, command, self.get_log_path(node.name))
+            prefix = (command_prefixes or {}).get(node.name, ())
+            self.processes.add(node.name, command, self.get_log_path(node.name), prefix)
 
     def __enter__(self) -> Self:
         try:

@@ -55,6 +55,18 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
 class LogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     max_data_bytes: int | None = None
     """The limit for one log node's data directory; without it the file system's free space is the limit."""
+    replace_after_s: float = 60.0
+    """How long both peers must fail to reach a replica before a spare replaces it."""
+    segment_bytes: int = 64 * 2**20
+    scrub_interval_s: float = 3600.0
+    """The pause between two passes that verify every local segment."""
+    compaction: bool = True
+    compact_after_s: float = 30.0
+    """How long a sealed segment of readings stays in the raw format."""
+    archive: str | None = None
+    """An absolute directory or s3://BUCKET/PREFIX to which old segments move; without it they stay on the replicas."""
+    archive_endpoint_url: str | None = None
+    archive_after_s: float = 86400.0
 
 
 class IngestConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

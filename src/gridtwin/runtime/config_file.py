@@ -17,6 +17,7 @@ FORMAT_VERSION = 1
 CONFIG_FILE_NAME = "cluster.toml"
 REPLICA_COUNT = 3
 MAX_NODE_COUNT = 4096
+MAX_SEGMENT_BYTES = 256 << 20
 
 _NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9_-]{0,62}")
 _HOST_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9.-]{0,200}")
@@ -69,6 +70,8 @@ def validate_config(config: ClusterConfig) -> None:
     for name in config.__struct_fields__:
         if isinstance(section := getattr(config, name), msgspec.Struct):
             _validate_numbers(name, section)
+    if config.log.segment_bytes > MAX_SEGMENT_BYTES:
+        raise InvalidInputError(f"log.segment_bytes={config.log.segment_bytes}; expected at most {MAX_SEGMENT_BYTES}")
 
 
 def validate_host(host: str) -> None:
@@ -115,10 +118,10 @@ def _validate_shards(config: ClusterConfig) -> None:
         raise InvalidInputError(f"the shard numbers are {sorted(replicas)}; expected consecutive numbers from 0")
     is_single_domain = len({node.domain for node in config.nodes}) == 1
     for shard, nodes in replicas.items():
-        if len(nodes) != REPLICA_COUNT:
-            raise InvalidInputError(f"shard={shard} has {len(nodes)} log nodes; expected {REPLICA_COUNT}")
+        if not 2 <= len(nodes) <= REPLICA_COUNT:
+            raise InvalidInputError(f"shard={shard} has {len(nodes)} log nodes; expected 2 or {REPLICA_COUNT}")
         domains = [node.domain for node in nodes]
-        if not is_single_domain and len(set(domains)) < REPLICA_COUNT:
+        if not is_single_domain and len(set(domains)) < len(domains):
             raise InvalidInputError(f"shard={shard} has replicas in failure domains {domains}; expected distinct ones")
 
 
@@ -126,7 +129,7 @@ def _validate_numbers(section_name: str, section: msgspec.Struct) -> None:
     for name, value in msgspec.structs.asdict(section).items():
         if isinstance(value, bool) or not isinstance(value, int | float):
             continue
-        must_be_positive = "interval" in name or name.startswith("max_")
+        must_be_positive = "interval" in name or name.endswith("_bytes") or name == "replace_after_s"
         if not math.isfinite(value) or value < 0 or (must_be_positive and value == 0):
             expected = "positive" if must_be_positive else "non-negative"
             raise InvalidInputError(f"{section_name}.{name}={value}; expected a finite, {expected} number")
