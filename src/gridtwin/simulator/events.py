@@ -34,8 +34,6 @@ class EventPlan:
     flow_times_us: Int64Array
     regions: list[Region]
     trips: RecordArray
-    boundary_trip_count: int
-    """The first trips disconnect islands and blackouts; the others are random."""
     load_changes: RecordArray
 
 
@@ -105,12 +103,11 @@ class EventPlanner:
         regions: list[Region] = []
         for spec in self._scenario.region_events:
             regions.append(self._plan_region(spec, regions, is_region_usable))
-        boundary_trip_count = len(self._trips)
         is_operable = self._is_in_service & self._has_breaker.any(axis=1)
         for region in regions:
             self._plan_unreported_trips(region, is_operable & ~self._is_coupler)
         self._plan_random_trips(is_operable)
-        return EventPlan(self.flow_times_us, regions, self._trips, boundary_trip_count, self._plan_load_changes())
+        return EventPlan(self.flow_times_us, regions, self._trips, self._plan_load_changes())
 
     def _plan_region(self, spec: RegionEventSpec, others: list[Region], is_usable: RegionTest) -> Region:
         substations = self._grid.substations
@@ -128,7 +125,7 @@ class EventPlanner:
             boundary = np.flatnonzero((is_inside[:, 0] != is_inside[:, 1]) & self._is_in_service)
             trips = np.zeros(len(boundary), TRIP_DTYPE)
             trips["branch_index"], trips["is_opened"] = boundary, self._has_breaker[boundary]
-            trips["start_row"], trips["end_row"] = start_row, end_row
+            trips["start_row"], trips["end_row"], trips["is_boundary"] = start_row, end_row, True
             is_disjoint = not any(
                 other.spec.kind != "gateway_outage" and (other.contains_bus & region.contains_bus).any()
                 for other in others
@@ -180,7 +177,7 @@ class EventPlanner:
                 is_opened = self._has_breaker[branch].copy()
                 if is_opened.all() and self._random.random() < spec.one_end_fraction:
                     is_opened[self._random.integers(2)] = False
-                trips = np.array([(branch, is_opened, *period) for period in periods], TRIP_DTYPE)
+                trips = np.array([(branch, is_opened, *period, False) for period in periods], TRIP_DTYPE)
                 self._trips = np.concatenate([self._trips, trips])
                 return
             is_closed[branch] = True

@@ -45,7 +45,10 @@ GATEWAY_DTYPE = np.dtype(
 OFFLINE_DTYPE = np.dtype([("gateway_index", "<i4"), ("start_us", "<i8"), ("end_us", "<i8")])
 """The gateway omits the flushes that are scheduled in [start_us, end_us); their readings are lost."""
 
-TRIP_DTYPE = np.dtype([("branch_index", "<i4"), ("is_opened", "?", (2,)), ("start_row", "<i4"), ("end_row", "<i4")])
+TRIP_DTYPE = np.dtype(
+    [("branch_index", "<i4"), ("is_opened", "?", (2,)), ("start_row", "<i4"), ("end_row", "<i4"), ("is_boundary", "?")]
+)
+"""A boundary trip disconnects an island or a blackout; the others are at random branches."""
 LOAD_CHANGE_DTYPE = np.dtype([("bus_index", "<i4"), ("change_mw", "<f8"), ("start_row", "<i4"), ("end_row", "<i4")])
 
 

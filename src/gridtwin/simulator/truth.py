@@ -75,7 +75,7 @@ class TruthSolver:
     def is_region_usable(self, region: Region, trips: RecordArray) -> bool:
         """Return whether the rest of the grid, and most of an island, operate once `trips` have cut the region off."""
         times_us = np.zeros(region.start_row + 1, np.int64)
-        plan = EventPlan(times_us, [region], trips, len(trips), np.zeros(0, LOAD_CHANGE_DTYPE))
+        plan = EventPlan(times_us, [region], trips, np.zeros(0, LOAD_CHANGE_DTYPE))
         flow = self.solve_row(plan, region.start_row)
         return flow is not None and (
             region.spec.kind != "island" or flow.is_energized[region.contains_bus].mean() > 0.5
@@ -138,7 +138,7 @@ def solve_truth(scenario: Scenario, system_directory: Path, seed: int, path: Pat
 def _withdraw_changes(plan: EventPlan, failed_rows: list[int]) -> tuple[EventPlan, Int64Array]:
     """Remove the likeliest cause of each run of failed rows. Return the new plan and the rows to solve again."""
     trips, changes = plan.trips, plan.load_changes
-    is_random = np.arange(len(trips)) >= plan.boundary_trip_count
+    is_random = ~trips["is_boundary"]
     is_trip_withdrawn, is_change_withdrawn = np.zeros(len(trips), bool), np.zeros(len(changes), bool)
     is_outdated = np.zeros(len(plan.flow_times_us), bool)
     is_outdated[failed_rows] = True
