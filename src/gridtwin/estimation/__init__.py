@@ -1,1 +1,1 @@
-"""State estimation numerics. This package does no I/O."""
+"""State estimation: numerics only, without I/O. See docs/estimation.md."""
