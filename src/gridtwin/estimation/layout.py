@@ -1,0 +1,250 @@
+"""The tables that kernels share. All values are per unit and radians.
+
+A *variable* is a pair of unknowns: a bus's (angle, magnitude), or the (P, Q) of a branch end whose flow does not
+follow from voltages. An *element* is a pair of rows, each a function of the variables, with or without a reading.
+Element k has rows 2k and 2k + 1. In order, the elements are: voltages (angle, magnitude) of own and ghost buses,
+injections (P, Q), branch-end flows (P, Q), currents (magnitude, unused) and links. A *ghost* is a neighbouring area's
+bus at the far end of a tie. A *link* is the voltage mismatch across a branch, given the flow variable at one end;
+it is zero if the branch is closed. Branch b has the ends 2b (from) and 2b + 1 (to).
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from gridtwin.arrays import ByteArray, FloatArray, IndexArray, RecordArray
+
+# How the flow at a branch end is modelled.
+MODE_ZERO = 0
+MODE_SHUNT = 1  # Closed here and open at the far end.
+MODE_SERIES = 2  # Closed at both ends.
+MODE_SHORT = 3  # Closed at both ends, with an impedance too small for the admittance form.
+MODE_FREE = 4  # A flow variable that no branch equation constrains.
+MODE_REMOTE = 5  # A flow variable of the neighbouring area.
+
+# The source of an end's flow variable.
+FLOW_NONE = 0
+FLOW_OWN = 1
+FLOW_PARTNER = 2
+
+# A set of hypotheses about a branch has bit (is_from_closed + 2 * is_to_closed) set for each member.
+BOTH_CLOSED = 8
+ALL_HYPOTHESES = 15
+FROM_CLOSED = 10
+TO_CLOSED = 12
+
+# A breaker's report. OPEN and CLOSED equal the members of Position.
+UNREPORTED = 0
+OPEN = 1
+CLOSED = 2
+
+# What is known about the energization of a bus.
+UNDETERMINED = 0
+LIVE = 1
+DEAD = 2
+DISPUTED = 3  # One sensor reads zero voltage behind closed breakers.
+
+# Why a reading is not used.
+ACCEPTED = 0
+REJECTED = 1
+DISCOUNTED = 2  # It describes an earlier grid; the sensor is not at fault.
+DIVERGED = 3
+
+PROBE_COUNT = 2
+SIDE_COUNT = 1 + PROBE_COUNT
+"""Right-hand sides per solve: the Gauss-Newton step, and random vectors of the gain matrix's null space."""
+
+BUS_DTYPE = np.dtype(
+    [
+        ("shunt", "c16"),  # The power that the shunt draws at 1 per unit of voltage.
+        ("zero_injection_weight", "f8"),
+        ("reference_rank", "i8"),  # The bus of lowest rank is its island's angle reference.
+        ("reference_angle", "f8"),
+        ("incident_start", "i4"),
+        ("incident_stop", "i4"),
+        ("component", "i4"),
+        ("is_source", "?"),
+        ("reading", "u1"),  # The energization that the bus's own readings indicate.
+        ("dead_sensor_count", "u1"),
+        ("has_readings", "?"),
+        ("energization", "u1"),
+        ("is_solved", "?"),
+        ("is_reference", "?"),
+        ("uses_angles", "?"),
+    ],
+    align=True,
+)
+
+END_DTYPE = np.dtype(
+    [
+        ("bus", "i4"),
+        ("far_bus", "i4"),
+        ("current_element", "i4"),  # -1 without a current sensor.
+        ("mode", "u1"),
+        ("report", "u1"),
+        ("is_fixed", "?"),  # Without a breaker sensor, `report` is the model's status.
+        ("is_own", "?"),
+        # Closed at both ends: S = self_term * |V|^2 + mutual_term * V * conj(V_far).
+        ("self_term", "c16"),
+        ("mutual_term", "c16"),
+        ("open_term", "c16"),  # Open at the far end: S = open_term * |V|^2.
+        # Closed at both ends: V_far / V = drop_slope * conj(S) / |V|^2 + drop_offset.
+        ("drop_slope", "c16"),
+        ("drop_offset", "c16"),
+        ("breaker", "i4"),  # The row in the frame; -1 without one.
+        ("tie_slot", "i4"),  # The row in the table of all tie ends; -1 inside an area.
+    ],
+    align=True,
+)
+
+BRANCH_DTYPE = np.dtype(
+    [
+        ("impedance", "c16"),
+        ("total_shunt", "c16"),  # The power that both end shunts draw at 1 per unit of voltage.
+        ("link_weight", "f8"),
+        ("rating", "f8"),
+        ("is_short", "?"),
+        ("is_tie", "?"),
+        ("is_tested", "?"),  # The area's own solve gives it free flows.
+        ("is_suspect", "?"),  # The area's own readings contradict its report.
+        ("is_contradicted", "?"),  # The whole grid's readings contradict its report; its flows stay free.
+        ("was_contradicted", "?"),  # In this attempt.
+        ("has_lost_flow", "?"),
+        ("accepted", "u1"),  # The hypotheses that no reading refutes.
+        ("modelled", "u1"),  # Those of `accepted` that agree best with the reports.
+        ("published", "u1"),  # `modelled`, refined by the final estimate.
+    ],
+    align=True,
+)
+
+ROW_DTYPE = np.dtype(
+    [
+        ("measured", "f8"),
+        ("weight", "f8"),  # As used in the solve.
+        ("residual", "f8"),  # Of the linearized problem, after the step.
+        ("variance", "f8"),  # Of the estimate, with undetermined variables held fixed.
+        ("excess", "f4"),  # The variance that undetermined variables add.
+        ("reading_weight", "f4"),  # 0 without a reading.
+        ("age_us", "i4"),
+        ("verdict", "u1"),
+        ("rejection_count", "u1"),  # In this attempt.
+        ("sensor_count", "u1"),
+        ("is_stale", "?"),  # Its gateway is silent, or it precedes a nearby switching event.
+    ],
+    align=True,
+)
+
+HISTORY_DTYPE = np.dtype(
+    [
+        ("verdict_time_us", "i8"),
+        ("gross_error", "f4"),  # The estimated error when the row was rejected.
+        ("sensor_sigma", "f4"),
+        ("gateway", "i4"),
+        ("is_corroborated", "?"),  # For a current: other readings determine the flow's direction.
+    ],
+    align=True,
+)
+
+QUANTITY_MAP_DTYPE = np.dtype([("scale", "f8"), ("row", "i4"), ("gateway", "i4")], align=True)
+
+TIE_END_DTYPE = np.dtype(
+    [
+        ("angle", "<f4"),
+        ("magnitude", "<f4"),
+        ("far_angle", "<f4"),  # Of the far bus, if the tie is closed.
+        ("p", "<f4"),
+        ("q", "<f4"),
+        ("p_variance", "<f4"),  # Infinite where undetermined.
+        ("q_variance", "<f4"),
+        ("age_us", "<i4"),
+        ("component", "<i4"),
+        ("report", "u1"),
+        ("reading", "u1"),
+        ("flags", "u1"),
+        ("padding", "u1"),
+    ],
+    align=True,
+)
+TIE_P_OBSERVED = 1
+TIE_Q_OBSERVED = 2
+TIE_P_REJECTED = 4
+TIE_Q_REJECTED = 8
+TIE_CONTRADICTED = 16
+
+COMPONENT_DTYPE = np.dtype(
+    [
+        ("reference_rank", "<i8"),
+        ("reference_bus", "<i4"),
+        ("reference_error", "<f4"),  # The reference angle minus the bus's angle.
+        ("group", "<i4"),  # The first component to which branches that may be closed connect it.
+        ("live_count", "<i4"),
+        ("dead_count", "<i4"),
+        ("angle_count", "<i4"),
+        ("angle_cosine", "<f4"),  # Sums over the angle readings minus the buses' angles.
+        ("angle_sine", "<f4"),
+        ("has_source", "?"),
+        ("has_readings", "?"),
+        ("has_conflict", "?"),
+    ],
+    align=True,
+)
+"""A component is a set of one area's buses that closed branches connect."""
+
+
+class Tables(NamedTuple):
+    """One area's network, readings and estimate."""
+
+    own_count: int
+    """The number of own buses; ghosts follow them in `buses`."""
+    injection_start: int
+    flow_start: int
+    current_start: int
+    link_start: int
+    voltage_pivot: float
+    """A bus variable with less conditional information than this is undetermined."""
+    flow_pivot: float
+    buses: RecordArray
+    ends: RecordArray
+    branches: RecordArray
+    incident_ends: IndexArray
+    flow_source: ByteArray
+    rows: RecordArray
+    history: RecordArray
+    point: FloatArray
+    """Shape (bus_count + end_count, 2): the linearization point of bus voltages, then of end flows."""
+    estimate_point: FloatArray
+    values: FloatArray
+    """Each row's value at `point`."""
+    estimates: FloatArray
+    """Each row's value at `estimate_point`."""
+
+
+class Structure(NamedTuple):
+    """The sparsity patterns for one choice of flow variables, with their numeric storage.
+
+    Variables are numbered in elimination order, boundary buses last. A block is a row-major 2x2 matrix.
+    """
+
+    interior_count: int
+    element_count: int
+    variable_slot: IndexArray
+    """Each variable's row in `Tables.point`. Variable k < link count is the flow variable of link k."""
+    entry_start: IndexArray
+    entry_variable: IndexArray
+    pair_start: IndexArray
+    pairs: IndexArray
+    """For each product of two entries of an element: (row entry, column entry, block)."""
+    column_start: IndexArray
+    """Blocks of the lower triangle by column, the diagonal first."""
+    block_row: IndexArray
+    update_start: IndexArray
+    updates: IndexArray
+    """For each row, its blocks left of the diagonal: (block, column)."""
+    jacobian: FloatArray
+    factor: FloatArray
+    covariance: FloatArray
+    forward: FloatArray
+    """Shape (variable_count, 2, SIDE_COUNT): the right-hand sides after forward substitution."""
+    prescribed: FloatArray
+    """The values of undetermined unknowns."""
+    solution: FloatArray
