@@ -27,7 +27,7 @@ from gridtwin.log.membership import (
     store_membership,
     update_node_record,
 )
-from gridtwin.log.reconfiguration import can_add_member, find_removable_member, rank_spares
+from gridtwin.log.reconfiguration import can_add_member, find_removable_member, rank_spares, should_drain
 from gridtwin.log.replica import Replica
 from gridtwin.log.status import GetLogStatus, LogNodeStatus
 from gridtwin.runtime.config import NodeConfig
@@ -148,13 +148,9 @@ class Coordinator:
         """Make at most one change. The compare-and-swap on `revision` decides between members that both try."""
         core, metadata = replica.core, self._context.metadata
         membership = core.membership
-        if not record.is_drain_requested:
-            core.is_draining = False
-        elif not core.is_draining and self._has_two_storing_peers(replica):
-            core.is_draining = await self._claim_spare(membership, self._name) is not None
-        elif not self._has_two_storing_peers(replica):
-            # A peer has failed during the drain, so this replica is needed for the quorum.
-            core.is_draining = False
+        core.is_draining = should_drain(core, record, time.monotonic()) and (
+            core.is_draining or await self._claim_spare(membership, self._name) is not None
+        )
         changed = None
         if (name := find_removable_member(core, time.monotonic())) is not None:
             if await self._claim_spare(membership, name) and find_removable_member(core, time.monotonic()) == name:
@@ -163,9 +159,6 @@ class Coordinator:
             changed = membership.add_member(spare)
         if changed is not None and await store_membership(metadata, changed, revision):
             await self._adopt_membership(replica, changed)
-
-    def _has_two_storing_peers(self, replica: Replica) -> bool:
-        return len(replica.core.get_storing_statuses(time.monotonic())) == REPLICA_COUNT - 1
 
     async def _claim_spare(self, membership: Membership, replaced_name: str | None) -> NodeConfig | None:
         """Return a running spare that is reserved for this shard, or None if there is none."""

@@ -26,6 +26,11 @@ def find_removable_member(core: ReplicationCore, now_s: float) -> str | None:
     return None
 
 
+def should_drain(core: ReplicationCore, record: NodeRecord, now_s: float) -> bool:
+    """Whether the replica should stop storing entries. It does not while the quorum needs it."""
+    return record.is_drain_requested and len(core.get_storing_statuses(now_s)) == REPLICA_COUNT - 1
+
+
 def can_add_member(core: ReplicationCore, now_s: float) -> bool:
     if len(core.membership.members) >= REPLICA_COUNT or not (core.is_in_standing and core.is_redundant):
         return False

@@ -1,0 +1,71 @@
+"""What an administrator can ask of the log: its placement and state, and the draining of a node."""
+
+import asyncio
+
+import msgspec
+
+from gridtwin.errors import InvalidInputError, NotFoundError, UnavailableError
+from gridtwin.log.membership import (
+    Membership,
+    NodeRecord,
+    fetch_changed_memberships,
+    fetch_node_records,
+    get_initial_membership,
+    update_node_record,
+)
+from gridtwin.log.reconfiguration import rank_spares
+from gridtwin.log.status import GetLogStatus, LogNodeStatus
+from gridtwin.metadata.store import MetadataStore
+from gridtwin.protocol.rpc import RpcPool
+from gridtwin.runtime.config import ClusterConfig, NodeConfig
+
+STATUS_TIMEOUT_S = 2.0
+
+
+async def fetch_memberships(metadata: MetadataStore, config: ClusterConfig) -> list[Membership]:
+    changed = {membership.shard: membership for membership in await fetch_changed_memberships(metadata)}
+    return [changed.get(shard) or get_initial_membership(config, shard) for shard in range(config.shard_count)]
+
+
+async def fetch_log_status(node: NodeConfig, peers: RpcPool) -> LogNodeStatus:
+    try:
+        return await peers.get(node.rpc_address).call(GetLogStatus(), LogNodeStatus, STATUS_TIMEOUT_S)
+    except UnavailableError:
+        return LogNodeStatus("unreachable", node.shard)
+
+
+async def collect_log_statuses(
+    metadata: MetadataStore, config: ClusterConfig, peers: RpcPool
+) -> dict[str, LogNodeStatus]:
+    """Return the status of every configured or registered log node. It works without the metadata store too."""
+    nodes = {node.name: node for node in config.get_nodes("log")}
+    try:
+        nodes |= {record.node.name: record.node for record in await fetch_node_records(metadata)}
+        memberships = await fetch_memberships(metadata, config)
+    except UnavailableError:
+        pass
+    else:
+        shards = {name: membership.shard for membership in memberships for name in membership.names}
+        nodes = {name: msgspec.structs.replace(node, shard=shards.get(name)) for name, node in nodes.items()}
+    statuses = await asyncio.gather(*(fetch_log_status(node, peers) for node in nodes.values()))
+    return dict(zip(nodes, statuses, strict=True))
+
+
+async def request_drain(metadata: MetadataStore, config: ClusterConfig, name: str) -> None:
+    """Have a spare take the place of node `name`, which is then never used again unless the drain is cancelled."""
+    records = await fetch_node_records(metadata)
+    for membership in await fetch_memberships(metadata, config):
+        if name in membership.names and not rank_spares(records, membership, name):
+            raise InvalidInputError(
+                f"shard={membership.shard} has no spare to replace node {name!r}; add one with `gridtwin log add`"
+            )
+    await set_drain_request(metadata, name, True)
+
+
+async def set_drain_request(metadata: MetadataStore, name: str, is_requested: bool) -> None:
+    def update_record(record: NodeRecord | None) -> NodeRecord:
+        if record is None:
+            raise NotFoundError(f"log node name={name!r} has never run in this cluster")
+        return msgspec.structs.replace(record, is_drain_requested=is_requested)
+
+    await update_node_record(metadata, name, update_record)

@@ -1,0 +1,451 @@
+"""A seeded, deterministic simulation of one shard that runs the real protocol code on simulated disks and networks.
+
+Time is counted in heartbeat intervals. Invariants are checked on every acknowledgement, publication and claim of
+completeness. A failure names its seed: `run_schedule(seed)` repeats it exactly.
+"""
+
+import copy
+import heapq
+import random
+from collections import Counter
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from gridtwin.errors import UnavailableError
+from gridtwin.log.core import ReplicationCore
+from gridtwin.log.entries import READING_KINDS, StreamKind, get_stream_kind
+from gridtwin.log.identity import Identity, propose_token
+from gridtwin.log.membership import Membership, NodeRecord
+from gridtwin.log.messages import LogEntries
+from gridtwin.log.reconfiguration import can_add_member, find_removable_member, rank_spares, should_drain
+from gridtwin.log.state import (
+    AcknowledgeEntries,
+    ProtocolLimits,
+    PublishEntries,
+    SendMessage,
+    ServeFetch,
+    WriteEntry,
+)
+from gridtwin.runtime.config import NodeConfig
+
+PAYLOAD_BYTES = 8
+LIMITS = ProtocolLimits(
+    heartbeat_interval_s=0.9,
+    silent_heartbeat_interval_s=0.9,
+    contact_timeout_s=4.0,
+    replacement_timeout_s=7.0,
+    window_bytes=3 * PAYLOAD_BYTES,
+    fetch_delay_s=0.5,
+    fetch_timeout_s=2.5,
+    write_retry_delay_s=1.5,
+    min_rotation_interval_s=1.0,
+    max_rotation_interval_s=4.0,
+)
+NODES = {name: NodeConfig(name, "log", 0, shard=0 if name in "ABC" else None) for name in "ABCDE"}
+INITIAL_MEMBERSHIP = Membership(0, 0, tuple(NODES[name] for name in "ABC"))
+
+
+@dataclass
+class Disk:
+    identity: Identity
+    streams: dict = field(default_factory=dict)
+    committed_counts: dict = field(default_factory=dict)
+
+
+@dataclass
+class Process:
+    core: ReplicationCore | None = None
+    unsynced: dict = field(default_factory=dict)
+    is_registered: bool = False
+    checked_complete_s: dict = field(default_factory=dict)
+
+
+@dataclass
+class Node:
+    name: str
+    disk: Disk
+    process: Process | None = None
+    disk_images: list = field(default_factory=list)
+    has_lost_entries: bool = False
+    paused_until_s: float = 0.0
+    disk_stalled_until_s: float = 0.0
+    fails_next_write: bool = False
+
+
+class Simulation:
+    def __init__(self, seed, core_type=ReplicationCore, spare_count=2):
+        self.random = random.Random(seed)
+        self.core_type = core_type
+        self.now_s = 0.0
+        self.nodes = {name: Node(name, Disk(Identity(name))) for name in list(NODES)[: 3 + spare_count]}
+        self.membership = INITIAL_MEMBERSHIP
+        self.records = {}
+        self.is_metadata_available = True
+        self.blocked_links = set()
+        self.disorder_probability = 0.0
+        self.entries = {}
+        self.synced_by = {}
+        self.acknowledged = {}
+        """The time of each entry's acknowledgement."""
+        self.published = set()
+        self.event_counts = Counter()
+        self._events = []
+        self._event_number = 0
+        for node in self.nodes.values():
+            self.start(node.name)
+            self.schedule(self.random.random(), self._tick, node)
+
+    def schedule(self, delay_s, function, *arguments):
+        self._event_number += 1
+        heapq.heappush(self._events, (self.now_s + delay_s, self._event_number, function, arguments))
+
+    def advance(self, duration_s):
+        end_s = self.now_s + duration_s
+        while self._events[0][0] <= end_s:
+            self.now_s, _, function, arguments = heapq.heappop(self._events)
+            function(*arguments)
+        self.now_s = end_s
+
+    def advance_until(self, is_satisfied, timeout_s=200):
+        deadline_s = self.now_s + timeout_s
+        while not is_satisfied():
+            assert self.now_s < deadline_s, f"{is_satisfied.__name__} is still false after timeout_s={timeout_s}"
+            self.advance(1.0)
+
+    def get_core(self, name):
+        process = self.nodes[name].process
+        return process and process.core
+
+    def start(self, name):
+        node = self.nodes[name]
+        if node.process is None:
+            node.process = Process()
+            self._open_replica(node)
+
+    def crash(self, name):
+        """End the process. Any prefix of its unsynced writes survives, as after a power loss."""
+        node = self.nodes[name]
+        if node.process is not None:
+            self._close_replica(node)
+            node.process = None
+            node.disk_images.append(copy.deepcopy(node.disk))
+
+    def replace_disk(self, name, disk=None):
+        self.crash(name)
+        node = self.nodes[name]
+        node.disk, node.has_lost_entries = disk or Disk(Identity(name)), True
+
+    def isolate(self, name):
+        self.blocked_links |= {link for other in self.nodes for link in ((name, other), (other, name))}
+
+    def request_drain(self, name):
+        if name in self.records:
+            self.records[name] = replace(self.records[name], is_drain_requested=True)
+
+    def append(self, name, kind=StreamKind.LIVE):
+        """Return the new entry's (stream_id, index), or None if the node refuses it."""
+        node, core = self.nodes[name], self.get_core(name)
+        if core is None or self.now_s < node.paused_until_s:
+            return None
+        try:
+            entry = core.append(kind, len(self.entries).to_bytes(PAYLOAD_BYTES), 0, 0, self.now_s)
+        except UnavailableError:
+            return None
+        key = (entry.stream_id, entry.index)
+        assert key not in self.entries, f"position {key} was assigned twice"
+        self.entries[key] = entry
+        self._execute_actions(node)
+        return key
+
+    def is_visible(self, name, key):
+        stream = self.get_core(name).streams.get(key[0])
+        return stream is not None and stream.visible_count > key[1]
+
+    def is_converged(self):
+        """Whether three members in good standing are complete and show all that was acknowledged or shown."""
+        required = self.acknowledged.keys() | self.published
+        return len(self.membership.members) == 3 and all(
+            (core := self.get_core(name))
+            and core.membership == self.membership
+            and core.is_storing(self.now_s)
+            and self.now_s - core.reading_completeness.complete_s < 4
+            and all(self.is_visible(name, key) for key in required)
+            for name in self.membership.names
+        )
+
+    def heal(self):
+        self.blocked_links.clear()
+        self.is_metadata_available, self.disorder_probability = True, 0.0
+        self.records = {name: replace(record, is_drain_requested=False) for name, record in self.records.items()}
+        for node in self.nodes.values():
+            node.fails_next_write = False
+            self.start(node.name)
+
+    def _defer(self, node, process, until_s, function, *arguments):
+        """Return whether an event for `process` cannot run now; if it can run later, schedule it again."""
+        if node.process is not process:
+            return True
+        if self.now_s < until_s:
+            self.schedule(until_s - self.now_s + self.random.random() * 0.01, function, *arguments)
+        return self.now_s < until_s
+
+    def _open_replica(self, node):
+        membership = node.disk.identity.membership or INITIAL_MEMBERSHIP
+        if node.name in membership.names:
+            counts = {
+                stream_id: (len(entries), node.disk.committed_counts.get(stream_id, 0))
+                for stream_id, entries in node.disk.streams.items()
+            }
+            node.process.core = self.core_type(node.name, membership, counts, LIMITS, self.random, self.now_s)
+            self._execute_actions(node)
+
+    def _close_replica(self, node):
+        for entries in node.process.unsynced.values():
+            self._persist(node, entries[: self.random.randint(0, len(entries))])
+        node.process = Process(is_registered=node.process.is_registered)
+
+    def _persist(self, node, entries):
+        for entry in entries:
+            stored = node.disk.streams.setdefault(entry.stream_id, [])
+            assert entry.index == len(stored), f"{node.name} wrote index {entry.index} after {len(stored)} entries"
+            assert entry == self.entries[entry.stream_id, entry.index]
+            stored.append(entry)
+            self.synced_by.setdefault((entry.stream_id, entry.index), set()).add(node.name)
+
+    def _tick(self, node):
+        self.schedule(1.0, self._tick, node)
+        if node.process is None or self.now_s < node.paused_until_s:
+            return
+        if self.is_metadata_available and self.random.random() < 0.5:
+            self._coordinate(node)
+        if (core := node.process.core) is not None:
+            core.handle_tick(self.now_s)
+            self._execute_actions(node)
+
+    def _coordinate(self, node):
+        """The steps of `Coordinator`, with the same decision functions."""
+        name, disk = node.name, node.disk
+        if not node.process.is_registered or self.random.random() < 0.1:
+            token = self.random.getrandbits(53)
+            disk.identity = propose_token(disk.identity, self.records.get(name), token)
+            if self.random.random() < 0.1:
+                return  # The compare-and-swap timed out without effect.
+            self.records[name] = replace(self.records.get(name) or NodeRecord(NODES[name], 0, 0), disk_token=token)
+            node.process.is_registered = True
+        self._adopt_membership(node, self.membership)
+        if (core := node.process.core) is None:
+            return
+        core.is_epoch_confirmed = True
+        core.is_in_standing |= disk.identity.is_in_standing
+        disk.identity = replace(disk.identity, is_in_standing=core.is_in_standing)
+        disk.committed_counts = {stream_id: stream.visible_count for stream_id, stream in core.streams.items()}
+        removable_name = find_removable_member(core, self.now_s)
+        spares = [
+            record.node
+            for record in rank_spares(self.records.values(), core.membership, removable_name)
+            if self.nodes[record.node.name].process is not None
+        ]
+        core.is_draining = bool(spares) and should_drain(core, self.records[name], self.now_s)
+        if spares and removable_name is not None:
+            self.schedule(self.random.random(), self._store_membership, core.membership.remove_member(removable_name))
+        elif spares and can_add_member(core, self.now_s):
+            self.schedule(self.random.random(), self._store_membership, core.membership.add_member(spares[0]))
+
+    def _store_membership(self, membership):
+        if membership.epoch == self.membership.epoch + 1:
+            self.membership = membership
+            self.event_counts["epoch"] += 1
+
+    def _adopt_membership(self, node, membership):
+        if membership.epoch <= (node.disk.identity.membership or INITIAL_MEMBERSHIP).epoch:
+            return
+        node.disk.identity = replace(node.disk.identity, membership=membership)
+        if node.process.core is None:
+            self._open_replica(node)
+        elif node.name in membership.names:
+            node.process.core.set_membership(membership, self.now_s)
+        else:
+            self._close_replica(node)
+
+    def _send(self, sender_name, receiver_name, message):
+        if (sender_name, receiver_name) in self.blocked_links:
+            return
+        delays_s = [0.02 + 0.1 * self.random.random()]
+        if self.random.random() < self.disorder_probability:
+            # Lost, delayed, or delivered twice, even to a later incarnation.
+            delays_s = self.random.choice([[], [self.random.uniform(0, 8)], [*delays_s, self.random.uniform(0, 8)]])
+        for delay_s in delays_s:
+            self.schedule(delay_s, self._deliver, self.nodes[receiver_name], message)
+
+    def _deliver(self, node, message):
+        process = node.process
+        if (
+            process
+            and process.core
+            and not self._defer(node, process, node.paused_until_s, self._deliver, node, message)
+        ):
+            process.core.handle_message(message, self.now_s)
+            self._execute_actions(node)
+
+    def _sync(self, node, process, stream_id):
+        until_s = max(node.paused_until_s, node.disk_stalled_until_s)
+        if self._defer(node, process, until_s, self._sync, node, process, stream_id):
+            return
+        entries = process.unsynced.pop(stream_id)
+        if node.fails_next_write:
+            node.fails_next_write = False
+            process.core.handle_write_failure(stream_id, self.now_s)
+        else:
+            self._persist(node, entries)
+            process.core.handle_synced(stream_id, entries[-1].index + 1, PAYLOAD_BYTES * len(entries))
+        self._execute_actions(node)
+
+    def _execute_actions(self, node):
+        process = node.process
+        core = process.core
+        for action in core.take_actions(self.now_s):
+            if isinstance(action, SendMessage):
+                self._send(node.name, *action)
+            elif isinstance(action, WriteEntry):
+                self._queue_write(node, action.entry)
+            elif isinstance(action, ServeFetch):
+                request = action.request
+                entries = node.disk.streams[request.stream_id][request.start_index : request.end_index][:4]
+                self._send(node.name, request.sender, LogEntries(node.name, request.stream_id, entries, True))
+                self.event_counts["fetch"] += 1
+            elif isinstance(action, AcknowledgeEntries):
+                for key in self._check_two_disks(*action):
+                    self.acknowledged.setdefault(key, self.now_s)
+            elif isinstance(action, PublishEntries):
+                assert action.visible_count <= len(node.disk.streams[action.stream_id])
+                self.published.update(self._check_two_disks(*action))
+            else:
+                self.schedule(0.05, self._apply_notice, node, process, action.membership)
+        node.has_lost_entries &= not core.is_in_standing
+        self._check_completeness(node, core.live_completeness, [StreamKind.LIVE])
+        self._check_completeness(node, core.reading_completeness, READING_KINDS)
+
+    def _apply_notice(self, node, process, membership):
+        if not self._defer(node, process, node.paused_until_s, self._apply_notice, node, process, membership):
+            self._adopt_membership(node, membership)
+
+    def _queue_write(self, node, entry):
+        unsynced = node.process.unsynced
+        if entry.stream_id not in unsynced:
+            self.schedule(0.02 + 0.3 * self.random.random(), self._sync, node, node.process, entry.stream_id)
+        unsynced.setdefault(entry.stream_id, []).append(entry)
+        queued_count = sum(len(items) for key, items in unsynced.items() if get_stream_kind(key) == entry.kind)
+        assert queued_count * PAYLOAD_BYTES <= 4 * LIMITS.window_bytes, f"{node.name} queues {queued_count} entries"
+
+    def _check_two_disks(self, stream_id, count):
+        key = (stream_id, count - 1)
+        assert len(self.synced_by.get(key, ())) >= 2, f"entry {key} counts as committed but is not on two disks"
+        return [(stream_id, index) for index in range(count)]
+
+    def _check_completeness(self, node, tracker, kinds):
+        if node.process.checked_complete_s.get(tracker, 0.0) >= tracker.complete_s:
+            return
+        previous_s = node.process.checked_complete_s.get(tracker, 0.0)
+        node.process.checked_complete_s[tracker] = tracker.complete_s
+        for key, time_s in reversed(self.acknowledged.items()):
+            if time_s < previous_s:
+                break
+            if time_s < tracker.complete_s and get_stream_kind(key[0]) in kinds:
+                assert self.is_visible(node.name, key), f"{node.name} claims to be complete but lacks entry {key}"
+
+
+def can_lose_disk(simulation, name):
+    """The fault model: one disk at a time, and not while an unreachable member is being replaced."""
+    cores = [core for member in simulation.membership.names if (core := simulation.get_core(member))]
+    return (
+        name in simulation.records
+        and len(simulation.membership.members) == 3
+        and not any(simulation.nodes[member].has_lost_entries for member in simulation.membership.names)
+        and not any(set(core.get_suspects(simulation.now_s + 5)) - {name} for core in cores)
+    )
+
+
+def inject_fault(simulation):
+    choose = simulation.random
+    name = choose.choice(simulation.membership.names)
+    node = simulation.nodes[name]
+    fault = choose.choice(
+        [
+            *("crash", "crash", "power_loss", "pause", "slow_disk", "write_failure", "metadata_outage"),
+            *("isolation", "one_way_link", "heal", "heal", "empty_disk", "old_disk", "corruption", "drain"),
+        ]
+    )
+    if fault in ("empty_disk", "old_disk", "corruption") and not can_lose_disk(simulation, name):
+        return
+    simulation.event_counts[fault] += 1
+    match fault:
+        case "crash":
+            simulation.crash(name)
+        case "power_loss":
+            for other in simulation.nodes:
+                simulation.crash(other)
+                simulation.schedule(choose.uniform(0, 3), simulation.start, other)
+        case "pause":
+            node.paused_until_s = simulation.now_s + choose.uniform(0.5, 12)
+        case "slow_disk":
+            node.disk_stalled_until_s = simulation.now_s + choose.uniform(0.5, 8)
+        case "write_failure":
+            node.fails_next_write = True
+        case "metadata_outage":
+            simulation.is_metadata_available = False
+        case "isolation":
+            simulation.isolate(name)
+        case "one_way_link":
+            simulation.blocked_links.add((name, choose.choice(simulation.membership.names)))
+        case "heal":
+            simulation.blocked_links.clear()
+            simulation.is_metadata_available = True
+        case "empty_disk":
+            simulation.replace_disk(name)
+        case "old_disk":
+            token = simulation.records[name].disk_token
+            images = [
+                image
+                for image in node.disk_images
+                if token not in (image.identity.registered_token, image.identity.proposed_token)
+            ]
+            simulation.replace_disk(name, copy.deepcopy(choose.choice(images)) if images else None)
+        case "corruption":
+            simulation.replace_disk(name, node.disk)
+            for entries in node.disk.streams.values():
+                del entries[choose.randint(0, len(entries)) :]
+            node.disk.identity = replace(node.disk.identity, is_in_standing=False)
+        case "drain":
+            simulation.request_drain(name)
+    if node.process is None:
+        simulation.schedule(choose.choice([0.01, 1, 4, 12]) * choose.random(), simulation.start, name)
+
+
+def run_schedule(seed, core_type=ReplicationCore, duration_s=24):
+    """Run random appends and faults, then heal, and require convergence and one more acknowledgement."""
+    simulation = Simulation(seed, core_type)
+    choose = simulation.random
+    try:
+        simulation.advance(3)
+        simulation.disorder_probability = choose.choice([0.0, 0.05, 0.3])
+        fault_probability = choose.choice([0.1, 0.2, 0.3])
+        while simulation.now_s < duration_s:
+            kind = choose.choice([StreamKind.LIVE, StreamKind.LIVE, StreamKind.LIVE, StreamKind.REPLAY])
+            simulation.append(choose.choice(list(simulation.nodes)[:4]), kind)
+            simulation.advance(choose.random() * 0.4)
+            if choose.random() < fault_probability:
+                inject_fault(simulation)
+            simulation.advance(choose.random() * 0.6)
+        simulation.heal()
+        simulation.advance_until(simulation.is_converged)
+        keys = []
+
+        def is_append_acknowledged():
+            keys.append(simulation.append(choose.choice(simulation.membership.names), StreamKind.BLOB))
+            return any(key in simulation.acknowledged for key in keys)
+
+        simulation.advance_until(is_append_acknowledged)
+    except AssertionError as error:
+        raise AssertionError(f"seed={seed} at time {simulation.now_s:.2f}: {error}") from error
+    return simulation

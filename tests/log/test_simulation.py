@@ -1,0 +1,130 @@
+"""The protocol under random schedules and under the schedules that refuted earlier designs."""
+
+from collections import Counter
+
+import pytest
+
+from gridtwin.log.core import ReplicationCore
+from tests.log.simulation import Simulation, run_schedule
+
+SCHEDULES_PER_CASE = 500
+
+
+@pytest.mark.parametrize("first_seed", range(0, 2000, SCHEDULES_PER_CASE))
+def test_random_schedules_keep_every_invariant_and_converge(first_seed):
+    event_counts, acknowledged_count = Counter(), 0
+    for seed in range(first_seed, first_seed + SCHEDULES_PER_CASE):
+        simulation = run_schedule(seed)
+        event_counts += simulation.event_counts
+        acknowledged_count += len(simulation.acknowledged)
+    assert acknowledged_count > 5 * SCHEDULES_PER_CASE
+    for event in ("fetch", "epoch", "power_loss", "empty_disk", "old_disk", "corruption", "write_failure", "drain"):
+        assert event_counts[event] > 20
+
+
+def test_a_seed_repeats_its_schedule():
+    assert run_schedule(7).acknowledged == run_schedule(7).acknowledged != run_schedule(8).acknowledged
+
+
+class CommitsOnOneDisk(ReplicationCore):
+    def _update_stream(self, stream, reported_committed_count=0):
+        super()._update_stream(stream, stream.durable_count)
+
+
+class TrustsAnyDisk(ReplicationCore):
+    def handle_tick(self, now_s):
+        self.is_in_standing = True
+        super().handle_tick(now_s)
+
+
+class SkipsRedundancyCheck(ReplicationCore):
+    def _start_redundancy_check(self):
+        super()._start_redundancy_check()
+        self._redundancy_counts.clear()
+
+
+class ReusesIndexesAfterWriteFailure(ReplicationCore):
+    def handle_write_failure(self, stream_id, now_s):
+        own_streams = dict(self._own_streams)
+        super().handle_write_failure(stream_id, now_s)
+        self._own_streams = own_streams
+
+
+@pytest.mark.parametrize(
+    "core_type", [CommitsOnOneDisk, TrustsAnyDisk, SkipsRedundancyCheck, ReusesIndexesAfterWriteFailure]
+)
+def test_the_simulation_finds_a_planted_bug(core_type):
+    with pytest.raises(AssertionError, match="seed="):
+        all(run_schedule(seed, core_type) for seed in range(2000))
+
+
+def append_entries(simulation, name, count):
+    keys = []
+    while len(keys) < count:
+        if (key := simulation.append(name)) is not None:
+            simulation.advance_until(lambda key=key: key in simulation.acknowledged)
+            keys.append(key)
+        simulation.advance(0.5)
+    return keys
+
+
+@pytest.fixture
+def simulation():
+    simulation = Simulation(seed=1, spare_count=0)
+    simulation.advance_until(lambda: len(simulation.records) == 3 and simulation.is_converged())
+    return simulation
+
+
+def test_survivors_keep_the_union_of_their_entries(simulation):
+    """Refutes "survivors copy the longest prefix": B misses the middle, C misses the end, and A's disk fails."""
+    keys = append_entries(simulation, "A", 5)
+    simulation.crash("B")
+    keys += append_entries(simulation, "A", 10)
+    simulation.crash("C")
+    simulation.start("B")
+    keys += append_entries(simulation, "A", 5)
+    simulation.replace_disk("A")
+    simulation.start("C")
+    simulation.advance_until(lambda: all(simulation.is_visible(name, key) for name in "BC" for key in keys))
+
+
+def test_two_restarted_replicas_recover_without_the_third(simulation):
+    """Refutes "a restarted replica needs a peer in good standing"."""
+    keys = append_entries(simulation, "C", 5)
+    for name in "ABC":
+        simulation.crash(name)
+    restart_s = simulation.now_s
+    for name in "AB":
+        simulation.start(name)
+    keys += append_entries(simulation, "A", 1)
+    simulation.advance_until(lambda: simulation.get_core("B").live_completeness.complete_s > restart_s)
+    assert all(simulation.is_visible("B", key) for key in keys[:-1])
+
+
+def test_a_replica_that_is_cut_off_stops_being_complete(simulation):
+    """Refutes "a replica declines a frame only if it is behind the committed cut"."""
+    simulation.isolate("C")
+    isolation_s = simulation.now_s
+    (trip,) = append_entries(simulation, "A", 1)
+    simulation.advance(3)
+    assert not simulation.is_visible("C", trip)
+    assert simulation.get_core("C").live_completeness.complete_s <= isolation_s
+    assert simulation.get_core("B").live_completeness.complete_s > simulation.acknowledged[trip]
+
+
+def test_a_returning_replica_acknowledges_before_it_has_caught_up(simulation):
+    simulation.crash("B")
+    backlog = append_entries(simulation, "A", 200)
+    simulation.crash("C")
+    simulation.start("B")
+    simulation.advance(5)
+    append_entries(simulation, "A", 1)
+    assert not simulation.is_visible("B", backlog[-1])
+
+
+def test_a_replica_with_an_empty_disk_regains_standing_before_it_has_copied_the_history(simulation):
+    backlog = append_entries(simulation, "A", 200)
+    simulation.replace_disk("B")
+    simulation.start("B")
+    simulation.advance_until(lambda: simulation.get_core("B").is_in_standing)
+    assert not simulation.is_visible("B", backlog[-1])
