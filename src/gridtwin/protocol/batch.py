@@ -27,7 +27,7 @@ HEADER_DTYPE = np.dtype(
         ("batch_id", "<u4"),  # Chosen by the gateway, and repeated in the response.
         ("reading_count", "<u4"),  # Set by the log node: the valid readings, which it moves to the front.
         ("gateway_index", "<u4"),  # Set by the log node, from the credential.
-        ("newest_offset_us", "<u4"),  # Set by the log node: of the newest reading that is not marked FUTURE.
+        ("newest_offset_us", "<i4"),  # Set by the log node: of the newest reading not marked FUTURE, or -1.
         ("base_time_us", "<i8"),
         ("reported_from_us", "<i8"),
         ("reported_until_us", "<i8"),

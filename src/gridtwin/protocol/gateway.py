@@ -24,6 +24,7 @@ MAX_RESPONSE_SIZE = 32 << 20
 """The limit for a message from a log node, which is reached only by a sensor table."""
 
 Channel = Literal["live", "replay"]
+RefusalCause = Literal["overloaded", "needs_credit", "unavailable"]
 
 
 class MessageType(IntEnum):
@@ -92,8 +93,9 @@ class Refusal(msgspec.Struct, frozen=True):
     """The batch may not be stored. The gateway sends it again after the delay."""
 
     batch_id: int
-    cause: Literal["overloaded", "needs_credit", "disk_full", "unavailable"]
+    cause: RefusalCause
     retry_after_ms: int
+    message: str = ""
 
 
 class InvalidReading(msgspec.Struct, frozen=True):
@@ -116,7 +118,7 @@ class Rejection(msgspec.Struct, frozen=True):
 
 
 class Credit(msgspec.Struct, frozen=True):
-    """The gateway may send this many more readings on the replay connection."""
+    """The gateway may send this many more readings on the replay connection. With 0 it keeps waiting."""
 
     reading_count: int
 
@@ -151,6 +153,11 @@ class MessageSplitter:
         self.buffered_size = 0
         self._chunks: list[bytes] = []
         self._required_size = 0
+
+    @property
+    def missing_size(self) -> int:
+        """The bytes that complete the next prefix or, after it, the next message."""
+        return (self._required_size if self._chunks else PREFIX.size) - self.buffered_size
 
     def split_messages(self, data: bytes) -> list[bytes]:
         """Return the messages that `data` completes. After an InvalidInputError the stream is unusable."""

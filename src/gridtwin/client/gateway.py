@@ -1,0 +1,335 @@
+"""GatewayClient: sends one gateway's readings to the cluster until each is acknowledged."""
+
+import asyncio
+import ssl
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any, Self
+
+import structlog
+
+from gridtwin.client.gateway_delivery import BacklogSource, Callbacks, Delivery
+from gridtwin.client.gateway_link import SslContextSource
+from gridtwin.client.gateway_readings import ReadingBuffer
+from gridtwin.client.spool import Spool
+from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
+from gridtwin.model.sensors import Quality
+from gridtwin.protocol import gateway as wire
+from gridtwin.protocol.batch import MAX_BODY_SIZE, MAX_EVENT_TIME_US, READING_SIZE, Batch, Body
+from gridtwin.runtime.config import Address
+from gridtwin.runtime.profile import ConnectionProfile
+
+__all__ = ["BacklogSource", "GatewayClient"]
+
+TICK_INTERVAL_S = 0.025
+MAX_UNFLUSHED_READING_COUNT = 50_000
+
+logger = structlog.get_logger()
+
+
+def get_system_time_us() -> int:
+    return time.time_ns() // 1000
+
+
+class _Ticker:
+    """One timer for all clients of an event loop, so that a process can run thousands."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.deliveries: set[Delivery] = set()
+        self._loop = loop
+        loop.call_later(TICK_INTERVAL_S, self._handle_tick)
+
+    def _handle_tick(self) -> None:
+        if not self.deliveries:
+            del _tickers[self._loop]
+            return
+        self._loop.call_later(TICK_INTERVAL_S, self._handle_tick)
+        now_s = time.monotonic()
+        for delivery in tuple(self.deliveries):
+            delivery.handle_tick(now_s)
+
+
+_tickers: dict[asyncio.AbstractEventLoop, _Ticker] = {}
+
+
+class GatewayClient:
+    """Use it from one event loop, as `async with GatewayClient.from_profile(...) as client`, and call `report`.
+
+    Args:
+        addresses: The gateway ports of any log nodes; the client is redirected to its shard.
+        spool_directory: Receives what is unacknowledged after 1 s or at shutdown. With None, that is kept in memory
+            only, and lost with the process.
+        ssl_context: A context, or a function that returns one for an address. None means plain TCP.
+        flush_interval_s: With None the client sends nothing by itself: the caller uses `submit_encoded`, also for
+            heartbeats and integrity reports.
+        max_buffered_bytes: Above this much unacknowledged data in memory, new readings raise UnavailableError.
+        clock: Returns the gateway's time in microseconds since the epoch.
+        on_refused: Informs only; the client retries by itself.
+        on_rejected: Receives the readings that can never be stored. By default they are logged.
+    """
+
+    def __init__(
+        self,
+        gateway_id: str,
+        credential: str,
+        addresses: Sequence[Address],
+        *,
+        spool_directory: Path | str | None,
+        ssl_context: ssl.SSLContext | SslContextSource | None = None,
+        flush_interval_s: float | None = 0.1,
+        max_buffered_bytes: int = 64 << 20,
+        clock: Callable[[], int] = get_system_time_us,
+        backlog: BacklogSource | None = None,
+        on_acknowledged: Callable[[Batch], None] | None = None,
+        on_refused: Callable[[Batch, wire.Refusal], None] | None = None,
+        on_rejected: Callable[[Batch, wire.Rejection], None] | None = None,
+        on_connected: Callable[[], None] | None = None,
+    ) -> None:
+        if not addresses:
+            raise InvalidInputError("addresses is empty; expected at least one log node")
+        if flush_interval_s is not None and not 0.001 <= flush_interval_s <= 4:
+            raise InvalidInputError(f"flush_interval_s={flush_interval_s} is invalid; expected 0.001 to 4, or None")
+        self.gateway_id = gateway_id
+        self._credential = credential
+        self._flush_interval_s = flush_interval_s
+        self._max_buffered_bytes = max_buffered_bytes
+        self._clock = clock
+        self._on_connected = on_connected
+        self._spool = None if spool_directory is None else Spool(Path(spool_directory), gateway_id)
+        sensors = self._spool.sensors if self._spool else None
+        self._buffer = None if sensors is None else ReadingBuffer(sensors, clock())
+        self._reported_until_us = 0 if flush_interval_s is None else clock()
+        self._flush_timer: asyncio.TimerHandle | None = None
+        self._ticker: _Ticker | None = None
+        self._is_closed = False
+        callbacks = Callbacks(on_acknowledged, on_refused, on_rejected, self._handle_welcome, self._create_hello, clock)
+        get_ssl_context = ssl_context if callable(ssl_context) else lambda _: ssl_context
+        self._delivery = Delivery(addresses, get_ssl_context, self._spool, callbacks)
+        self.set_backlog(backlog)
+
+    @classmethod
+    def from_profile(cls, gateway_id: str, profile: ConnectionProfile, **options: Any) -> Self:
+        """`options` are the constructor's keyword arguments."""
+        return cls(gateway_id, profile.credential, profile.addresses, ssl_context=profile.get_ssl_context, **options)
+
+    async def __aenter__(self) -> Self:
+        """Start. Only the first start with a spool directory needs the cluster, to learn the gateway's sensors."""
+        self.start()
+        if self._buffer is None:
+            try:
+                await self.wait_until_connected()
+            except BaseException:
+                await self.close()
+                raise
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+    @property
+    def is_connected(self) -> bool:
+        return self._delivery.live.link.connection is not None
+
+    @property
+    def unacknowledged_count(self) -> int:
+        """The batches in memory or in the spool; a backlog source's unread batches do not count."""
+        return self._delivery.unacknowledged_count
+
+    @property
+    def buffered_bytes(self) -> int:
+        return self._delivery.buffered_bytes
+
+    @property
+    def sensor_ids(self) -> list[str]:
+        return list(self._get_buffer().sensors.ids)
+
+    def start(self) -> None:
+        """Connect in the background, now and after every failure."""
+        self._check_open()
+        loop = asyncio.get_running_loop()
+        if self._ticker is None:
+            self._ticker = _tickers[loop] = _tickers.get(loop) or _Ticker(loop)
+            self._ticker.deliveries.add(self._delivery)
+            if self._flush_interval_s is not None:
+                self._flush_timer = loop.call_later(self._flush_interval_s, self._flush_periodically)
+        self._delivery.live.link.open()
+
+    def disconnect(self) -> None:
+        """Drop the connections until the next `start`; readings are still buffered and spooled."""
+        self._delivery.close_links()
+
+    def set_backlog(self, source: BacklogSource | None) -> None:
+        self._delivery.replay.source = source
+
+    def report(
+        self, sensor_id: str, value: float | str, event_time_us: int | None = None, quality: int = Quality.GOOD
+    ) -> None:
+        """Add a reading to the next flush.
+
+        A breaker's `value` is "open", "closed", "intermediate" or "bad". The client repeats the last position of an
+        on-change breaker as current, so report `Quality.COMMUNICATION_LOST` when the device stops answering.
+        """
+        buffer = self._get_buffer()
+        if len(buffer) >= MAX_UNFLUSHED_READING_COUNT:
+            self.flush()
+        now_us = self._clock()
+        try:
+            self._check_capacity()
+        except UnavailableError:
+            self.report_gap(now_us)  # The caller may drop this reading.
+            raise
+        buffer.add_reading(sensor_id, value, now_us if event_time_us is None else event_time_us, quality, now_us)
+
+    def report_gap(self, time_us: int) -> None:
+        """Declare that on-change reports up to `time_us` may be missing. Report every position again afterwards."""
+        self._reported_until_us = max(self._reported_until_us + 1, time_us)
+        if self._buffer is not None:
+            self._buffer.forget_positions()
+
+    def flush(self) -> None:
+        """Send the reported readings now, or a heartbeat if there are none."""
+        now_us = self._clock()
+        recent, other = self._buffer.take_batches(now_us) if self._buffer is not None else ([], [])
+        for batch in other:
+            self._delivery.submit_replay(batch)
+        if not recent and self._delivery.live.can_send(time.monotonic()):
+            recent = [Batch(b"", now_us)]
+        if recent:
+            self._submit_parts(recent, now_us)
+
+    def submit_encoded(self, body: Body, base_time_us: int, reported_until_us: int, token: Any = None) -> None:
+        """Send rows of READING_DTYPE, which contain every on-change report since the last `reported_until_us`.
+
+        With reported_until_us=0 the batch makes no such claim. `body` must not change afterwards. A body that exceeds
+        MAX_READING_COUNT is split, and each part has its own callbacks.
+        """
+        self._check_capacity()
+        if not (0 < base_time_us < MAX_EVENT_TIME_US and 0 <= reported_until_us < MAX_EVENT_TIME_US):
+            raise InvalidInputError(
+                f"{base_time_us=} or {reported_until_us=} is invalid; expected microseconds since 1970"
+            )
+        if len(body) % READING_SIZE:
+            raise InvalidInputError(f"body has {len(body)} bytes; expected a multiple of {READING_SIZE}")
+        previous_us = self._reported_until_us
+        if len(body) <= MAX_BODY_SIZE and 0 < previous_us <= reported_until_us:
+            self._reported_until_us = reported_until_us
+            self._delivery.submit_live(Batch(body, base_time_us, previous_us, reported_until_us, token))
+            return
+        view = memoryview(body)
+        starts = range(0, len(body) or 1, MAX_BODY_SIZE)
+        parts = [Batch(view[start : start + MAX_BODY_SIZE], base_time_us, token=token) for start in starts]
+        self._submit_parts(parts, reported_until_us)
+
+    async def wait_until_connected(self, timeout_s: float = 30.0) -> None:
+        """Raises the log node's error at once if it refuses the credential, and UnavailableError on a timeout."""
+        await self._wait_until(lambda: self.is_connected, timeout_s, "is not connected")
+
+    async def drain(self, timeout_s: float | None = None) -> None:
+        """Wait until every reading, spooled and backlog ones included, is acknowledged or rejected."""
+        if self._buffer is not None and len(self._buffer):
+            self.flush()
+        await self._wait_until(self._is_drained, timeout_s, "has unacknowledged readings")
+
+    async def close(self, timeout_s: float = 1.0) -> None:
+        """Wait up to `timeout_s` for acknowledgements, then spool the rest. Raises an error if spooling fails."""
+        if self._is_closed:
+            return
+        if self._flush_timer is not None:
+            self._flush_timer.cancel()
+        if self._buffer is not None and len(self._buffer):
+            self.flush()
+        self._is_closed = True
+        delivery = self._delivery
+        deadline_s = time.monotonic() + timeout_s
+        try:
+            while delivery.unacknowledged_count and delivery.live.link.is_open and time.monotonic() < deadline_s:
+                await asyncio.sleep(TICK_INTERVAL_S)
+        finally:
+            delivery.close_links()
+            if self._ticker is not None:
+                self._ticker.deliveries.discard(delivery)
+            await self._close_spool()
+
+    async def _close_spool(self) -> None:
+        if self._spool is None:
+            if self.unacknowledged_count and self._flush_interval_s is not None:
+                logger.warning("closed_without_spool", unacknowledged_batch_count=self.unacknowledged_count)
+            return
+        try:
+            await self._delivery.spool_remaining()
+        except OSError as error:
+            raise GridtwinError(f"unacknowledged readings could not be spooled: {error}") from error
+        finally:
+            self._spool.close()
+
+    def _is_drained(self) -> bool:
+        return not self._delivery.unacknowledged_count and not self._delivery.replay.remaining_reading_count
+
+    def _submit_parts(self, parts: list[Batch], reported_until_us: int) -> None:
+        """All parts but the last claim one microsecond, so that the loss of any part is a sequence gap."""
+        if reported_until_us:
+            if not self._reported_until_us:
+                self._reported_until_us = parts[0].base_time_us
+            elif reported_until_us < self._reported_until_us - 1_000_000:
+                # The clock was set back, or the caller reports in no order: the interval starts again.
+                self._reported_until_us = reported_until_us - len(parts)
+            for part in parts:
+                part.reported_from_us = self._reported_until_us
+                self._reported_until_us += 1
+                if part is parts[-1]:
+                    self._reported_until_us = max(self._reported_until_us, reported_until_us)
+                part.reported_until_us = self._reported_until_us
+        for part in parts:
+            self._delivery.submit_live(part)
+
+    def _flush_periodically(self) -> None:
+        assert self._flush_interval_s is not None
+        self._flush_timer = asyncio.get_running_loop().call_later(self._flush_interval_s, self._flush_periodically)
+        self.flush()
+
+    def _create_hello(self, channel: wire.Channel) -> wire.Hello:
+        if self._buffer is None:
+            return wire.Hello(self.gateway_id, self._credential, channel, self._flush_interval_s is not None)
+        return wire.Hello(self.gateway_id, self._credential, channel, False, self._buffer.sensor_table_hash)
+
+    def _handle_welcome(self, welcome: wire.Welcome) -> None:
+        if self._buffer is None and welcome.sensors is not None:
+            if self._spool is not None:
+                self._spool.save_sensors(welcome.sensors)
+            self._buffer = ReadingBuffer(welcome.sensors, self._clock())
+        elif self._buffer is not None and self._flush_interval_s is not None:
+            self._buffer.is_integrity_due = True
+            self.flush()
+        if self._on_connected is not None:
+            self._on_connected()
+
+    def _get_buffer(self) -> ReadingBuffer:
+        if self._buffer is None:
+            raise UnavailableError(
+                f"the sensors of gateway_id={self.gateway_id!r} are unknown until it connects with a flush interval"
+            )
+        return self._buffer
+
+    def _check_open(self) -> None:
+        if self._is_closed:
+            raise InvalidInputError(f"the client of gateway_id={self.gateway_id!r} is closed")
+
+    def _check_capacity(self) -> None:
+        if self._is_closed or self._delivery.buffered_bytes > self._max_buffered_bytes:
+            self._check_open()
+            raise UnavailableError(
+                f"{self._delivery.buffered_bytes} bytes are unacknowledged and not spooled; "
+                f"expected at most max_buffered_bytes={self._max_buffered_bytes}"
+            )
+
+    async def _wait_until(self, is_done: Callable[[], bool], timeout_s: float | None, failure: str) -> None:
+        start_s = time.monotonic()
+        while not is_done():
+            error = self._delivery.live.link.error
+            if error is not None and not isinstance(error, UnavailableError):
+                raise error
+            if timeout_s is not None and time.monotonic() - start_s > timeout_s:
+                cause = "" if error is None else f": {error}"
+                raise UnavailableError(f"gateway_id={self.gateway_id!r} {failure} after timeout_s={timeout_s:g}{cause}")
+            await asyncio.sleep(TICK_INTERVAL_S)

@@ -1,0 +1,371 @@
+"""Delivers a gateway's batches: recent ones on the live channel, newest first, and the others on credit."""
+
+import asyncio
+import random
+import time
+from collections import deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+import msgspec
+import structlog
+
+from gridtwin.client.gateway_link import Link, SslContextSource
+from gridtwin.client.spool import Location, Spool
+from gridtwin.protocol import gateway as wire
+from gridtwin.protocol.batch import HEADER_SIZE, MAX_READING_COUNT, Batch, encode_batch
+from gridtwin.runtime.config import Address
+
+LIVE_TIMEOUT_S = 0.2
+REPLAY_TIMEOUT_S = 5.0
+SPOOL_DELAY_S = 1.0
+MAX_LIVE_AGE_S = 3.0
+"""A batch that has waited longer than this moves to the replay channel."""
+MAX_IN_FLIGHT_BYTES = 16 << 20
+MAX_REPLAY_START_DELAY_S = 1.0
+"""Replay connections open at a random time within this delay, after the live connections of a reconnection storm."""
+REPLAY_IDLE_TIMEOUT_S = 10.0
+
+logger = structlog.get_logger()
+
+
+class BacklogSource(Protocol):
+    """Old readings that are produced only when there is credit for them."""
+
+    @property
+    def remaining_reading_count(self) -> int: ...
+
+    def read_batch(self, max_reading_count: int) -> Batch | None:
+        """Remove and return the next batch, or None if there is none."""
+
+
+@dataclass(frozen=True, slots=True)
+class Callbacks:
+    on_acknowledged: Callable[[Batch], None] | None
+    on_refused: Callable[[Batch, wire.Refusal], None] | None
+    on_rejected: Callable[[Batch, wire.Rejection], None] | None
+    on_welcome: Callable[[wire.Welcome], None]
+    create_hello: Callable[[wire.Channel], wire.Hello]
+    clock: Callable[[], int]
+
+
+class _Item(msgspec.Struct, gc=False, eq=False):
+    batch: Batch | None
+    """None while the only copy is in the spool."""
+    reading_count: int
+    submitted_s: float
+    token: Any = None
+    sent_s: float = 0.0
+    location: Location | None = None
+    is_done: bool = False
+    is_waiting_for_credit: bool = False
+
+
+class _Channel:
+    """The batches in flight on one link."""
+
+    name: wire.Channel
+    timeout_s: float
+
+    def __init__(self, delivery: "Delivery", addresses: Sequence[Address], get_ssl_context: SslContextSource) -> None:
+        self.delivery = delivery
+        self.link = Link(self, addresses, get_ssl_context, self.timeout_s)
+        self.queue: deque[_Item] = deque()
+        self.in_flight: dict[int, _Item] = {}
+        self.in_flight_bytes = 0
+        self.retry_time_s = 0.0
+        self._batch_id = 0
+
+    def create_hello(self) -> wire.Hello:
+        return self.delivery.callbacks.create_hello(self.name)
+
+    def get_response_wait_s(self, now_s: float) -> float:
+        for item in self.in_flight.values():
+            return now_s - max(item.sent_s, self.retry_time_s)
+        return 0.0
+
+    def can_send(self, now_s: float) -> bool:
+        return (
+            self.link.connection is not None
+            and now_s >= self.retry_time_s
+            and self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
+        )
+
+    def encode_item(self, item: _Item, now_s: float) -> bytes:
+        """Register `item` as in flight and return its message."""
+        assert item.batch is not None
+        self._batch_id = batch_id = (self._batch_id + 1) & 0xFFFFFFFF
+        message = encode_batch(item.batch, batch_id, self.delivery.callbacks.clock())
+        item.sent_s = now_s
+        self.in_flight[batch_id] = item
+        self.in_flight_bytes += len(message)
+        return message
+
+    def write_message(self, message: bytes) -> None:
+        if self.link.connection is not None:
+            self.link.connection.transport.write(message)
+
+    def handle_connection(self, welcome: wire.Welcome) -> None:
+        raise NotImplementedError
+
+    def handle_disconnection(self) -> None:
+        for item in self.in_flight.values():
+            self.enqueue_item(item)
+        self.in_flight.clear()
+        self.in_flight_bytes = 0
+
+    def enqueue_item(self, item: _Item) -> None:
+        self.queue.append(item)
+
+    def handle_acknowledgement(self, batch_id: int) -> None:
+        item = self.in_flight.pop(batch_id, None)
+        if item is not None and (batch := item.batch) is not None:
+            self.in_flight_bytes -= HEADER_SIZE + len(batch.body)
+            self.delivery.finish_item(item)
+            if self.delivery.callbacks.on_acknowledged is not None:
+                self.delivery.callbacks.on_acknowledged(batch)
+
+    def handle_control(self, message: wire.Refusal | wire.Rejection | wire.Credit) -> None:
+        if isinstance(message, wire.Credit) or (item := self.in_flight.get(message.batch_id)) is None:
+            return
+        batch, callbacks = item.batch, self.delivery.callbacks
+        assert batch is not None
+        if isinstance(message, wire.Refusal) or message.is_whole_batch:
+            del self.in_flight[message.batch_id]
+            self.in_flight_bytes -= HEADER_SIZE + len(batch.body)
+        if isinstance(message, wire.Refusal):
+            self._schedule_retry(item, message)
+            if callbacks.on_refused is not None:
+                callbacks.on_refused(batch, message)
+            return
+        if message.is_whole_batch:
+            self.delivery.finish_item(item)
+        if callbacks.on_rejected is None:
+            logger.error("readings_rejected", message=message.message)
+        else:
+            callbacks.on_rejected(batch, message)
+
+    def _schedule_retry(self, item: _Item, refusal: wire.Refusal) -> None:
+        if refusal.cause == "needs_credit" and self.name == "live":
+            self.delivery.replay.enqueue_item(item)
+            return
+        self.enqueue_item(item)
+        retry_time_s = time.monotonic() + refusal.retry_after_ms / 1000 * random.uniform(1.0, 1.25)
+        self.retry_time_s = max(self.retry_time_s, retry_time_s)
+        if refusal.cause == "unavailable":
+            self.link.request_switch()
+
+
+class _LiveChannel(_Channel):
+    name: wire.Channel = "live"
+    timeout_s = LIVE_TIMEOUT_S
+
+    def handle_connection(self, welcome: wire.Welcome) -> None:
+        self.delivery.callbacks.on_welcome(welcome)
+        self.send_queued(time.monotonic())
+
+    def send_queued(self, now_s: float) -> None:
+        """Send the present state first, and leave what is no longer recent to the replay channel."""
+        queue = self.queue = deque(sorted(self.queue, key=lambda item: item.submitted_s))
+        while queue and now_s - queue[0].submitted_s > MAX_LIVE_AGE_S:
+            self.delivery.replay.enqueue_item(queue.popleft())
+        while queue and self.can_send(now_s):
+            self.write_message(self.encode_item(queue.pop(), now_s))
+
+
+class _ReplayChannel(_Channel):
+    name: wire.Channel = "replay"
+    timeout_s = REPLAY_TIMEOUT_S
+
+    def __init__(self, delivery: "Delivery", addresses: Sequence[Address], get_ssl_context: SslContextSource) -> None:
+        super().__init__(delivery, addresses, get_ssl_context)
+        self.source: BacklogSource | None = None
+        self._queued_reading_count = 0
+        self._request_time_s: float | None = None
+        self._active_time_s = 0.0
+
+    @property
+    def remaining_reading_count(self) -> int:
+        """Counts an empty batch as one reading, as credits do."""
+        return self._queued_reading_count + (self.source.remaining_reading_count if self.source else 0)
+
+    def enqueue_item(self, item: _Item) -> None:
+        self.queue.append(item)
+        self._queued_reading_count += item.reading_count or 1
+        item.is_waiting_for_credit = True
+        self.delivery.unload_item(item)
+
+    def handle_connection(self, welcome: wire.Welcome) -> None:
+        self._request_time_s = None
+        self.handle_tick(time.monotonic())
+
+    def handle_tick(self, now_s: float) -> None:
+        remaining_count = self.remaining_reading_count
+        if remaining_count or self.in_flight:
+            self._active_time_s = now_s
+        elif now_s - self._active_time_s > REPLAY_IDLE_TIMEOUT_S:
+            self.link.close()
+        if self.link.is_open:
+            self.link.handle_tick(now_s)
+        elif remaining_count and self.delivery.live.link.connection is not None:
+            live_addresses = self.delivery.live.link.addresses
+            self.link.addresses = random.sample(live_addresses, len(live_addresses))
+            self.link.open(random.uniform(0.0, MAX_REPLAY_START_DELAY_S))
+        if remaining_count and self._request_time_s is None and self.can_send(now_s):
+            self._request_time_s = now_s
+            self.write_message(wire.encode_control(wire.Backlog(remaining_count)))
+
+    def get_response_wait_s(self, now_s: float) -> float:
+        credit_wait_s = 0.0 if self._request_time_s is None else now_s - self._request_time_s
+        return max(credit_wait_s, super().get_response_wait_s(now_s))
+
+    def handle_control(self, message: wire.Refusal | wire.Rejection | wire.Credit) -> None:
+        if not isinstance(message, wire.Credit):
+            super().handle_control(message)
+            return
+        now_s = time.monotonic()
+        credit = message.reading_count
+        if credit <= 0:  # The node is running, and the request keeps its position in the queue.
+            self._request_time_s = self._request_time_s and now_s
+            return
+        messages = []
+        while credit > 0 and self.can_send(now_s) and (item := self._take_item(credit, now_s)) is not None:
+            messages.append(self.encode_item(item, now_s))
+            credit -= item.reading_count or 1
+        if not self.remaining_reading_count:
+            messages.append(wire.encode_control(wire.Backlog(0)))
+        self.write_message(b"".join(messages))
+        self._request_time_s = None
+        self.handle_tick(now_s)
+
+    def _take_item(self, credit: int, now_s: float) -> _Item | None:
+        while self.queue:
+            item = self.queue.popleft()
+            self._queued_reading_count -= item.reading_count or 1
+            item.is_waiting_for_credit = False
+            if self.delivery.load_item(item):
+                return item
+        batch = self.source.read_batch(min(credit, MAX_READING_COUNT)) if self.source else None
+        return None if batch is None else self.delivery.create_item(batch, now_s)
+
+
+class Delivery:
+    def __init__(
+        self, addresses: Sequence[Address], get_ssl_context: SslContextSource, spool: Spool | None, callbacks: Callbacks
+    ) -> None:
+        self.callbacks = callbacks
+        self.live = _LiveChannel(self, addresses, get_ssl_context)
+        self.replay = _ReplayChannel(self, addresses, get_ssl_context)
+        self.buffered_bytes = 0
+        """Of the unacknowledged batches that are in memory."""
+        self.unacknowledged_count = 0
+        self._spool = spool
+        self._unspooled: deque[_Item] = deque()
+        self._spool_task: asyncio.Task[None] | None = None
+        self._next_spool_s = 0.0
+        for location in spool.recovered if spool else ():
+            self.unacknowledged_count += 1
+            self.replay.enqueue_item(_Item(None, location.reading_count, 0.0, location=location))
+
+    def submit_live(self, batch: Batch) -> None:
+        now_s = time.monotonic()
+        item, live = self.create_item(batch, now_s), self.live
+        if live.can_send(now_s):
+            live.write_message(live.encode_item(item, now_s))
+        else:
+            live.queue.append(item)
+
+    def submit_replay(self, batch: Batch) -> None:
+        self.replay.enqueue_item(self.create_item(batch, time.monotonic()))
+
+    def handle_tick(self, now_s: float) -> None:
+        live, replay = self.live, self.replay
+        if live.queue:
+            live.send_queued(now_s)
+        if live.link.is_open:
+            live.link.handle_tick(now_s)
+            if replay.source is not None or replay.queue or replay.link.is_open:
+                replay.handle_tick(now_s)
+        if self._unspooled and self._spool_task is None and now_s >= self._next_spool_s:
+            items = self._take_unspooled(now_s - SPOOL_DELAY_S)
+            if items:
+                self._spool_task = asyncio.create_task(self._spool_in_background(items))
+
+    def close_links(self) -> None:
+        self.live.link.close()
+        self.replay.link.close()
+
+    async def spool_remaining(self) -> None:
+        """Write every unacknowledged batch to the spool; raises OSError if that fails."""
+        if self._spool_task is not None:
+            await self._spool_task
+        if items := self._take_unspooled(float("inf")):
+            await self._spool_items(items)
+
+    def create_item(self, batch: Batch, now_s: float) -> _Item:
+        item = _Item(batch, batch.reading_count, now_s, batch.token)
+        self.buffered_bytes += HEADER_SIZE + len(batch.body)
+        self.unacknowledged_count += 1
+        if self._spool is not None:
+            self._unspooled.append(item)
+        return item
+
+    def finish_item(self, item: _Item) -> None:
+        item.is_done = True
+        self.unacknowledged_count -= 1
+        if item.batch is not None:
+            self.buffered_bytes -= HEADER_SIZE + len(item.batch.body)
+            item.batch = None
+        if item.location is not None and self._spool is not None:
+            self._spool.release_batch(item.location)
+
+    def unload_item(self, item: _Item) -> None:
+        """Free the memory of a batch that is in the spool."""
+        if item.location is not None and item.batch is not None:
+            self.buffered_bytes -= HEADER_SIZE + len(item.batch.body)
+            item.batch = None
+
+    def load_item(self, item: _Item) -> bool:
+        """Make `item.batch` available. Returns False if its record in the spool is corrupt."""
+        if item.batch is None and item.location is not None and self._spool is not None:
+            item.batch = self._spool.read_batch(item.location)
+            if item.batch is None:
+                self.finish_item(item)
+                return False
+            item.batch.token = item.token
+            self.buffered_bytes += HEADER_SIZE + len(item.batch.body)
+        return True
+
+    def _take_unspooled(self, until_s: float) -> list[_Item]:
+        items = []
+        while self._unspooled and (self._unspooled[0].is_done or self._unspooled[0].submitted_s <= until_s):
+            if not (item := self._unspooled.popleft()).is_done:
+                items.append(item)
+        return items
+
+    async def _spool_in_background(self, items: list[_Item]) -> None:
+        try:
+            await self._spool_items(items)
+        except OSError as error:
+            logger.error("spool_write_failed", error=str(error))
+            self._next_spool_s = time.monotonic() + SPOOL_DELAY_S
+        finally:
+            self._spool_task = None
+
+    async def _spool_items(self, items: list[_Item]) -> None:
+        assert self._spool is not None
+        items = [item for item in items if item.batch is not None]
+        if not items:
+            return
+        try:
+            locations = await asyncio.to_thread(self._spool.write_batches, [item.batch for item in items if item.batch])
+        except OSError:
+            self._unspooled.extendleft(reversed(items))
+            raise
+        for item, location in zip(items, locations, strict=True):
+            item.location = location
+            if item.is_done:
+                self._spool.release_batch(location)
+            elif item.is_waiting_for_credit:
+                self.unload_item(item)

@@ -1,0 +1,167 @@
+"""Decides which batches a log node accepts. It does no I/O and reads no clock."""
+
+import math
+from collections.abc import Iterator
+from typing import Generic, TypeVar
+
+import numpy as np
+
+from gridtwin.arrays import RecordArray
+from gridtwin.ingest.validation import Verdict
+from gridtwin.jit import compile_kernel
+from gridtwin.protocol.batch import READING_SIZE
+
+HEAVY_PENDING_BYTES = 16 << 20
+"""Above this many unacknowledged live bytes, gateways that send more than the mean are refused."""
+MAX_PENDING_BYTES = 24 << 20
+MAX_REPLAY_PENDING_BYTES = 8 << 20
+USAGE_DECAY_S = 1.0
+
+MIN_REPLAY_RATE = 100_000.0
+"""Replay rates are in readings per second and per log node."""
+INITIAL_REPLAY_RATE = 400_000.0
+MAX_REPLAY_RATE = 20_000_000.0
+MIN_CREDIT = 8192
+MAX_CREDIT = 131_072
+CONTROL_INTERVAL_S = 0.2
+LIVE_DELAY_LIMIT_S = 0.015
+"""Replay slows down while live commits take this much longer than they did without replay."""
+
+GATEWAY_DTYPE = np.dtype(
+    [
+        ("usage_bytes", "<f8"),  # Accepted live bytes, with exponential decay.
+        ("credit", "<i8"),  # In readings; the last batch of a credit can make it negative.
+        ("clock_lead_us", "<i8"),
+        ("invalid_count", "<i8"),
+    ]
+)
+
+_LIVE, _REPLAY = Verdict.LIVE.value, Verdict.REPLAY.value
+
+Waiter = TypeVar("Waiter")
+
+
+@compile_kernel
+def _admit_batches(
+    results: RecordArray,
+    gateways: RecordArray,
+    mean_usage_bytes: float,
+    live_pending_bytes: int,
+    replay_pending_bytes: int,
+    spare_credit: float,
+) -> tuple[float, int, int, int, int]:
+    """Returns the remaining spare credit, the number of flawless live batches, their readings and their time range."""
+    live_count = reading_count = max_time_us = 0
+    min_time_us = np.iinfo(np.int64).max
+    for index in range(len(results)):
+        result = results[index]
+        gateway = gateways[result["gateway_index"]]
+        gateway["clock_lead_us"] = result["clock_lead_us"]
+        gateway["invalid_count"] += result["invalid_count"]
+        if result["verdict"] == _LIVE:
+            limit_bytes = HEAVY_PENDING_BYTES if gateway["usage_bytes"] > mean_usage_bytes else MAX_PENDING_BYTES
+            if live_pending_bytes >= limit_bytes:
+                result["verdict"] = Verdict.OVERLOADED.value
+                continue
+            live_pending_bytes += result["size"]
+            gateway["usage_bytes"] += result["size"]
+            live_count += result["invalid_count"] == 0
+            reading_count += result["reading_count"]
+            min_time_us, max_time_us = min(min_time_us, result["min_time_us"]), max(max_time_us, result["max_time_us"])
+        elif result["verdict"] == _REPLAY:
+            cost = max(result["reading_count"] + result["invalid_count"], 1)
+            if replay_pending_bytes >= MAX_REPLAY_PENDING_BYTES or (gateway["credit"] <= 0 and spare_credit <= 0):
+                result["verdict"] = Verdict.NEEDS_CREDIT.value
+                continue
+            replay_pending_bytes += result["size"]
+            if gateway["credit"] > 0:
+                gateway["credit"] -= cost
+            else:
+                spare_credit -= cost
+    return spare_credit, live_count, reading_count, min_time_us, max_time_us
+
+
+class ReplayRate:
+    """Finds the spare capacity by raising the rate until live commits slow down, whatever resource limits them."""
+
+    def __init__(self) -> None:
+        self.readings_per_s = INITIAL_REPLAY_RATE
+        self._idle_delay_s = 0.0
+        self._delays_s: list[float] = []
+
+    def record_live_delay(self, delay_s: float) -> None:
+        """`delay_s` runs from the scheduled time of a live group commit to its acknowledgement."""
+        self._delays_s.append(delay_s)
+
+    def adjust_rate(self, is_replaying: bool) -> None:
+        """Call this every CONTROL_INTERVAL_S."""
+        delays_s, self._delays_s = sorted(self._delays_s), []
+        delay_s = delays_s[len(delays_s) * 3 // 4] if delays_s else self._idle_delay_s
+        if not is_replaying:
+            self._idle_delay_s += 0.1 * (min(delay_s, 0.05) - self._idle_delay_s)
+            self.readings_per_s += 0.1 * (INITIAL_REPLAY_RATE - self.readings_per_s)
+        elif delay_s > self._idle_delay_s + LIVE_DELAY_LIMIT_S:
+            self.readings_per_s = max(MIN_REPLAY_RATE, 0.7 * self.readings_per_s)
+        else:
+            self.readings_per_s = min(MAX_REPLAY_RATE, 1.05 * self.readings_per_s + 0.25 * MIN_REPLAY_RATE)
+
+
+class Admission(Generic[Waiter]):
+    """Live batches are limited by pending bytes, and replay by credits that are granted round-robin."""
+
+    def __init__(self, gateway_count: int) -> None:
+        self.gateways: RecordArray = np.zeros(gateway_count, GATEWAY_DTYPE)
+        self.replay_rate = ReplayRate()
+        self.waiters: dict[int, tuple[Waiter, int]] = {}
+        """The gateways that have requested credit, with their backlog in readings, in the order of their requests."""
+        self._mean_usage_bytes = 0.0
+        self._spare_credit = float(MIN_CREDIT)
+        self._control_elapsed_s = 0.0
+        self._has_demand = False
+
+    def admit_batches(
+        self, results: RecordArray, live_pending_bytes: int, replay_pending_bytes: int
+    ) -> tuple[int, int, int, int]:
+        """Set the verdict of each refused batch.
+
+        Returns the count of accepted live batches without an invalid reading, and the reading count and the lowest
+        and highest event time of all accepted live batches.
+        """
+        self._spare_credit, live_count, reading_count, min_time_us, max_time_us = _admit_batches(
+            results, self.gateways, self._mean_usage_bytes, live_pending_bytes, replay_pending_bytes, self._spare_credit
+        )
+        return live_count, reading_count, min_time_us, max_time_us
+
+    def is_heavy(self, gateway: int) -> bool:
+        return bool(self.gateways["usage_bytes"][gateway] > self._mean_usage_bytes)
+
+    def advance_time(self, elapsed_s: float) -> None:
+        self._has_demand |= bool(self.waiters) or self._spare_credit <= 0
+        rate = self.replay_rate.readings_per_s
+        self._spare_credit = min(self._spare_credit + rate * elapsed_s, max(MIN_CREDIT, 0.05 * rate))
+        self._control_elapsed_s += elapsed_s
+        if self._control_elapsed_s < CONTROL_INTERVAL_S:
+            return
+        usage_bytes = self.gateways["usage_bytes"]
+        usage_bytes *= math.exp(-self._control_elapsed_s / USAGE_DECAY_S)
+        self._mean_usage_bytes = float(usage_bytes.sum()) / max(1, int(np.count_nonzero(usage_bytes >= 1.0)))
+        self.replay_rate.adjust_rate(self._has_demand)
+        self._control_elapsed_s, self._has_demand = 0.0, False
+
+    def grant_credits(self, replay_pending_bytes: int) -> Iterator[tuple[Waiter, int]]:
+        """Yield waiters with their credit. While any gateway waits, nothing is spare for batches without credit."""
+        room = (MAX_REPLAY_PENDING_BYTES // 2 - replay_pending_bytes) // READING_SIZE
+        size = int(min(max(self._spare_credit / max(1, len(self.waiters)), MIN_CREDIT), MAX_CREDIT))
+        credits = self.gateways["credit"]
+        while self.waiters and self._spare_credit > 0 and room > 0:
+            gateway = next(iter(self.waiters))
+            waiter, backlog_count = request = self.waiters.pop(gateway)
+            debt = max(-int(credits[gateway]), 0)
+            cost = min(size, debt + backlog_count)
+            self._spare_credit -= cost
+            room -= cost
+            credits[gateway] = min(credits[gateway] + cost, 2 * MAX_CREDIT)
+            if cost > debt:
+                yield waiter, cost - debt
+            else:
+                self.waiters[gateway] = request

@@ -1,0 +1,223 @@
+"""Group commit: batches from many gateways become few log entries, and every batch gets one response."""
+
+import asyncio
+import functools
+import time
+from collections.abc import Callable, Iterator
+from typing import NamedTuple, Protocol
+
+import numpy as np
+
+from gridtwin.arrays import Int64Array, RecordArray
+from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.ingest import metrics
+from gridtwin.ingest.admission import Admission
+from gridtwin.ingest.connection import GatewayConnection
+from gridtwin.ingest.validation import RESULT_DTYPE, Verdict, create_rejection, validate_batches
+from gridtwin.log.entries import EntryId, StreamKind
+from gridtwin.model.sensors import SensorKind
+from gridtwin.model.system import System
+from gridtwin.protocol.gateway import ACKNOWLEDGEMENT, Refusal, RefusalCause
+
+MAX_GROUP_BYTES = 2 << 20
+MIN_RETRY_DELAY_S = 0.05
+MAX_RETRY_DELAY_S = 2.0
+RETRY_BYTES_PER_S = 50e6
+"""Retry delays are spaced so that refused data returns to this node at no more than this rate."""
+UNCREDITED_BYTES_PER_S = 2e6
+"""A connection is read at no more than this rate while its replay is refused."""
+
+MIN_REPLAY_ENTRY_BYTES = 64 << 10
+MAX_REPLAY_ENTRY_BYTES = 512 << 10
+REPLAY_ENTRY_SPAN_US = 60_000_000
+"""The event-time index has one range per entry, so an entry that is large enough ends after this span."""
+
+_ACKNOWLEDGEMENT_SIZE = ACKNOWLEDGEMENT.size
+
+
+class WritableLog(Protocol):
+    def get_pending_bytes(self, kind: StreamKind) -> int: ...
+
+    def append(
+        self, kind: StreamKind, payload: bytes, min_event_us: int, max_event_us: int
+    ) -> asyncio.Future[EntryId]: ...
+
+
+class _Responses(NamedTuple):
+    """The connections that wait for one entry, and an acknowledgement message for each."""
+
+    connections: list[GatewayConnection]
+    acknowledgements: bytes
+    reading_count: int
+    scheduled_s: float
+
+
+class GroupCollector:
+    """Collects batches for `interval_s` after the first, or until MAX_GROUP_BYTES."""
+
+    def __init__(self, committer: "Committer", interval_s: float) -> None:
+        self._committer = committer
+        self._interval_s = interval_s
+        self._connections: list[GatewayConnection] = []
+        self._messages: list[bytes] = []
+        self._size = 0
+        self._scheduled_s = 0.0
+        self._timer: asyncio.TimerHandle | None = None
+
+    def add_batch(self, connection: GatewayConnection, message: bytes) -> None:
+        self._connections.append(connection)
+        self._messages.append(message)
+        self._size += len(message)
+        if self._size >= MAX_GROUP_BYTES:
+            self.commit_group()
+        elif self._timer is None:
+            self._scheduled_s = time.monotonic() + self._interval_s
+            self._timer = asyncio.get_running_loop().call_later(self._interval_s, self.commit_group)
+
+    def commit_group(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        scheduled_s = time.monotonic() if self._timer is None else min(self._scheduled_s, time.monotonic())
+        connections, messages = self._connections, self._messages
+        self._connections, self._messages, self._size, self._timer = [], [], 0, None
+        if messages:
+            self._committer.commit_batches(connections, messages, scheduled_s)
+
+
+class Committer:
+    def __init__(
+        self, system: System, log: WritableLog, admission: Admission[GatewayConnection], get_time_us: Callable[[], int]
+    ) -> None:
+        self.replayed_reading_count = 0
+        self._system = system
+        self._log = log
+        self._admission = admission
+        self._get_time_us = get_time_us
+        self._gateway_sensor_start = np.array(system.gateway_sensor_start, np.int32)
+        self._is_breaker = np.array(system.sensors.kind == SensorKind.BREAKER)
+        self._is_on_change = np.array(system.sensors.is_on_change & self._is_breaker)
+        self._retry_time_s = 0.0
+        self._acknowledged_readings = {
+            kind: metrics.ACKNOWLEDGED_READINGS.labels(kind.name.lower())
+            for kind in (StreamKind.LIVE, StreamKind.REPLAY)
+        }
+
+    def commit_batches(self, connections: list[GatewayConnection], messages: list[bytes], scheduled_s: float) -> None:
+        payload = bytearray().join(messages)
+        results = np.zeros(len(messages), RESULT_DTYPE)
+        acknowledgements = np.empty(len(messages) * _ACKNOWLEDGEMENT_SIZE, np.uint8)
+        validate_batches(
+            np.frombuffer(payload, np.uint8),
+            np.array([connection.gateway_index for connection in connections], np.int32),
+            self._gateway_sensor_start,
+            self._is_breaker,
+            self._is_on_change,
+            self._get_time_us(),
+            results,
+            acknowledgements,
+        )
+        flawless_count, reading_count, min_time_us, max_time_us = self._admission.admit_batches(
+            results, self._log.get_pending_bytes(StreamKind.LIVE), self._log.get_pending_bytes(StreamKind.REPLAY)
+        )
+        if flawless_count == len(messages):
+            responses = _Responses(connections, acknowledgements.tobytes(), reading_count, scheduled_s)
+            self._append_entry(StreamKind.LIVE, bytes(payload), min_time_us, max_time_us, responses)
+            return
+
+        self._answer_exceptions(connections, messages, results)
+        view = memoryview(payload)
+        for kind, rows in _divide_entries(results):
+            selected = results[rows]
+            ranges = zip(selected["offset"].tolist(), selected["size"].tolist(), strict=True)
+            responses = _Responses(
+                [connections[row] for row in rows.tolist()],
+                acknowledgements.reshape(-1, _ACKNOWLEDGEMENT_SIZE)[rows].tobytes(),
+                int(selected["reading_count"].sum()),
+                scheduled_s,
+            )
+            entry = b"".join([view[offset : offset + size] for offset, size in ranges])
+            min_time_us, max_time_us = int(selected["min_time_us"].min()), int(selected["max_time_us"].max())
+            self._append_entry(kind, entry, min_time_us, max_time_us, responses)
+
+    def _answer_exceptions(
+        self, connections: list[GatewayConnection], messages: list[bytes], results: RecordArray
+    ) -> None:
+        verdicts = results["verdict"]
+        uncredited_bytes: dict[GatewayConnection, int] = {}
+        for row in np.flatnonzero((verdicts > Verdict.REPLAY) | (results["invalid_count"] > 0)).tolist():
+            connection, message, verdict = connections[row], messages[row], int(verdicts[row])
+            batch_id = ACKNOWLEDGEMENT.unpack_from(message)[3]  # A batch starts with the same fields.
+            if verdict == Verdict.OVERLOADED:
+                delay_s = self._reserve_retry_delay(connection, len(message))
+                _refuse_batch(connection, batch_id, "overloaded", delay_s)
+                connection.suspend_reading(delay_s)
+            elif verdict == Verdict.NEEDS_CREDIT:
+                _refuse_batch(connection, batch_id, "needs_credit", 4 * MIN_RETRY_DELAY_S)
+                uncredited_bytes[connection] = uncredited_bytes.get(connection, 0) + len(message)
+            else:
+                rejection = create_rejection(self._system, message, connection.gateway_index, verdict)
+                connection.send_control(rejection)
+                metrics.REJECTED_BATCHES.inc(rejection.is_whole_batch)
+                metrics.REJECTED_READINGS.inc(rejection.invalid_count)
+                connection.add_penalty(0.002)
+        for connection, size in uncredited_bytes.items():
+            connection.add_penalty(size / UNCREDITED_BYTES_PER_S)
+
+    def _reserve_retry_delay(self, connection: GatewayConnection, size: int) -> float:
+        now_s = time.monotonic()
+        self._retry_time_s = min(max(self._retry_time_s, now_s) + size / RETRY_BYTES_PER_S, now_s + MAX_RETRY_DELAY_S)
+        if not self._admission.is_heavy(connection.gateway_index):
+            return max(MIN_RETRY_DELAY_S, (self._retry_time_s - now_s) / 4)
+        return max(MIN_RETRY_DELAY_S, self._retry_time_s - now_s)
+
+    def _append_entry(
+        self, kind: StreamKind, payload: bytes, min_time_us: int, max_time_us: int, responses: _Responses
+    ) -> None:
+        future = self._log.append(kind, payload, min_time_us, max_time_us)
+        future.add_done_callback(functools.partial(self._answer_entry, kind, responses))
+
+    def _answer_entry(self, kind: StreamKind, responses: _Responses, future: asyncio.Future[EntryId]) -> None:
+        connections, acknowledgements, reading_count, scheduled_s = responses
+        offsets = range(0, len(acknowledgements), _ACKNOWLEDGEMENT_SIZE)
+        error = UnavailableError("the log is closing") if future.cancelled() else future.exception()
+        if error is not None:
+            delay_s = max(MIN_RETRY_DELAY_S, error.retry_after_s if isinstance(error, UnavailableError) else 1.0)
+            for connection, offset in zip(connections, offsets, strict=True):
+                batch_id = ACKNOWLEDGEMENT.unpack_from(acknowledgements, offset)[3]
+                _refuse_batch(connection, batch_id, "unavailable", delay_s, str(error))
+                connection.suspend_reading(delay_s)
+            if not isinstance(error, GridtwinError):
+                raise error
+            return
+        if kind == StreamKind.LIVE:
+            delay_s = time.monotonic() - scheduled_s
+            self._admission.replay_rate.record_live_delay(delay_s)
+            metrics.COMMIT_SECONDS.observe(delay_s)
+        else:
+            self.replayed_reading_count += reading_count
+        self._acknowledged_readings[kind].inc(reading_count)
+        for connection, offset in zip(connections, offsets, strict=True):
+            connection.write(acknowledgements[offset : offset + _ACKNOWLEDGEMENT_SIZE])
+
+
+def _refuse_batch(
+    connection: GatewayConnection, batch_id: int, cause: RefusalCause, delay_s: float, message: str = ""
+) -> None:
+    connection.send_control(Refusal(batch_id, cause, round(delay_s * 1000), message))
+    metrics.REFUSED_BATCHES.labels(cause).inc()
+
+
+def _divide_entries(results: RecordArray) -> Iterator[tuple[StreamKind, Int64Array]]:
+    """Yield the rows of each entry. Replay is sorted by event time, to keep the entries' time ranges short."""
+    if len(live_rows := np.flatnonzero(results["verdict"] == Verdict.LIVE)):
+        yield StreamKind.LIVE, live_rows
+    rows = np.flatnonzero(results["verdict"] == Verdict.REPLAY)
+    rows = rows[np.argsort(results["min_time_us"][rows], kind="stable")]
+    times_us, ends = results["min_time_us"][rows], np.cumsum(results["size"][rows])
+    start = 0
+    while start < len(rows):
+        offset = int(ends[start - 1]) if start else 0
+        min_end, max_end = np.searchsorted(ends, (offset + MIN_REPLAY_ENTRY_BYTES, offset + MAX_REPLAY_ENTRY_BYTES)) + 1
+        end = int(min(max(np.searchsorted(times_us, times_us[start] + REPLAY_ENTRY_SPAN_US), min_end), max_end))
+        yield StreamKind.REPLAY, rows[start:end]
+        start = end

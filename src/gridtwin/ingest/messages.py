@@ -1,0 +1,24 @@
+"""The RPC messages that a log node's ingest server answers."""
+
+import msgspec
+
+from gridtwin.telemetry.overrides import Override
+
+
+class ConnectionsRequest(msgspec.Struct, frozen=True):
+    """Answered with a list of ConnectedGateway: the gateways that are connected to this one node."""
+
+
+class ConnectedGateway(msgspec.Struct, frozen=True, array_like=True):
+    gateway_index: int
+    is_live: bool
+    backlog_reading_count: int
+    expected_completion_us: int | None
+    clock_lead_us: int
+    invalid_reading_count: int
+
+
+class OverrideRequest(msgspec.Struct, frozen=True):
+    """Answered with None once the override is synced on two nodes. Repeating it changes nothing."""
+
+    override: Override

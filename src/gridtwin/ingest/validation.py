@@ -1,0 +1,205 @@
+"""Validates, marks and classifies the batches of one group commit, in place and in one kernel call."""
+
+from enum import IntEnum
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, ByteArray, IndexArray, RecordArray
+from gridtwin.jit import compile_kernel
+from gridtwin.model.sensors import Position, Quality, SensorKind
+from gridtwin.model.system import System
+from gridtwin.protocol.batch import (
+    FORMAT_VERSION,
+    HAS_FUTURE_READINGS,
+    HEADER_DTYPE,
+    HEADER_SIZE,
+    LIVE_WINDOW_US,
+    MAX_CLOCK_LEAD_US,
+    MAX_EVENT_TIME_US,
+    MAX_OFFSET_US,
+    MAX_READING_COUNT,
+    READING_DTYPE,
+    READING_SIZE,
+)
+from gridtwin.protocol.gateway import ACKNOWLEDGEMENT, InvalidReading, MessageType, Rejection
+
+MAX_NAMED_READING_COUNT = 32
+
+
+class Verdict(IntEnum):
+    LIVE = 0
+    REPLAY = 1
+    """The batch is old, or all of it is in the future."""
+    INVALID_SIZE = 2
+    INVALID_BASE_TIME = 3
+    INVALID_INTERVAL = 4
+    OVERLOADED = 5
+    """Set by admission control, like NEEDS_CREDIT."""
+    NEEDS_CREDIT = 6
+
+
+RESULT_DTYPE = np.dtype(
+    [
+        ("min_time_us", "<i8"),
+        ("max_time_us", "<i8"),
+        ("clock_lead_us", "<i8"),
+        ("offset", "<i4"),
+        ("size", "<i4"),
+        ("gateway_index", "<i4"),
+        ("reading_count", "<i4"),
+        ("invalid_count", "<i4"),
+        ("verdict", "<i4"),
+    ]
+)
+
+_ACKNOWLEDGEMENT_SIZE = ACKNOWLEDGEMENT.size
+_ACKNOWLEDGEMENT_TAG = MessageType.ACKNOWLEDGEMENT | FORMAT_VERSION << 8
+_FUTURE = int(Quality.FUTURE)
+_MAX_POSITION = float(max(Position))
+_MAX_INDEXED_CLAIM_DISTANCE_US = 4 * MAX_OFFSET_US
+
+
+@compile_kernel
+def _validate_readings(
+    readings: RecordArray, is_breaker: BoolArray, is_on_change: BoolArray, max_offset_us: int
+) -> tuple[int, int, int, int, bool]:
+    """Move the valid readings to the front, and mark those after `max_offset_us` as FUTURE.
+
+    Returns their count, their lowest and highest offset, the highest unmarked offset or -1, and whether an on-change
+    report became unusable.
+    """
+    count = 0
+    low_us, high_us, newest_us = MAX_OFFSET_US, -1, -1
+    has_lost_report = False
+    for index in range(len(readings)):
+        reading = readings[index]
+        wire_index, value = reading["wire_index"], reading["value"]
+        if wire_index >= len(is_breaker):
+            continue
+        if not np.isfinite(value) or (
+            is_breaker[wire_index] and not (0.0 <= value <= _MAX_POSITION and value == np.floor(value))
+        ):
+            has_lost_report |= is_on_change[wire_index]
+            continue
+        offset_us = reading["stamp"] >> 8
+        if offset_us > max_offset_us or reading["stamp"] & _FUTURE:
+            reading["stamp"] |= _FUTURE
+            has_lost_report |= is_on_change[wire_index]
+        else:
+            newest_us = max(newest_us, offset_us)
+        low_us, high_us = min(low_us, offset_us), max(high_us, offset_us)
+        if count != index:
+            readings[count] = readings[index]
+        count += 1
+    return count, low_us, high_us, newest_us, has_lost_report
+
+
+@compile_kernel
+def _has_marked_reading(readings: RecordArray) -> bool:
+    flags = 0
+    for index in range(len(readings)):
+        flags |= readings[index]["stamp"]
+    return flags & _FUTURE != 0
+
+
+@compile_kernel
+def validate_batches(
+    payload: ByteArray,
+    gateway_index: IndexArray,
+    gateway_sensor_start: IndexArray,
+    is_breaker: BoolArray,
+    is_on_change: BoolArray,
+    now_us: int,
+    results: RecordArray,
+    acknowledgements: ByteArray,
+) -> None:
+    """Complete the headers of the correctly framed batches in `payload`, and write a result and a message for each."""
+    words = acknowledgements.view(np.uint32)
+    offset = 0
+    for index in range(len(gateway_index)):
+        header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
+        body = payload[offset + HEADER_SIZE : offset + header["size"]]
+        gateway, result = gateway_index[index], results[index]
+        words[3 * index] = _ACKNOWLEDGEMENT_SIZE
+        words[3 * index + 1] = _ACKNOWLEDGEMENT_TAG
+        words[3 * index + 2] = header["batch_id"]
+        result["offset"] = offset
+        result["size"] = header["size"]
+        result["gateway_index"] = gateway
+        result["clock_lead_us"] = min(max(header["sent_at_us"], 0), MAX_EVENT_TIME_US) - now_us
+        offset += header["size"]
+        base_us, until_us = header["base_time_us"], header["reported_until_us"]
+        if len(body) % READING_SIZE or len(body) > MAX_READING_COUNT * READING_SIZE:
+            result["verdict"] = Verdict.INVALID_SIZE.value
+            continue
+        if not 0 < base_us < MAX_EVENT_TIME_US - MAX_OFFSET_US:
+            result["verdict"] = Verdict.INVALID_BASE_TIME.value
+            continue
+        if until_us and not 0 < header["reported_from_us"] <= until_us < MAX_EVENT_TIME_US:
+            result["verdict"] = Verdict.INVALID_INTERVAL.value
+            continue
+
+        is_clock_ahead = result["clock_lead_us"] > MAX_CLOCK_LEAD_US
+        start, end = gateway_sensor_start[gateway], gateway_sensor_start[gateway + 1]
+        readings = body.view(READING_DTYPE)
+        count, low_us, high_us, newest_us, has_lost_report = _validate_readings(
+            readings,
+            is_breaker[start:end],
+            is_on_change[start:end],
+            -1 if is_clock_ahead else now_us + MAX_CLOCK_LEAD_US - base_us,
+        )
+        if has_lost_report or is_clock_ahead or until_us > now_us + MAX_CLOCK_LEAD_US or not until_us:
+            header["reported_from_us"] = header["reported_until_us"] = until_us = 0
+        header["flags"] = HAS_FUTURE_READINGS if _has_marked_reading(readings[:count]) else 0
+        header["reading_count"] = count
+        header["gateway_index"] = gateway
+        header["newest_offset_us"] = newest_us
+
+        if count:
+            min_time_us, max_time_us = base_us + low_us, base_us + high_us
+            is_live = newest_us >= 0 and base_us + newest_us >= now_us - LIVE_WINDOW_US
+            if abs(until_us - base_us) < _MAX_INDEXED_CLAIM_DISTANCE_US and until_us:
+                min_time_us, max_time_us = min(min_time_us, until_us), max(max_time_us, until_us)
+        else:
+            min_time_us = max_time_us = until_us or now_us
+            is_live = max_time_us >= now_us - LIVE_WINDOW_US
+        result["min_time_us"] = min_time_us
+        result["max_time_us"] = max_time_us
+        result["reading_count"] = count
+        result["invalid_count"] = len(readings) - count
+        result["verdict"] = Verdict.LIVE.value if is_live else Verdict.REPLAY.value
+
+
+def create_rejection(system: System, message: bytes, gateway: int, verdict: int) -> Rejection:
+    """Name what `validate_batches` found invalid in `message`, which is the batch as it was received."""
+    header = np.frombuffer(message, HEADER_DTYPE, 1)[0]
+    batch_id, base_time_us = int(header["batch_id"]), int(header["base_time_us"])
+    cause = {
+        Verdict.INVALID_SIZE: f"the body has {len(message) - HEADER_SIZE} bytes; "
+        f"expected at most {MAX_READING_COUNT} readings of {READING_SIZE} bytes",
+        Verdict.INVALID_BASE_TIME: f"base_time_us={base_time_us} is invalid; expected microseconds since 1970",
+        Verdict.INVALID_INTERVAL: f"reported_from_us={header['reported_from_us']} and reported_until_us="
+        f"{header['reported_until_us']} are invalid; expected ascending microseconds since 1970",
+    }.get(Verdict(verdict))
+    if cause is not None:
+        return Rejection(batch_id, cause, is_whole_batch=True)
+
+    readings = np.frombuffer(message, READING_DTYPE, offset=HEADER_SIZE)
+    start, end = (int(index) for index in system.gateway_sensor_start[gateway : gateway + 2])
+    is_unknown = readings["wire_index"] >= end - start
+    sensor_index = np.minimum(start + readings["wire_index"].astype(np.int64), len(system.sensors) - 1)
+    is_breaker = system.sensors.kind[sensor_index] == SensorKind.BREAKER
+    with np.errstate(invalid="ignore"):
+        is_valid = np.where(is_breaker, np.isin(readings["value"], list(Position)), np.isfinite(readings["value"]))
+    rows = np.flatnonzero(is_unknown | ~is_valid)
+    named = []
+    for row in rows[:MAX_NAMED_READING_COUNT].tolist():
+        wire_index, value, stamp = readings[row].item()
+        if is_unknown[row]:
+            text = f"wire_index={wire_index} is unknown; the gateway has {end - start} sensors"
+        else:
+            expected = "0, 1, 2 or 3" if is_breaker[row] else "a finite number"
+            sensor_id = system.sensors.id[start + wire_index].decode()
+            text = f"value={value} of sensor_id={sensor_id!r} is invalid; expected {expected}"
+        named.append(InvalidReading(row, wire_index, base_time_us + (stamp >> 8), text))
+    return Rejection(batch_id, f"{len(rows)} readings are invalid, first: {named[0].message}", False, len(rows), named)

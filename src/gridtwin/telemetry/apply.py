@@ -1,0 +1,248 @@
+"""Kernels that apply readings to a table. Each update is idempotent and commutative."""
+
+from typing import Any
+
+import numba
+import numpy as np
+from numba.typed import List
+
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, RecordArray
+from gridtwin.jit import compile_kernel
+from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality
+from gridtwin.protocol.batch import HAS_FUTURE_READINGS, HEADER_DTYPE, HEADER_SIZE, READING_DTYPE, READING_SIZE
+from gridtwin.telemetry.layout import BUCKET_COUNT, BUCKET_SHIFT, CONFLICT_BIT, INTERVAL_COUNT, TableArrays
+
+PENDING_DTYPE = np.dtype(
+    [
+        ("payload_number", "<i8"),
+        ("newest_time_us", "<i8"),
+        ("applied_until_us", "<i8"),
+        ("offset", "<i4"),
+        ("area", "<i4"),
+    ]
+)
+"""A batch that has readings after its area's as-of time."""
+
+_FUTURE = int(Quality.FUTURE)
+_OPEN = int(Position.OPEN)
+_CLOSED = int(Position.CLOSED)
+_PAYLOAD_TYPE = numba.types.Array(numba.types.uint8, 1, "C", readonly=True)
+
+
+@compile_kernel
+def _store_reading(slots: RecordArray, sensor: int, stamp: int, value: float) -> None:
+    slot = slots[sensor]
+    stored = slot["stamp"]
+    if stamp >> 8 > stored >> 8:
+        slot["stamp"] = stamp
+        slot["value"] = value
+    elif stamp >> 8 == stored >> 8:
+        slot["stamp"] = stored | stamp | (CONFLICT_BIT if value != slot["value"] else 0)
+        slot["value"] = min(value, slot["value"])
+
+
+@compile_kernel
+def _record_position(buckets: RecordArray, row: int, time_us: int, position: int) -> None:
+    number = (time_us >> BUCKET_SHIFT) + 1
+    index = 0
+    while index < BUCKET_COUNT and buckets[row, index]["number"] > number:
+        index += 1
+    if index == BUCKET_COUNT:
+        return
+    bucket = buckets[row, index]
+    if bucket["number"] != number:
+        for older in range(BUCKET_COUNT - 1, index, -1):
+            buckets[row, older] = buckets[row, older - 1]
+        bucket["number"] = number
+        bucket["first_open"] = bucket["last_open"] = bucket["first_closed"] = bucket["last_closed"] = 0
+    offset = (time_us & ((1 << BUCKET_SHIFT) - 1)) + 1
+    if position == _OPEN:
+        bucket["first_open"] = min(bucket["first_open"], offset) if bucket["first_open"] else offset
+        bucket["last_open"] = max(bucket["last_open"], offset)
+    else:
+        bucket["first_closed"] = min(bucket["first_closed"], offset) if bucket["first_closed"] else offset
+        bucket["last_closed"] = max(bucket["last_closed"], offset)
+
+
+@compile_kernel
+def apply_columns(
+    table: TableArrays, sensor_index: IndexArray, time_us: Int64Array, value: FloatArray, quality: ByteArray
+) -> None:
+    """Apply readings that are at or before the as-of time, or are marked FUTURE."""
+    for index in range(len(sensor_index)):
+        sensor = sensor_index[index]
+        if quality[index] & _FUTURE:
+            table.future_time_us[sensor] = max(table.future_time_us[sensor], time_us[index])
+            continue
+        _store_reading(table.slots, sensor, time_us[index] << 8 | quality[index], value[index])
+        if table.is_breaker[sensor] and quality[index] == 0 and _OPEN <= value[index] <= _CLOSED:
+            row = table.status_index[sensor]
+            table.seen_positions[row] |= int(value[index])
+            _record_position(table.buckets, row, time_us[index], int(value[index]))
+
+
+@compile_kernel
+def _apply_batch(table: TableArrays, payload: ByteArray, offset: int, after_us: int, until_us: int) -> None:
+    """Apply the unmarked readings with an event time in (after_us, until_us]."""
+    slots, _, buckets, seen_positions, status_index, is_breaker, gateway_sensor_start = table
+    header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
+    start = offset + HEADER_SIZE
+    readings = payload[start : start + header["reading_count"] * READING_SIZE].view(READING_DTYPE)
+    first_sensor = gateway_sensor_start[header["gateway_index"]]
+    base_stamp = header["base_time_us"] << 8
+    # The as-of time never decreases, so an analog reading that has expired can never be used.
+    is_expired = header["base_time_us"] + header["newest_offset_us"] < until_us - 2 * MAX_READING_AGE_US
+    for index in range(len(readings)):
+        reading = readings[index]
+        sensor = first_sensor + reading["wire_index"]
+        if is_expired and not is_breaker[sensor]:
+            continue
+        stamp = base_stamp + reading["stamp"]
+        if stamp & _FUTURE or not after_us < stamp >> 8 <= until_us:
+            continue
+        value = np.float64(reading["value"])
+        _store_reading(slots, sensor, stamp, value)
+        if is_breaker[sensor] and stamp & 0xFF == 0 and _OPEN <= value <= _CLOSED:
+            row = status_index[sensor]
+            seen_positions[row] |= int(value)
+            _record_position(buckets, row, stamp >> 8, int(value))
+
+
+@compile_kernel
+def _record_future_readings(table: TableArrays, payload: ByteArray, offset: int) -> None:
+    header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
+    start = offset + HEADER_SIZE
+    for reading in payload[start : start + header["reading_count"] * READING_SIZE].view(READING_DTYPE):
+        if reading["stamp"] & _FUTURE:
+            sensor = table.gateway_sensor_start[header["gateway_index"]] + reading["wire_index"]
+            time_us = header["base_time_us"] + (reading["stamp"] >> 8)
+            table.future_time_us[sensor] = max(table.future_time_us[sensor], time_us)
+
+
+@compile_kernel
+def _add_interval(intervals: Int64Array, gateway: int, from_us: int, until_us: int) -> None:
+    """Merge (from_us, until_us] into the gateway's newest disjoint intervals, which are ordered newest first."""
+    first = 0
+    while first < INTERVAL_COUNT and intervals[gateway, first, 0] > until_us:
+        first += 1
+    if first == INTERVAL_COUNT:
+        return
+    end = first
+    while end < INTERVAL_COUNT and intervals[gateway, end, 1] >= max(from_us, 1):
+        from_us = min(from_us, intervals[gateway, end, 0])
+        until_us = max(until_us, intervals[gateway, end, 1])
+        end += 1
+    if end != first + 1:
+        older = intervals[gateway, end:].copy()
+        kept_count = min(len(older), INTERVAL_COUNT - first - 1)
+        intervals[gateway, first + 1 :] = 0
+        intervals[gateway, first + 1 : first + 1 + kept_count] = older[:kept_count]
+    intervals[gateway, first, 0] = from_us
+    intervals[gateway, first, 1] = until_us
+
+
+@compile_kernel
+def create_payload_list() -> Any:
+    return List.empty_list(_PAYLOAD_TYPE)
+
+
+@compile_kernel
+def add_payload(
+    table: TableArrays,
+    intervals: Int64Array,
+    gateway_area: IndexArray,
+    is_area_included: BoolArray,
+    area_as_of_us: Int64Array,
+    area_has_future: BoolArray,
+    payloads: Any,
+    first_payload_number: int,
+    pending: RecordArray,
+    pending_count: int,
+    payload: ByteArray,
+) -> tuple[int, int]:
+    """Apply the batches that lie before their area's as-of time, and append the others to `pending`.
+
+    `pending` must have room for every batch. Returns the new pending count and the newest unmarked event time.
+    """
+    initial_count = pending_count
+    newest_time_us = 0
+    offset = 0
+    while offset < len(payload):
+        header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
+        area = gateway_area[header["gateway_index"]]
+        if is_area_included[area]:
+            if header["reported_until_us"]:
+                _add_interval(
+                    intervals, header["gateway_index"], header["reported_from_us"], header["reported_until_us"]
+                )
+            if header["flags"] & HAS_FUTURE_READINGS:
+                area_has_future[area] = True
+                _record_future_readings(table, payload, offset)
+            if header["newest_offset_us"] >= 0:
+                batch_time_us = header["base_time_us"] + header["newest_offset_us"]
+                newest_time_us = max(newest_time_us, batch_time_us)
+                if batch_time_us <= area_as_of_us[area]:
+                    _apply_batch(table, payload, offset, 0, area_as_of_us[area])
+                else:
+                    batch = pending[pending_count]
+                    batch["payload_number"] = first_payload_number + len(payloads)
+                    batch["newest_time_us"] = batch_time_us
+                    batch["applied_until_us"] = 0
+                    batch["offset"] = offset
+                    batch["area"] = area
+                    pending_count += 1
+        offset += header["size"]
+    if pending_count > initial_count:
+        payloads.append(payload)
+    return pending_count, newest_time_us
+
+
+@compile_kernel
+def apply_pending(
+    table: TableArrays,
+    area_as_of_us: Int64Array,
+    is_area_exact: BoolArray,
+    payloads: Any,
+    first_payload_number: int,
+    pending: RecordArray,
+    pending_count: int,
+) -> tuple[int, int]:
+    """Apply and remove the batches that the as-of times have passed; in exact areas, apply parts of batches too.
+
+    Returns the new pending count and the number of the first payload that is still referenced.
+    """
+    kept_count = 0
+    for index in range(pending_count):
+        batch = pending[index]
+        as_of_us = area_as_of_us[batch["area"]]
+        is_passed = batch["newest_time_us"] <= as_of_us
+        if is_passed or (is_area_exact[batch["area"]] and batch["applied_until_us"] < as_of_us):
+            payload = payloads[batch["payload_number"] - first_payload_number]
+            _apply_batch(table, payload, batch["offset"], batch["applied_until_us"], as_of_us)
+            batch["applied_until_us"] = as_of_us
+        if not is_passed:
+            pending[kept_count] = pending[index]
+            kept_count += 1
+    released_count = pending[0]["payload_number"] - first_payload_number if kept_count else len(payloads)
+    del payloads[:released_count]
+    return kept_count, first_payload_number + released_count
+
+
+@compile_kernel
+def find_reported_intervals(
+    intervals: Int64Array,
+    gateway_start: IndexArray,
+    areas: IndexArray,
+    as_of_us: int,
+    reported_from_us: Int64Array,
+    reported_until_us: Int64Array,
+) -> None:
+    """For the gateways of `areas`, write the newest interval without a gap, as seen from `as_of_us`."""
+    for area in areas:
+        for gateway in range(gateway_start[area], gateway_start[area + 1]):
+            reported_from_us[gateway] = reported_until_us[gateway] = 0
+            for index in range(INTERVAL_COUNT):
+                if intervals[gateway, index, 0] <= as_of_us:
+                    reported_from_us[gateway] = intervals[gateway, index, 0]
+                    reported_until_us[gateway] = min(intervals[gateway, index, 1], as_of_us)
+                    break

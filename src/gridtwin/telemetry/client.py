@@ -1,0 +1,42 @@
+"""Fetches frames and watermarks from whichever replica of a shard answers first."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from gridtwin.log.client import ShardClient
+from gridtwin.model.frame import Frame
+from gridtwin.telemetry.columns import decode_columns, split_frames
+from gridtwin.telemetry.messages import FramesRequest, FramesResponse, WatermarkRequest
+
+HEDGE_DELAY_S = 0.05
+"""A replica that has not served an area must first apply a second of its readings, so an earlier hedge rarely wins."""
+
+
+class FrameSet(NamedTuple):
+    frames: list[Frame]
+    cut: bytes
+    newest_event_time_us: int
+
+
+class FrameClient:
+    def __init__(self, shard_client: ShardClient) -> None:
+        self._shard_client = shard_client
+
+    async def fetch_frames(
+        self, shard: int, areas: Sequence[int], as_of_us: int, previous_cuts: list[bytes], timeout_s: float
+    ) -> FrameSet:
+        """Return the frames of `areas`, in their order, at a cut that contains each of `previous_cuts`.
+
+        A replica declines an as-of time below one that it has served for the same area, or over 1 s in the past
+        (4 s while it serves the area). If no replica answers, this raises UnavailableError.
+        """
+        request = FramesRequest(list(areas), as_of_us, previous_cuts)
+        response = await self._shard_client.call(
+            shard, request, FramesResponse, timeout_s, hedge_delay_s=HEDGE_DELAY_S, channel="frames"
+        )
+        frames = split_frames(areas, decode_columns(response.columns))
+        return FrameSet(frames, response.cut, response.newest_event_time_us)
+
+    async def get_watermark(self, shard: int, timeout_s: float = 1.0) -> int:
+        """Return the newest acknowledged event time that is not marked FUTURE, or 0 if there is no recent one."""
+        return await self._shard_client.call(shard, WatermarkRequest(), int, timeout_s)

@@ -1,0 +1,103 @@
+"""The arrays of a latest-value table, and the sensor groupings through which its kernels read them."""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array, RecordArray
+from gridtwin.model.sensors import Quality, SensorKind
+from gridtwin.model.system import System
+
+SLOT_DTYPE = np.dtype([("stamp", "<i8"), ("value", "<f8")])
+"""A sensor's newest reading; `stamp` is event_time_us << 8 | quality, and 0 without a reading."""
+
+CONFLICT_BIT = int(Quality.FUTURE)
+"""A FUTURE reading never enters a slot, so in a stamp this bit says that the identity has several values."""
+
+BUCKET_SHIFT = 19
+BUCKET_COUNT = 12
+BUCKET_DTYPE = np.dtype(
+    [("number", "<i8"), ("first_open", "<i4"), ("last_open", "<i4"), ("first_closed", "<i4"), ("last_closed", "<i4")]
+)
+"""The reports of a breaker sensor whose event_time_us >> BUCKET_SHIFT is `number` (0.52 s). Each other field is 1
+plus an offset in microseconds, or 0. Minima and maxima do not depend on arrival order, as a list of changes would."""
+
+INTERVAL_COUNT = 32
+
+MEMBER_DTYPE = np.dtype([("sensor_index", "<i4"), ("sigma", "<f4")])
+
+
+class TableArrays(NamedTuple):
+    """Everything that applying a reading reads or writes."""
+
+    slots: RecordArray
+    future_time_us: Int64Array
+    """For each sensor, the highest event time of a reading that is marked FUTURE."""
+    buckets: RecordArray
+    """Shape (breaker_sensor_count, BUCKET_COUNT): the newest buckets that have a report, newest first."""
+    seen_positions: ByteArray
+    """For each breaker sensor, the bitwise OR of the positions in its buckets, now or earlier."""
+    status_index: IndexArray
+    """For each sensor, its row in `buckets`, or -1."""
+    is_breaker: BoolArray
+    gateway_sensor_start: IndexArray
+
+
+@dataclass(frozen=True)
+class Groups:
+    """The sensors of group g are `members[start[g]:start[g + 1]]`, in MEMBER_DTYPE."""
+
+    start: IndexArray
+    members: RecordArray
+
+
+class TableLayout:
+    """What all tables of one system share. Its arrays are writable copies, so that kernels have one signature."""
+
+    def __init__(self, system: System) -> None:
+        sensors, partition = system.sensors, system.partition
+        self.system = system
+        self.is_breaker: BoolArray = np.array(sensors.kind == SensorKind.BREAKER)
+        self.is_on_change: BoolArray = np.logical_and(sensors.is_on_change, self.is_breaker)
+        self.is_angle: BoolArray = np.array(system.quantities.kind == SensorKind.ANGLE_DEG)
+        self.status_index = np.where(self.is_breaker, np.cumsum(self.is_breaker) - 1, -1).astype(np.int32)
+        self.sensor_gateway = np.array(sensors.gateway_index, np.int32)
+        self.gateway_sensor_start = np.array(system.gateway_sensor_start, np.int32)
+        self.gateway_start = np.array(partition.gateway_start, np.int32)
+        self.quantity_start = np.array(partition.quantity_start, np.int32)
+        self.breaker_start = np.array(partition.breaker_start, np.int32)
+        self.sensor_start = self.gateway_sensor_start[self.gateway_start]
+        self.gateway_area = get_gateway_areas(system)
+        self.quantity_groups = _group_sensors(system, ~self.is_breaker, len(system.quantities))
+        self.breaker_groups = _group_sensors(system, self.is_breaker, len(system.breakers))
+        self.max_group_size = int(np.diff(self.quantity_groups.start).max(initial=1))
+
+    def create_arrays(self) -> TableArrays:
+        """Return empty arrays, whose pages use memory only once an area's readings are written to them."""
+        sensor_count, breaker_sensor_count = len(self.is_breaker), len(self.breaker_groups.members)
+        return TableArrays(
+            np.zeros(sensor_count, SLOT_DTYPE),
+            np.zeros(sensor_count, np.int64),
+            np.zeros((breaker_sensor_count, BUCKET_COUNT), BUCKET_DTYPE),
+            np.zeros(breaker_sensor_count, np.uint8),
+            self.status_index,
+            self.is_breaker,
+            self.gateway_sensor_start,
+        )
+
+
+def get_gateway_areas(system: System) -> IndexArray:
+    partition = system.partition
+    return np.repeat(np.arange(partition.area_count, dtype=np.int32), np.diff(partition.gateway_start))
+
+
+def _group_sensors(system: System, is_member: BoolArray, group_count: int) -> Groups:
+    sensor_index = np.flatnonzero(is_member)
+    group_index = system.sensor_target_index[sensor_index]
+    members = np.empty(len(sensor_index), MEMBER_DTYPE)
+    members["sensor_index"] = sensor_index[np.argsort(group_index, kind="stable")]
+    members["sigma"] = system.sensors.sigma[members["sensor_index"]]
+    start = np.zeros(group_count + 1, np.int32)
+    np.cumsum(np.bincount(group_index, minlength=group_count), out=start[1:])
+    return Groups(start, members)

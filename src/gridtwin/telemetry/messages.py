@@ -1,0 +1,74 @@
+"""The RPC messages that a log node's frame service answers, and the tables that they carry as bytes."""
+
+import msgspec
+import numpy as np
+
+MAX_PAGE_READING_COUNT = 100_000
+MAX_DIGEST_COUNT = 1_000_000
+"""The limit for the gateways of one shard times the intervals of one request."""
+
+STORED_READING_DTYPE = np.dtype(
+    [("event_time_us", "<i8"), ("sensor_index", "<i4"), ("value", "<f4"), ("quality", "u1"), ("is_conflict", "?")]
+)
+"""`quality` is the bitwise OR over all copies; `is_conflict` says that the same identity has another value."""
+
+DIGEST_DTYPE = np.dtype([("count", "<u8"), ("checksum", "<u8")])
+
+
+class FramesRequest(msgspec.Struct, frozen=True, array_like=True):
+    areas: list[int]
+    as_of_us: int
+    previous_cuts: list[bytes]
+
+
+class FramesResponse(msgspec.Struct, frozen=True, array_like=True):
+    columns: list[memoryview]
+    """The fields of FrameColumns."""
+    cut: bytes
+    newest_event_time_us: int
+
+
+class WatermarkRequest(msgspec.Struct, frozen=True):
+    """Answered with the newest acknowledged event time of a reading that is not marked FUTURE, or 0."""
+
+
+class IntervalsRequest(msgspec.Struct, frozen=True):
+    """Answered with a list of ReportedIntervals, for each gateway of the shard."""
+
+
+class ReportedIntervals(msgspec.Struct, frozen=True, array_like=True):
+    gateway_index: int
+    reported_until_us: int
+    gaps: list[tuple[int, int]]
+
+
+class OverridesRequest(msgspec.Struct, frozen=True):
+    """Answered with the list of the shard's Override records that are in force."""
+
+    as_of_us: int
+
+
+class ReadingsRequest(msgspec.Struct, frozen=True):
+    sensor_ranges: list[tuple[int, int]]
+    """Half-open ranges of sensor indices."""
+    start_us: int
+    end_us: int
+    limit: int
+    after: tuple[int, int] | None = None
+    """The event time and sensor index of the last identity of the previous page."""
+    cut: bytes | None = None
+    """Without a cut, the answer includes everything that was acknowledged before the request."""
+
+
+class ReadingsResponse(msgspec.Struct, frozen=True):
+    readings: memoryview
+    is_last_page: bool
+
+
+class DigestsRequest(msgspec.Struct, frozen=True):
+    """Answered with the bytes of a DIGEST_DTYPE array of shape (len(gateways), interval_count)."""
+
+    gateways: list[int]
+    start_us: int
+    end_us: int
+    interval_us: int

@@ -1,0 +1,197 @@
+"""Cluster-wide reads of raw readings, digests and gateway health, and the writing of overrides."""
+
+import asyncio
+import time
+import types
+from collections.abc import Sequence
+from typing import Any, NamedTuple, TypeVar
+
+import msgspec
+import numpy as np
+
+from gridtwin.arrays import Int64Array, RecordArray
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.ingest.messages import ConnectedGateway, ConnectionsRequest, OverrideRequest
+from gridtwin.log.client import ShardClient
+from gridtwin.model.system import System
+from gridtwin.protocol.batch import MAX_EVENT_TIME_US
+from gridtwin.telemetry import messages
+from gridtwin.telemetry.layout import get_gateway_areas
+from gridtwin.telemetry.overrides import Override, validate_override
+from gridtwin.telemetry.pages import truncate_page
+
+SCAN_TIMEOUT_S = 600.0
+SCAN_HEDGE_DELAY_S = 20.0
+"""A scan is expensive, so a second replica is asked early only if the first declines or is disconnected."""
+STATUS_TIMEOUT_S = 1.0
+OVERRIDE_TIMEOUT_S = 5.0
+
+Response = TypeVar("Response")
+
+
+class ReadingPage(NamedTuple):
+    readings: RecordArray
+    """STORED_READING_DTYPE, sorted by event time and sensor. The values of one identity are on one page."""
+    next_after: tuple[int, int] | None
+    """The `after` argument for the next page; None on the last."""
+
+
+class GatewayHealth(msgspec.Struct):
+    gateway_index: int
+    is_known: bool = False
+    """False if no replica of the gateway's shard answered; the other fields then say nothing."""
+    is_connected: bool = False
+    reported_until_us: int | None = None
+    gaps: list[tuple[int, int]] = []
+    """The newest intervals of event time that the gateway has not reported, since the replica started."""
+    backlog_reading_count: int = 0
+    expected_completion_us: int | None = None
+    clock_lead_us: int | None = None
+    """The gateway's clock minus the cluster's, less the transmission delay."""
+    invalid_reading_count: int = 0
+
+
+class TelemetryQueries:
+    def __init__(self, system: System, shard_client: ShardClient) -> None:
+        self._system = system
+        self._shards = shard_client
+        self._gateway_shard = get_gateway_areas(system) % shard_client.shard_count
+
+    async def read_readings(
+        self,
+        sensors: Sequence[int] | Int64Array,
+        start_us: int,
+        end_us: int,
+        limit: int,
+        after: tuple[int, int] | None = None,
+    ) -> ReadingPage:
+        """Return up to `limit` identities of `sensors` in [start_us, end_us), with all that was acknowledged before."""
+        _validate_time_range(start_us, end_us)
+        if not 1 <= limit <= messages.MAX_PAGE_READING_COUNT:
+            raise InvalidInputError(f"{limit=} is invalid; expected 1 to {messages.MAX_PAGE_READING_COUNT}")
+        sensor_index = np.unique(_validate_indices("sensor_index", sensors, len(self._system.sensors)))
+        sensor_shard = self._gateway_shard[self._system.sensors.gateway_index[sensor_index]]
+        calls = []
+        for shard in np.unique(sensor_shard).tolist():
+            ranges = _find_ranges(sensor_index[sensor_shard == shard])
+            request = messages.ReadingsRequest(ranges, start_us, end_us, limit, after)
+            calls.append(self._scan_shard(shard, request, messages.ReadingsResponse))
+        responses = await asyncio.gather(*calls)
+        readings = np.frombuffer(b"".join(response.readings for response in responses), messages.STORED_READING_DTYPE)
+        page, is_truncated = truncate_page(readings, limit)
+        if is_truncated or not all(response.is_last_page for response in responses):
+            return ReadingPage(page, (int(page["event_time_us"][-1]), int(page["sensor_index"][-1])))
+        return ReadingPage(page, None)
+
+    async def compute_digests(
+        self, gateways: Sequence[int] | Int64Array, start_us: int, end_us: int, interval_us: int
+    ) -> RecordArray:
+        """Return DIGEST_DTYPE of shape (len(gateways), interval_count); the first interval starts at `start_us`.
+
+        A request costs a scan of its time range whatever its number of gateways, so ask for many at once.
+        """
+        _validate_time_range(start_us, end_us)
+        if not 1 <= interval_us < MAX_EVENT_TIME_US:
+            raise InvalidInputError(f"{interval_us=} is invalid; expected a positive duration")
+        distinct, rows = np.unique(
+            _validate_indices("gateway_index", gateways, len(self._gateway_shard)), return_inverse=True
+        )
+        interval_count = -((start_us - end_us) // interval_us)
+        if len(rows) * interval_count > messages.MAX_DIGEST_COUNT:
+            raise InvalidInputError(
+                f"{len(rows)} gateways times {interval_count} intervals exceed {messages.MAX_DIGEST_COUNT} digests"
+            )
+        digests = np.zeros((len(distinct), interval_count), messages.DIGEST_DTYPE)
+
+        async def fill_rows(shard: int) -> None:
+            is_in_shard = self._gateway_shard[distinct] == shard
+            request = messages.DigestsRequest(distinct[is_in_shard].tolist(), start_us, end_us, interval_us)
+            data = await self._scan_shard(shard, request, bytes)
+            digests[is_in_shard] = np.frombuffer(data, messages.DIGEST_DTYPE).reshape(-1, interval_count)
+
+        await asyncio.gather(*map(fill_rows, np.unique(self._gateway_shard[distinct]).tolist()))
+        return digests[rows]
+
+    async def list_gateway_health(self) -> list[GatewayHealth]:
+        """Return a record for each gateway, in index order."""
+        health = [GatewayHealth(gateway) for gateway in range(len(self._gateway_shard))]
+        await asyncio.gather(*(self._fill_health(shard, health) for shard in range(self._shards.shard_count)))
+        return health
+
+    async def append_override(self, override: Override) -> None:
+        """Return once `override` is durable. Frames contain it from its `created_at_us` on."""
+        validate_override(self._system, override)
+        shard = int(self._gateway_shard[self._system.sensors.gateway_index[override.sensor_index]])
+        await self._shards.call(shard, OverrideRequest(override), types.NoneType, OVERRIDE_TIMEOUT_S)
+
+    async def list_overrides(self, as_of_us: int) -> list[Override]:
+        """Return the overrides that are in force at `as_of_us`, oldest first."""
+        request = messages.OverridesRequest(as_of_us)
+        lists = await asyncio.gather(
+            *(
+                self._shards.call(shard, request, list[Override], OVERRIDE_TIMEOUT_S)
+                for shard in range(self._shards.shard_count)
+            )
+        )
+        return sorted((override for items in lists for override in items), key=lambda item: item.created_at_us)
+
+    async def _scan_shard(self, shard: int, request: msgspec.Struct, response_type: type[Response]) -> Response:
+        # A probe first finds a replica that answers, so that a paused one does not cost the long hedge delay.
+        await self._shards.call(shard, messages.WatermarkRequest(), int, OVERRIDE_TIMEOUT_S, channel="scans")
+        return await self._shards.call(
+            shard, request, response_type, SCAN_TIMEOUT_S, hedge_delay_s=SCAN_HEDGE_DELAY_S, channel="scans"
+        )
+
+    async def _fill_health(self, shard: int, health: list[GatewayHealth]) -> None:
+        deadline_s = time.monotonic() + STATUS_TIMEOUT_S
+        results: Sequence[Any] = await asyncio.gather(
+            self._shards.call(shard, messages.IntervalsRequest(), list[messages.ReportedIntervals], STATUS_TIMEOUT_S),
+            *(
+                self._shards.call_member(member, ConnectionsRequest(), list[ConnectedGateway], deadline_s, "")
+                for member in self._shards.get_members(shard)
+            ),
+            return_exceptions=True,
+        )
+        for result in results:
+            if isinstance(result, UnavailableError):
+                continue
+            if isinstance(result, BaseException):
+                raise result
+            for item in result:
+                record = health[item.gateway_index]
+                if isinstance(item, messages.ReportedIntervals):
+                    record.is_known, record.gaps = True, item.gaps
+                    record.reported_until_us = item.reported_until_us or None
+                else:
+                    _merge_connection(record, item)
+
+
+def _merge_connection(record: GatewayHealth, connection: ConnectedGateway) -> None:
+    record.invalid_reading_count += connection.invalid_reading_count
+    if connection.is_live:
+        record.is_connected, record.clock_lead_us = True, connection.clock_lead_us
+    if connection.backlog_reading_count > record.backlog_reading_count:
+        record.backlog_reading_count = connection.backlog_reading_count
+        record.expected_completion_us = connection.expected_completion_us
+
+
+def _validate_time_range(start_us: int, end_us: int) -> None:
+    if not 0 <= start_us < end_us <= MAX_EVENT_TIME_US:
+        raise InvalidInputError(
+            f"{start_us=} and {end_us=} are invalid; expected 0 <= start < end <= {MAX_EVENT_TIME_US}"
+        )
+
+
+def _validate_indices(name: str, indices: Sequence[int] | Int64Array, count: int) -> Int64Array:
+    array = np.asarray(indices, np.int64)
+    invalid = array[(array < 0) | (array >= count)]
+    if len(invalid):
+        raise InvalidInputError(f"{name}={invalid[0]} is invalid; expected 0 to {count - 1}")
+    return array
+
+
+def _find_ranges(indices: Int64Array) -> list[tuple[int, int]]:
+    """Return the half-open ranges of consecutive values in the ascending, non-empty `indices`."""
+    breaks = np.flatnonzero(np.diff(indices) > 1)
+    starts, ends = indices[np.append(0, breaks + 1)], indices[np.append(breaks, -1)] + 1
+    return list(zip(starts.tolist(), ends.tolist(), strict=True))

@@ -1,0 +1,218 @@
+"""Reads stored readings: raw pages, digests and past tables. Every function blocks, so call it in a thread."""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, ByteArray, IndexArray, RecordArray
+from gridtwin.errors import InvalidInputError
+from gridtwin.jit import compile_kernel
+from gridtwin.log.entries import Entry
+from gridtwin.protocol.batch import (
+    HEADER_DTYPE,
+    HEADER_SIZE,
+    MAX_CLOCK_LEAD_US,
+    READING_DTYPE,
+    READING_SIZE,
+)
+from gridtwin.telemetry.layout import TableLayout
+from gridtwin.telemetry.messages import (
+    DIGEST_DTYPE,
+    MAX_DIGEST_COUNT,
+    STORED_READING_DTYPE,
+    DigestsRequest,
+    ReadingsRequest,
+)
+from gridtwin.telemetry.overrides import is_override
+from gridtwin.telemetry.pages import truncate_page
+from gridtwin.telemetry.table import LOOKBACK_US, TelemetryTable
+
+EntryScan = Callable[[int, int, Sequence[int]], Iterable[Entry]]
+"""Returns the entries of one cut that overlap an inclusive range of event time, for at least the given areas."""
+
+FIRST_PAGE_WINDOW_US = 16_000_000
+SMALL_SET_SIZE = 1 << 18
+LARGE_SET_SIZE = 1 << 25
+"""The slots of the hash set that removes duplicates (256 MiB). More readings than fit take several passes."""
+
+
+def rebuild_table(
+    layout: TableLayout, scan: EntryScan, areas: Sequence[int], as_of_us: int, until_us: int | None = None
+) -> TelemetryTable:
+    """Return a table that can build the frames of `areas` from `as_of_us` on, with the entries up to `until_us`."""
+    table = TelemetryTable(layout, areas, as_of_us)
+    # A batch that ends just after the as-of time can be the one that claims it.
+    for entry in scan(as_of_us - LOOKBACK_US, as_of_us + MAX_CLOCK_LEAD_US if until_us is None else until_us, areas):
+        table.add_entry(entry.payload)
+    return table
+
+
+def scan_readings(
+    layout: TableLayout, scan: EntryScan, is_selected: BoolArray, start_us: int, end_us: int
+) -> Iterator[RecordArray]:
+    """Yield every stored copy of the selected sensors' readings in [start_us, end_us), in no order."""
+    is_gateway_selected = np.zeros(len(layout.gateway_area), np.bool_)
+    is_gateway_selected[layout.sensor_gateway[is_selected]] = True
+    areas = np.unique(layout.gateway_area[is_gateway_selected]).tolist()
+    buffer = np.zeros(0, STORED_READING_DTYPE)
+    for payload in _scan_payloads(scan, areas, start_us, end_us):
+        if len(buffer) < len(payload) // READING_SIZE:
+            buffer = np.zeros(len(payload) // READING_SIZE, STORED_READING_DTYPE)
+        count = _select_readings(
+            payload, layout.gateway_sensor_start, is_gateway_selected, is_selected, start_us, end_us, buffer
+        )
+        if count:
+            yield buffer[:count].copy()
+
+
+def read_reading_page(layout: TableLayout, scan: EntryScan, request: ReadingsRequest) -> tuple[RecordArray, bool]:
+    """Return the first `request.limit` identities with all of their values, and whether no more follow."""
+    is_selected = np.zeros(len(layout.is_breaker), np.bool_)
+    for start, end in request.sensor_ranges:
+        is_selected[start:end] = True
+    after_time_us, after_sensor = request.after or (0, -1)
+    start_us, window_us = max(request.start_us, after_time_us), FIRST_PAGE_WINDOW_US
+    page = np.zeros(0, STORED_READING_DTYPE)
+    is_truncated = False
+    while start_us < request.end_us and not is_truncated:
+        end_us = min(start_us + window_us, request.end_us)
+        chunks, chunk_count = [], 0
+        for chunk in scan_readings(layout, scan, is_selected, start_us, end_us):
+            times_us = chunk["event_time_us"]
+            is_kept = (times_us > after_time_us) | (chunk["sensor_index"] > after_sensor)
+            if is_truncated:
+                is_kept &= times_us <= page["event_time_us"][-1]
+            chunks.append(chunk[is_kept])
+            chunk_count += len(chunks[-1])
+            if chunk_count > 2 * request.limit:
+                page, is_full = truncate_page(np.concatenate([page, *chunks]), request.limit)
+                chunks, chunk_count, is_truncated = [], 0, is_truncated or is_full
+        page, is_full = truncate_page(np.concatenate([page, *chunks]), request.limit)
+        start_us, window_us, is_truncated = end_us, 8 * window_us, is_truncated or is_full
+    return page, not is_truncated
+
+
+def compute_digests(layout: TableLayout, scan: EntryScan, request: DigestsRequest) -> RecordArray:
+    """Return the count and checksum of the distinct readings, for each gateway and interval."""
+    interval_count = -((request.start_us - request.end_us) // request.interval_us)
+    if len(request.gateways) * interval_count > MAX_DIGEST_COUNT:
+        raise InvalidInputError(
+            f"{len(request.gateways)} gateways times {interval_count} intervals exceed {MAX_DIGEST_COUNT} digests"
+        )
+    digests = np.zeros((len(request.gateways), interval_count), DIGEST_DTYPE)
+    gateway_row = np.full(len(layout.gateway_area), -1, np.int32)
+    gateway_row[request.gateways] = np.arange(len(request.gateways))
+    areas = np.unique(layout.gateway_area[request.gateways]).tolist()
+    seen = np.zeros(SMALL_SET_SIZE, np.uint64)
+    start_us, window_us = request.start_us, request.end_us - request.start_us
+    while start_us < request.end_us:
+        end_us = min(start_us + window_us, request.end_us)
+        updated = digests.copy()
+        room = capacity = len(seen) * 3 // 4
+        for payload in _scan_payloads(scan, areas, start_us, end_us):
+            room = _add_digests(
+                payload, gateway_row, start_us, end_us, request.start_us, request.interval_us, seen, room, updated
+            )
+            if room < 0:
+                break
+        if room >= 0:
+            digests, start_us = updated, end_us
+            window_us = max(1, int(window_us * min(4.0, 0.8 * capacity / max(capacity - room, 1))))
+        elif len(seen) < LARGE_SET_SIZE:
+            seen = np.empty(LARGE_SET_SIZE, np.uint64)
+        elif end_us - start_us > 1:
+            window_us = max(1, (end_us - start_us) // 8)
+        else:
+            raise InvalidInputError(f"over {capacity} distinct readings have event_time_us={start_us}")
+        seen[:] = 0
+    return digests
+
+
+def _scan_payloads(scan: EntryScan, areas: Sequence[int], start_us: int, end_us: int) -> Iterator[ByteArray]:
+    for entry in scan(start_us, end_us - 1, areas):
+        if not is_override(entry.payload):
+            yield np.frombuffer(entry.payload, np.uint8)
+
+
+@compile_kernel
+def _select_readings(
+    payload: ByteArray,
+    gateway_sensor_start: IndexArray,
+    is_gateway_selected: BoolArray,
+    is_selected: BoolArray,
+    start_us: int,
+    end_us: int,
+    selected: RecordArray,
+) -> int:
+    count = offset = 0
+    while offset < len(payload):
+        header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
+        start = offset + HEADER_SIZE
+        offset += header["size"]
+        if not is_gateway_selected[header["gateway_index"]]:
+            continue
+        for reading in payload[start : start + header["reading_count"] * READING_SIZE].view(READING_DTYPE):
+            sensor = gateway_sensor_start[header["gateway_index"]] + reading["wire_index"]
+            time_us = header["base_time_us"] + (reading["stamp"] >> 8)
+            if is_selected[sensor] and start_us <= time_us < end_us:
+                row = selected[count]
+                row["event_time_us"] = time_us
+                row["sensor_index"] = sensor
+                row["value"] = reading["value"]
+                row["quality"] = reading["stamp"] & 0xFF
+                count += 1
+    return count
+
+
+@compile_kernel
+def _mix_bits(bits: np.uint64) -> np.uint64:
+    """The finalizer of SplitMix64, a bijection."""
+    bits = (bits ^ (bits >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    bits = (bits ^ (bits >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    return bits ^ (bits >> np.uint64(31))
+
+
+@compile_kernel
+def _add_digests(
+    payload: ByteArray,
+    gateway_row: IndexArray,
+    start_us: int,
+    end_us: int,
+    origin_us: int,
+    interval_us: int,
+    seen: RecordArray,
+    room: int,
+    digests: RecordArray,
+) -> int:
+    """Add the readings that are not in the hash set `seen`. Returns its remaining room, or -1 if it overflowed."""
+    mask = np.uint64(len(seen) - 1)
+    offset = 0
+    while offset < len(payload):
+        header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
+        start = offset + HEADER_SIZE
+        offset += header["size"]
+        row = gateway_row[header["gateway_index"]]
+        if row < 0:
+            continue
+        gateway_bits = _mix_bits(np.uint64(row + 1))
+        for reading in payload[start : start + header["reading_count"] * READING_SIZE].view(READING_DTYPE):
+            time_us = header["base_time_us"] + (reading["stamp"] >> 8)
+            if not start_us <= time_us < end_us:
+                continue
+            value_bits = np.uint64(np.float32(reading["value"]).view(np.uint32))
+            content = np.uint64(reading["wire_index"]) << np.uint64(32) | value_bits
+            checksum = _mix_bits(_mix_bits(np.uint64(time_us)) ^ content)
+            key = max(checksum ^ gateway_bits, np.uint64(1))
+            slot = key & mask
+            while seen[slot] != 0 and seen[slot] != key:
+                slot = (slot + np.uint64(1)) & mask
+            if seen[slot] == key:
+                continue
+            room -= 1
+            if room < 0:
+                return -1
+            seen[slot] = key
+            digest = digests[row, (time_us - origin_us) // interval_us]
+            digest["count"] += np.uint64(1)
+            digest["checksum"] += checksum
+    return room

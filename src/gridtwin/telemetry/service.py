@@ -1,0 +1,215 @@
+"""A log node's frame service: keeps the shard's latest-value table current and answers reads of stored readings."""
+
+import asyncio
+import time
+from collections.abc import Callable, Coroutine, Iterator, Sequence
+from typing import Any, TypeVar
+
+import numpy as np
+import structlog
+from prometheus_client import Counter, Histogram
+
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.log.entries import Entry
+from gridtwin.log.replica import Replica
+from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US, MAX_EVENT_TIME_US
+from gridtwin.runtime.context import NodeContext
+from gridtwin.telemetry import messages
+from gridtwin.telemetry.columns import encode_columns, get_array_bytes
+from gridtwin.telemetry.layout import TableLayout
+from gridtwin.telemetry.overrides import Override, select_active_overrides
+from gridtwin.telemetry.scan import EntryScan, compute_digests, read_reading_page, rebuild_table
+from gridtwin.telemetry.table import TelemetryTable
+from gridtwin.telemetry.warmup import warm_up_kernels
+
+MAX_INCOMPLETE_S = 0.2
+"""A replica declines frames unless it is known to have everything that was acknowledged this long ago."""
+CUT_TIMEOUT_S = 0.05
+ADVANCE_INTERVAL_S = 0.05
+IDLE_LAG_US = 1_000_000
+"""How far the as-of time of an area trails the clock while its frames are requested from other replicas."""
+MAX_LAG_US = 4_000_000
+"""The same for an area whose frames this replica serves; it bounds the memory of the waiting readings."""
+COMPLETENESS_TIMEOUT_S = 5.0
+MAX_RUNNING_SCANS = 2
+MAX_WAITING_SCANS = 16
+
+FRAME_SECONDS = Histogram(
+    "gridtwin_frame_build_seconds",
+    "The time to apply waiting readings and build the frames of one request",
+    buckets=(0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1),
+)
+DECLINED_FRAME_REQUESTS = Counter("gridtwin_frame_declined_requests", "Declined frame requests", ["cause"])
+
+Result = TypeVar("Result")
+
+logger = structlog.get_logger()
+
+
+class FrameService:
+    def __init__(self, context: NodeContext, replica: Replica) -> None:
+        self.layout = TableLayout(context.system)
+        self.ready = asyncio.Event()
+        """Set once the table has been rebuilt from the log."""
+        area_count = context.system.partition.area_count
+        self._context = context
+        self._replica = replica
+        self._areas = list(range(replica.shard, area_count, context.config.shard_count))
+        self._area_set = frozenset(self._areas)
+        self._table: TelemetryTable | None = None
+        self._entries_during_rebuild: list[Entry] = []
+        self._request_time_s = np.full(area_count, -np.inf)
+        self._scan_semaphore = asyncio.Semaphore(MAX_RUNNING_SCANS)
+        self._scan_count = 0
+        warm_up_kernels()
+
+    async def run(self) -> None:
+        server = self._context.server
+        server.register(messages.FramesRequest, self._handle_frames)
+        server.register(messages.WatermarkRequest, lambda _: self._get_complete_table().newest_event_time_us)
+        server.register(messages.IntervalsRequest, self._list_intervals)
+        server.register(messages.OverridesRequest, self._list_overrides)
+        server.register(messages.ReadingsRequest, self._read_readings)
+        server.register(messages.DigestsRequest, self._compute_digests)
+        self._replica.add_listener(self._add_entry)
+        while True:
+            try:
+                table = await self._rebuild_table()
+            except UnavailableError as error:
+                logger.warning("table_rebuild_failed", error=str(error))
+                await asyncio.sleep(1.0)
+                continue
+            self.ready.set()
+            await self._advance_table(table)
+
+    async def run_scan(self, cut: bytes | None, function: Callable[[EntryScan], Result]) -> Result:
+        """Run `function` in a thread on the entries of `cut`, or else on everything acknowledged so far."""
+        if self._scan_count >= MAX_WAITING_SCANS:
+            raise UnavailableError(
+                f"{self._scan_count} scans are waiting; expected fewer than {MAX_WAITING_SCANS}", 1.0
+            )
+        self._scan_count += 1
+        try:
+            if cut is None:
+                cut = await self._replica.wait_until_complete(COMPLETENESS_TIMEOUT_S)
+            else:
+                await self._replica.wait_for_cut(cut, COMPLETENESS_TIMEOUT_S)
+            async with self._scan_semaphore:
+                return await self._run_in_thread(cut, function)
+        finally:
+            self._scan_count -= 1
+
+    async def _run_in_thread(self, cut: bytes, function: Callable[[EntryScan], Result]) -> Result:
+        is_cancelled = False
+
+        def scan_entries(start_us: int, end_us: int, areas: Sequence[int]) -> Iterator[Entry]:
+            for entry in self._replica.scan_entries(start_us, end_us, cut, areas):
+                if is_cancelled:
+                    raise UnavailableError("the scan was cancelled")
+                yield entry
+
+        try:
+            return await asyncio.to_thread(function, scan_entries)
+        finally:
+            is_cancelled = True
+
+    def _add_entry(self, entry: Entry) -> None:
+        if self._table is None:
+            self._entries_during_rebuild.append(entry)
+        else:
+            self._table.add_entry(entry.payload)
+
+    async def _rebuild_table(self) -> TelemetryTable:
+        self._table, self._entries_during_rebuild = None, []
+        as_of_us = self._context.clock.get_time_us() - IDLE_LAG_US
+        table = await self._run_in_thread(
+            self._replica.get_cut(),
+            lambda scan: rebuild_table(self.layout, scan, self._areas, as_of_us, MAX_EVENT_TIME_US),
+        )
+        while self._entries_during_rebuild:
+            table.add_entry(self._entries_during_rebuild.pop().payload)
+            if len(self._entries_during_rebuild) % 64 == 63:
+                await asyncio.sleep(0)
+        self._table = table
+        return table
+
+    async def _advance_table(self, table: TelemetryTable) -> None:
+        """Release the waiting readings of areas without requests. Returns if the cluster clock was set back."""
+        while True:
+            now_us = self._context.clock.get_time_us()
+            if table.area_as_of_us.max() > now_us + 2 * MAX_CLOCK_LEAD_US:
+                logger.warning("table_ahead_of_clock", as_of_us=int(table.area_as_of_us.max()), now_us=now_us)
+                return
+            is_served = self._request_time_s > time.monotonic() - MAX_LAG_US / 1e6
+            table.advance_time(np.where(is_served, now_us - MAX_LAG_US, now_us - IDLE_LAG_US))
+            await asyncio.sleep(ADVANCE_INTERVAL_S)
+
+    def _get_complete_table(self) -> TelemetryTable:
+        name = self._context.node.name
+        if self._table is None:
+            raise UnavailableError(f"log node {name} is rebuilding its table")
+        if not self._replica.is_complete(MAX_INCOMPLETE_S):
+            raise UnavailableError(f"log node {name} has not caught up with a peer in the last {MAX_INCOMPLETE_S} s")
+        return self._table
+
+    def _handle_frames(
+        self, request: messages.FramesRequest
+    ) -> messages.FramesResponse | Coroutine[Any, Any, messages.FramesResponse]:
+        if not self._area_set.issuperset(request.areas):
+            raise UnavailableError(f"areas={request.areas} are not all on shard={self._replica.shard}")
+        self._request_time_s[request.areas] = time.monotonic()
+        if all(self._replica.contains_cut(cut) for cut in request.previous_cuts):
+            return self._build_frames(request)
+        return self._build_frames_after_cuts(request)
+
+    async def _build_frames_after_cuts(self, request: messages.FramesRequest) -> messages.FramesResponse:
+        try:
+            for cut in request.previous_cuts:
+                await self._replica.wait_for_cut(cut, CUT_TIMEOUT_S)
+        except UnavailableError:
+            DECLINED_FRAME_REQUESTS.labels("behind_cut").inc()
+            raise
+        return self._build_frames(request)
+
+    def _build_frames(self, request: messages.FramesRequest) -> messages.FramesResponse:
+        start_s = time.perf_counter()
+        cause = "incomplete"
+        try:
+            table = self._get_complete_table()
+            cause = "as_of_out_of_range"
+            if request.as_of_us > self._context.clock.get_time_us() + MAX_CLOCK_LEAD_US:
+                raise UnavailableError(f"as_of_us={request.as_of_us} is ahead of the cluster clock")
+            columns = table.build_columns(request.areas, request.as_of_us)
+        except UnavailableError:
+            DECLINED_FRAME_REQUESTS.labels(cause).inc()
+            raise
+        FRAME_SECONDS.observe(time.perf_counter() - start_s)
+        return messages.FramesResponse(encode_columns(columns), self._replica.get_cut(), table.newest_event_time_us)
+
+    def _list_intervals(self, _: messages.IntervalsRequest) -> list[messages.ReportedIntervals]:
+        intervals = self._get_complete_table().intervals
+        gateways = np.flatnonzero(np.isin(self.layout.gateway_area, self._areas))
+        counts = np.count_nonzero(intervals[gateways, :, 1], axis=1).tolist()
+        reports = []
+        for gateway, count, until_us in zip(gateways.tolist(), counts, intervals[gateways, 0, 1].tolist(), strict=True):
+            bounds = intervals[gateway, :count][::-1].ravel().tolist() if count > 1 else []
+            gaps = list(zip(bounds[1:-1:2], bounds[2::2], strict=True))
+            reports.append(messages.ReportedIntervals(gateway, until_us, gaps))
+        return reports
+
+    async def _list_overrides(self, request: messages.OverridesRequest) -> list[Override]:
+        await self._replica.wait_until_complete(COMPLETENESS_TIMEOUT_S)
+        return select_active_overrides(self._get_complete_table().overrides, request.as_of_us)
+
+    async def _read_readings(self, request: messages.ReadingsRequest) -> messages.ReadingsResponse:
+        if not 1 <= request.limit <= messages.MAX_PAGE_READING_COUNT:
+            raise InvalidInputError(
+                f"limit={request.limit} is invalid; expected 1 to {messages.MAX_PAGE_READING_COUNT}"
+            )
+        page, is_last_page = await self.run_scan(
+            request.cut, lambda scan: read_reading_page(self.layout, scan, request)
+        )
+        return messages.ReadingsResponse(get_array_bytes(page), is_last_page)
+
+    async def _compute_digests(self, request: messages.DigestsRequest) -> memoryview:
+        return get_array_bytes(await self.run_scan(None, lambda scan: compute_digests(self.layout, scan, request)))

@@ -1,0 +1,212 @@
+"""The latest-value table, whose frames are a pure function of the set of log entries and the as-of time."""
+
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from gridtwin.arrays import IndexArray, Int64Array, RecordArray
+from gridtwin.errors import UnavailableError
+from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, NO_AGE_US, QUANTITY_DTYPE, Evidence, Frame
+from gridtwin.model.sensors import Position, Readings
+from gridtwin.protocol.batch import HEADER_SIZE, INTEGRITY_INTERVAL_US
+from gridtwin.telemetry import apply, voting
+from gridtwin.telemetry.columns import FrameColumns, split_frames
+from gridtwin.telemetry.evidence import collect_evidence
+from gridtwin.telemetry.layout import INTERVAL_COUNT, TableLayout
+from gridtwin.telemetry.overrides import (
+    MAX_OVERRIDE_DURATION_US,
+    Override,
+    decode_override,
+    is_override,
+    select_active_overrides,
+)
+
+LOOKBACK_US = INTEGRITY_INTERVAL_US + 6_000_000
+"""The entries that overlap this much event time before an as-of time contain all of its usable readings."""
+
+
+class TelemetryTable:
+    """Holds each sensor's newest reading at or before its area's as-of time; later readings wait outside.
+
+    An area's as-of time never decreases. The table does no I/O, reads no clock and is not thread-safe.
+    """
+
+    def __init__(self, layout: TableLayout, areas: Iterable[int], as_of_us: int) -> None:
+        """Ignore the batches of other areas than `areas`. Frames can be built from `as_of_us` on."""
+        area_count = layout.system.partition.area_count
+        gateway_count = len(layout.gateway_area)
+        self.layout = layout
+        self.newest_event_time_us = 0
+        """Of the readings that are not marked FUTURE."""
+        self.overrides: set[Override] = set()
+        self.area_as_of_us: Int64Array = np.full(area_count, as_of_us, np.int64)
+        self.intervals: Int64Array = np.zeros((gateway_count, INTERVAL_COUNT, 2), np.int64)
+        """For each gateway, the newest disjoint intervals (from, until] that it reported, newest first."""
+        self.arrays = layout.create_arrays()
+        self._is_area_included = np.zeros(area_count, np.bool_)
+        self._is_area_included[list(areas)] = True
+        self._area_has_future = np.zeros(area_count, np.bool_)
+        self._payloads = apply.create_payload_list()
+        self._first_payload_number = 0
+        self._pending: RecordArray = np.empty(0, apply.PENDING_DTYPE)
+        self._pending_count = 0
+        self._reported_from_us = np.zeros(gateway_count, np.int64)
+        self._reported_until_us = np.zeros(gateway_count, np.int64)
+        self._is_excluded = np.zeros(len(layout.is_breaker), np.bool_)
+        self._excluded = np.zeros(len(layout.is_breaker), EXCLUDED_DTYPE)
+        self._candidates = np.empty(layout.max_group_size, voting.CANDIDATE_DTYPE)
+
+    def add_entry(self, payload: bytes) -> None:
+        """Add the payload of a LIVE or REPLAY entry, which a log node has validated."""
+        if is_override(payload):
+            self.overrides.add(decode_override(payload))
+            return
+        required_count = self._pending_count + len(payload) // HEADER_SIZE
+        if required_count > len(self._pending):
+            self._pending = np.resize(self._pending, 2 * required_count)
+        self._pending_count, newest_time_us = apply.add_payload(
+            self.arrays,
+            self.intervals,
+            self.layout.gateway_area,
+            self._is_area_included,
+            self.area_as_of_us,
+            self._area_has_future,
+            self._payloads,
+            self._first_payload_number,
+            self._pending,
+            self._pending_count,
+            np.frombuffer(payload, np.uint8),
+        )
+        self.newest_event_time_us = max(self.newest_event_time_us, newest_time_us)
+
+    def add_readings(self, readings: Readings) -> None:
+        """Add valid readings that are at or before the as-of time or marked FUTURE, in float64."""
+        self._area_has_future[:] = True
+        apply.apply_columns(
+            self.arrays,
+            np.array(readings.sensor_index, np.int32),
+            np.array(readings.event_time_us, np.int64),
+            np.array(readings.value, np.float64),
+            np.array(readings.quality, np.uint8),
+        )
+
+    def advance_time(self, as_of_us: int | Int64Array) -> None:
+        """Raise the as-of times to at least `as_of_us`, given for all areas or for each, to release entries."""
+        np.maximum(self.area_as_of_us, as_of_us, out=self.area_as_of_us)
+        self._apply_pending(np.empty(0, np.int32))
+        horizon_us = int(self.area_as_of_us.min()) - 2 * MAX_OVERRIDE_DURATION_US
+        self.overrides = {override for override in self.overrides if override.created_at_us > horizon_us}
+
+    def build_frames(self, areas: Sequence[int], as_of_us: int) -> list[Frame]:
+        return split_frames(areas, self.build_columns(areas, as_of_us))
+
+    def build_columns(self, areas: Sequence[int], as_of_us: int) -> FrameColumns:
+        layout = self.layout
+        area_index = np.unique(np.asarray(areas, np.int32))
+        min_as_of_us = int(self.area_as_of_us[area_index].max(initial=0))
+        if as_of_us < min_as_of_us:
+            raise UnavailableError(f"as_of_us={as_of_us} has passed; expected at least {min_as_of_us}", 0.0)
+        self.area_as_of_us[area_index] = as_of_us
+        self._apply_pending(area_index)
+        apply.find_reported_intervals(
+            self.intervals, layout.gateway_start, area_index, as_of_us, self._reported_from_us, self._reported_until_us
+        )
+        overrides = select_active_overrides(self.overrides, as_of_us)
+        quantities, excluded = self._fuse_quantities(area_index, as_of_us, overrides)
+        breakers = self._collect_evidence(area_index, as_of_us, overrides)
+        is_requested = np.zeros(len(self.area_as_of_us), np.bool_)
+        is_requested[area_index] = True
+        reported_until_us = self._reported_until_us[is_requested[layout.gateway_area]]
+        gateway_age_us = np.where(reported_until_us, np.minimum(as_of_us - reported_until_us, NO_AGE_US), NO_AGE_US)
+        row_ends = np.empty((len(area_index), 4), np.int64)
+        for column, start in ((0, layout.quantity_start), (1, layout.breaker_start), (3, layout.gateway_start)):
+            row_ends[:, column] = np.cumsum(start[area_index + 1] - start[area_index])
+        row_ends[:, 2] = np.searchsorted(excluded["sensor_index"], layout.sensor_start[area_index + 1])
+        return FrameColumns(quantities, breakers, excluded, gateway_age_us.astype(np.int32), row_ends)
+
+    def _apply_pending(self, exact_areas: IndexArray) -> None:
+        is_area_exact = np.zeros(len(self.area_as_of_us), np.bool_)
+        is_area_exact[exact_areas] = True
+        self._pending_count, self._first_payload_number = apply.apply_pending(
+            self.arrays,
+            self.area_as_of_us,
+            is_area_exact,
+            self._payloads,
+            self._first_payload_number,
+            self._pending,
+            self._pending_count,
+        )
+
+    def _fuse_quantities(
+        self, areas: IndexArray, as_of_us: int, overrides: list[Override]
+    ) -> tuple[RecordArray, RecordArray]:
+        layout = self.layout
+        suppressed = np.array([item.sensor_index for item in overrides if item.kind == "suppression"], np.int32)
+        excluded_count = voting.exclude_unusable_readings(
+            self.arrays.slots,
+            self.arrays.future_time_us,
+            self._area_has_future,
+            suppressed,
+            layout.sensor_start,
+            areas,
+            as_of_us,
+            self._is_excluded,
+            self._excluded,
+        )
+        quantities = np.zeros(_count_rows(layout.quantity_start, areas), QUANTITY_DTYPE)
+        excluded_count = voting.fuse_quantities(
+            self.arrays.slots,
+            self._is_excluded,
+            layout.quantity_groups.start,
+            layout.quantity_groups.members,
+            layout.is_angle,
+            layout.sensor_gateway,
+            self._reported_until_us,
+            layout.quantity_start,
+            areas,
+            as_of_us,
+            self._candidates,
+            quantities,
+            self._excluded,
+            excluded_count,
+        )
+        excluded = np.zeros(excluded_count, EXCLUDED_DTYPE)  # Zeroed, so that padding bytes are reproducible.
+        np.take(self._excluded, np.argsort(self._excluded["sensor_index"][:excluded_count]), out=excluded, mode="clip")
+        return quantities, excluded
+
+    def _collect_evidence(self, areas: IndexArray, as_of_us: int, overrides: list[Override]) -> RecordArray:
+        layout = self.layout
+        breakers = np.zeros(_count_rows(layout.breaker_start, areas), BREAKER_EVIDENCE_DTYPE)
+        collect_evidence(
+            self.arrays,
+            self._is_excluded,
+            layout.breaker_groups.start,
+            layout.breaker_groups.members,
+            layout.is_on_change,
+            layout.sensor_gateway,
+            self._reported_from_us,
+            self._reported_until_us,
+            layout.breaker_start,
+            areas,
+            as_of_us,
+            breakers,
+        )
+        for override in overrides:
+            area = layout.gateway_area[layout.sensor_gateway[override.sensor_index]]
+            if override.position is None or area not in areas:
+                continue
+            index_in_area = layout.system.sensor_target_index[override.sensor_index] - layout.breaker_start[area]
+            row = breakers[_count_rows(layout.breaker_start, areas[areas < area]) + index_in_area]
+            if row["evidence"] == Evidence.FRESH and row["last_report_time_us"] > override.created_at_us:
+                continue
+            position = Position[override.position.upper()]
+            if row["position"] != position:
+                row["change_age_us"] = NO_AGE_US
+            row["position"] = position
+            row["evidence"] = Evidence.OVERRIDE
+            row["evidence_age_us"] = min(as_of_us - override.created_at_us, NO_AGE_US)
+        return breakers
+
+
+def _count_rows(start: IndexArray, areas: IndexArray) -> int:
+    return int((start[areas + 1] - start[areas]).sum())
