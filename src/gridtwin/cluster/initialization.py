@@ -47,7 +47,7 @@ def initialize_cluster(
     require_empty_directory(directory)
     area_count = system.partition.area_count
     if layout is None:
-        layout = choose_layout(int(system.partition.bus_start[-1]), get_core_count()).limit_to_areas(area_count)
+        layout = choose_layout(len(system.grid.buses), get_core_count()).limit_to_areas(area_count)
     if layout.shard_count > area_count:
         raise InvalidInputError(f"shard_count={layout.shard_count}; expected at most area_count={area_count}")
     config = ClusterConfig(FORMAT_VERSION, place_nodes(layout, hosts, base_port), **settings)
@@ -79,7 +79,10 @@ def get_profile_path(config_path: Path, name: str) -> Path:
 
 def get_gateway_shards(config: ClusterConfig, system: System) -> dict[str, int]:
     areas = np.repeat(np.arange(system.partition.area_count), np.diff(system.partition.gateway_start))
-    return dict(zip(map(str, system.sensors.gateway_id), (areas % config.shard_count).tolist(), strict=True))
+    return {
+        gateway_id.decode(): int(area) % config.shard_count
+        for gateway_id, area in zip(system.sensors.gateway_id, areas, strict=True)
+    }
 
 
 def create_profile(config: ClusterConfig, credential: str, shard: int | None = None) -> ConnectionProfile:

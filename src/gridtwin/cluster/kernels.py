@@ -30,8 +30,11 @@ def ignore_progress(message: str) -> None:
     """The default ProgressCallback."""
 
 
-def compile_kernels(report_progress: ProgressCallback = ignore_progress) -> None:
-    """Run `warm_up_kernels` of every `gridtwin.<package>.warmup`, unless that was done for the current sources."""
+def compile_kernels(report_progress: ProgressCallback = ignore_progress) -> bool:
+    """Run `warm_up_kernels` of every `gridtwin.<package>.warmup`, unless that was done for the current sources.
+
+    Returns whether all succeeded.
+    """
     configure_environment()
     cache_directory = get_kernel_cache_directory()
     cache_directory.mkdir(parents=True, exist_ok=True)
@@ -39,9 +42,12 @@ def compile_kernels(report_progress: ProgressCallback = ignore_progress) -> None
     with (cache_directory / "kernels.stamp").open("a+") as stamp_file:
         fcntl.flock(stamp_file, fcntl.LOCK_EX)
         stamp_file.seek(0)
-        if stamp_file.read() != fingerprint and _run_warmups(report_progress):
+        if stamp_file.read() != fingerprint:
+            if not _run_warmups(report_progress):
+                return False
             stamp_file.truncate(0)
             stamp_file.write(fingerprint)
+    return True
 
 
 def _compute_fingerprint() -> str:
@@ -57,7 +63,7 @@ def _run_warmups(report_progress: ProgressCallback) -> bool:
     processes: list[subprocess.Popen[str]] = []
 
     def compile_package(package: str) -> tuple[int, str]:
-        command = bind_to_parent(get_module_command(__name__, package))
+        command = bind_to_parent(get_module_command("gridtwin.cluster.kernels", package))
         process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         processes.append(process)
         output, _ = process.communicate()

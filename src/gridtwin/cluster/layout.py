@@ -6,8 +6,9 @@ from typing import Literal
 import msgspec
 
 from gridtwin.errors import InvalidInputError
-from gridtwin.runtime.config_file import MAX_NODE_COUNT
+from gridtwin.runtime.config_file import MAX_NODE_COUNT, REPLICA_COUNT
 
+ETCD_MEMBER_COUNT = 3
 FULL_SIZE_BUS_COUNT = 38_000
 FULL_SIZE_CORE_COUNT = 16
 
@@ -58,3 +59,14 @@ def choose_layout(bus_count: int, core_count: int) -> Layout:
         history_count=_get_default_count("history", background_count),
         whatif_count=_get_default_count("whatif", background_count),
     )
+
+
+def choose_multi_host_layout(bus_count: int, host_count: int) -> Layout:
+    """Give every role a standby, and turn the hosts that the other roles leave over into shards and spares."""
+    scaled = choose_layout(bus_count, FULL_SIZE_CORE_COUNT)
+    layout = Layout(shard_count=1, worker_count=scaled.worker_count, metadata="etcd")
+    other_count = layout.sequencer_count + layout.api_count + layout.history_count + layout.whatif_count
+    free_host_count = max(0, host_count - layout.worker_count - other_count - ETCD_MEMBER_COUNT)
+    spare_count = free_host_count // 10
+    shard_count = max(scaled.shard_count, (free_host_count - spare_count) // REPLICA_COUNT)
+    return msgspec.structs.replace(layout, shard_count=shard_count, spare_count=spare_count)

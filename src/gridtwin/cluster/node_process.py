@@ -62,8 +62,8 @@ class _StatusReporter:
 
     def get_status(self, request: GetNodeStatus) -> ProcessStatus:
         cpu_time_s, resident_bytes = 0.0, 0
-        # Listing children scans every process of the machine, which the latency-critical roles cannot afford.
-        has_children = self._context.node.role in ("etcd", *BACKGROUND_ROLES)
+        # Listing children scans every process of the machine, so only the roles that start children do it.
+        has_children = self._context.node.role in ("etcd", "api", *BACKGROUND_ROLES)
         for process in (self._process, *(self._process.children(recursive=True) if has_children else ())):
             with contextlib.suppress(psutil.Error):
                 cpu_time_s += sum(process.cpu_times()[:4])

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from gridtwin.cluster.layout import Layout
+from gridtwin.cluster.layout import ETCD_MEMBER_COUNT, Layout
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.runtime.config import NodeConfig, Role
 from gridtwin.runtime.config_file import REPLICA_COUNT, validate_host
@@ -17,7 +17,6 @@ PORTS_PER_NODE = 4
 DEFAULT_BASE_PORT = 7400
 AUTOMATIC_PORTS = range(10_000, 32_000)
 """Below Linux's ephemeral range, so that no outgoing connection takes the port of a restarting node."""
-ETCD_MEMBER_COUNT = 3
 
 _ROLE_LOAD: dict[Role, int] = {
     "log": 10,

@@ -121,6 +121,11 @@ class CredentialRegistry:
     def get_records(self) -> list[CredentialRecord]:
         return [record for _, record in sorted(self._records.items())]
 
+    def get_people(self) -> dict[str, CredentialRecord]:
+        """Return each person's latest record by name. A new cluster has one person per role, named after it."""
+        records = [CredentialRecord(Principal(role, role)) for role in PERSON_ROLES] + self.get_records()
+        return {record.principal.name: record for record in records if record.principal.role != "gateway"}
+
     async def issue(self, store: MetadataStore, role: CredentialRole, name: str) -> str:
         """Return a new credential for `name`, and invalidate its earlier ones."""
         if role not in get_args(CredentialRole):

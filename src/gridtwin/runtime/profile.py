@@ -10,7 +10,7 @@ import msgspec
 from gridtwin.errors import InvalidInputError
 from gridtwin.runtime.config import Address, TlsMode
 from gridtwin.runtime.files import read_toml, write_file_atomically
-from gridtwin.runtime.security import requires_tls
+from gridtwin.runtime.security import format_url, requires_tls
 
 
 class ConnectionProfile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -33,7 +33,7 @@ class ConnectionProfile(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
         return _create_client_context(self.ca_certificate) if requires_tls(self.tls, address) else None
 
     def get_url(self, address: Address) -> str:
-        return f"{'https' if requires_tls(self.tls, address) else 'http'}://{address}"
+        return format_url(self.tls, address)
 
 
 class _GatewayEntry(msgspec.Struct, array_like=True):

@@ -24,6 +24,10 @@ def requires_tls(tls: TlsMode, address: Address) -> bool:
     return tls == "always" or not is_loopback(address.host)
 
 
+def format_url(tls: TlsMode, address: Address) -> str:
+    return f"{'https' if requires_tls(tls, address) else 'http'}://{address}"
+
+
 @dataclass(frozen=True)
 class SecretPaths:
     directory: Path

@@ -1,0 +1,85 @@
+"""`gridtwin cluster`: create, start, inspect, restart and stop a cluster."""
+
+from typing import Annotated
+
+import typer
+
+from gridtwin.cli.cluster_init import create_certificates, create_cluster
+from gridtwin.cli.options import ConfigArgument, HostOption, print_progress
+
+
+def start_cluster(
+    config_path: ConfigArgument,
+    host: HostOption = None,
+    detach: Annotated[bool, typer.Option("--detach", help="Run in the background until `cluster down`.")] = False,
+) -> None:
+    """Start this machine's nodes and restart those that exit, until Ctrl-C."""
+    from gridtwin.cluster.foreground import run_supervisor, start_detached_supervisor
+    from gridtwin.runtime.config_file import load_config
+
+    if detach:
+        start_detached_supervisor(config_path.absolute(), load_config(config_path), host, print_progress)
+    else:
+        run_supervisor(config_path, host, print_progress)
+
+
+def stop_cluster(config_path: ConfigArgument, host: HostOption = None) -> None:
+    """Stop this machine's nodes. Their data is kept."""
+    from gridtwin.cluster.foreground import stop_supervisor
+    from gridtwin.runtime.config_file import load_config
+
+    typer.echo("Stopped" if stop_supervisor(load_config(config_path), host) else "Not running")
+
+
+def show_status(
+    config_path: ConfigArgument,
+    as_json: Annotated[bool, typer.Option("--json", help="Print every detail as JSON.")] = False,
+) -> None:
+    """Show each node's state, placement, replication lag, CPU and memory. Exits with 1 unless all are healthy."""
+    import asyncio
+
+    import msgspec
+
+    from gridtwin.cluster.control import fetch_statuses, is_healthy
+    from gridtwin.cluster.status_table import format_statuses
+    from gridtwin.runtime.config_file import load_config
+
+    statuses = asyncio.run(fetch_statuses(load_config(config_path)))
+    typer.echo(msgspec.json.encode({"nodes": statuses}) if as_json else format_statuses(statuses))
+    if not all(map(is_healthy, statuses)):
+        raise typer.Exit(1)
+
+
+def restart_cluster(
+    config_path: ConfigArgument,
+    names: Annotated[list[str] | None, typer.Argument(help="The nodes to restart. Default: all.")] = None,
+    timeout_s: Annotated[float, typer.Option(min=1, help="How long to wait for each node to be healthy.")] = 300.0,
+) -> None:
+    """Restart nodes one at a time, on every machine, while the cluster keeps serving."""
+    import asyncio
+
+    from gridtwin.cluster.control import restart_nodes
+    from gridtwin.runtime.config_file import load_config
+
+    asyncio.run(restart_nodes(load_config(config_path), names or (), timeout_s, print_progress))
+    typer.echo("Restarted")
+
+
+def compile_all_kernels() -> None:
+    """Compile the numerical kernels now instead of at the first start, such as when building a machine image."""
+    from gridtwin.cluster.kernels import compile_kernels
+
+    if not compile_kernels(print_progress):
+        raise typer.Exit(1)
+
+
+def register(app: typer.Typer) -> None:
+    group = typer.Typer(no_args_is_help=True, help="Create, start, inspect, restart and stop a cluster.")
+    group.command("init")(create_cluster)
+    group.command("up")(start_cluster)
+    group.command("status")(show_status)
+    group.command("restart")(restart_cluster)
+    group.command("down")(stop_cluster)
+    group.command("certify")(create_certificates)
+    group.command("compile")(compile_all_kernels)
+    app.add_typer(group, name="cluster")

@@ -1,0 +1,123 @@
+"""`gridtwin cluster init` and `gridtwin cluster certify`."""
+
+from enum import StrEnum
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from gridtwin.cli.options import ConfigArgument
+from gridtwin.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from gridtwin.model.system import System
+
+BUSES_PER_AREA = 128
+
+CountOption = Annotated[int | None, typer.Option(show_default="fits the grid", rich_help_panel="Node counts")]
+
+
+class MetadataKind(StrEnum):
+    EMBEDDED = "embedded"
+    ETCD = "etcd"
+
+
+def create_cluster(
+    directory: Annotated[Path, typer.Argument(help="An empty or absent directory.")],
+    model: Annotated[Path | None, typer.Option(help="A MATPOWER, pandapower or power-grid-model file.")] = None,
+    sensors: Annotated[Path | None, typer.Option(help="The sensor CSV, unless the model contains sensors.")] = None,
+    areas: Annotated[int | None, typer.Option(min=1, show_default=f"one per {BUSES_PER_AREA} buses")] = None,
+    scenario: Annotated[Path | None, typer.Option(help="Take the grid and the node counts from a scenario.")] = None,
+    seed: Annotated[int, typer.Option(min=0, help="The scenario's seed.")] = 1,
+    hosts: Annotated[str, typer.Option(help="Comma-separated HOST or HOST@FAILURE_DOMAIN. Default: loopback.")] = "",
+    hosts_file: Annotated[Path | None, typer.Option(help="A file with one such host per line.")] = None,
+    base_port: Annotated[int | None, typer.Option(show_default="7400; free ports on loopback")] = None,
+    data_directory: Annotated[str, typer.Option(help="Where each machine stores its nodes' data.")] = "data",
+    metadata: Annotated[MetadataKind | None, typer.Option(show_default="etcd on several hosts")] = None,
+    tls: Annotated[bool, typer.Option("--tls", help="Use TLS on loopback too.")] = False,
+    shards: CountOption = None,
+    workers: CountOption = None,
+    sequencers: CountOption = None,
+    api_nodes: CountOption = None,
+    history_nodes: CountOption = None,
+    whatif_nodes: CountOption = None,
+    spares: CountOption = None,
+) -> None:
+    """Create a cluster's configuration, partitioned model, certificates and credentials."""
+    from msgspec.structs import replace
+
+    from gridtwin.cluster.initialization import get_profile_path, initialize_cluster, require_empty_directory
+    from gridtwin.cluster.layout import choose_layout, choose_multi_host_layout
+    from gridtwin.model.files import read_file
+    from gridtwin.runtime.config_file import load_config
+    from gridtwin.runtime.process import get_core_count
+
+    if (model is None) == (scenario is None) or (scenario and (sensors or areas)):
+        raise InvalidInputError("give either --model, with optional --sensors and --areas, or --scenario")
+    require_empty_directory(directory)
+    host_list = hosts.replace(",", " ").split()
+    if hosts_file:
+        host_list += read_file(hosts_file).decode(errors="replace").split()
+    settings: dict[str, Any] = {}
+    if scenario:
+        from gridtwin.simulator.deployment import get_cluster_settings, get_layout
+        from gridtwin.simulator.preparation import load_scenario_system
+        from gridtwin.simulator.scenario import load_scenario
+
+        loaded_scenario = load_scenario(scenario)
+        system = load_scenario_system(loaded_scenario, seed)
+        layout, settings = get_layout(loaded_scenario), get_cluster_settings(loaded_scenario)
+    else:
+        assert model is not None
+        system = _load_system(model, sensors, areas)
+        bus_count = len(system.grid.buses)
+        if len(host_list) > 1:
+            layout = choose_multi_host_layout(bus_count, len(host_list))
+        else:
+            layout = choose_layout(bus_count, get_core_count())
+        layout = layout.limit_to_areas(system.partition.area_count)
+    overrides = {
+        "shard_count": shards,
+        "worker_count": workers,
+        "sequencer_count": sequencers,
+        "api_count": api_nodes,
+        "history_count": history_nodes,
+        "whatif_count": whatif_nodes,
+        "spare_count": spares,
+        "metadata": metadata.value if metadata else "etcd" if len(host_list) > 1 else None,
+    }
+    layout = replace(layout, **{name: value for name, value in overrides.items() if value is not None})
+    settings |= {"data_directory": data_directory} | ({"tls": "always"} if tls else {})
+    config_path = initialize_cluster(directory, system, layout, hosts=host_list, base_port=base_port, **settings)
+    nodes = load_config(config_path).nodes
+    typer.echo(
+        f"Created {config_path}: {len(nodes)} nodes on {len({node.host for node in nodes})} host(s), "
+        f"{len(system.grid.buses)} buses, {len(system.sensors)} sensors, {system.partition.area_count} areas\n"
+        f"Connection profiles: {get_profile_path(config_path, 'viewer').parent}\n"
+        f"Start each machine with: gridtwin cluster up {directory}"
+    )
+
+
+def create_certificates(config_path: ConfigArgument) -> None:
+    """Issue certificates for the hosts that have been added to the configuration."""
+    from gridtwin.runtime.certificates import create_secrets
+    from gridtwin.runtime.config_file import load_config
+    from gridtwin.runtime.security import Security
+
+    config = load_config(config_path)
+    secrets_directory = Security.from_config(config).paths.directory
+    create_secrets(secrets_directory, (node.host for node in config.nodes))
+    typer.echo(f"Every host has a certificate in {secrets_directory / 'hosts'}")
+
+
+def _load_system(model_path: Path, sensors_path: Path | None, area_count: int | None) -> "System":
+    from gridtwin.model.assembly import build_system
+    from gridtwin.model.importers import load_model
+    from gridtwin.model.importers.csv_files import load_sensors
+
+    grid, sensors, _ = load_model(model_path)
+    if sensors_path is not None:
+        sensors = load_sensors(sensors_path, grid)
+    if sensors is None:
+        raise InvalidInputError(f"model={str(model_path)!r} contains no sensors; pass --sensors")
+    return build_system(grid, sensors, area_count or max(1, len(grid.buses) // BUSES_PER_AREA))

@@ -1,0 +1,120 @@
+"""`gridtwin credentials`: issue, revoke and list credentials while the cluster runs."""
+
+from collections.abc import Awaitable, Callable
+from enum import StrEnum
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, TypeVar
+
+import typer
+
+from gridtwin.cli.options import ConfigArgument
+from gridtwin.errors import InvalidInputError, NotFoundError
+
+if TYPE_CHECKING:
+    from gridtwin.metadata.store import MetadataStore
+    from gridtwin.runtime.config import ClusterConfig
+    from gridtwin.runtime.credentials import CredentialRegistry
+
+Result = TypeVar("Result")
+NameArgument = Annotated[str, typer.Argument(help="A person's name, or a gateway's ID.")]
+
+
+class RoleName(StrEnum):
+    VIEWER = "viewer"
+    OPERATOR = "operator"
+    ADMINISTRATOR = "administrator"
+    GATEWAY = "gateway"
+
+
+def issue_credential(
+    config_path: ConfigArgument,
+    name: NameArgument,
+    role: Annotated[RoleName, typer.Option(help="What the credential permits.")],
+    output: Annotated[Path, typer.Option(help="The connection profile to write; only its owner can read it.")],
+) -> None:
+    """Write a connection profile with a new credential. Earlier credentials of NAME stop working."""
+    import os
+
+    from gridtwin.cluster.initialization import create_profile
+    from gridtwin.runtime.config_file import load_config
+    from gridtwin.runtime.profile import save_profile
+
+    config = load_config(config_path)
+    if output.is_dir() or not os.access(output.absolute().parent, os.W_OK):
+        raise InvalidInputError(f"output={str(output)!r} is not a file in a writable directory")
+    shard = _get_gateway_shard(config, name) if role == RoleName.GATEWAY else None
+    credential = _call_registry(config, lambda registry, store: registry.issue(store, role.value, name))
+    save_profile(create_profile(config, credential, shard), output)
+    typer.echo(f"Wrote {output} for {name} with role {role}")
+
+
+def revoke_credential(
+    config_path: ConfigArgument,
+    name: NameArgument,
+    gateway: Annotated[bool, typer.Option("--gateway", help="NAME is a gateway's ID.")] = False,
+) -> None:
+    """Revoke the credential of NAME, and close its open connections within about a second."""
+    from gridtwin.runtime.config_file import load_config
+
+    config = load_config(config_path)
+    if gateway:
+        _get_gateway_shard(config, name)
+
+    async def revoke(registry: "CredentialRegistry", store: "MetadataStore") -> None:
+        await registry.refresh_if_changed(store)
+        if not gateway and name not in registry.get_people():
+            raise NotFoundError(f"no person has name={name!r}; for a gateway, add --gateway")
+        await registry.revoke(store, name, is_gateway=gateway)
+
+    _call_registry(config, revoke)
+    typer.echo(f"Revoked {name}")
+
+
+def list_credentials(config_path: ConfigArgument) -> None:
+    """List all people, and the gateways whose initial credential has been replaced or revoked."""
+    from gridtwin.runtime.config_file import load_config
+
+    async def print_records(registry: "CredentialRegistry", store: "MetadataStore") -> None:
+        await registry.refresh_if_changed(store)
+        gateways = [record for record in registry.get_records() if record.principal.role == "gateway"]
+        for record in (*registry.get_people().values(), *gateways):
+            typer.echo(f"{'revoked' if record.is_revoked else record.principal.role:<14}{record.principal.name}")
+
+    _call_registry(load_config(config_path), print_records)
+
+
+def _get_gateway_shard(config: "ClusterConfig", gateway_id: str) -> int:
+    from gridtwin.cluster.initialization import get_gateway_shards
+    from gridtwin.model.storage import load_system
+
+    shards = get_gateway_shards(config, load_system(Path(config.model_path)))
+    if gateway_id not in shards:
+        raise NotFoundError(f"gateway_id={gateway_id!r} is not in the cluster's model")
+    return shards[gateway_id]
+
+
+def _call_registry(
+    config: "ClusterConfig", operation: Callable[["CredentialRegistry", "MetadataStore"], Awaitable[Result]]
+) -> Result:
+    import asyncio
+
+    from gridtwin.metadata.factory import create_store
+    from gridtwin.runtime.security import Security
+
+    async def call_with_store() -> Result:
+        security = Security.from_config(config)
+        store = create_store(config, security)
+        try:
+            return await operation(security.credentials, store)
+        finally:
+            await store.close()
+
+    return asyncio.run(call_with_store())
+
+
+def register(app: typer.Typer) -> None:
+    group = typer.Typer(no_args_is_help=True, help="Issue, revoke and list the credentials of people and gateways.")
+    group.command("issue")(issue_credential)
+    group.command("revoke")(revoke_credential)
+    group.command("list")(list_credentials)
+    app.add_typer(group, name="credentials")

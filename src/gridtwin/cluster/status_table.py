@@ -1,0 +1,44 @@
+"""The text of `gridtwin cluster status`."""
+
+from collections.abc import Sequence
+from typing import Any
+
+from gridtwin.cluster.control import is_healthy
+from gridtwin.runtime.status import NodeStatus
+
+HEADINGS = ("NODE", "HOST", "STATE", "UPTIME S", "MEAN CORES", "MEMORY MIB", "CLOCK ERROR MS", "DETAILS")
+
+
+def format_statuses(statuses: Sequence[NodeStatus]) -> str:
+    rows = [HEADINGS, *(_format_row(status) for status in statuses)]
+    widths = [max(len(row[column]) for row in rows) for column in range(len(HEADINGS))]
+    lines = ["  ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)).rstrip() for row in rows]
+    return "\n".join([*lines, f"{sum(map(is_healthy, statuses))} of {len(statuses)} nodes are healthy"])
+
+
+def _format_row(status: NodeStatus) -> tuple[str, ...]:
+    process = status.process
+    if process is None:
+        return (status.name, status.host, "unreachable", "", "", "", "", status.error or "")
+    return (
+        status.name,
+        status.host,
+        process.details.get("log", {}).get("state") or ("ready" if process.is_ready else "starting"),
+        f"{process.uptime_s:.0f}",
+        f"{process.cpu_time_s / max(process.uptime_s, 1.0):.2f}",
+        f"{process.resident_bytes / 2**20:.0f}",
+        f"{round(process.clock_error_ms):+d}",
+        _format_details(process.details),
+    )
+
+
+def _format_details(details: dict[str, Any]) -> str:
+    """List the scalar values of a role's status; `--json` shows the nested ones."""
+    fields: dict[str, Any] = {}
+    for name, value in details.items():
+        fields |= value if isinstance(value, dict) else {name: value}
+    return " ".join(
+        f"{name}={round(value, 3) if isinstance(value, float) else value}"
+        for name, value in fields.items()
+        if isinstance(value, int | float | str) and name != "state"
+    )

@@ -1,0 +1,31 @@
+"""The cluster that a scenario describes, as arguments of `initialize_cluster`."""
+
+from typing import Any
+
+from msgspec.structs import replace
+
+from gridtwin.cluster.layout import Layout
+from gridtwin.runtime.config import EstimationConfig
+from gridtwin.simulator.scenario import Scenario
+
+
+def get_layout(scenario: Scenario) -> Layout:
+    cluster, defaults = scenario.cluster, Layout()
+    return Layout(
+        shard_count=cluster.shard_count,
+        worker_count=cluster.worker_count,
+        sequencer_count=cluster.sequencer_count,
+        api_count=cluster.api_count,
+        history_count=cluster.history_count if defaults.history_count else 0,
+        whatif_count=cluster.whatif_count if defaults.whatif_count else 0,
+        spare_count=cluster.spare_log_count,
+        metadata=cluster.metadata,
+    )
+
+
+def get_cluster_settings(scenario: Scenario) -> dict[str, Any]:
+    cluster = scenario.cluster
+    estimation = EstimationConfig(scheme=cluster.scheme)
+    if cluster.version_interval_ms is not None:
+        estimation = replace(estimation, version_interval_ms=cluster.version_interval_ms)
+    return {"tls": "always" if cluster.tls else "off_loopback", "estimation": estimation}
