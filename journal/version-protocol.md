@@ -22,7 +22,7 @@ failed over in 4.2 to 6.5 s in the prototypes.
 ## What the simulation found
 
 `tests/versions/simulation.py` runs the real sequencer and worker on virtual time. Its first 1,420 schedules exposed
-three faults in the first implementation.
+four faults in the first implementation.
 
 1. **Cuts were stored in the parts**, to keep the head small. A worker that took over an area and could not read the
    part in time started from an empty cut, and a version contained fewer entries than its predecessor (offset 2 after
@@ -31,5 +31,7 @@ three faults in the first implementation.
    would have told it; it started 1,800 generations in 6.6 s. It now reads the head after each failed generation.
 3. **A new leader allowed 30 s for its first attempt**, having no measured duration. One lost boundary message then
    stopped versions for that long. It now starts at 1.2 s and doubles after each timeout.
+4. **A leader that could send but not receive kept its standby waiting** for a gap of 1.02 s. It now stops its
+   heartbeats after 0.2 s without one from any worker.
 
 After these changes the longest gap in the 420 single-fault schedules is below 1 s.

@@ -1,6 +1,7 @@
 """The sequencer role: starts attempts, commits them in order, and takes over from a silent leader."""
 
 import asyncio
+import math
 import random
 import statistics
 from collections import deque
@@ -36,8 +37,8 @@ MIN_ATTEMPT_TIMEOUT_S = 0.55
 INITIAL_DURATION_S = 0.3
 """The assumed duration of an attempt until this sequencer has measured one."""
 MAX_OPEN_ATTEMPTS = 3
-COMMIT_STALL_S = 0.25
-"""A leader whose commit takes longer stops its heartbeats, so that a standby that can reach the stores takes over."""
+STALL_TIMEOUT_S = 0.2
+"""A leader that hears no worker, or cannot commit, for this long stops its heartbeats and so yields to a standby."""
 
 logger = structlog.get_logger()
 
@@ -72,7 +73,8 @@ class Sequencer:
         """Stands still while this process is paused or starved, so that it then suspects nobody."""
         self._is_leader = False
         self._leader_heard_at_s = 0.0
-        self._commit_started_at_s: float | None = None
+        self._commit_started_at_s = math.inf
+        self._worker_heard_at_s = 0.0
         self._attempts: deque[_Attempt] = deque()
         self._attempt_number = 0
         self._attempt_durations_s: deque[float] = deque(maxlen=21)
@@ -107,8 +109,7 @@ class Sequencer:
             await asyncio.sleep(TICK_S)
             self._running_s += min(self._get_time_s() - before_s, 2 * TICK_S)
             self._changed.set()
-            started_at_s = self._commit_started_at_s
-            is_stalled = started_at_s is not None and self._running_s - started_at_s > COMMIT_STALL_S
+            is_stalled = self._running_s - min(self._commit_started_at_s, self._worker_heard_at_s) > STALL_TIMEOUT_S
             if self._is_leader and not is_stalled and self._running_s - heartbeat_at_s >= HEARTBEAT_INTERVAL_S:
                 heartbeat_at_s = self._running_s
                 for address in peers:
@@ -225,7 +226,7 @@ class Sequencer:
                 attempt.as_of_us, self._context.clock.get_time_us(), self._context.system.content_hash, parts
             )
         finally:
-            self._commit_started_at_s = None
+            self._commit_started_at_s = math.inf
         for node in self._context.config.get_nodes("api"):
             self._context.peers.get(node.rpc_address).notify(VersionCommitted(manifest))
         self._timeout_count = 0
@@ -264,6 +265,7 @@ class Sequencer:
             raise InvalidInputError(
                 f"worker {message.name} with model {message.model_hash} is not configured; expected model {model_hash}"
             )
+        self._worker_heard_at_s = self._running_s
         self._monitor.record_heartbeat(message.name, message.waiting_for, self._running_s)
 
     def _handle_sequencer_heartbeat(self, message: SequencerHeartbeat) -> None:
