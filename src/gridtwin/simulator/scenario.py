@@ -171,7 +171,11 @@ class ClientSpec(Section, frozen=True):
     process_count: PositiveCount = 1
     what_ifs_per_s: Rate = 0.0
     what_if_area_count: PositiveCount = 40
+    what_if_burst_count: Count = 0
+    """Additional what-ifs that all start at `load_start_s`."""
     history_queries_per_s: Rate = 0.0
+    load_start_s: Seconds = 0.0
+    """When what-ifs, history queries and stalled clients begin. The time before it is the baseline for P12."""
 
 
 class NodeFaultSpec(Section, frozen=True):

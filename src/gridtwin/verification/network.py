@@ -38,7 +38,7 @@ def compute_admittances(grid: Grid, is_closed: BoolArray) -> tuple[ComplexArray,
     is_connected = is_closed.all(axis=1, keepdims=True)
     own = np.where(is_connected, own, own - mutual * mutual[:, ::-1] / own[:, ::-1])
     is_used = is_closed & ~is_coupler[:, None]
-    return own * is_used, mutual * (is_used & is_connected)
+    return own * is_used, np.where(is_used & is_connected, mutual, 0)
 
 
 def get_kind_offsets(grid: Grid) -> Int64Array:
@@ -46,7 +46,7 @@ def get_kind_offsets(grid: Grid) -> Int64Array:
     return np.cumsum([0] + [len(grid.buses)] * 4 + [2 * len(grid.branches)] * 3)
 
 
-def get_sensor_rows(grid: Grid, sensors: Sensors, sensor_index: IndexArray) -> Int64Array:
+def get_sensor_rows(grid: Grid, sensors: Sensors, sensor_index: IndexArray | Int64Array) -> Int64Array:
     """Return the row of the quantity vector that each analog sensor measures."""
     kind, element = sensors.kind[sensor_index], sensors.element_index[sensor_index].astype(np.int64)
     offset = np.where(kind >= FIRST_BRANCH_KIND, 2 * element + sensors.side[sensor_index], element)

@@ -244,7 +244,7 @@ class NormalEquations:
         """Return G^-1 matrix^T vector."""
         solution = _multiply_transposed(self._size, *self._permute_columns(matrix), vector)
         _substitute(self._start, self._row, self._factor, solution)
-        return solution[self._rank, 0]
+        return np.take(solution[:, 0], self._rank)
 
     def compute_variances(self, gradients: sparse.csr_array) -> FloatArray:
         """Return g G^-1 g^T for each row g of `gradients`."""

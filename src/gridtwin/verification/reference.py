@@ -4,11 +4,12 @@ It shares no code with `gridtwin.estimation`.
 """
 
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 from scipy import sparse
 
-from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int64Array
+from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int64Array, RecordArray
 from gridtwin.errors import GridtwinError
 from gridtwin.model.grid import Grid
 from gridtwin.model.sensors import MAX_READING_AGE_US, Readings, SensorKind, Sensors
@@ -19,7 +20,10 @@ CONSTRAINT_SIGMA_PU = 1e-5
 """The standard deviation of a zero injection."""
 REFERENCE_ANGLE_SIGMA_RAD = 1e-8
 MIN_CURRENT_SIGMAS = 4.0
-"""|I| has no derivative at zero, so a current reading within this many sigmas of zero is not used."""
+"""|I| has no derivative at zero, so a current read or estimated within this many sigmas of zero is unused."""
+FLAT_START_DAMPING = 1.0
+WARM_START_DAMPING = 100.0
+"""The information that holds each variable at its value from the previous iteration."""
 VARIANCE_DAMPING = 1e-6
 """The prior information on each variable when variances are computed: a sigma of 1,000 per unit or radians."""
 MAX_PRIOR_SHARE = 0.01
@@ -65,11 +69,11 @@ class ReferenceEstimate:
         return get_branch_table(self.grid, self.sigma)
 
 
-def get_bus_table(grid: Grid, quantities: FloatArray) -> FloatArray:
+def get_bus_table(grid: Grid, quantities: RecordArray) -> RecordArray:
     return quantities[: 4 * len(grid.buses)].reshape(4, -1).T
 
 
-def get_branch_table(grid: Grid, quantities: FloatArray) -> FloatArray:
+def get_branch_table(grid: Grid, quantities: RecordArray) -> RecordArray:
     offsets = get_kind_offsets(grid)
     flows = quantities[offsets[SensorKind.P_FLOW_MW] : offsets[SensorKind.CURRENT_KA]]
     return flows.reshape(2, -1, 2).transpose(1, 2, 0).reshape(-1, 4)
@@ -96,6 +100,10 @@ class _Measurements:
     value: FloatArray
     root_weight: FloatArray
     kind: Int64Array
+
+    def drop_small_currents(self, quantities: FloatArray) -> None:
+        is_small = np.minimum(self.value, quantities[self.row]) * self.root_weight < MIN_CURRENT_SIGMAS
+        self.root_weight[(self.kind == SensorKind.CURRENT_KA) & is_small] = 0.0
 
     def weigh(
         self, quantities: FloatArray, jacobian: sparse.csr_array, excluded_kinds: tuple[SensorKind, ...] = ()
@@ -125,7 +133,6 @@ def _build_measurements(
     anchor[row] = value
     deviation = np.where(kind[row] == SensorKind.ANGLE_DEG, wrap_angle(value - anchor[row]), value - anchor[row])
     fused = anchor + np.bincount(row, sensor_weight * deviation, offsets[-1]) / np.maximum(weight, 1e-300)
-    weight[(kind == SensorKind.CURRENT_KA) & (fused * np.sqrt(weight) < MIN_CURRENT_SIGMAS)] = 0.0
 
     bus_weight, bus_value = get_bus_table(grid, weight), get_bus_table(grid, fused)
     bus_weight[grid.buses.is_zero_injection, 2:], bus_value[grid.buses.is_zero_injection, 2:] = (
@@ -161,6 +168,7 @@ def _iterate(
     variables: FloatArray,
     excluded_kinds: tuple[SensorKind, ...],
     iteration_limit: int,
+    damping: float,
 ) -> tuple[int, bool]:
     """Apply damped Gauss-Newton steps to `variables`; return the iteration count and whether they converged.
 
@@ -169,11 +177,12 @@ def _iterate(
     """
     for iteration in range(1, iteration_limit + 1):
         residual, matrix = measurements.weigh(*network.linearize(variables), excluded_kinds)
-        equations.factorize(matrix, damping=2.0 ** max(0, iteration - 8))
+        equations.factorize(matrix, damping * 2.0 ** max(0, iteration - 5))
         step = equations.solve_projected(matrix, residual)
         if not np.isfinite(step).all():
             raise GridtwinError(f"the reference estimator produced a non-finite step in iteration {iteration}")
-        variables += step
+        # A current near zero can make full steps alternate between two points; a half step ends between them.
+        variables += step / 2 if iteration % 3 == 0 and iteration > 3 else step
         variables[: network.node_count] = np.clip(variables[: network.node_count], 0.2, 2.0)
         if np.abs(matrix @ step).max(initial=0.0) < CONVERGED_STEP_SIGMAS:
             return iteration, True
@@ -211,10 +220,11 @@ def estimate_reference(
         is_energized: Per bus. By default an island is energized if it has a slack bus or a generator in service.
         initial_voltage: Complex per-unit bus voltages at which to start; a flat start by default.
     """
-    bus_island = find_components(grid, is_closed.all(axis=1))
+    bus_island = find_components(grid, is_closed[:, 0] & is_closed[:, 1])
     if is_energized is None:
-        source_bus = np.append(grid.generators.bus_index[grid.generators.is_in_service], grid.buses.is_slack.nonzero())
-        is_energized = np.isin(bus_island, bus_island[source_bus])
+        has_source = grid.buses.is_slack.copy()
+        has_source[grid.generators.bus_index[grid.generators.is_in_service]] = True
+        is_energized = np.isin(bus_island, bus_island[has_source])
     network = Network(grid, is_closed, is_energized)
     equations = NormalEquations(network.build_structure())
     measurements = _build_measurements(grid, sensors, sensor_index, value, bus_island, is_energized)
@@ -225,10 +235,12 @@ def estimate_reference(
         variables[node] = np.abs(initial_voltage[is_energized])
         variables[node + network.node_count] = np.angle(initial_voltage[is_energized])
     # Angles wrap and currents have no sign, so neither is used far from the solution. Couplers start without flow.
-    start_count = 3 if initial_voltage is None else 1
-    _iterate(network, equations, measurements, variables, (SensorKind.ANGLE_DEG, SensorKind.CURRENT_KA), start_count)
+    start_count, damping = (4, FLAT_START_DAMPING) if initial_voltage is None else (1, WARM_START_DAMPING)
+    iterate = partial(_iterate, network, equations, measurements, variables, damping=damping)
+    iterate((SensorKind.ANGLE_DEG, SensorKind.CURRENT_KA), start_count)
     _align_island_angles(network, measurements, bus_island, variables)
-    iteration_count, is_converged = _iterate(network, equations, measurements, variables, (), MAX_ITERATION_COUNT)
+    measurements.drop_small_currents(network.linearize(variables)[0])
+    iteration_count, is_converged = iterate((), MAX_ITERATION_COUNT)
 
     quantities, jacobian = network.linearize(variables)
     equations.factorize(measurements.weigh(quantities, jacobian)[1], VARIANCE_DAMPING)

@@ -1,0 +1,245 @@
+"""Runs a scenario on this machine: starts the cluster and the participants, and merges what they found."""
+
+import asyncio
+import contextlib
+import math
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from gridtwin.cluster.initialization import initialize_cluster
+from gridtwin.cluster.kernels import ProgressCallback, compile_kernels
+from gridtwin.cluster.supervisor import Supervisor
+from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
+from gridtwin.model.system import System
+from gridtwin.protocol.batch import READING_SIZE
+from gridtwin.runtime.config_file import load_config
+from gridtwin.runtime.launcher import bind_to_parent
+from gridtwin.runtime.process import get_core_count
+from gridtwin.simulator.deployment import get_cluster_settings, get_layout
+from gridtwin.simulator.scenario import Scenario
+from gridtwin.simulator.simulation import Simulation, load_scenario_system, prepare_simulation
+from gridtwin.verification.checker import (
+    SUBSCRIBER_PARTS,
+    compare_records,
+    create_simulation,
+    finish_participant,
+    load_records,
+    merge_report,
+)
+from gridtwin.verification.clock import read_time_us
+from gridtwin.verification.faults import FaultInjector, build_command_prefixes, enter_network_namespace
+from gridtwin.verification.participant import connect_client
+from gridtwin.verification.records import Record, Run, ServerRecord
+from gridtwin.verification.report import Report
+from gridtwin.verification.resources import (
+    LOCAL_INTERVAL_US,
+    UsageLog,
+    add_node_details,
+    get_sample_times_us,
+    sample_processes,
+)
+from gridtwin.verification.summary import Findings, Participant
+
+REPLICA_COUNT = 3
+FIRST_VERSION_TIMEOUT_S = 120.0
+CHECK_TIMEOUT_S = 1800.0
+LOG_TAIL_LENGTH = 3000
+
+
+def prepare_run(scenario: Scenario, seed: int, report_progress: ProgressCallback) -> None:
+    compile_kernels(report_progress)
+    report_progress("Preparing the grid and ground truth (cached after the first run)")
+    prepare_simulation(scenario, seed)
+
+
+def _require_disk_space(scenario: Scenario, directory: Path) -> None:
+    reading_count = scenario.traffic.readings_per_s * scenario.length_us / 1e6
+    reading_count += scenario.backlog.reading_count if scenario.backlog else 0
+    required_gb, free_gb = reading_count * READING_SIZE * REPLICA_COUNT / 1e9, shutil.disk_usage(directory).free / 1e9
+    if required_gb > free_gb:
+        raise InvalidInputError(
+            f"the scenario writes about {required_gb:.1f} GB, but {directory} has {free_gb:.1f} GB free; "
+            f"pass another --data-directory, or --set a lower duration_s"
+        )
+
+
+async def _wait_for_version(config_path: Path, system: System) -> None:
+    async with connect_client(config_path, "viewer", timeout_s=FIRST_VERSION_TIMEOUT_S) as client:
+        model_hash = (await client.get_version((await client.get_status([0])).version)).model_hash
+    if model_hash != system.content_hash:
+        raise InvalidInputError(
+            f"the cluster has model_hash={model_hash}, but the scenario and seed give {system.content_hash}; "
+            f"create the cluster with `gridtwin cluster init --scenario`"
+        )
+
+
+async def _fetch_node_details(config_path: Path, findings: Findings) -> None:
+    async with connect_client(config_path, "administrator", timeout_s=5.0) as client:
+        with contextlib.suppress(UnavailableError):
+            add_node_details((await client.get_cluster_status())["nodes"], findings)
+
+
+def _choose_start_time_us(scenario: Scenario, process_count: int) -> int:
+    """Leave time for every participant to load; that takes about 2 s of CPU, and more on a large grid."""
+    lead_s = 2.0 + (2.0 + scenario.grid.sensor_count / 1e6) * max(1.0, process_count / get_core_count())
+    return math.ceil(time.time() + lead_s) * 1_000_000
+
+
+class Benchmark:
+    """`arguments` select the scenario, the seed and the checks; they are passed on to each participant's command."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        seed: int,
+        arguments: Sequence[str],
+        directory: Path,
+        report_progress: ProgressCallback,
+    ) -> None:
+        self._scenario, self._seed, self._arguments = scenario, seed, arguments
+        self._report_progress = report_progress
+        self._directory = directory
+        self.output_directory = directory / "output"
+        """The participants' records, summaries and logs."""
+        self.output_directory.mkdir()
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def run(self, config_path: Path | None) -> Report:
+        """Use the running cluster of `config_path`, or start one."""
+        prepare_run(self._scenario, self._seed, self._report_progress)
+        system = load_scenario_system(self._scenario, self._seed)
+        with contextlib.ExitStack() as stack:
+            supervisor = None
+            if config_path is None:
+                supervisor = stack.enter_context(self._start_cluster(system))
+                config_path = supervisor.config_path
+            asyncio.run(_wait_for_version(config_path, system))
+            stack.callback(self._stop_participants)
+            run = self._start_participants(config_path, has_remote_servers=supervisor is None)
+            simulation = create_simulation(run)
+            self._report_progress(
+                f"Running: {run.scenario.warmup_s:g} s of warm-up, then {run.scenario.duration_s:g} s"
+            )
+            servers = self._record_servers(simulation, supervisor) if supervisor else None
+            self._wait_until(simulation.end_us)
+            self._report_progress("Reading back and checking")
+            self._wait_for_participants()
+            if supervisor and servers:
+                servers.findings.add_sum("node_crash_count", sum(supervisor.processes.get_crash_counts().values()))
+                record = Record(run, Participant("servers"), servers=servers)
+                finish_participant(simulation, record, self.output_directory / "servers-0.json", self.output_directory)
+        comparison = compare_records(simulation, load_records(self.output_directory, SUBSCRIBER_PARTS))
+        return merge_report(self._scenario, self._seed, self.output_directory, comparison)
+
+    @contextlib.contextmanager
+    def _start_cluster(self, system: System) -> Iterator[Supervisor]:
+        _require_disk_space(self._scenario, self._directory)
+        enter_network_namespace(self._scenario)
+        layout, settings = get_layout(self._scenario), get_cluster_settings(self._scenario)
+        config_path = initialize_cluster(self._directory / "cluster", system, layout, **settings)
+        prefixes = build_command_prefixes(self._scenario, load_config(config_path))
+        supervisor = Supervisor(config_path, report_progress=self._report_progress, command_prefixes=prefixes)
+        try:
+            with supervisor:
+                supervisor.wait_until_ready()
+                yield supervisor
+        finally:
+            for path in Path(supervisor.config.data_directory).glob("*.log"):
+                shutil.copy(path, self.output_directory / f"node-{path.name}")
+
+    def _start_participants(self, config_path: Path, has_remote_servers: bool) -> Run:
+        gateway_count, client_count = self._scenario.traffic.process_count, self._scenario.clients.process_count
+        participants = [Participant("gateways", index, gateway_count) for index in range(gateway_count)]
+        participants += [Participant("clients", index, client_count) for index in range(client_count)]
+        participants += [
+            Participant("inspector"),
+            Participant("prober"),
+            *[Participant("servers")] * has_remote_servers,
+        ]
+        run = Run(self._scenario, self._seed, _choose_start_time_us(self._scenario, len(participants)))
+        for participant in participants:
+            options = {
+                "--config": config_path,
+                "--start-time-us": run.start_time_us,
+                "--part": participant.part,
+                "--index": participant.index,
+                "--count": participant.count,
+                "--record": self.output_directory,
+                "--output": self.output_directory / f"{participant.name}.json",
+            }
+            command = [sys.executable, "-P", "-m", "gridtwin", "bench", *self._arguments]
+            command += [f"{name}={value}" for name, value in options.items()]
+            with (self.output_directory / f"{participant.name}.log").open("wb") as log:
+                self._processes[participant.name] = subprocess.Popen(
+                    bind_to_parent(command), stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0
+                )
+        return run
+
+    def _record_servers(self, simulation: Simulation, supervisor: Supervisor) -> ServerRecord:
+        nodes, findings = supervisor.config.nodes, Findings()
+        log = UsageLog([node.name for node in nodes], [node.role for node in nodes])
+        injector = FaultInjector(self._scenario, supervisor, simulation.start_time_us)
+        try:
+            for time_us in get_sample_times_us(simulation, LOCAL_INTERVAL_US):
+                self._wait_until(time_us)
+                sample_processes(log, nodes, supervisor.get_pids())
+        finally:
+            findings.add_sum("node_fault_count", injector.finish())
+        asyncio.run(_fetch_node_details(supervisor.config_path, findings))
+        return log.build_record(findings)
+
+    def _have_participants_finished(self) -> bool:
+        for name, process in self._processes.items():
+            if process.poll():
+                log_tail = (self.output_directory / f"{name}.log").read_text(errors="replace")[-LOG_TAIL_LENGTH:]
+                self._report_progress(log_tail)
+                raise GridtwinError(f"participant {name} failed with exit code {process.returncode}")
+        return all(process.returncode == 0 for process in self._processes.values())
+
+    def _wait_until(self, time_us: int) -> None:
+        while (remaining_s := (time_us - read_time_us()) / 1e6) > 0:
+            self._have_participants_finished()
+            time.sleep(min(remaining_s, 0.25))
+
+    def _wait_for_participants(self) -> None:
+        deadline_s = time.monotonic() + CHECK_TIMEOUT_S
+        while not self._have_participants_finished():
+            if time.monotonic() > deadline_s:
+                names = [name for name, process in self._processes.items() if process.returncode is None]
+                raise GridtwinError(f"participants {names} had not finished {CHECK_TIMEOUT_S:g} s after the run")
+            time.sleep(0.1)
+
+    def _stop_participants(self) -> None:
+        for process in self._processes.values():
+            process.kill()
+            process.wait()
+
+
+def run_benchmark(
+    scenario: Scenario,
+    seed: int,
+    arguments: Sequence[str],
+    *,
+    config_path: Path | None,
+    data_directory: Path | None,
+    record_directory: Path | None,
+    report_progress: ProgressCallback,
+) -> Report:
+    """Run in a temporary directory, which is deleted however the run ends; `record_directory` receives the records."""
+    if record_directory is not None and record_directory.exists() and any(record_directory.iterdir()):
+        raise InvalidInputError(f"--record={record_directory} is not empty")
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(signal_number, lambda number, _frame: sys.exit(128 + number))
+    with tempfile.TemporaryDirectory(prefix="gridtwin-bench-", dir=data_directory) as directory:
+        benchmark = Benchmark(scenario, seed, arguments, Path(directory), report_progress)
+        try:
+            return benchmark.run(config_path)
+        finally:
+            if record_directory is not None:
+                shutil.copytree(benchmark.output_directory, record_directory, dirs_exist_ok=True)

@@ -1,0 +1,127 @@
+"""Figures from the inspector's record: accuracy, coverage, version gaps and the detection of corrupt sensors."""
+
+import os
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from gridtwin.arrays import Int64Array, RecordArray
+from gridtwin.model.sensors import MAX_READING_AGE_US, SensorKind
+from gridtwin.model.system import System
+from gridtwin.simulator.simulation import CorruptionKind, Simulation
+from gridtwin.verification.accuracy import (
+    DETECTABLE_SIGMAS,
+    SampleEvaluation,
+    check_observed_labels,
+    collect_inputs,
+    compute_prediction_sigmas,
+)
+from gridtwin.verification.check_subscribers import check_subscriber, measure_max_gap
+from gridtwin.verification.records import InspectorRecord
+from gridtwin.verification.summary import Findings
+
+COVERAGE_TARGET = 0.99
+DETECTION_TIMEOUT_US = 10_000_000
+FLAGGED_BY_QUALITY = (CorruptionKind.SUBSTITUTED, CorruptionKind.COMMUNICATION_LOST)
+
+
+def add_neighbour_areas(system: System, areas: Int64Array) -> Int64Array:
+    ends = np.column_stack([system.grid.branches.from_bus_index, system.grid.branches.to_bus_index])
+    end_area = np.searchsorted(system.partition.bus_start, ends, side="right") - 1
+    return np.union1d(areas, end_area[np.isin(end_area, areas).any(axis=1)])
+
+
+def find_worker_areas(simulation: Simulation, worker_index: int) -> Int64Array:
+    """Return the worker's areas and their neighbours, assuming equal contiguous shares of the areas."""
+    area_count = simulation.system.partition.area_count
+    worker = np.arange(area_count) * simulation.scenario.cluster.worker_count // area_count
+    return add_neighbour_areas(simulation.system, np.flatnonzero(worker == worker_index))
+
+
+def measure_covered_gap(simulation: Simulation, record: InspectorRecord, findings: Findings) -> None:
+    """Measure the longest time without a version that meets the coverage target.
+
+    The reference is too slow for every version. Instead an area's determinable values are taken to be the 90th
+    percentile of what it published, and areas at or beside an offline gateway are left out.
+    """
+    updates, system = record.subscriber.updates, simulation.system
+    is_covered = np.zeros(len(updates), bool)
+    if len(updates):
+        expected = np.percentile(record.known_counts, 90, axis=0)
+        deficit = np.maximum(expected - record.known_counts, 0)
+        periods = simulation.get_offline_periods()
+        for start_us, end_us in set(zip(periods["start_us"].tolist(), periods["end_us"].tolist(), strict=True)):
+            gateways = periods["gateway_index"][(periods["start_us"] == start_us) & (periods["end_us"] == end_us)]
+            areas = np.searchsorted(system.partition.gateway_start, gateways, side="right") - 1
+            is_affected = (start_us <= updates["as_of_us"]) & (updates["as_of_us"] < end_us + MAX_READING_AGE_US)
+            deficit[np.ix_(is_affected, add_neighbour_areas(system, areas))] = 0
+        is_covered = deficit.sum(axis=1) < (1 - COVERAGE_TARGET) * expected.sum()
+    measure_max_gap(simulation, updates["received_at_us"][is_covered], findings)
+    findings.add_sum("uncovered_version_count", (~is_covered & _is_measured(simulation, updates)).sum())
+
+
+def _is_measured(simulation: Simulation, updates: RecordArray) -> RecordArray:
+    return np.asarray(
+        (simulation.measurement_start_us <= updates["as_of_us"]) & (updates["as_of_us"] < simulation.end_us)
+    )
+
+
+def measure_false_flags(simulation: Simulation, record: InspectorRecord, findings: Findings) -> None:
+    good_count = len(simulation.system.sensors) - len(simulation.get_corruptions())
+    counts = record.flagged_good_counts[_is_measured(simulation, record.subscriber.updates)]
+    if len(counts) and good_count:
+        findings.add_maximum("good_sensor_flagged_fraction", counts.mean() / good_count)
+        findings.add_maximum("good_sensor_flagged_peak_fraction", counts.max() / good_count)
+        findings.add_maximum("good_sensor_ever_flagged_fraction", record.ever_flagged_good_count / good_count)
+
+
+def measure_detection(
+    simulation: Simulation, record: InspectorRecord, evaluations: Sequence[SampleEvaluation], findings: Findings
+) -> None:
+    """Count the analog sensors that are detectably corrupt for their first 10 s, and those flagged by then."""
+    corruptions, sensors = simulation.get_corruptions(), simulation.system.sensors
+    is_eligible = sensors.kind[corruptions["sensor_index"]] != SensorKind.BREAKER
+    is_eligible &= corruptions["end_us"] - corruptions["start_us"] >= DETECTION_TIMEOUT_US
+    for start_us in np.unique(corruptions["start_us"][is_eligible]).tolist():
+        rows = np.flatnonzero(is_eligible & (corruptions["start_us"] == start_us))
+        index, deadline_us = corruptions["sensor_index"][rows], start_us + DETECTION_TIMEOUT_US
+        nearest = min(evaluations, key=lambda evaluation: abs(evaluation.sample.as_of_us - deadline_us))
+        limit = DETECTABLE_SIGMAS * compute_prediction_sigmas(
+            simulation, nearest.reference, nearest.inputs.sensor_index, index
+        )
+        limit[np.isin(corruptions["kind"][rows], FLAGGED_BY_QUALITY)] = 0.0
+        is_detectable = np.ones(len(rows), bool)
+        for time_us in range(start_us + 1_000_000, deadline_us, 2_000_000):
+            is_detectable &= simulation.get_corruption_sigmas(time_us)[index] >= limit
+            is_detectable &= simulation.get_online_gateways(time_us)[sensors.gateway_index[index]]
+        flagged_at_us = record.flagged_at_us[rows]
+        findings.add_sum("detectable_corrupt_sensor_count", is_detectable.sum())
+        findings.add_sum(
+            "detected_sensor_count", (is_detectable & (flagged_at_us > 0) & (flagged_at_us <= deadline_us)).sum()
+        )
+
+
+def check_inspector(simulation: Simulation, record: InspectorRecord, findings: Findings, skips_accuracy: bool) -> None:
+    findings.merge(record.findings)
+    findings.add_sum("inspected_version_count", _is_measured(simulation, record.subscriber.updates).sum())
+    check_subscriber(simulation, record.subscriber, findings)
+    measure_covered_gap(simulation, record, findings)
+    measure_false_flags(simulation, record, findings)
+    if skips_accuracy or not record.samples:
+        return
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else 1) as executor:
+        futures = []
+        for sample in record.samples:
+            inputs = collect_inputs(simulation, sample)
+            futures.append(executor.submit(SampleEvaluation, simulation, sample, inputs))
+            findings.merge(check_observed_labels(simulation, sample, inputs))
+        evaluations = [future.result() for future in futures]
+    for evaluation in evaluations:
+        evaluation.check_inferred_labels(findings)
+        if (fault_index := evaluation.sample.fault_index) is None:
+            evaluation.measure(findings)
+        else:
+            areas = find_worker_areas(simulation, simulation.scenario.node_faults[fault_index].index)
+            findings.add_maximum("faulted_area_error_ratio", evaluation.compute_error_ratio(areas))
+    measure_detection(simulation, record, evaluations, findings)

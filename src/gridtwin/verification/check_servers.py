@@ -1,0 +1,42 @@
+"""Figures from the CPU time and resident memory of the server processes."""
+
+import numpy as np
+
+from gridtwin.simulator.simulation import Simulation
+from gridtwin.verification.records import ServerRecord
+from gridtwin.verification.summary import Findings
+
+GIB = 2**30
+MAX_NODE_MEMORY_GIB = 2.0
+
+
+def check_servers(simulation: Simulation, record: ServerRecord, findings: Findings) -> None:
+    findings.merge(record.findings)
+    start_us, end_us = simulation.measurement_start_us, simulation.end_us
+    duration_s = (end_us - start_us) / 1e6
+    times_us, sample_index = np.unique(record.usage["time_us"], return_inverse=True)
+    memory_gib = np.zeros((len(record.names), len(times_us)))
+    memory_gib[record.usage["node_index"], sample_index] = record.usage["resident_bytes"] / GIB
+    for node_index, (name, role) in enumerate(zip(record.names, record.roles, strict=True)):
+        usage = record.usage[record.usage["node_index"] == node_index]
+        if not len(usage):
+            findings.add_sum("unmeasured_node_count", 1)
+            continue
+        cores, compaction_cores = (
+            float(np.ptp(np.interp([start_us, end_us], usage["time_us"], usage[field]))) / duration_s
+            for field in ("cpu_s", "compaction_cpu_s")
+        )
+        peak_gib = memory_gib[node_index].max()
+        for key in ("server_cores", f"role_{role}_cores"):
+            findings.add_sum(key, cores - compaction_cores)
+        findings.add_sum("compaction_cores", compaction_cores)
+        findings.add_sum(f"role_{role}_memory_gib", peak_gib)
+        findings.add_maximum(f"role_{role}_busiest_node_cores", cores)
+        findings.add_maximum("max_node_memory_gib", peak_gib)
+        if peak_gib > MAX_NODE_MEMORY_GIB:
+            findings.add_violation("P3", f"node {name} used {peak_gib:.2f} GiB; the limit is {MAX_NODE_MEMORY_GIB} GiB")
+    if len(times_us):
+        total_gib = memory_gib.sum(axis=0)
+        findings.add_maximum("server_memory_gib", total_gib.max())
+        middle_gib, last_gib = np.interp([(start_us + end_us) / 2, end_us], times_us, total_gib)
+        findings.add_maximum("server_memory_growth_gib_per_min", (last_gib - middle_gib) / (duration_s / 120))

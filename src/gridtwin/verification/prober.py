@@ -1,0 +1,84 @@
+"""A participant that polls every API node over plain HTTP, adds the scenario's query load, and checks exports."""
+
+import asyncio
+import contextlib
+
+import aiohttp
+import msgspec
+import numpy as np
+
+from gridtwin.client.operator import OperatorClient
+from gridtwin.errors import GridtwinError
+from gridtwin.model.times import parse_time
+from gridtwin.protocol.subscription import SUBSCRIPTION_PATH, Subscribe
+from gridtwin.simulator.simulation import Simulation
+from gridtwin.verification.check_documents import check_csv_export, check_state_document, find_differences
+from gridtwin.verification.clock import read_time_us, sleep_until
+from gridtwin.verification.records import POLL_DTYPE, ProberRecord
+from gridtwin.verification.summary import Findings
+
+POLL_INTERVAL_S = 0.1
+POLL_TIMEOUT_S = 60.0
+"""Long enough to receive the late answer of a node that was paused."""
+
+
+class Prober:
+    def __init__(self, simulation: Simulation, client: OperatorClient) -> None:
+        self._simulation, self._client = simulation, client
+        self._generator = np.random.default_rng([simulation.seed, 1])
+        self._polls: list[tuple[int, int, int, int, int, bool]] = []
+        self._findings = Findings()
+
+    async def record(self) -> ProberRecord:
+        simulation, clients = self._simulation, self._simulation.scenario.clients
+        await sleep_until(simulation.start_time_us)
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(self._poll(index)) for index in range(len(self._client.urls))]
+            tasks += [group.create_task(self._stop_reading(index)) for index in range(clients.stalled_count)]
+            await sleep_until(simulation.end_us)
+            for task in tasks:
+                task.cancel()
+        if self._polls:
+            await self._check_exports(self._polls[len(self._polls) // 2][3])
+        return ProberRecord(np.array(self._polls, POLL_DTYPE), self._findings)
+
+    async def _poll(self, node_index: int) -> None:
+        """Request the status as `curl` would: from one node, without retries and without a version token."""
+        url = self._client.urls[node_index] + "/v1/status?areas=0"
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S * self._generator.uniform(0.5, 1.5))
+            sent_at_us = read_time_us()
+            with contextlib.suppress(aiohttp.ClientError, OSError):
+                async with asyncio.timeout(POLL_TIMEOUT_S), self._client.session.get(url) as response:
+                    body = await response.read()
+                if response.ok:
+                    status = msgspec.json.decode(body)
+                    version, as_of_us = status["version"], parse_time(status["as_of"])
+                    self._polls.append((node_index, sent_at_us, version, as_of_us, read_time_us(), status["stale"]))
+
+    async def _stop_reading(self, index: int) -> None:
+        """Subscribe to the whole grid and never read."""
+        simulation, urls = self._simulation, self._client.urls
+        await sleep_until(simulation.measurement_start_us + round(simulation.scenario.clients.load_start_s * 1e6))
+        with contextlib.suppress(aiohttp.ClientError, OSError):
+            url = urls[index % len(urls)] + SUBSCRIPTION_PATH
+            timeout = aiohttp.ClientWSTimeout(None, 0.1)
+            async with self._client.session.ws_connect(url, max_msg_size=0, timeout=timeout) as socket:
+                await socket.send_str(msgspec.json.encode(Subscribe(1)).decode())
+                await asyncio.Event().wait()
+
+    async def _check_exports(self, version: int) -> None:
+        system, findings = self._simulation.system, self._findings
+        areas = [int(self._generator.integers(system.partition.area_count))]
+        context = f"the export of version={version} for {areas=}"
+        try:
+            document = await self._client.get_state(areas, version=version)
+            update = await self._client.get_update(areas, version=version)
+            content = await self._client.export_state("csv", areas, version=version)
+        except GridtwinError as error:
+            findings.add_violation("P6", f"{context} is unreadable: {error}")
+            return
+        check_state_document(document, context, findings)
+        check_csv_export(content, version, context, findings)
+        for difference in find_differences(system, document, update):
+            findings.add_violation("P6", f"{context} differs from its encoded form: {difference}")

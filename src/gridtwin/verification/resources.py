@@ -1,0 +1,92 @@
+"""Samples the CPU time and memory of the server processes: from the operating system, or from the nodes' status."""
+
+import contextlib
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import psutil
+
+from gridtwin.client.operator import OperatorClient
+from gridtwin.errors import UnavailableError
+from gridtwin.runtime.config import NodeConfig
+from gridtwin.simulator.simulation import Simulation
+from gridtwin.verification.clock import read_time_us, sleep_until
+from gridtwin.verification.records import USAGE_DTYPE, ServerRecord
+from gridtwin.verification.summary import Findings
+
+LOCAL_INTERVAL_US = 1_000_000
+REMOTE_INTERVAL_US = 5_000_000
+
+
+def get_sample_times_us(simulation: Simulation, interval_us: int) -> list[int]:
+    return [*range(simulation.measurement_start_us, simulation.end_us, interval_us), simulation.end_us]
+
+
+class UsageLog:
+    """Accumulates each node's CPU time over all its processes, including those that have exited."""
+
+    def __init__(self, names: Sequence[str], roles: Sequence[str]) -> None:
+        self._names, self._roles = list(names), list(roles)
+        self._cpu_s: list[dict[object, tuple[float, float]]] = [{} for _ in names]
+        self._rows: list[tuple[int, int, float, float, int]] = []
+
+    def add_sample(
+        self, time_us: int, name: str, cpu_s: Mapping[object, tuple[float, float]], resident_bytes: int
+    ) -> None:
+        """`cpu_s` maps a process to its total CPU time and the part of it spent on compaction."""
+        index = self._names.index(name)
+        self._cpu_s[index] |= cpu_s
+        total_s, compaction_s = np.reshape(list(self._cpu_s[index].values()), (-1, 2)).sum(axis=0)
+        self._rows.append((time_us, index, total_s, compaction_s, resident_bytes))
+
+    def build_record(self, findings: Findings) -> ServerRecord:
+        return ServerRecord(self._names, self._roles, np.array(self._rows, USAGE_DTYPE), findings)
+
+
+def sample_processes(log: UsageLog, nodes: Sequence[NodeConfig], pids: Mapping[str, int]) -> None:
+    """Add one sample of each node's process and its descendants. The nodes are children of this process."""
+    time_us = read_time_us()
+    owner = {pids[node.name]: node.name for node in nodes if node.name in pids}
+    cpu_s: dict[str, dict[object, tuple[float, float]]] = {node.name: {} for node in nodes}
+    resident_bytes = dict.fromkeys(cpu_s, 0)
+    # psutil lists a parent before its children.
+    for process in psutil.Process().children(recursive=True):
+        with contextlib.suppress(psutil.Error), process.oneshot():
+            if (name := owner.get(process.pid) or owner.get(process.ppid())) is not None:
+                owner[process.pid] = name
+                total_s = sum(process.cpu_times()[:2])
+                is_compactor = any("compact" in word for word in process.cmdline() if word.startswith("gridtwin."))
+                cpu_s[name][process.pid] = (total_s, total_s * is_compactor)
+                resident_bytes[name] += process.memory_info().rss
+    for name in cpu_s:
+        log.add_sample(time_us, name, cpu_s[name], resident_bytes[name])
+
+
+def add_node_details(nodes: Sequence[Mapping[str, Any]], findings: Findings) -> None:
+    """Copy the durations of the pipeline's stages from the status of the sequencer that committed last."""
+    details = [node["process"]["details"] for node in nodes if node["process"]]
+    sequencers = [detail["sequencer"] for detail in details if "sequencer" in detail]
+    leader: Mapping[str, Any] = max(sequencers, key=lambda status: status.get("version", 0), default={})
+    for stage, (median_ms, tail_ms) in leader.get("stage_p50_p99_ms", {}).items():
+        findings.add_maximum(f"stage_{stage}_p50_ms", median_ms)
+        findings.add_maximum(f"stage_{stage}_p99_ms", tail_ms)
+    for status in sequencers:
+        findings.add_sum("abandoned_attempt_count", sum(status.get("abandoned_attempts", {}).values()))
+
+
+async def record_remote_servers(simulation: Simulation, client: OperatorClient) -> ServerRecord:
+    nodes = (await client.get_cluster_status())["nodes"]
+    log, findings = UsageLog([node["name"] for node in nodes], [node["role"] for node in nodes]), Findings()
+    for time_us in get_sample_times_us(simulation, REMOTE_INTERVAL_US):
+        await sleep_until(time_us)
+        with contextlib.suppress(UnavailableError):
+            sampled_at_us = read_time_us()
+            nodes = (await client.get_cluster_status())["nodes"]
+            for node in nodes:
+                if process := node["process"]:
+                    compaction_s = process["details"].get("compaction", {}).get("cpu_time_s", 0.0)
+                    cpu_s = {process["instance_id"]: (process["cpu_time_s"], compaction_s)}
+                    log.add_sample(sampled_at_us, node["name"], cpu_s, process["resident_bytes"])
+    add_node_details(nodes, findings)
+    return log.build_record(findings)
