@@ -24,6 +24,8 @@ class CatchUpPlanner:
         self._name = name
         self._limits = limits
         self._fetches: dict[int, _Fetch] = {}
+        self.is_active = False
+        """Whether a stream has waited for missing entries for more than one call of `plan_fetches`."""
 
     def handle_response(self, stream: StreamState, peer_name: str, is_empty: bool, now_s: float) -> None:
         fetch = self._fetches.get(stream.stream_id)
@@ -49,6 +51,7 @@ class CatchUpPlanner:
         for stream_id in expired:
             del self._fetches[stream_id]
         due = []
+        self.is_active = False
         for stream in streams:
             stream.failed_source = expired.get(stream.stream_id, stream.failed_source)
             source = self._choose_source(stream, peers, now_s)
@@ -56,8 +59,10 @@ class CatchUpPlanner:
                 stream.fetch_time_s = None
             elif stream.fetch_time_s is None:
                 stream.fetch_time_s = now_s + self._limits.fetch_delay_s
-            elif now_s >= stream.fetch_time_s and not self._is_in_flight(stream, source, peers):
-                due.append((stream.peer_counts[source.name] - stream.received_count, stream, source))
+            else:
+                self.is_active = True
+                if now_s >= stream.fetch_time_s and not self._is_in_flight(stream, source, peers):
+                    due.append((stream.peer_counts[source.name] - stream.received_count, stream, source))
         due.sort(key=lambda item: item[0])
         return [self._start_fetch(stream, source, now_s) for _, stream, source in due if self._has_slot(stream, source)]
 

@@ -9,7 +9,8 @@ Rules (docs/log.md gives the reasons):
    disk is known to be intact, or once every member has found its own entries on two members after seeing it restart.
 5. A replica stores nothing until it has confirmed its epoch, with the metadata store or with every peer.
 
-The caller passes monotonic times, calls `handle_tick` about every 10 ms and executes `take_actions` after each event.
+The caller passes monotonic times, calls `handle_tick` after the delay that it last returned, and executes
+`take_actions` after each event.
 """
 
 import math
@@ -198,8 +199,10 @@ class ReplicationCore:
         self._queued_bytes[stream.kind] -= payload_bytes
         self._mark_changed(stream)
         self._update_stream(stream)
-        for peer in self.peers.values():
-            peer.is_status_due |= stream.writer_name in (None, peer.name)
+        # Only live entries need to become visible on the peers before the next heartbeat.
+        if stream.kind == StreamKind.LIVE or not stream.is_written_here:
+            for peer in self.peers.values():
+                peer.is_status_due |= stream.writer_name in (None, peer.name)
 
     def handle_write_failure(self, stream_id: int, now_s: float) -> None:
         """Note that the caller has dropped every unsynced entry of the stream. They are fetched again later."""
@@ -236,12 +239,13 @@ class ReplicationCore:
             stream.committed_count = max(stream.committed_count, durable_count)
             self.handle_synced(stream_id, durable_count, 0)
 
-    def handle_tick(self, now_s: float) -> None:
+    def handle_tick(self, now_s: float) -> float:
+        """Return the delay until the next tick."""
         limits = self.limits
         for peer in self.peers.values():
             is_silent = peer.get_silence_s(now_s) > limits.contact_timeout_s
             interval_s = limits.silent_heartbeat_interval_s if is_silent else limits.heartbeat_interval_s
-            peer.is_status_due |= now_s - peer.sent_s >= interval_s
+            peer.is_status_due |= now_s - peer.sent_s >= 0.8 * interval_s
         self._rotate_streams(now_s)
         for stream in self.unsettled_streams.values():
             if stream.reordered and now_s - stream.progress_s > 5 * limits.fetch_timeout_s:
@@ -253,6 +257,7 @@ class ReplicationCore:
                 if self._queued_bytes[stream.kind] < limits.window_bytes // 2 and not stream.is_installing
             )
             self._actions.extend(self._catch_up.plan_fetches(streams, self.peers, now_s))
+        return limits.heartbeat_interval_s / (8 if self._catch_up.is_active else 1)
 
     def take_actions(self, now_s: float) -> list[Action]:
         for peer in self.peers.values():
@@ -304,7 +309,7 @@ class ReplicationCore:
             self._mark_changed(stream)
             if stream.is_written_here:
                 self._actions.append(AcknowledgeEntries(stream_id, committed_count))
-            if committed_count > stream.durable_count and self._is_own_stream(stream):
+            if stream.is_written_here and stream.kind == StreamKind.LIVE and committed_count > stream.durable_count:
                 # The peers acknowledge only to the writer, so they would otherwise wait for its slower disk.
                 for peer in self.peers.values():
                     peer.is_status_due = True

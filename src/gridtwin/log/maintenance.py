@@ -18,7 +18,7 @@ from gridtwin.log.status import count_missing_entries
 from gridtwin.log.transfer import SegmentTransfer
 from gridtwin.runtime.config import LogConfig
 
-DISK_CHECK_INTERVAL_S = 0.1
+DISK_CHECK_INTERVAL_S = 0.2
 WORK_INTERVAL_S = 1.0
 SCRUB_BYTES_PER_S = 16e6
 CANDIDATE_COUNT = 24

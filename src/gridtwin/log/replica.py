@@ -31,7 +31,7 @@ from gridtwin.log.writer import DiskWriter
 from gridtwin.protocol.rpc import RpcClient, RpcPool, RpcServer
 from gridtwin.runtime.config import NodeConfig
 
-TICK_INTERVAL_S = 0.01
+CHECKPOINT_INTERVAL_S = 0.5
 APPEND_TIMEOUT_S = 10.0
 FETCH_BYTES = 2**20
 BLOB_CACHE_BYTES = 32 * 2**20
@@ -89,16 +89,11 @@ class Replica:
         server.register(LogEpochNotice, self._handle_message)
 
     async def run(self) -> None:
-        checkpoint_task = asyncio.create_task(self._write_checkpoints())
+        self._handle_tick()
         try:
-            while True:
-                now_s = time.monotonic()
-                self.core.handle_tick(now_s)
-                self._execute_actions()
-                self._expire_appends(now_s - APPEND_TIMEOUT_S)
-                await asyncio.sleep(TICK_INTERVAL_S)
+            await self._write_checkpoints()
         finally:
-            checkpoint_task.cancel()
+            self._tick_timer.cancel()
 
     def close(self) -> None:
         self._is_closed = True
@@ -222,19 +217,28 @@ class Replica:
 
     async def _write_checkpoints(self) -> None:
         while True:
-            if self._cuts.is_checkpoint_due and self.core.is_in_standing:
-                payload = self._cuts.create_checkpoint()
+            # After a start the cut lists every stream, so the first checkpoint is urgent.
+            if self._cuts.is_checkpoint_due:
                 try:
-                    entry_id = await self.append(StreamKind.CHECKPOINT, payload, 0, 0)
-                    stream = self.core.streams[entry_id.stream_id]
-                    while stream.visible_count <= entry_id.index:
-                        await asyncio.sleep(TICK_INTERVAL_S)
+                    await self._write_checkpoint()
                 except UnavailableError:
-                    await asyncio.sleep(0.1)
+                    await asyncio.sleep(CHECKPOINT_INTERVAL_S / 10)
                     continue
-                self._cuts.adopt_checkpoint(entry_id, payload)
-                await asyncio.sleep(1.0)
-            await asyncio.sleep(0.1)
+            await asyncio.sleep(CHECKPOINT_INTERVAL_S)
+
+    async def _write_checkpoint(self) -> None:
+        self.check_writable(StreamKind.CHECKPOINT)
+        payload = self._cuts.create_checkpoint()
+        entry_id = await self.append(StreamKind.CHECKPOINT, payload, 0, 0)
+        stream = self.core.streams[entry_id.stream_id]
+        await self._wait_until(lambda: stream.visible_count > entry_id.index, APPEND_TIMEOUT_S, "lacks its checkpoint")
+        self._cuts.adopt_checkpoint(entry_id, payload)
+
+    def _handle_tick(self) -> None:
+        now_s = time.monotonic()
+        self._tick_timer = self._loop.call_later(self.core.handle_tick(now_s), self._handle_tick)
+        self._execute_actions()
+        self._expire_appends(now_s - APPEND_TIMEOUT_S)
 
     def _handle_message(self, message: PeerMessage) -> None:
         if not self._is_closed:

@@ -12,14 +12,14 @@ from gridtwin.log.messages import LogFetch, LogStatus, PeerMessage, Probe
 
 @dataclass(frozen=True)
 class ProtocolLimits:
-    heartbeat_interval_s: float = 0.02
+    heartbeat_interval_s: float = 0.03
     silent_heartbeat_interval_s: float = 0.1
     """Towards a peer that is out of contact."""
     contact_timeout_s: float = 1.0
     replacement_timeout_s: float = 60.0
     window_bytes: int = 16 * 2**20
     """Per stream: the most that is pushed ahead of a peer's fsync, or appended ahead of the acknowledgement."""
-    fetch_delay_s: float = 0.03
+    fetch_delay_s: float = 0.025
     """How long a missing entry is assumed to be in flight from its writer."""
     fetch_timeout_s: float = 1.0
     write_retry_delay_s: float = 1.0
