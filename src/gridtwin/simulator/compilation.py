@@ -11,7 +11,7 @@ def warm_up_traffic(traffic: Traffic) -> None:
     gateways = np.zeros(1, np.int32)
     interval_us = traffic.schedule.flush_interval_us
     flushes, readings = traffic.generate_flushes(gateways, 0)
-    encode_flushes(flushes, readings, 0)
+    encode_flushes(flushes, readings, np.zeros(1, np.int64))
     DigestBuilder(np.zeros(1, np.int64), -interval_us, interval_us, interval_us).add_offered(
         flushes, readings, gateways
     )

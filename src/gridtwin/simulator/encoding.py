@@ -18,29 +18,24 @@ def describe_flush(readings: RecordArray) -> RecordArray:
 
 
 @compile_kernel
-def write_body(readings: RecordArray, latest_base_us: int, body: RecordArray) -> tuple[int, int]:
-    """Encode `readings` into `body`. Return the base time, at most `latest_base_us`, and the newest time."""
-    base_us, newest_us = latest_base_us, -(1 << 62)
-    for index in range(len(readings)):
-        base_us, newest_us = min(base_us, readings[index].time_us), max(newest_us, readings[index].time_us)
-    for index in range(len(readings)):
-        reading, row = readings[index], body[index]
-        row.wire_index, row.value = reading.sensor, reading.value
-        row.stamp = (reading.time_us - base_us) << 8 | reading.quality
-    return base_us, newest_us
-
-
-@compile_kernel
 def write_bodies(
-    flushes: RecordArray, readings: RecordArray, latest_base_us: int, body: RecordArray, times_us: Int64Array
+    flushes: RecordArray, readings: RecordArray, latest_base_us: Int64Array, body: RecordArray, times_us: Int64Array
 ) -> None:
     for position in range(len(flushes)):
-        start, end = flushes[position].start, flushes[position].end
-        times_us[position, 0], times_us[position, 1] = write_body(readings[start:end], latest_base_us, body[start:end])
+        base_us, newest_us = latest_base_us[position], -(1 << 62)
+        for index in range(flushes[position].start, flushes[position].end):
+            base_us, newest_us = min(base_us, readings[index].time_us), max(newest_us, readings[index].time_us)
+        for index in range(flushes[position].start, flushes[position].end):
+            reading, row = readings[index], body[index]
+            row.wire_index, row.value = reading.sensor, reading.value
+            row.stamp = (reading.time_us - base_us) << 8 | reading.quality
+        times_us[position, 0], times_us[position, 1] = base_us, newest_us
 
 
-def encode_flushes(flushes: RecordArray, readings: RecordArray, latest_base_us: int) -> tuple[memoryview, Int64Array]:
-    """Return the flushes' concatenated bodies, and each one's base time and newest time."""
+def encode_flushes(
+    flushes: RecordArray, readings: RecordArray, latest_base_us: Int64Array
+) -> tuple[memoryview, Int64Array]:
+    """Return the flushes' concatenated bodies, and each one's base time (at most `latest_base_us`) and newest time."""
     body = np.empty(flushes["end"][-1], batch.READING_DTYPE)
     times_us = np.empty((len(flushes), 2), np.int64)
     write_bodies(flushes, readings, latest_base_us, body, times_us)

@@ -49,7 +49,7 @@ class GeneratedBacklog:
         self.remaining_reading_count -= len(readings)
         if self._recorder is not None:
             self._recorder.add_backlog_batch(self._row, token, readings)
-        body, times_us = encode_flushes(describe_flush(readings), readings, 0)
+        body, times_us = encode_flushes(describe_flush(readings), readings, np.zeros(1, np.int64))
         return Batch(body, self._simulation.start_time_us + int(times_us[0, 0]), token=token)
 
 

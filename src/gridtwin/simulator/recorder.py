@@ -39,19 +39,14 @@ class Recorder:
         self._backlog_end_us: int | None = None
         self.skipped_flush_count = 0
 
-    def add_flushes(
-        self, rows: IndexArray, flush_index: int, flushes: RecordArray, readings: RecordArray, newest_us: Int64Array
-    ) -> None:
-        """Record the content of one flush of consecutive `rows`; `newest_us` holds offsets."""
-        self._live.add_offered(flushes, readings, rows)
-        selection = slice(rows[0], rows[-1] + 1)
-        counts = self._reading_counts[selection, flush_index] = flushes["end"] - flushes["start"]
-        self._flushes["newest_event_time_us"][selection, flush_index] = (self._epoch_us[selection] + newest_us) * (
-            counts > 0
-        )
+    def add_flushes(self, flush_index: int, flushes: RecordArray, readings: RecordArray, newest_us: Int64Array) -> None:
+        """Record the content of one flush of every gateway; `newest_us` holds offsets. Another thread may call this."""
+        self._live.add_offered(flushes, readings, np.arange(len(flushes), dtype=np.int32))
+        counts = self._reading_counts[:, flush_index] = flushes["end"] - flushes["start"]
+        self._flushes["newest_event_time_us"][:, flush_index] = np.where(counts > 0, self._epoch_us + newest_us, 0)
 
-    def add_transmission(self, rows: IndexArray, flush_index: int, flushes: RecordArray, now_us: int) -> None:
-        self._flushes["sent_at_us"][rows[0] : rows[-1] + 1, flush_index] = flushes["is_online"] * now_us
+    def add_transmissions(self, flush_index: int, sent_at_us: list[int]) -> None:
+        self._flushes["sent_at_us"][:, flush_index] = sent_at_us
 
     def add_discard(self, row: int, flush_index: int) -> None:
         self._flushes["is_discarded"][row, flush_index] = True

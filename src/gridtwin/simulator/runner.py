@@ -2,18 +2,18 @@
 
 import asyncio
 import gc
-import itertools
 import math
 import signal
 import time
 from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import structlog
 import uvloop
 
-from gridtwin.arrays import IndexArray
 from gridtwin.client.gateway import get_system_time_us
 from gridtwin.errors import InvalidInputError
 from gridtwin.protocol.batch import READING_SIZE
@@ -36,8 +36,18 @@ MIN_GATEWAY_BUFFER_BYTES = 1 << 20
 logger = structlog.get_logger()
 
 
+class _EncodedFlush(NamedTuple):
+    rows: list[tuple[int, int, int, bool, bool]]
+    """FLUSH_DTYPE, for each gateway."""
+    base_us: list[int]
+    bodies: memoryview
+
+
 class GatewayProcess:
-    """Runs the gateways g with g % count == index."""
+    """Runs every `count`th gateway in the order of their rates.
+
+    A thread generates the next flush of all its gateways in one kernel call, while the event loop sends the present one.
+    """
 
     def __init__(
         self,
@@ -52,11 +62,13 @@ class GatewayProcess:
             raise InvalidInputError(f"{index=} and {count=}; expected 0 <= index < count <= {traffic.gateway_count}")
         warm_up_traffic(traffic)
         self._simulation = simulation
-        indices = np.arange(index, traffic.gateway_count, count, dtype=np.int32)
+        indices = np.argsort(simulation.tables.gateways["traffic_rank"])[index::count].astype(np.int32)
         indices = indices[np.argsort(traffic.schedule.phase_us[indices], kind="stable")]
-        phases_us, starts = np.unique(traffic.schedule.phase_us[indices], return_index=True)
-        row_groups = np.split(np.arange(len(indices), dtype=np.int32), starts[1:])
-        self._slots = [(int(phase), rows, indices[rows]) for phase, rows in zip(phases_us, row_groups, strict=True)]
+        self._indices, self._phases_us = indices, traffic.schedule.phase_us[indices]
+        self._slots = [
+            (phase_us, np.flatnonzero(self._phases_us == phase_us).tolist())
+            for phase_us in np.unique(self._phases_us).tolist()
+        ]
         self.recorder = Recorder(simulation, indices) if is_recorded else None
         peak_counts = traffic.schedule.extra_counts[:, indices].max(axis=0) + 1.0
         buffer_sizes = np.maximum(MIN_GATEWAY_BUFFER_BYTES, PROCESS_BUFFER_BYTES * peak_counts / peak_counts.sum())
@@ -72,61 +84,77 @@ class GatewayProcess:
 
     async def run_schedule(self, repeat: bool = False) -> None:
         """Send every flush of the run and wait for the responses. With `repeat`, run until cancelled."""
-        simulation, scenario = self._simulation, self._simulation.scenario
+        scenario, loop = self._simulation.scenario, asyncio.get_running_loop()
         interval_us = scenario.flush_interval_us
-        replay_index = scenario.get_offset_us(scenario.backlog.start_s) // interval_us if scenario.backlog else None
+        replay_index = scenario.get_offset_us(scenario.backlog.start_s) // interval_us if scenario.backlog else math.inf
+        end_index = math.inf if repeat else scenario.flush_count
         start_cpu_s, start_s = time.process_time(), time.monotonic()
+        executor = ThreadPoolExecutor(1, "generator")
         try:
             for gateway in self._gateways:
                 gateway.client.start()
-            for flush_index in itertools.count() if repeat else range(scenario.flush_count):
-                if flush_index == scenario.get_offset_us(0) // interval_us:
+            next_index = 0
+            generation = loop.run_in_executor(executor, self._generate_flush, 0)
+            while next_index < end_index:
+                flush_index, flush = next_index, await generation
+                oldest_index = (get_system_time_us() - self._simulation.start_time_us - MAX_LAG_US) // interval_us
+                next_index = int(min(max(flush_index + 1, oldest_index), end_index))
+                if next_index < end_index:
+                    generation = loop.run_in_executor(executor, self._generate_flush, next_index)
+                if flush_index <= scenario.get_offset_us(0) // interval_us:
                     start_cpu_s, start_s = time.process_time(), time.monotonic()
-                if flush_index == replay_index:
+                if flush_index >= replay_index:
+                    replay_index = math.inf
                     for gateway in self._gateways:
                         gateway.start_replay()
-                if get_system_time_us() > simulation.start_time_us + flush_index * interval_us + MAX_LAG_US:
-                    self._skip_flush(flush_index)
-                    continue
-                for phase_us, rows, indices in self._slots:
-                    await self._send_slot(flush_index, flush_index * interval_us + phase_us, rows, indices)
+                await self._send_flush(flush_index, flush)
+                if next_index > flush_index + 1:
+                    self._skip_flushes(flush_index + 1, next_index)
             self.cpu_cores = (time.process_time() - start_cpu_s) / max(time.monotonic() - start_s, 1e-3)
             await self._drain_gateways()
         finally:
+            executor.shutdown()
             for gateway in self._gateways:
                 await gateway.client.close(0.0)
 
-    async def _send_slot(self, flush_index: int, end_us: int, rows: IndexArray, indices: IndexArray) -> None:
-        """Generate the flushes that are due at offset `end_us` ahead of that time, and send them at that time."""
-        simulation, recorder = self._simulation, self.recorder
-        start_us = end_us - simulation.scenario.flush_interval_us
-        flushes, readings = simulation.traffic.generate_flushes(indices, flush_index)
+    def _generate_flush(self, flush_index: int) -> _EncodedFlush:
+        traffic = self._simulation.traffic
+        flushes, readings = traffic.generate_flushes(self._indices, flush_index)
+        start_us = (flush_index - 1) * traffic.schedule.flush_interval_us + self._phases_us
         bodies, times_us = encode_flushes(flushes, readings, start_us)
-        if recorder is not None:
-            recorder.add_flushes(rows, flush_index, flushes, readings, times_us[:, 1])
-        # The event loop's timers have a resolution of 1 ms. Even without a delay, this lets it read responses.
-        delay_ms = math.ceil((simulation.start_time_us + end_us - get_system_time_us()) / 1000)
-        await asyncio.sleep(max(0, delay_ms) / 1000)
-        for row, flush, base_us in zip(rows.tolist(), flushes.tolist(), times_us[:, 0].tolist(), strict=True):
-            first, last, lost_status_count, is_online, _ = flush
-            gateway = self._gateways[row]
-            if not is_online:
-                gateway.go_offline()
-                continue
-            if lost_status_count:
-                gateway.report_gap(end_us)
-            body = bodies[first * READING_SIZE : last * READING_SIZE].tobytes()
-            gateway.send_flush(flush_index, body, base_us, start_us, end_us)
-        if recorder is not None:
-            recorder.add_transmission(rows, flush_index, flushes, get_system_time_us())
-
-    def _skip_flush(self, flush_index: int) -> None:
-        interval_us = self._simulation.scenario.flush_interval_us
-        for phase_us, rows, _ in self._slots:
-            for row in rows:
-                self._gateways[row].report_gap(flush_index * interval_us + phase_us)
         if self.recorder is not None:
-            self.recorder.skipped_flush_count += len(self._gateways)
+            self.recorder.add_flushes(flush_index, flushes, readings, times_us[:, 1])
+        return _EncodedFlush(flushes.tolist(), times_us[:, 0].tolist(), bodies)
+
+    async def _send_flush(self, flush_index: int, flush: _EncodedFlush) -> None:
+        interval_us = self._simulation.scenario.flush_interval_us
+        sent_at_us = [0] * len(self._gateways)
+        for phase_us, rows in self._slots:
+            end_us = flush_index * interval_us + phase_us
+            # The event loop's timers have a resolution of 1 ms. Even without a delay, this lets it read responses.
+            delay_ms = math.ceil((self._simulation.start_time_us + end_us - get_system_time_us()) / 1000)
+            await asyncio.sleep(max(0, delay_ms) / 1000)
+            for row in rows:
+                first, last, lost_status_count, is_online, _ = flush.rows[row]
+                gateway = self._gateways[row]
+                if not is_online:
+                    gateway.go_offline()
+                    continue
+                if lost_status_count:
+                    gateway.report_gap(end_us)
+                # A copy, so that one unacknowledged batch does not retain those of all gateways.
+                body = flush.bodies[first * READING_SIZE : last * READING_SIZE].tobytes()
+                sent_at_us[row] = get_system_time_us()
+                gateway.send_flush(flush_index, body, flush.base_us[row], end_us - interval_us, end_us)
+        if self.recorder is not None:
+            self.recorder.add_transmissions(flush_index, sent_at_us)
+
+    def _skip_flushes(self, start_index: int, end_index: int) -> None:
+        interval_us = self._simulation.scenario.flush_interval_us
+        for gateway, phase_us in zip(self._gateways, self._phases_us.tolist(), strict=True):
+            gateway.report_gap((end_index - 1) * interval_us + phase_us)
+        if self.recorder is not None:
+            self.recorder.skipped_flush_count += (end_index - start_index) * len(self._gateways)
 
     async def _drain_gateways(self) -> None:
         for gateway in self._gateways:
