@@ -36,6 +36,8 @@ KEEPALIVE_IDLE_S = 15
 class IngestServer:
     def __init__(self, context: NodeContext, replica: Replica) -> None:
         system = context.system
+        self.ready = asyncio.Event()
+        """Set once the gateway port is listening."""
         self._context = context
         self._replica = replica
         self._shard_client = ShardClient(context)
@@ -74,6 +76,7 @@ class IngestServer:
             if hasattr(socket, "TCP_KEEPIDLE"):
                 listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_IDLE_S)
                 listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2)
+        self.ready.set()
         try:
             await self._grant_credits_forever()
         finally:

@@ -1,0 +1,214 @@
+import asyncio
+
+import numpy as np
+import pytest
+
+from gridtwin.client.gateway import get_system_time_us
+from gridtwin.client.spool import Spool
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.ingest.admission import MAX_PENDING_BYTES
+from gridtwin.model.frame import Evidence
+from gridtwin.protocol.batch import MAX_READING_COUNT, Batch, create_batches
+from gridtwin.protocol.gateway import SensorTable
+from tests.ingest.harness import TIMEOUT_S, wait_until
+from tests.telemetry.support import CLOSED, OPEN, get_wire_index
+
+
+class CountingBacklog:
+    """One reading of p1 per millisecond, four hours ago."""
+
+    def __init__(self, reading_count):
+        self.remaining_reading_count = reading_count
+        self._start_us = get_system_time_us() - 4 * 3600 * 10**6
+
+    def read_batch(self, max_reading_count):
+        count = min(self.remaining_reading_count, max_reading_count, 5000)
+        self.remaining_reading_count -= count
+        numbers = self.remaining_reading_count + np.arange(count)
+        return create_batches(get_wire_index("p1"), self._start_us + 1000 * numbers, numbers)[0] if count else None
+
+
+async def get_connected_index(shard):
+    await wait_until(lambda: shard.entries)
+    return max(range(3), key=lambda index: shard.logs[index].append_count)
+
+
+def has_position(shard, position):
+    breaker = shard.build_view().get_breaker("cb-change")
+    return (breaker["evidence"], breaker["position"]) == (Evidence.FRESH, position)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "cause"),
+    [
+        (("p5", 1.0), "sensor_id='p5'"),
+        (("v", float("nan")), "value=nan"),
+        (("v", 1e300), "float32"),
+        (("v", "closed"), "value='closed'"),
+        (("cb-change", True), "value=True"),
+        (("v", 1.0, 1.8e9), "event_time_us=1800000000.0"),
+        (("v", 1.0, None, 999), "quality=999"),
+    ],
+)
+async def test_an_invalid_reading_raises_and_loses_no_other(shard, arguments, cause):
+    async with shard.create_client() as client:
+        client.report("v", 1.5)
+        with pytest.raises(InvalidInputError, match=cause):
+            client.report(*arguments)
+        await client.drain(TIMEOUT_S)
+    assert shard.read_values("v") == [1.5]
+
+
+@pytest.mark.parametrize("fault", ["stall", "failure", "stop"])
+async def test_the_client_switches_replica(shard, fault):
+    async with shard.create_client() as client:
+        index = await get_connected_index(shard)
+        shard.logs[index].is_stalled = fault == "stall"
+        shard.logs[index].failure = "no peer is reachable" if fault == "failure" else None
+        if fault == "stop":
+            await shard.stop_node(index)
+        client.report("v", 1.5)
+        await wait_until(lambda: shard.read_values("v") == [1.5])
+
+
+async def test_a_refused_batch_is_sent_again(shard):
+    refusals = []
+    async with shard.create_client(on_refused=lambda _, refusal: refusals.append(refusal)) as client:
+        for log in shard.logs:
+            log.extra_pending_bytes = MAX_PENDING_BYTES
+        client.report("v", 1.5)
+        await wait_until(lambda: len(refusals) > 2)
+        for log in shard.logs:
+            log.extra_pending_bytes = 0
+        await client.drain(TIMEOUT_S)
+    assert shard.read_values("v") == [1.5]
+
+
+async def test_readings_survive_an_outage_and_a_restart_of_both_sides(shard):
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        for index in range(3):
+            await shard.stop_node(index)
+        client.report("v", 1.0)
+        await wait_until(lambda: list(shard.spool_directory.glob("*.spool")))
+        client.report("v", 2.0)
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        client.report("v", 3.0)
+        await shard.start_node(1)
+        await client.drain(TIMEOUT_S)
+    assert shard.read_values("v") == [1, 2, 3]
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        await client.drain(TIMEOUT_S)
+    assert shard.read_values("v") == [1, 2, 3]
+
+
+async def test_the_present_state_is_sent_before_the_backlog(shard):
+    acknowledged = []
+    backlog = CountingBacklog(90_000)
+    client = shard.create_client(flush_interval_s=None, backlog=backlog, on_acknowledged=acknowledged.append)
+    now_us = get_system_time_us()
+    client.submit_encoded(create_batches(get_wire_index("v"), now_us, 1.0)[0].body, now_us, now_us, "present")
+    assert backlog.remaining_reading_count == 90_000
+    client.start()
+    await client.drain(TIMEOUT_S)
+    assert acknowledged[0].token == "present"
+    assert shard.read_values("p1") == list(range(90_000))
+
+
+async def test_replay_continues_on_another_replica(shard):
+    backlog = CountingBacklog(90_000)
+    async with shard.create_client(backlog=backlog) as client:
+        await wait_until(lambda: backlog.remaining_reading_count < 90_000)
+        for index in range(3):
+            await shard.stop_node(index)
+        await shard.start_node(0)
+        await client.drain(TIMEOUT_S)
+    assert shard.read_values("p1") == list(range(90_000))
+
+
+async def test_a_large_body_is_split(shard):
+    acknowledged = []
+    client = shard.create_client(flush_interval_s=None, on_acknowledged=acknowledged.append)
+    client.start()
+    now_us = get_system_time_us()
+    body = b"".join(batch.body for batch in create_batches(get_wire_index("v"), [now_us] * 70_000, 1.0))
+    client.submit_encoded(body, now_us, now_us + 10, "token")
+    await client.drain(TIMEOUT_S)
+    parts = sorted(acknowledged, key=lambda batch: batch.reported_from_us)
+    assert [(part.reading_count, part.token) for part in parts] == [(MAX_READING_COUNT, "token"), (4464, "token")]
+    assert parts[0].reported_until_us == parts[1].reported_from_us < parts[1].reported_until_us == now_us + 10
+
+
+async def test_memory_is_bounded_without_a_spool(shard):
+    client = shard.create_client(flush_interval_s=None, max_buffered_bytes=1000)
+    client.submit_encoded(bytes(2000), get_system_time_us(), 0)
+    with pytest.raises(UnavailableError, match="max_buffered_bytes=1000"):
+        client.submit_encoded(b"", get_system_time_us(), 0)
+
+
+async def test_a_gap_voids_on_change_positions_until_they_are_reported_again(shard):
+    async with shard.create_client() as client:
+        client.report("cb-change", "closed")
+        await wait_until(lambda: has_position(shard, CLOSED))
+        client.report_gap(get_system_time_us())
+        await wait_until(lambda: shard.build_view().get_breaker("cb-change")["evidence"] == Evidence.SEQUENCE_GAP)
+        client.report("cb-change", "open")
+        await wait_until(lambda: has_position(shard, OPEN))
+
+
+async def test_an_integrity_report_does_not_hide_a_change_that_is_reported_late(shard):
+    async with shard.create_client() as client:
+        client.report("cb-change", "closed")
+        await asyncio.sleep(0.01)
+        change_time_us = get_system_time_us()
+        client.disconnect()
+        client.start()
+        await wait_until(lambda: (shard.read_readings("cb-change")["event_time_us"] > change_time_us).any())
+        client.report("cb-change", "open", change_time_us)
+        await client.drain(TIMEOUT_S)
+        await wait_until(lambda: has_position(shard, OPEN))
+
+
+async def test_an_old_position_is_never_repeated_as_current(shard):
+    async with shard.create_client() as client:
+        client.report("cb-change", "closed", get_system_time_us() - 3600 * 10**6)
+        await client.drain(TIMEOUT_S)
+        client.disconnect()
+        client.start()
+        await client.wait_until_connected()
+        await client.drain(TIMEOUT_S)
+    assert len(shard.read_values("cb-change")) == 1
+    assert not has_position(shard, CLOSED)
+
+
+async def test_a_spool_of_another_model_is_not_sent(shard):
+    spool = Spool(shard.spool_directory, "gw-a")
+    spool.save_sensors(SensorTable(["another"], [], []))
+    spool.close()
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        with pytest.raises(InvalidInputError, match="another model"):
+            await client.wait_until_connected()
+
+
+def test_a_spool_has_one_user_and_one_gateway(tmp_path):
+    spool = Spool(tmp_path, "gw-a")
+    with pytest.raises(InvalidInputError, match="in use"):
+        Spool(tmp_path, "gw-a")
+    spool.close()
+    with pytest.raises(InvalidInputError, match="gateway_id='gw-a'"):
+        Spool(tmp_path, "gw-b")
+
+
+def test_a_damaged_spool_yields_its_intact_batches_and_is_kept(tmp_path):
+    spool = Spool(tmp_path, "gw-a")
+    locations = spool.write_batches([Batch(bytes([number]) * 20, number) for number in (1, 2, 3, 4)])
+    spool.close()
+    (path,) = tmp_path.glob("*.spool")
+    data = bytearray(path.read_bytes()[:-5])
+    data[locations[1].offset + 30] ^= 1
+    path.write_bytes(data)
+    spool = Spool(tmp_path, "gw-a")
+    assert [batch and batch.base_time_us for batch in map(spool.read_batch, spool.recovered)] == [1, None, 3]
+    for location in spool.recovered:
+        spool.release_batch(location)
+    spool.close()
+    assert (len(list(tmp_path.glob("*.spool"))), len(list(tmp_path.glob("*.corrupt")))) == (0, 1)
