@@ -17,10 +17,12 @@ async def run_node(context: NodeContext) -> None:
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
 
     async def run_application(replica: Replica) -> None:
+        frame_service, ingest_server = FrameService(context, replica), IngestServer(context, replica)
         async with asyncio.TaskGroup() as group:
-            group.create_task(FrameService(context, replica).run())
-            group.create_task(IngestServer(context, replica).run())
-            await asyncio.sleep(0)
+            group.create_task(frame_service.run())
+            group.create_task(ingest_server.run())
+            await frame_service.ready.wait()
+            await ingest_server.ready.wait()
             context.set_ready()
 
     await LogService(context, run_application).run()
