@@ -1,5 +1,7 @@
 """Whole-file input and output whose failures are reported as InvalidInputError."""
 
+import codecs
+import io
 import os
 from collections.abc import Iterable
 from pathlib import Path
@@ -20,6 +22,12 @@ def read_file(path: Path) -> bytes:
     if max(size, len(content)) > MAX_FILE_BYTES:
         raise InvalidInputError(f"{path} is larger than the limit of {MAX_FILE_BYTES} bytes")
     return content
+
+
+def decode_text(content: bytes) -> str:
+    """Decode UTF-8, or UTF-16 with a byte order mark, with universal newlines. Invalid bytes become U+FFFD."""
+    encoding = "utf-16" if content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) else "utf-8-sig"
+    return io.TextIOWrapper(io.BytesIO(content), encoding, errors="replace").read()
 
 
 def write_file(path: Path, chunks: Iterable[bytes | memoryview]) -> None:

@@ -22,6 +22,7 @@ class Buses:
     name: TextArray
     substation_index: IndexArray
     base_kv: FloatArray
+    """0 where the model file does not state it."""
     shunt_conductance_pu: FloatArray
     shunt_susceptance_pu: FloatArray
     load_p_mw: FloatArray
@@ -31,7 +32,7 @@ class Buses:
     """True where no load, generator or source is connected."""
     is_slack: BoolArray
     voltage_pu: FloatArray
-    """The voltage stored in the model file. The estimator never uses it."""
+    """The voltage stored in the model file, or 0 without one. The estimator never uses it."""
     angle_deg: FloatArray
     """The angle stored in the model file. The estimator uses it only as the reference at a slack bus."""
     min_voltage_pu: FloatArray

@@ -12,6 +12,8 @@ from gridtwin.arrays import BoolArray, IndexArray, TextArray
 if TYPE_CHECKING:
     from _typeshed import DataclassInstance
 
+MAX_NAME_LENGTH = 100
+
 Table = TypeVar("Table", bound="DataclassInstance")
 
 
@@ -28,6 +30,11 @@ def concatenate_tables(tables: Sequence[Table]) -> Table:
 
 def encode_text(values: Iterable[str]) -> TextArray:
     return np.array([value.encode(errors="replace") for value in values], dtype=np.bytes_)
+
+
+def encode_names(names: Iterable[str]) -> TextArray:
+    """Encode display names, truncated because the longest one sets the width of every row."""
+    return encode_text(name[:MAX_NAME_LENGTH] for name in names)
 
 
 def join_text(*parts: bytes | NDArray[Any]) -> TextArray:

@@ -12,7 +12,7 @@ from gridtwin.model.grid import BranchKind, Grid
 from gridtwin.model.sensors import FIRST_BRANCH_KIND, SensorKind, Sensors, Side
 
 MAX_TEXT_BYTES = 256
-"""The limit for an ID or a name. Text columns have a fixed width, so one long value would widen every row."""
+"""The limit for a CSV cell. Text columns have a fixed width, so one long ID would widen every row."""
 MAX_MAGNITUDE = 1e12
 SIGMA_RANGE = (1e-12, 1e15)
 """Frames hold variances in float32."""

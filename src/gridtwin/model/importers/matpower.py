@@ -9,7 +9,7 @@ from gridtwin.errors import InvalidInputError
 from gridtwin.model.grid import Branches, BranchKind, Buses, Generators, Grid
 from gridtwin.model.importers.matlab import CaseFile, parse_case_file
 from gridtwin.model.layout import derive_substations
-from gridtwin.model.tables import concatenate_tables, encode_text, find_rows, join_text
+from gridtwin.model.tables import concatenate_tables, encode_names, find_rows, join_text
 from gridtwin.model.validation import require_rows, require_unique
 
 
@@ -20,8 +20,8 @@ class BusType(IntEnum):
     ISOLATED = 4
 
 
-def parse_matpower(content: bytes) -> Grid:
-    case = parse_case_file(content)
+def parse_matpower(text: str) -> Grid:
+    case = parse_case_file(text)
     base_mva = case.get_matrix("baseMVA", 1)
     if base_mva.size != 1 or not base_mva.item() > 0:
         raise InvalidInputError(f"mpc.baseMVA={base_mva.ravel()[:3].tolist()}; expected one positive number")
@@ -36,8 +36,7 @@ def parse_matpower(content: bytes) -> Grid:
     branches = _convert_branches(case.get_matrix("branch", 11), bus_id, base_kv, bus_type != BusType.ISOLATED)
     generators = _convert_generators(case, bus_id, bus_type)
     has_generator = np.bincount(generators.bus_index[generators.is_in_service], minlength=len(bus)) > 0
-    names = case.texts.get("bus_name", [])
-    bus_name = encode_text(names) if len(names) == len(bus) else join_text(b"Bus ", bus_id)
+    bus_name = encode_names(case.bus_names) if len(case.bus_names) == len(bus) else join_text(b"Bus ", bus_id)
     substation_index, substations = derive_substations(bus_name, branches)
     buses = Buses(
         id=bus_id,

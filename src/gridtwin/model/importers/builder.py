@@ -1,0 +1,150 @@
+"""Accumulation of a `Grid` from the element tables of a JSON model, per unit on 1 MVA."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int64Array
+from gridtwin.model.grid import Branches, BranchKind, Buses, Generators, Grid
+from gridtwin.model.layout import derive_substations
+from gridtwin.model.tables import concatenate_tables, encode_names
+
+_Column = NDArray[Any] | complex
+"""One value for each row, or one for all."""
+
+_UNLIMITED_MW = 1e9
+
+
+class GridBuilder:
+    def __init__(self, bus_id: Int64Array, names: Sequence[str], base_kv: FloatArray) -> None:
+        """`bus_id` includes the star points of three-winding transformers."""
+        count = len(bus_id)
+        self.buses = Buses(
+            id=bus_id,
+            name=encode_names(names),
+            substation_index=np.zeros(count, np.int32),
+            base_kv=base_kv,
+            shunt_conductance_pu=np.zeros(count),
+            shunt_susceptance_pu=np.zeros(count),
+            load_p_mw=np.zeros(count),
+            load_q_mvar=np.zeros(count),
+            is_zero_injection=np.ones(count, np.bool_),
+            is_slack=np.zeros(count, np.bool_),
+            voltage_pu=np.zeros(count),
+            angle_deg=np.zeros(count),
+            min_voltage_pu=np.full(count, 0.9),
+            max_voltage_pu=np.full(count, 1.1),
+        )
+        self._branches: list[Branches] = []
+        self._generators: list[Generators] = []
+
+    def add_branches(
+        self,
+        kind: BranchKind | NDArray[Any],
+        branch_id: Int64Array,
+        names: Sequence[str],
+        ends: Sequence[IndexArray],
+        is_closed: Sequence[BoolArray],
+        *,
+        impedance: _Column = 0,
+        shunts: tuple[_Column, _Column] = (0, 0),
+        ratio: _Column = 1,
+        shift_deg: _Column = 0,
+        rating_mva: _Column = np.nan,
+    ) -> None:
+        """Add pi-model branches. One without impedance, shunts or ratio becomes a coupler."""
+
+        def expand_column(values: Any) -> FloatArray:
+            return np.full(len(branch_id), values, np.float64)
+
+        is_coupler = (impedance == 0) & (shunts[0] == 0) & (shunts[1] == 0) & (ratio == 1) & (shift_deg == 0)
+        rating = expand_column(rating_mva)
+        self._branches.append(
+            Branches(
+                id=branch_id,
+                name=encode_names(names),
+                kind=np.full(len(branch_id), np.where(is_coupler, BranchKind.COUPLER, kind), np.uint8),
+                from_bus_index=ends[0],
+                to_bus_index=ends[1],
+                resistance_pu=expand_column(np.real(impedance)),
+                reactance_pu=expand_column(np.imag(impedance)),
+                from_conductance_pu=expand_column(np.real(shunts[0])),
+                from_susceptance_pu=expand_column(np.imag(shunts[0])),
+                to_conductance_pu=expand_column(np.real(shunts[1])),
+                to_susceptance_pu=expand_column(np.imag(shunts[1])),
+                ratio=expand_column(ratio),
+                shift_deg=expand_column(shift_deg),
+                rating_mva=np.where((rating == 0) | (rating >= _UNLIMITED_MW), np.nan, rating),
+                is_from_closed=is_closed[0],
+                is_to_closed=is_closed[1],
+            )
+        )
+
+    def add_shunts(self, bus: IndexArray, is_in_service: BoolArray, admittance: ComplexArray) -> None:
+        np.add.at(self.buses.shunt_conductance_pu, bus[is_in_service], admittance.real[is_in_service])
+        np.add.at(self.buses.shunt_susceptance_pu, bus[is_in_service], admittance.imag[is_in_service])
+
+    def add_loads(self, bus: IndexArray, is_in_service: BoolArray, power_mva: NDArray[Any]) -> None:
+        np.add.at(self.buses.load_p_mw, bus[is_in_service], power_mva.real[is_in_service])
+        np.add.at(self.buses.load_q_mvar, bus[is_in_service], power_mva.imag[is_in_service])
+        self.buses.is_zero_injection[bus[is_in_service]] = False
+
+    def add_generators(
+        self,
+        bus: IndexArray,
+        is_in_service: BoolArray,
+        power_mva: NDArray[Any],
+        setpoint_pu: _Column = np.nan,
+        max_p_mw: _Column = np.nan,
+    ) -> None:
+        """Add generators. The capacity of one without `max_p_mw` is its output."""
+        count, p_mw = len(bus), power_mva.real.astype(np.float64)
+        self._generators.append(
+            Generators(
+                id=np.arange(count) + 1 + sum(map(len, self._generators)),
+                bus_index=bus,
+                p_mw=p_mw,
+                q_mvar=power_mva.imag.astype(np.float64),
+                min_p_mw=np.minimum(p_mw, 0),
+                max_p_mw=np.where(np.isnan(max_p_mw), np.maximum(p_mw, 0), max_p_mw),
+                min_q_mvar=np.full(count, -_UNLIMITED_MW),
+                max_q_mvar=np.full(count, _UNLIMITED_MW),
+                voltage_setpoint_pu=np.full(count, setpoint_pu, np.float64),
+                is_in_service=is_in_service,
+            )
+        )
+        self.buses.is_zero_injection[bus[is_in_service]] = False
+
+    def add_sources(
+        self, bus: IndexArray, is_in_service: BoolArray, voltage_pu: FloatArray, angle_deg: FloatArray
+    ) -> None:
+        """Add connections to an external grid, whose buses are slack buses."""
+        self.add_generators(bus, is_in_service, np.zeros(len(bus)), voltage_pu, _UNLIMITED_MW)
+        self.buses.is_slack[bus[is_in_service]] = True
+        self.buses.angle_deg[bus[is_in_service]] = angle_deg[is_in_service]
+
+    def build_grid(self, bus_position_km: FloatArray | None = None) -> Grid:
+        branches = concatenate_tables(self._branches)
+        substation_index, substations = derive_substations(self.buses.name, branches, bus_position_km)
+        buses = replace(self.buses, substation_index=substation_index)
+        return Grid(1.0, buses, branches, concatenate_tables(self._generators), substations)
+
+
+def convert_to_star(between: Sequence[NDArray[Any]]) -> list[NDArray[Any]]:
+    """Convert values between windings 1-2, 1-3 and 2-3, on a common base, to those of each winding."""
+    half_sum = (between[0] + between[1] + between[2]) / 2
+    return [half_sum - opposite for opposite in reversed(between)]
+
+
+def complete_complex(magnitude: FloatArray, real: FloatArray) -> ComplexArray:
+    """Return the number with this magnitude and real part. Its imaginary part has the sign of `magnitude`."""
+    return np.asarray(real + 1j * np.sign(magnitude) * np.sqrt(np.maximum(magnitude**2 - real**2, 0)))
+
+
+def avoid_zero_impedance(impedance: ComplexArray, windings: Sequence[NDArray[Any]]) -> ComplexArray:
+    """Raise a star-equivalent impedance that cancels to 0 to a millionth of the largest of `windings`."""
+    minimum = 1e-6 * np.abs(windings).max(axis=0)
+    return np.where(np.abs(impedance) < minimum, 1j * minimum, impedance)

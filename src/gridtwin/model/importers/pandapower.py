@@ -1,0 +1,292 @@
+"""Conversion of a pandapower JSON network (format 2.0 or later) to a `Model`.
+
+The file is read as data. pandapower's own loader imports the modules that the file names, so it is never used.
+"""
+
+import json
+from typing import Any
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array
+from gridtwin.errors import InvalidInputError
+from gridtwin.model.grid import BranchKind, Grid
+from gridtwin.model.importers.builder import GridBuilder
+from gridtwin.model.importers.measurements import MeasurementBuilder, Model
+from gridtwin.model.importers.pandapower_transformers import (
+    WINDINGS,
+    Terminals,
+    add_three_winding_transformers,
+    add_transformers,
+    merge_characteristics,
+)
+from gridtwin.model.importers.records import MAX_FIELD_COUNT, Records, compute_id_stride, create_records
+from gridtwin.model.sensors import SensorKind
+from gridtwin.model.tables import find_rows, join_text
+
+_ID_BLOCKS = {"line": 0, "trafo": 1, "trafo3w": 2, "impedance": 5, "switch": 6}
+"""A branch's ID is its index plus this many strides. A three-winding transformer takes one block for each winding."""
+_SIDES = {"line": ("from", "to"), "trafo": ("hv", "lv"), "trafo3w": WINDINGS, "impedance": ("from", "to")}
+_SWITCH_TYPES = {"line": "l", "trafo": "t", "trafo3w": "t3"}
+_SWITCH_IMPEDANCE_PHASOR = (2 + 1j) / 5**0.5
+"""pandapower's default ratio of resistance to reactance for a switch is 2."""
+_LOAD_TABLES = ("load", "storage", "motor", "asymmetric_load", "ward", "xward")
+_CONVERTER_TABLES = ("svc", "ssc", "vsc", "vsc_stacked", "vsc_bipolar", "b2b_vsc", "bi_vsc")
+_GENERATOR_TABLES = ("sgen", "asymmetric_sgen", "gen", "ext_grid")
+_BUS_KINDS = {
+    "v": SensorKind.VOLTAGE_PU,
+    "va": SensorKind.ANGLE_DEG,
+    "p": SensorKind.P_INJECTION_MW,
+    "q": SensorKind.Q_INJECTION_MVAR,
+}
+_BRANCH_KINDS = {"p": SensorKind.P_FLOW_MW, "q": SensorKind.Q_FLOW_MVAR, "i": SensorKind.CURRENT_KA}
+
+
+class _Network(dict[str, Records]):
+    """The tables of a network, each decoded on first use."""
+
+    def __init__(self, members: dict[str, Any]) -> None:
+        self._members = members
+        self.stride = compute_id_stride(self["bus"], *(self[name] for name in _ID_BLOCKS))
+
+    def __missing__(self, name: str) -> Records:
+        table = self._members.get(name, {"_object": {"columns": [], "index": [], "data": []}})
+        try:
+            content = json.loads(table["_object"]) if isinstance(table["_object"], str) else table["_object"]
+            fields, index, rows = content["columns"], content["index"], content["data"]
+            if len(rows) != len(index) or len(fields) > MAX_FIELD_COUNT or not isinstance(index, list):
+                raise ValueError(f"index and data differ in length, or there are over {MAX_FIELD_COUNT} columns")
+            columns = dict(zip(fields, zip(*rows, strict=True), strict=True)) if rows else {}
+        except (KeyError, TypeError, ValueError, RecursionError) as error:
+            raise InvalidInputError(f"table {name} is not a DataFrame in the split orientation: {error}") from error
+        self[name] = create_records(name, index, columns)
+        return self[name]
+
+    def locate_buses(self, name: str, field: str = "bus") -> tuple[IndexArray, BoolArray]:
+        """Return each element's bus index, and whether both the element and the bus are in service."""
+        bus = self[name].find_references(field, "bus", self["bus"].id)
+        return bus, self[name].get_flags("in_service", True) & self["bus"].get_flags("in_service", True)[bus]
+
+    def locate_ends(self, name: str) -> tuple[list[IndexArray], list[BoolArray]]:
+        """Return, for each side of a branch table, the bus index and whether the end is connected."""
+        buses, is_connected = zip(*(self.locate_buses(name, f"{side}_bus") for side in _SIDES[name]), strict=True)
+        switches = self["switch"]
+        opened = switches.select((switches.get_texts("et") == _SWITCH_TYPES.get(name)) & ~switches.get_flags("closed"))
+        element = opened.find_references("element", name, self[name].id)
+        is_at_side = np.array(buses)[:, element] == opened.find_references("bus", "bus", self["bus"].id)
+        opened.require(is_at_side.any(axis=0), "bus", f"a bus of the {name}")
+        for is_side_connected, is_switch_here in zip(is_connected, is_at_side, strict=True):
+            is_side_connected[element[is_switch_here]] = False
+        return list(buses), list(is_connected)
+
+    def get_branch_ids(self, name: str, winding: int = 0) -> Int64Array:
+        return self[name].id + (_ID_BLOCKS[name] + winding) * self.stride
+
+
+def parse_pandapower(document: dict[str, Any]) -> Model:
+    members = document.get("_object", document)
+    if not isinstance(members, dict):
+        raise InvalidInputError("_object is not an object; expected the output of to_json of pandapower 2.0 or later")
+    network = _Network(members)
+    buses, three_winding = network["bus"], network["trafo3w"]
+    network["tcsc"].require(
+        ~network["tcsc"].get_flags("in_service", True), "in_service", "false; a TCSC cannot be modelled"
+    )
+    bus_row = np.concatenate([np.arange(len(buses)), network.locate_buses("trafo3w", "hv_bus")[0]])
+    builder = GridBuilder(
+        np.concatenate([buses.id, network.get_branch_ids("trafo3w")]),
+        [*buses.get_names(), *(f"{name} star point" for name in three_winding.get_names())],
+        buses.get_positive_numbers("vn_kv")[bus_row],
+    )
+    builder.buses.min_voltage_pu[:] = buses.get_numbers("min_vm_pu", 0.9)[bus_row]
+    builder.buses.max_voltage_pu[:] = buses.get_numbers("max_vm_pu", 1.1)[bus_row]
+    frequency = members.get("f_hz", 50)
+    frequency = frequency.get("_object") if isinstance(frequency, dict) else frequency
+    _add_lines(builder, network, create_records("network", [0], {"f_hz": [frequency]}).get_positive_numbers("f_hz")[0])
+    _add_transformers(builder, network)
+    _add_impedances_and_switches(builder, network)
+    _add_appliances(builder, network)
+    position = _get_positions(buses)
+    grid = builder.build_grid(None if position is None else position[bus_row])
+    return _convert_measurements(grid, network)
+
+
+def _get_positions(buses: Records) -> FloatArray | None:
+    """Return positions in km from GeoJSON points in degrees or metres, or None unless every bus has one."""
+    try:
+        points = np.array([json.loads(point)["coordinates"][:2] for point in buses.get_objects("geo")], np.float64)
+    except (KeyError, TypeError, ValueError, OverflowError, RecursionError):
+        return None
+    if points.shape != (len(buses), 2) or not (np.abs(points) < 1e9).all() or np.ptp(points, axis=0).max() == 0:
+        return None
+    is_geographic = (np.abs(points) <= (180, 90)).all()
+    scale = 111.2 * np.array([np.cos(np.deg2rad(points[:, 1].mean())), 1]) if is_geographic else 1e-3
+    return np.asarray(((points - points.min(axis=0)) * scale).round(4))
+
+
+def _add_lines(builder: GridBuilder, network: _Network, frequency_hz: float) -> None:
+    rows, (ends, is_closed) = network["line"], network.locate_ends("line")
+    base_kv, length_km = builder.buses.base_kv[ends[0]], rows.get_numbers("length_km")
+    parallel = rows.get_positive_numbers("parallel", 1)
+    rows.require(length_km >= 0, "length_km", "a non-negative number")
+    ohm_per_km = rows.get_complex_numbers("r_ohm_per_km", "x_ohm_per_km")
+    siemens_per_km = (
+        rows.get_numbers("g_us_per_km", 0) / 1e6 + 2j * np.pi * frequency_hz * rows.get_numbers("c_nf_per_km") / 1e9
+    )
+    shunt = siemens_per_km * length_km * parallel * base_kv**2 / 2
+    builder.add_branches(
+        BranchKind.LINE,
+        rows.id,
+        rows.get_names(),
+        ends,
+        is_closed,
+        impedance=ohm_per_km * length_km / parallel / base_kv**2,
+        shunts=(shunt, shunt),
+        rating_mva=3**0.5 * base_kv * rows.get_numbers("max_i_ka", np.nan) * parallel * rows.get_numbers("df", 1),
+    )
+
+
+def _add_transformers(builder: GridBuilder, network: _Network) -> None:
+    characteristics, rows = network["trafo_characteristic_table"], network["trafo"]
+    terminals = Terminals(network.get_branch_ids("trafo"), rows.get_names(), *network.locate_ends("trafo"))
+    add_transformers(builder, rows, characteristics, terminals)
+    rows = network["trafo3w"]
+    star, is_star_closed = np.arange(len(rows), dtype=np.int32) + len(network["bus"]), np.ones(len(rows), np.bool_)
+    windings = [
+        Terminals(
+            network.get_branch_ids("trafo3w", index),
+            [f"{name} {WINDINGS[index]}" for name in rows.get_names()],
+            [star, bus] if index else [bus, star],
+            [is_star_closed, is_closed] if index else [is_closed, is_star_closed],
+        )
+        for index, (bus, is_closed) in enumerate(zip(*network.locate_ends("trafo3w"), strict=True))
+    ]
+    add_three_winding_transformers(builder, rows, characteristics, windings)
+
+
+def _add_impedances_and_switches(builder: GridBuilder, network: _Network) -> None:
+    rows, (ends, is_closed) = network["impedance"], network.locate_ends("impedance")
+    for forward, reverse in (("rft_pu", "rtf_pu"), ("xft_pu", "xtf_pu")):
+        is_symmetric = np.isclose(rows.get_numbers(forward), rows.get_numbers(reverse), rtol=1e-9, atol=0)
+        rows.require(is_symmetric, reverse, f"the value of {forward}; an asymmetric impedance cannot be modelled")
+    base_mva = rows.get_positive_numbers("sn_mva")
+    shunts = [rows.get_complex_numbers(f"g{end}_pu", f"b{end}_pu", 0) * base_mva for end in "ft"]
+    is_line = builder.buses.base_kv[ends[0]] == builder.buses.base_kv[ends[1]]
+    builder.add_branches(
+        np.where(is_line, BranchKind.LINE, BranchKind.TRANSFORMER),
+        network.get_branch_ids("impedance"),
+        rows.get_names(),
+        ends,
+        is_closed,
+        impedance=rows.get_complex_numbers("rft_pu", "xft_pu") / base_mva,
+        shunts=(shunts[0], shunts[1]),
+    )
+    switches, buses = network["switch"], network["bus"]
+    element_type = switches.get_texts("et")
+    switches.require(np.isin(element_type, ("b", *_SWITCH_TYPES.values())), "et", "b, l, t or t3")
+    rows = switches.select(element_type == "b")
+    ends = [rows.find_references(field, "bus", buses.id) for field in ("bus", "element")]
+    base_kv = builder.buses.base_kv[ends[0]]
+    builder.add_branches(
+        BranchKind.LINE,
+        network.get_branch_ids("switch")[element_type == "b"],
+        rows.get_names(),
+        ends,
+        [rows.get_flags("closed") & buses.get_flags("in_service", True)[bus] for bus in ends],
+        impedance=rows.get_numbers("z_ohm", 0) * _SWITCH_IMPEDANCE_PHASOR / base_kv**2,
+        rating_mva=3**0.5 * base_kv * rows.get_numbers("in_ka", np.nan),
+    )
+
+
+def _get_scheduled_power(rows: Records) -> Any:
+    """Return the scheduled power in MVA, in the element's own reference direction."""
+    if rows.name == "motor":
+        p_mw = rows.get_numbers("pn_mech_mw", 0) * rows.get_numbers("loading_percent", 100)
+        p_mw /= rows.get_positive_numbers("efficiency_percent", 100)
+        power = p_mw * (1 + 1j * np.tan(np.arccos(np.minimum(rows.get_positive_numbers("cos_phi", 1), 1))))
+    else:
+        # The constant-impedance part of a ward is a shunt; that of an extended ward is part of its injection.
+        parts = {"ward": ["s"], "xward": ["s", "z"]}.get(rows.name, ["_a", "_b", "_c"] if "asym" in rows.name else [""])
+        power = np.sum([rows.get_complex_numbers(f"p{part}_mw", f"q{part}_mvar", 0) for part in parts], axis=0)
+    return power * rows.get_numbers("scaling", 1)
+
+
+def _add_appliances(builder: GridBuilder, network: _Network) -> None:
+    for name in (*_LOAD_TABLES, *_CONVERTER_TABLES):
+        builder.add_loads(*network.locate_buses(name), _get_scheduled_power(network[name]))
+    for name in ("sgen", "asymmetric_sgen"):
+        builder.add_generators(*network.locate_buses(name), _get_scheduled_power(network[name]))
+    rows, (bus, is_in_service) = network["gen"], network.locate_buses("gen")
+    setpoint, max_p_mw = rows.get_positive_numbers("vm_pu", 1), rows.get_numbers("max_p_mw", np.nan)
+    builder.add_generators(bus, is_in_service, _get_scheduled_power(rows), setpoint, max_p_mw)
+    builder.buses.is_slack[bus[is_in_service & rows.get_flags("slack", False)]] = True
+    rows = network["ext_grid"]
+    builder.add_sources(
+        *network.locate_buses("ext_grid"), rows.get_positive_numbers("vm_pu", 1), rows.get_numbers("va_degree", 0)
+    )
+    rows = network["dcline"]
+    sent_mw = rows.get_numbers("p_mw", 0)
+    loss_mw = np.abs(sent_mw) * rows.get_numbers("loss_percent", 0) / 100 + rows.get_numbers("loss_mw", 0)
+    for side, p_mw in (("from", -sent_mw - loss_mw * (sent_mw < 0)), ("to", sent_mw - loss_mw * (sent_mw >= 0))):
+        builder.add_generators(
+            *network.locate_buses("dcline", f"{side}_bus"), p_mw, rows.get_positive_numbers(f"vm_{side}_pu", 1), 0
+        )
+
+    rows = network["ward"]
+    builder.add_shunts(*network.locate_buses("ward"), rows.get_complex_numbers("pz_mw", "qz_mvar", 0).conj())
+    rows = merge_characteristics(
+        network["shunt"], network["shunt_characteristic_table"], "step_dependency_table", "step"
+    )
+    bus, is_in_service = network.locate_buses("shunt")
+    base_kv = builder.buses.base_kv[bus]
+    scale = (base_kv / rows.get_positive_numbers("vn_kv", base_kv)) ** 2
+    scale *= np.where(rows.get_flags("step_dependency_table", False), 1, rows.get_numbers("step", 1))
+    builder.add_shunts(bus, is_in_service, rows.get_complex_numbers("p_mw", "q_mvar", 0).conj() * scale)
+
+
+def _convert_measurements(grid: Grid, network: _Network) -> Model:
+    table, builder = network["measurement"], MeasurementBuilder(grid.buses.id)
+    element_type, quantity = table.get_texts("element_type"), table.get_texts("measurement_type")
+    appliance_tables = (*_LOAD_TABLES, *_GENERATOR_TABLES)
+    for name in (*appliance_tables, *_CONVERTER_TABLES):
+        builder.add_appliances(*network.locate_buses(name))
+    for field in ("from_bus", "to_bus"):
+        builder.add_appliances(*network.locate_buses("dcline", field))
+    supported: dict[str, dict[str, SensorKind]] = {"bus": _BUS_KINDS, **dict.fromkeys(_SIDES, _BRANCH_KINDS)}
+    supported |= {name: {part: _BUS_KINDS[part] for part in "pq"} for name in appliance_tables if name != "ward"}
+    table.require(np.isin(element_type, list(supported)), "element_type", f"one of {', '.join(supported)}")
+    for name, kinds in supported.items():
+        is_on_table = element_type == name
+        table.require(
+            ~is_on_table | np.isin(quantity, list(kinds)), "measurement_type", f"one of {', '.join(kinds)} on a {name}"
+        )
+        for measurement_type, kind in kinds.items():
+            rows = table.select(is_on_table & (quantity == measurement_type))
+            element = rows.find_references("element", name, network[name].id)
+            value, sigma = rows.get_numbers("value", np.nan), rows.get_positive_numbers("std_dev")
+            # pandapower counts consumption as positive at buses and loads.
+            is_consumption = measurement_type in ("p", "q") and (name == "bus" or name in _LOAD_TABLES)
+            value = 0.0 - value if is_consumption else value
+            if name == "bus":
+                builder.add_measurements(join_text(rows.id), kind, element, value, sigma)
+            elif name in _SIDES:
+                branch, side = _locate_measured_ends(grid, network, name, rows, element)
+                builder.add_measurements(join_text(rows.id), kind, branch, value, sigma, side)
+            else:
+                builder.add_appliance_measurements(kind, *network.locate_buses(name), element, value, sigma)
+    return builder.build_model(grid)
+
+
+def _locate_measured_ends(
+    grid: Grid, network: _Network, name: str, rows: Records, element: IndexArray
+) -> tuple[IndexArray, BoolArray]:
+    """Return each measurement's branch index and whether it is at the to end. Its side is a name or a bus index."""
+    text = rows.get_texts("side")
+    is_at_side = []
+    for side in _SIDES[name]:
+        bus_text = network[name].get_numbers(f"{side}_bus")[element].astype(np.int64).astype(str).astype(object)
+        is_at_side.append((text == side) | (text == bus_text) | (text == bus_text + ".0"))
+    rows.require(np.any(is_at_side, axis=0), "side", f"{', '.join(_SIDES[name])} or the index of a bus of the {name}")
+    side_index = np.argmax(is_at_side, axis=0)
+    branch_id = network.get_branch_ids(name)[element] + (name == "trafo3w") * side_index * network.stride
+    return find_rows(grid.branches.id, branch_id)[0], side_index > 0
