@@ -65,6 +65,24 @@ def restart_cluster(
     typer.echo("Restarted")
 
 
+def print_targets(config_path: ConfigArgument) -> None:
+    """Print the nodes' monitoring addresses in Prometheus's file-based service discovery format."""
+    import json
+
+    from gridtwin.runtime.config_file import load_config
+    from gridtwin.runtime.security import requires_tls
+
+    config = load_config(config_path)
+    groups = []
+    for node in config.nodes:
+        scheme = "https" if requires_tls(config.tls, node.monitoring_address) else "http"
+        labels = {"instance": node.name, "role": node.role, "__scheme__": scheme}
+        if node.shard is not None:
+            labels["shard"] = str(node.shard)
+        groups.append({"targets": [str(node.monitoring_address)], "labels": labels})
+    typer.echo(json.dumps(groups, indent=2))
+
+
 def compile_all_kernels() -> None:
     """Compile the numerical kernels now instead of at the first start, such as when building a machine image."""
     from gridtwin.cluster.kernels import compile_kernels
@@ -81,5 +99,6 @@ def register(app: typer.Typer) -> None:
     group.command("restart")(restart_cluster)
     group.command("down")(stop_cluster)
     group.command("certify")(create_certificates)
+    group.command("targets")(print_targets)
     group.command("compile")(compile_all_kernels)
     app.add_typer(group, name="cluster")

@@ -12,7 +12,7 @@ from gridtwin.runtime.context import NodeContext
 LOOP_PROBE_INTERVAL_S = 0.25
 REVOCATION_CHECK_TIMEOUT_S = 0.5
 
-NODE_READY = Gauge("gridtwin_node_ready", "1 once the node's role has started serving.", ["node", "role"])
+NODE_READY = Gauge("gridtwin_node_ready", "1 once the node's role has started serving.")
 EVENT_LOOP_DELAY = Histogram(
     "gridtwin_event_loop_delay_seconds",
     "How late a timer fires, which is the time that any request waits for the event loop.",
@@ -22,7 +22,7 @@ EVENT_LOOP_DELAY = Histogram(
 
 async def serve_monitoring(context: NodeContext) -> None:
     """Serve until cancelled."""
-    NODE_READY.labels(context.node.name, context.node.role).set_function(context.ready.is_set)
+    NODE_READY.set_function(context.ready.is_set)
 
     async def get_health(request: web.Request) -> web.Response:
         return web.Response(text="alive\n")
