@@ -1,1 +1,1 @@
-"""The HTTP and WebSocket service."""
+"""The HTTP and WebSocket service for operators, and the console that it serves."""

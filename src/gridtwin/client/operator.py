@@ -1,20 +1,17 @@
 """The Python client for people and their tools."""
 
 from collections.abc import Sequence
-from typing import Any, TypeVar
-
-import msgspec
+from typing import Any
 
 from gridtwin.client.operator_subscription import Subscription
-from gridtwin.client.operator_transport import OperatorTransport, Parameters
+from gridtwin.client.operator_telemetry import TelemetryClient
+from gridtwin.client.operator_transport import Parameters
 from gridtwin.client.operator_update import CurrencyClaim, EncodedKeyframe, Update, read_monotonic_clock_s
 from gridtwin.protocol import operator as wire
 from gridtwin.protocol.subscription import STALE_AFTER_S, decode_update
 
-Result = TypeVar("Result")
 
-
-class OperatorClient(OperatorTransport):
+class OperatorClient(TelemetryClient):
     """Reads versions from whichever API node answers, and never returns a lower one as the latest.
 
     async with OperatorClient("clients/viewer.toml") as client, client.subscribe(areas=[0, 1]) as updates:
@@ -62,9 +59,9 @@ class OperatorClient(OperatorTransport):
         return state
 
     async def export_state(
-        self, export_format: wire.ExportFormat, areas: Sequence[int] | None = None, *, version: int | None = None
+        self, export_format: str, areas: Sequence[int] | None = None, *, version: int | None = None
     ) -> bytes:
-        """Return the latest or a stored version as the content of a file."""
+        """Return the latest or a stored version as a file in the format json, arrow, csv, parquet or matpower."""
         response = await self.request("GET", "/v1/state", {"format": export_format, "areas": areas, "version": version})
         self._record_version(int(response.headers["Gridtwin-Version"]))
         return response.body
@@ -91,9 +88,6 @@ class OperatorClient(OperatorTransport):
     async def list_audit_records(self, limit: int = 100) -> list[wire.AuditRecord]:
         """Requires the administrator role."""
         return await self.get_typed("/v1/audit", {"limit": limit}, list[wire.AuditRecord])
-
-    async def get_typed(self, path: str, parameters: Parameters, result_type: type[Result]) -> Result:
-        return msgspec.json.decode((await self.request("GET", path, parameters)).body, type=result_type)
 
     def _record_version(self, version: int) -> None:
         self.highest_version = max(self.highest_version, version)

@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from types import TracebackType
-from typing import Any, NamedTuple, Self
+from typing import Any, NamedTuple, Self, TypeVar
 
 import aiohttp
 import msgspec
@@ -18,6 +18,7 @@ PROBE_INTERVAL_S = 0.2
 PROBE_TIMEOUT_S = 0.2
 RETRY_DELAY_S = 0.05
 
+Result = TypeVar("Result")
 Parameters = Mapping[str, str | int | float | bool | Sequence[int] | None]
 
 
@@ -92,6 +93,9 @@ class OperatorTransport:
         self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
         await self.close()
+
+    async def get_typed(self, path: str, parameters: Parameters, result_type: type[Result]) -> Result:
+        return msgspec.json.decode((await self.request("GET", path, parameters)).body, type=result_type)
 
     async def request_json(self, method: str, path: str, parameters: Parameters | None = None, body: Any = None) -> Any:
         return msgspec.json.decode((await self.request(method, path, parameters, body)).body)

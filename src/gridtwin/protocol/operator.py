@@ -1,6 +1,6 @@
 """The JSON bodies of the HTTP API that both the API node and `OperatorClient` know. Times are RFC 3339 text."""
 
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 
@@ -158,6 +158,84 @@ class RejectionReport(msgspec.Struct, kw_only=True):
     as_of: str
     rejection_count: int
     sensors: list[RejectedSensor]
+
+
+class ClusterTime(msgspec.Struct):
+    time: str
+
+
+class Reading(msgspec.Struct):
+    sensor_id: str
+    event_time: str
+    value: float | str
+    """A number, or a breaker position."""
+    quality: list[str]
+    """Empty for a good reading."""
+    is_conflict: bool
+    """The same sensor and event time also has another value, so neither is trusted."""
+
+
+class ReadingPage(msgspec.Struct):
+    readings: list[Reading]
+    next_after: str | None
+    """The `after` parameter for the next page; null on the last."""
+
+
+class GatewayChecksums(msgspec.Struct):
+    gateway_id: str
+    counts: list[int]
+    checksums: list[str]
+    """64 bits each, in hexadecimal."""
+
+
+GatewayStatus = Literal["unknown", "silent", "replaying", "reporting"]
+
+
+class GatewayInfo(msgspec.Struct, kw_only=True):
+    gateway_id: str
+    area: int
+    status: GatewayStatus
+    """`silent`: it has not reported up to the last 5 s. `unknown`: no replica of its shard answered."""
+    is_connected: bool
+    reported_until: str | None
+    gaps: list[tuple[str, str]]
+    backlog_reading_count: int
+    expected_completion: str | None
+    clock_lead_s: float | None
+    invalid_reading_count: int
+
+
+class GatewayReport(msgspec.Struct, kw_only=True):
+    time: str
+    counts: dict[GatewayStatus, int]
+    backlog_reading_count: int
+    expected_completion: str | None
+    gateways: list[GatewayInfo]
+
+
+OverrideKind = Literal["breaker_position", "suppression"]
+
+
+class OverrideRequest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    kind: OverrideKind
+    sensor_id: str
+    """For a breaker position, the breaker's ID."""
+    reason: str
+    duration_s: Annotated[float, msgspec.Meta(ge=0, le=7 * 86_400)]
+    """0 withdraws the override of this kind and sensor."""
+    position: Literal["open", "closed"] | None = None
+    created_at: str | None = None
+    """A recent time from /v1/time. With it, a copy of this request that is delayed cannot undo a later one."""
+
+
+class OverrideInfo(msgspec.Struct, kw_only=True):
+    kind: OverrideKind
+    sensor: SensorInfo
+    position: Literal["open", "closed"] | None
+    author: str
+    reason: str
+    created_at: str
+    expires_at: str
 
 
 class AuditRecord(msgspec.Struct, kw_only=True):

@@ -1,0 +1,156 @@
+"""The aiohttp application: every request passes origin, credential, rate, role and input checks, in that order."""
+
+import asyncio
+import contextlib
+import importlib
+import math
+import time
+import uuid
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any
+
+import msgspec
+import structlog
+from aiohttp import hdrs, web
+from prometheus_client import Counter, Histogram
+
+from gridtwin.api.limits import BODY_TIMEOUT_S, MAX_BODY_BYTES, RateLimitedError, RateLimiter
+from gridtwin.api.routing import Call, Route, RouteTable
+from gridtwin.api.services import Services
+from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
+from gridtwin.model.times import format_time
+from gridtwin.protocol.operator import AuditRecord, ErrorDetail, ErrorResponse
+
+ROUTE_MODULES = (
+    "gridtwin.api.routes.state",
+    "gridtwin.api.routes.subscription",
+    "gridtwin.api.routes.model",
+    "gridtwin.api.routes.telemetry",
+    "gridtwin.api.routes.overrides",
+    "gridtwin.api.routes.session",
+    "gridtwin.api.routes.operations",
+    "gridtwin.api.routes.console",
+)
+"""Each has a `routes: RouteTable`."""
+
+_STATUS_BY_CODE = {
+    "invalid_input": 400,
+    "unauthenticated": 401,
+    "permission_denied": 403,
+    "not_found": 404,
+    "unavailable": 503,
+}
+
+REQUESTS = Counter("gridtwin_api_requests", "HTTP requests by route and status.", ["route", "status"])
+REQUEST_SECONDS = Histogram("gridtwin_api_request_seconds", "Time to answer an HTTP request.", ["route"])
+
+logger = structlog.get_logger()
+RequestHandler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+
+
+def load_route_tables() -> list[RouteTable]:
+    return [importlib.import_module(name).routes for name in ROUTE_MODULES]
+
+
+def create_json_response(value: Any, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
+
+
+def create_error_response(error: Exception) -> web.Response:
+    retry_after_s = error.retry_after_s if isinstance(error, UnavailableError) else None
+    if isinstance(error, GridtwinError):
+        status = 429 if isinstance(error, RateLimitedError) else _STATUS_BY_CODE.get(error.code, 500)
+        code, message = error.code, str(error)
+    elif isinstance(error, web.HTTPException):
+        status, code, message = error.status, "not_found" if error.status == 404 else "invalid_input", str(error.text)
+    else:
+        logger.error("request_failed", exc_info=error)
+        status, code, message = 500, GridtwinError.code, "internal error; the API node's log has the details"
+    message = message.encode(errors="replace").decode()
+    response = create_json_response(ErrorResponse(ErrorDetail(code, message, retry_after_s)), status)
+    if retry_after_s is not None:
+        response.headers[hdrs.RETRY_AFTER] = str(math.ceil(retry_after_s))
+    if status == 401:
+        response.headers[hdrs.WWW_AUTHENTICATE] = "Bearer"
+    return response
+
+
+async def _execute(route: Route, call: Call, data: bytes) -> web.StreamResponse:
+    try:
+        if route.role is not None:
+            call.principal.require_role(route.role)
+        result = await route.handler(call, **route.parse_arguments(call.request, data))
+        return result if isinstance(result, web.StreamResponse) else create_json_response(result)
+    except Exception as error:
+        return create_error_response(error)
+
+
+async def _execute_audited(route: Route, call: Call, data: bytes) -> web.StreamResponse:
+    """Record the request before it has any effect, and its outcome afterwards. Refusals are recorded too."""
+    record = AuditRecord(
+        id=uuid.uuid4().hex,
+        time=format_time(call.services.context.clock.get_time_us()),
+        name=call.principal.name,
+        role=call.principal.role,
+        method=route.method,
+        path=call.request.raw_path.encode(errors="replace").decode(),
+        body=data.decode(errors="replace"),
+    )
+    await call.services.audit.append(record)
+    response = await _execute(route, call, data)
+    # The request has had its effect, so a failure to record the outcome must not invite a retry.
+    with contextlib.suppress(UnavailableError):
+        await call.services.audit.append(msgspec.structs.replace(record, status=response.status))
+    return response
+
+
+async def _read_body(route: Route, request: web.Request) -> bytes:
+    if "body" not in route.annotations:
+        return b""
+    if (request.content_length or 0) > route.max_body_bytes:
+        raise web.HTTPRequestEntityTooLarge(route.max_body_bytes, request.content_length or 0)
+    try:
+        async with asyncio.timeout(BODY_TIMEOUT_S):
+            return await request.clone(client_max_size=route.max_body_bytes).read()
+    except (TimeoutError, web.RequestPayloadError, ConnectionError) as error:
+        raise InvalidInputError(f"the request body was malformed or incomplete after {BODY_TIMEOUT_S} s") from error
+
+
+def _create_handler(route: Route, services: Services, limiter: RateLimiter) -> RequestHandler:
+    async def handle_request(request: web.Request) -> web.StreamResponse:
+        services.access.check_origin(request)
+        principal = None if route.role is None else services.access.authenticate(request)
+        client = f"{principal.role}/{principal.name}" if principal else str(request.remote)
+        limiter.take_token(client, route.rate_limit)
+        execute = _execute_audited if route.is_audited else _execute
+        return await execute(route, Call(request, services, principal), await _read_body(route, request))
+
+    return handle_request
+
+
+def create_application(services: Services, tables: Sequence[RouteTable] | None = None) -> web.Application:
+    @web.middleware
+    async def translate_errors(request: web.Request, handler: RequestHandler) -> web.StreamResponse:
+        started_at_s = time.monotonic()
+        response: web.StreamResponse
+        try:
+            if request.method == hdrs.METH_OPTIONS:
+                services.access.check_origin(request)
+                return web.Response(status=204)
+            response = await handler(request)
+        except Exception as error:
+            response = create_error_response(error)
+        resource = request.match_info.route.resource
+        path = resource.canonical if resource else "unknown"
+        REQUESTS.labels(path, response.status).inc()
+        if not isinstance(response, web.WebSocketResponse):
+            REQUEST_SECONDS.labels(path).observe(time.monotonic() - started_at_s)
+        return response
+
+    application = web.Application(middlewares=[translate_errors], client_max_size=MAX_BODY_BYTES)
+    application.on_response_prepare.append(services.access.add_response_headers)
+    limiter = RateLimiter()
+    for table in load_route_tables() if tables is None else tables:
+        for route in table.routes:
+            application.router.add_route(route.method, route.path, _create_handler(route, services, limiter))
+    return application

@@ -1,0 +1,128 @@
+"""Which version is the latest, and how far it is behind the present."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from typing import Generic, TypeVar
+
+from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.protocol.subscription import STALE_AFTER_S
+
+Head = TypeVar("Head")
+
+HEAD_TIMEOUT_S = 3.0
+READY_HEAD_DELAY_S = 0.4
+"""A node whose head read has been pending for this long reports that it is not ready, so that clients fail over."""
+POLL_INTERVAL_S = 0.25
+
+
+class SharedHeadReader(Generic[Head]):
+    """Linearizable reads of the head, at most one in flight.
+
+    A caller shares only a read that is issued after its call. The read in flight may predate a version that the
+    caller's client has already seen on another node.
+    """
+
+    def __init__(self, read_head: Callable[[], Awaitable[Head | None]]) -> None:
+        self._read_head = read_head
+        self._waiters: list[asyncio.Future[Head]] = []
+        self._has_waiters = asyncio.Event()
+        self._pending_since_s: float | None = None
+        self._failure: str | None = "the head has not been read yet"
+
+    async def get_head(self) -> Head:
+        waiter: asyncio.Future[Head] = asyncio.get_running_loop().create_future()
+        self._waiters.append(waiter)
+        self._has_waiters.set()
+        return await waiter
+
+    def check_ready(self) -> None:
+        if self._failure is not None:
+            raise UnavailableError(self._failure)
+        if self._pending_since_s is not None and time.monotonic() - self._pending_since_s > READY_HEAD_DELAY_S:
+            raise UnavailableError(f"a read of the head has been pending for over {READY_HEAD_DELAY_S} s")
+
+    async def run(self) -> None:
+        """Serve callers, and read every `POLL_INTERVAL_S` without any, which keeps `check_ready` current."""
+        loop = asyncio.get_running_loop()
+        while True:
+            waiters, self._waiters = self._waiters, []
+            self._has_waiters.clear()
+            head = await self._read_once()
+            for waiter in waiters:
+                if waiter.done():
+                    continue
+                if head is None:
+                    waiter.set_exception(UnavailableError(str(self._failure), POLL_INTERVAL_S))
+                else:
+                    waiter.set_result(head)
+            timer = loop.call_later(POLL_INTERVAL_S, self._has_waiters.set)
+            await self._has_waiters.wait()
+            timer.cancel()
+
+    async def _read_once(self) -> Head | None:
+        self._pending_since_s = time.monotonic()
+        head = None
+        try:
+            async with asyncio.timeout(HEAD_TIMEOUT_S):
+                head = await self._read_head()
+            self._failure = "no version has been published yet" if head is None else None
+        except (GridtwinError, TimeoutError) as error:
+            self._failure = f"the latest version cannot be confirmed: {str(error) or 'timeout'}"
+        self._pending_since_s = None
+        return head
+
+
+class CurrencyMonitor:
+    """Bounds the newest acknowledged event time from above, and knows for which shards it cannot."""
+
+    def __init__(
+        self,
+        shard_count: int,
+        read_cluster_time_us: Callable[[], int],
+        read_clock_s: Callable[[], float] = time.monotonic,
+    ) -> None:
+        self._shard_count = shard_count
+        self._read_cluster_time_us = read_cluster_time_us
+        self._read_clock_s = read_clock_s
+        self._polled_at_s: dict[int, float] = {}
+        self._offsets_us: dict[int, int] = {}
+        """For each shard, its watermark minus the monotonic time at which it was requested."""
+        self._max_offset_us = -(2**63)
+
+    def record_watermark(self, shard: int, watermark_us: int, requested_at_s: float) -> None:
+        self._polled_at_s[shard] = requested_at_s
+        self._offsets_us[shard] = watermark_us - round(requested_at_s * 1e6)
+        self._max_offset_us = max(self._offsets_us.values())
+
+    def get_present_us(self) -> int:
+        """Return the later of the cluster's median clock and every shard's watermark, advanced since it was polled.
+
+        The median clock makes a head that stops moving stale although gateways are silent, and the watermarks hold
+        if that clock is slow.
+        """
+        return max(self._read_cluster_time_us(), self._max_offset_us + round(self._read_clock_s() * 1e6))
+
+    def find_stale_areas(self, has_frame: Mapping[int, bool]) -> list[int]:
+        """Return the areas that had no frame, or whose shard has not answered this node for `STALE_AFTER_S`."""
+        oldest_s = self._read_clock_s() - STALE_AFTER_S
+        confirmed_shards = {shard for shard, polled_at_s in self._polled_at_s.items() if polled_at_s >= oldest_s}
+        return [
+            area
+            for area, is_framed in has_frame.items()
+            if not is_framed or area % self._shard_count not in confirmed_shards
+        ]
+
+    async def run(self, get_watermark: Callable[[int], Awaitable[int]], shards: Iterable[int]) -> None:
+        async def poll_shard(shard: int) -> None:
+            while True:
+                requested_at_s = self._read_clock_s()
+                # On failure, the shard's areas become stale when its last watermark expires.
+                with contextlib.suppress(GridtwinError):
+                    self.record_watermark(shard, await get_watermark(shard), requested_at_s)
+                await asyncio.sleep(POLL_INTERVAL_S)
+
+        async with asyncio.TaskGroup() as group:
+            for shard in shards:
+                group.create_task(poll_shard(shard))

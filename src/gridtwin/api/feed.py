@@ -1,0 +1,85 @@
+"""Loads each committed version once, and wakes the subscribers that forward it."""
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import structlog
+from prometheus_client import Histogram
+
+from gridtwin.errors import GridtwinError
+from gridtwin.versions.manifest import Manifest
+from gridtwin.versions.reader import AreaRecord, VersionReader
+
+SLOW_LOAD_S = 0.15
+"""After this long, a later version is loaded beside the slow one, whose parts may be on an unreachable shard."""
+RETRY_DELAY_S = 0.05
+
+LOAD_SECONDS = Histogram(
+    "gridtwin_api_version_load_seconds",
+    "Time to read a committed version's parts from the log.",
+    buckets=(0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.25, 1.0),
+)
+
+logger = structlog.get_logger()
+
+
+@dataclass(frozen=True, slots=True)
+class Snapshot:
+    manifest: Manifest
+    records: list[AreaRecord]
+    """Indexed by area."""
+
+
+class VersionFeed:
+    """Holds only the newest version, and loads none while nobody listens."""
+
+    def __init__(self, reader: VersionReader) -> None:
+        self.snapshot: Snapshot | None = None
+        self._reader = reader
+        self._manifest: Manifest | None = None
+        self._listeners: set[Callable[[], None]] = set()
+        self._needs_load = asyncio.Event()
+
+    @property
+    def listener_count(self) -> int:
+        return len(self._listeners)
+
+    def add_listener(self, listener: Callable[[], None]) -> None:
+        self._listeners.add(listener)
+        self._needs_load.set()
+
+    def remove_listener(self, listener: Callable[[], None]) -> None:
+        self._listeners.discard(listener)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._follow_manifests())
+            while True:
+                await self._needs_load.wait()
+                self._needs_load.clear()
+                if self._listeners and self._manifest is not None and self._is_new(self._manifest):
+                    await asyncio.wait([group.create_task(self._load(self._manifest))], timeout=SLOW_LOAD_S)
+
+    def _is_new(self, manifest: Manifest) -> bool:
+        return self.snapshot is None or manifest.version > self.snapshot.manifest.version
+
+    async def _follow_manifests(self) -> None:
+        async for manifest in self._reader.follow():
+            self._manifest = manifest
+            self._needs_load.set()
+
+    async def _load(self, manifest: Manifest) -> None:
+        try:
+            with LOAD_SECONDS.time():
+                area_count = sum(len(part.areas) for part in manifest.parts)
+                records = await self._reader.read_areas(manifest, range(area_count))
+        except GridtwinError as error:
+            logger.debug("version_load_failed", version=manifest.version, error=str(error))
+            await asyncio.sleep(RETRY_DELAY_S)
+            self._needs_load.set()
+            return
+        if self._is_new(manifest):
+            self.snapshot = Snapshot(manifest, records)
+            for listener in self._listeners:
+                listener()

@@ -1,0 +1,71 @@
+"""The API role."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import AsyncIterator
+
+import structlog
+from aiohttp import web
+
+from gridtwin.api.application import create_application
+from gridtwin.api.limits import MAX_REQUEST_LINE_BYTES
+from gridtwin.api.services import Services
+from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.log.blobs import BlobStore
+from gridtwin.log.client import ShardClient
+from gridtwin.runtime.context import NodeContext
+from gridtwin.telemetry.client import FrameClient
+
+IDLE_CONNECTION_TIMEOUT_S = 75.0
+SHUTDOWN_TIMEOUT_S = 0.2
+"""Clients retry on another node, so a restart need not wait for their requests."""
+
+logger = structlog.get_logger()
+
+
+class _ProtocolErrorHandler(logging.Handler):
+    """Logs only the type of aiohttp's errors: their text quotes the malformed header, which may hold a credential."""
+
+    def emit(self, record: logging.LogRecord) -> None:
+        error_type = record.exc_info[0] if record.exc_info else None
+        logger.info("http_protocol_error", error=error_type.__name__ if error_type else record.msg)
+
+
+@contextlib.asynccontextmanager
+async def serve_http(services: Services) -> AsyncIterator[None]:
+    address = services.context.node.public_address
+    protocol_logger = logging.Logger("gridtwin.http", logging.WARNING)
+    protocol_logger.addHandler(_ProtocolErrorHandler())
+    runner = web.AppRunner(
+        create_application(services),
+        logger=protocol_logger,
+        access_log=None,
+        auto_decompress=False,
+        keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S,
+        max_line_size=MAX_REQUEST_LINE_BYTES,
+        shutdown_timeout=SHUTDOWN_TIMEOUT_S,
+    )
+    await runner.setup()
+    try:
+        ssl_context = services.context.security.get_public_server_context(address)
+        try:
+            await web.TCPSite(runner, address.host, address.port, ssl_context=ssl_context, backlog=1024).start()
+        except OSError as error:
+            raise GridtwinError(f"cannot listen for HTTP on address={address}: {error.strerror}") from error
+        yield
+    finally:
+        await runner.cleanup()
+
+
+async def run_node(context: NodeContext) -> None:
+    shards = ShardClient(context)
+    services = Services(context, shards, BlobStore(shards), FrameClient(shards))
+    await asyncio.to_thread(services.elements.prepare)
+    context.add_status("subscribers", lambda: services.feed.listener_count)
+    async with serve_http(services), asyncio.TaskGroup() as group:
+        group.create_task(services.run())
+        context.set_ready()
+        # This also starts the first render process, so that no client waits for its imports.
+        with contextlib.suppress(UnavailableError):
+            await services.get_compressed_model()

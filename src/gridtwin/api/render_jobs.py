@@ -1,0 +1,44 @@
+"""The messages between an API node and its render processes, which do the work that would stall subscribers."""
+
+import struct
+
+import msgspec
+
+from gridtwin.protocol.operator import ExportFormat
+
+LENGTH = struct.Struct("<Q")
+"""Precedes a MessagePack job."""
+REPLY_HEADER = struct.Struct("<?Q")
+"""Whether the job succeeded, and the length of its output or of a JSON ErrorDetail."""
+
+
+class EncodedVersion(msgspec.Struct, frozen=True):
+    """Some areas of one version, in ascending order, as `versions.codec` encoded them."""
+
+    version: int
+    as_of_us: int
+    areas: tuple[int, ...]
+    keyframes: tuple[bytes, ...]
+    deltas: tuple[bytes, ...]
+
+
+class RenderState(msgspec.Struct, frozen=True, tag=True):
+    source: EncodedVersion
+    format: ExportFormat
+
+
+class RenderViolations(msgspec.Struct, frozen=True, tag=True):
+    source: EncodedVersion
+    limit: int
+
+
+class RenderRejections(msgspec.Struct, frozen=True, tag=True):
+    source: EncodedVersion
+    limit: int
+
+
+class RenderModel(msgspec.Struct, frozen=True, tag=True):
+    """The output is gzip-compressed JSON."""
+
+
+RenderJob = RenderState | RenderViolations | RenderRejections | RenderModel

@@ -1,0 +1,88 @@
+"""The child process that decodes versions and formats them. It serves jobs on its standard streams until they close."""
+
+import gzip
+import os
+import signal
+import sys
+from functools import cached_property
+from typing import BinaryIO
+
+import msgspec
+
+from gridtwin.api import reports
+from gridtwin.api.render_jobs import (
+    LENGTH,
+    REPLY_HEADER,
+    EncodedVersion,
+    RenderJob,
+    RenderModel,
+    RenderRejections,
+    RenderViolations,
+)
+from gridtwin.errors import GridtwinError
+from gridtwin.model.export import create_header, export_state
+from gridtwin.model.export.json_state import JsonEncoder
+from gridtwin.model.state import State, concatenate_states
+from gridtwin.model.storage import load_system
+from gridtwin.model.system import System
+from gridtwin.protocol.operator import ErrorDetail
+from gridtwin.versions.codec import decode_keyframe, decode_state
+
+NICENESS = 10
+
+
+def decode_version(source: EncodedVersion) -> State:
+    pairs = zip(source.keyframes, source.deltas, strict=True)
+    return concatenate_states([decode_state(decode_keyframe(keyframe), delta) for keyframe, delta in pairs])
+
+
+class JobRunner:
+    def __init__(self, system: System) -> None:
+        self._system = system
+
+    @cached_property
+    def _json_encoder(self) -> JsonEncoder:
+        return JsonEncoder(self._system)
+
+    def run_job(self, job: RenderJob) -> bytes:
+        system = self._system
+        if isinstance(job, RenderModel):
+            return gzip.compress(msgspec.json.encode(reports.describe_model(system)), 4, mtime=0)
+        state, version, as_of_us = decode_version(job.source), job.source.version, job.source.as_of_us
+        if isinstance(job, RenderViolations):
+            report = reports.rank_violations(system, state, job.source.areas, version, as_of_us, job.limit)
+            return msgspec.json.encode(report)
+        if isinstance(job, RenderRejections):
+            return msgspec.json.encode(reports.list_rejections(system, state, version, as_of_us, job.limit))
+        areas = None if len(job.source.areas) == system.partition.area_count else job.source.areas
+        if job.format == "json":
+            return self._json_encoder.encode(state, areas, create_header(version, as_of_us))
+        return export_state(system, state, areas, version, as_of_us, job.format)
+
+
+def serve_jobs(runner: JobRunner, requests: BinaryIO, replies: BinaryIO) -> None:
+    while len(prefix := requests.read(LENGTH.size)) == LENGTH.size:
+        (size,) = LENGTH.unpack(prefix)
+        if len(request := requests.read(size)) < size:
+            return
+        try:
+            is_success, output = True, runner.run_job(msgspec.msgpack.decode(request, type=RenderJob))
+        except GridtwinError as error:
+            is_success, output = False, msgspec.json.encode(ErrorDetail(error.code, str(error)))
+        replies.writelines((REPLY_HEADER.pack(is_success, len(output)), output))
+        replies.flush()
+        del request, output
+
+
+def main() -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    os.nice(NICENESS)
+    # Whatever a library prints must not corrupt the replies.
+    replies = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
+    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
+    serve_jobs(JobRunner(load_system(sys.argv[1])), sys.stdin.buffer, replies)
+
+
+if __name__ == "__main__":
+    main()

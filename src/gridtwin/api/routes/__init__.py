@@ -1,0 +1,1 @@
+"""One module of routes per topic; `api.routing` explains how to declare one."""

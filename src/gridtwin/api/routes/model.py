@@ -1,0 +1,68 @@
+"""The static model: elements, areas and sensors."""
+
+import asyncio
+import gzip
+from typing import Annotated
+
+import msgspec
+from aiohttp import hdrs, web
+
+from gridtwin.api.elements import describe_sensor
+from gridtwin.api.limits import BULK
+from gridtwin.api.routing import Call, Parameters, RouteTable
+from gridtwin.errors import InvalidInputError, NotFoundError
+from gridtwin.protocol.operator import GridModel, SensorInfo
+
+MAX_SENSOR_KEYS = 500
+
+routes = RouteTable("Model")
+
+
+class SensorParameters(Parameters):
+    bus_id: int | None = None
+    branch_id: int | None = None
+    sensor_id: str | None = None
+    indices: Annotated[list[int], msgspec.Meta(max_length=MAX_SENSOR_KEYS)] | None = None
+
+
+@routes.add("GET", "/v1/model", rate_limit=BULK, response_type=GridModel)
+async def get_model(call: Call) -> web.StreamResponse:
+    """Return the buses, branches, breakers, substations and areas, as columns.
+
+    Rows are in the order of the rows of a subscription's updates.
+    """
+    request, services = call.request, call.services
+    entity_tag = f'W/"{services.context.system.content_hash}"'
+    headers: dict[str, str] = {hdrs.ETAG: entity_tag, hdrs.CACHE_CONTROL: "private, no-cache"}
+    if request.headers.get(hdrs.IF_NONE_MATCH) == entity_tag:
+        return web.Response(status=304, headers=headers)
+    headers |= {hdrs.CONTENT_TYPE: "application/json", hdrs.VARY: hdrs.ACCEPT_ENCODING}
+    chunks = await services.get_compressed_model()
+    if "gzip" in request.headers.get(hdrs.ACCEPT_ENCODING, ""):
+        headers[hdrs.CONTENT_ENCODING] = "gzip"
+    else:
+        chunks = [await asyncio.to_thread(gzip.decompress, b"".join(chunks))]
+    return await services.renderer.send(request, chunks, headers)
+
+
+@routes.add("GET", "/v1/sensors")
+async def list_sensors(call: Call, parameters: SensorParameters) -> list[SensorInfo]:
+    """Describe the sensors on a bus or a branch, one sensor, or the sensors at some indices.
+
+    Give exactly one parameter. `indices` are the sensor indices of an update's rejections.
+    """
+    system, elements = call.services.context.system, call.services.elements
+    if sum(value is not None for value in msgspec.structs.astuple(parameters)) != 1:
+        raise InvalidInputError("expected exactly one of bus_id, branch_id, sensor_id and indices")
+    if parameters.bus_id is not None:
+        indices = elements.find_element_sensors(elements.buses.find_row(parameters.bus_id), is_branch=False)
+    elif parameters.branch_id is not None:
+        indices = elements.find_element_sensors(elements.branches.find_row(parameters.branch_id), is_branch=True)
+    elif parameters.sensor_id is not None:
+        indices = [elements.sensors.find_row(parameters.sensor_id)]
+    else:
+        indices = parameters.indices or []
+    for index in indices:
+        if not 0 <= index < len(system.sensors):
+            raise NotFoundError(f"sensor index={index} does not exist; expected 0 to {len(system.sensors) - 1}")
+    return [describe_sensor(system, index) for index in indices]

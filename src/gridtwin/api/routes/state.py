@@ -1,0 +1,172 @@
+"""Published versions: their values, violations and rejected sensors."""
+
+from collections.abc import Callable, Sequence
+from typing import Annotated
+
+import msgspec
+from aiohttp import hdrs, web
+
+from gridtwin.api.limits import BULK
+from gridtwin.api.render_jobs import EncodedVersion, RenderJob, RenderRejections, RenderState, RenderViolations
+from gridtwin.api.routing import Call, Parameters, RouteTable
+from gridtwin.model.times import format_time
+from gridtwin.protocol.operator import (
+    ExportFormat,
+    RejectionReport,
+    StateDocument,
+    VersionInfo,
+    VersionStatus,
+    ViolationReport,
+)
+from gridtwin.protocol.subscription import FORMAT_VERSION, STALE_AFTER_S, AreaEntry, UpdateHeader, encode_update
+from gridtwin.versions.manifest import Manifest
+from gridtwin.versions.reader import AreaRecord
+
+MEDIA_TYPES: dict[ExportFormat, tuple[str, str]] = {
+    "json": ("application/json", "json"),
+    "arrow": ("application/vnd.apache.arrow.file", "arrow"),
+    "csv": ("text/csv; charset=utf-8", "csv"),
+    "parquet": ("application/vnd.apache.parquet", "parquet"),
+    "matpower": ("text/plain; charset=utf-8", "m"),
+}
+"""The media type and file suffix of each format. Importing them from `model.export` would load Numba."""
+
+routes = RouteTable("State")
+
+Areas = Annotated[list[int] | None, msgspec.Meta(description="The areas to include; by default all.")]
+Version = Annotated[int | None, msgspec.Meta(description="A stored version; by default the latest.")]
+
+
+class SelectionParameters(Parameters):
+    version: Version = None
+    areas: Areas = None
+
+
+class StateParameters(SelectionParameters):
+    format: ExportFormat = "json"
+
+
+class ReportParameters(SelectionParameters):
+    limit: Annotated[int, msgspec.Meta(ge=1, le=10_000)] = 100
+
+
+class StatusParameters(Parameters):
+    areas: Areas = None
+
+
+class VersionParameters(Parameters):
+    version: int
+
+
+async def _find_manifest(call: Call, version: int | None) -> Manifest:
+    return await (call.services.heads.get_head() if version is None else call.services.reader.get_manifest(version))
+
+
+def _create_status(call: Call, manifest: Manifest, records: Sequence[AreaRecord]) -> VersionStatus:
+    currency = call.services.currency
+    age_s = max(0.0, (currency.get_present_us() - manifest.as_of_us) / 1e6)
+    if age_s > STALE_AFTER_S:
+        stale_areas = [record.area for record in records]
+    else:
+        stale_areas = currency.find_stale_areas({record.area: record.has_frame for record in records})
+    return VersionStatus(
+        version=manifest.version,
+        as_of=format_time(manifest.as_of_us),
+        stale=len(stale_areas) == len(records),
+        stale_areas=stale_areas,
+        age_s=age_s,
+    )
+
+
+async def _respond(
+    call: Call,
+    parameters: SelectionParameters,
+    create_job: Callable[[EncodedVersion], RenderJob],
+    export_format: ExportFormat = "json",
+) -> web.StreamResponse:
+    """Render the selected version. Only the latest gets a status, so that a stored version is always the same bytes."""
+    services = call.services
+    areas = services.resolve_areas(parameters.areas)
+    manifest = await _find_manifest(call, parameters.version)
+    source, records = await services.read_version(manifest, areas)
+    chunks = await services.renderer.render(create_job(source))
+    media_type, suffix = MEDIA_TYPES[export_format]
+    headers: dict[str, str] = {
+        hdrs.CONTENT_TYPE: media_type,
+        "Gridtwin-Version": str(manifest.version),
+        "Gridtwin-As-Of": format_time(manifest.as_of_us),
+    }
+    if export_format != "json":
+        headers[hdrs.CONTENT_DISPOSITION] = f'attachment; filename="gridtwin_{manifest.version}.{suffix}"'
+    if parameters.version is None:
+        status = _create_status(call, manifest, records)
+        headers["Gridtwin-Stale"] = "true" if status.stale else "false"
+        headers["Gridtwin-Stale-Areas"] = ",".join(map(str, status.stale_areas))
+        headers["Gridtwin-Age-Seconds"] = f"{status.age_s:.6f}"
+        if export_format == "json":
+            claim = msgspec.json.encode(
+                {"stale": status.stale, "stale_areas": status.stale_areas, "age_s": status.age_s}
+            )
+            chunks = [claim[:-1] + b"," + chunks[0][1:], *chunks[1:]]
+    return await services.renderer.send(call.request, chunks, headers)
+
+
+@routes.add(
+    "GET",
+    "/v1/state",
+    rate_limit=BULK,
+    media_types=[media_type for media_type, _ in MEDIA_TYPES.values()],
+    response_type=StateDocument,
+)
+async def get_state(call: Call, parameters: StateParameters) -> web.StreamResponse:
+    """Return the labelled values of the latest version, or of a stored one.
+
+    The latest is never lower than a version that any client had seen when the request arrived. Its JSON also has
+    `stale`, `stale_areas` and `age_s`; other formats carry them in `Gridtwin-*` headers.
+    """
+    return await _respond(call, parameters, lambda source: RenderState(source, parameters.format), parameters.format)
+
+
+@routes.add("GET", "/v1/violations", rate_limit=BULK, response_type=ViolationReport)
+async def list_violations(call: Call, parameters: ReportParameters) -> web.StreamResponse:
+    """Rank the overloads and voltage violations that have a probability of at least 5%."""
+    return await _respond(call, parameters, lambda source: RenderViolations(source, parameters.limit))
+
+
+@routes.add("GET", "/v1/rejections", rate_limit=BULK, response_type=RejectionReport)
+async def list_rejections(call: Call, parameters: ReportParameters) -> web.StreamResponse:
+    """List the sensors that a version did not use, with reasons, most recently rejected first."""
+    return await _respond(call, parameters, lambda source: RenderRejections(source, parameters.limit))
+
+
+@routes.add("GET", "/v1/status")
+async def get_status(call: Call, parameters: StatusParameters) -> VersionStatus:
+    """Return the latest version's number, as-of time, age and stale areas."""
+    areas = call.services.resolve_areas(parameters.areas)
+    manifest = await call.services.heads.get_head()
+    return _create_status(call, manifest, await call.services.reader.read_areas(manifest, areas))
+
+
+@routes.add("GET", "/v1/versions/{version}")
+async def get_version(call: Call, parameters: VersionParameters) -> VersionInfo:
+    """Return a stored version's as-of time, commit time and model."""
+    manifest = await call.services.reader.get_manifest(parameters.version)
+    return VersionInfo(
+        manifest.version, format_time(manifest.as_of_us), format_time(manifest.committed_at_us), manifest.model_hash
+    )
+
+
+@routes.add("GET", "/v1/encoded-state", rate_limit=BULK, media_types=("application/octet-stream",))
+async def get_encoded_state(call: Call, parameters: SelectionParameters) -> web.StreamResponse:
+    """Return a version as one subscription update with its keyframes, which is the cheapest way to read it."""
+    services = call.services
+    areas = services.resolve_areas(parameters.areas)
+    manifest = await _find_manifest(call, parameters.version)
+    records = await services.reader.read_areas(manifest, areas)
+    status = _create_status(call, manifest, records)
+    age_us = round(status.age_s * 1e6)
+    header = UpdateHeader(
+        FORMAT_VERSION, manifest.model_hash, manifest.version, manifest.as_of_us, 0, age_us, status.stale_areas
+    )
+    update = encode_update(header, (AreaEntry(record.area, record.keyframe, record.delta) for record in records))
+    return await services.renderer.send(call.request, [update], {hdrs.CONTENT_TYPE: "application/octet-stream"})

@@ -1,0 +1,149 @@
+"""The WebSocket over which clients follow versions. `protocol.subscription` defines its messages."""
+
+import asyncio
+import contextlib
+
+import msgspec
+from aiohttp import WSCloseCode, WSMsgType, hdrs, web
+from prometheus_client import Counter, Gauge, Histogram
+
+from gridtwin.api import limits
+from gridtwin.api.access import SOCKET_PROTOCOL
+from gridtwin.api.routing import Call, RouteTable
+from gridtwin.api.services import Services
+from gridtwin.api.subscriber import Subscriber
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.protocol.subscription import (
+    CLOSE_INVALID_INPUT,
+    CLOSE_UNAUTHENTICATED,
+    SUBSCRIPTION_PATH,
+    Acknowledge,
+    ClientMessage,
+    Subscribe,
+)
+
+HEARTBEAT_INTERVAL_S = 30.0
+CLOSE_TIMEOUT_S = 1.0
+MAX_CLOSE_REASON_BYTES = 123
+
+SOCKETS = Gauge("gridtwin_api_sockets", "Open subscription sockets, standbys included.")
+SENT_BYTES = Counter("gridtwin_api_update_bytes", "Bytes of updates sent to subscribers.")
+UPDATE_AGE_SECONDS = Histogram(
+    "gridtwin_api_update_age_seconds",
+    "Age of a version's as-of time when it is sent to a subscriber.",
+    buckets=(0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.5, 1.0, 2.0, 5.0),
+)
+
+routes = RouteTable("Subscriptions")
+_decoder: msgspec.json.Decoder[ClientMessage] = msgspec.json.Decoder(ClientMessage)
+
+
+class _Connection:
+    def __init__(self, call: Call, socket: web.WebSocketResponse) -> None:
+        self._services = call.services
+        self._socket = socket
+        self._subscriber = Subscriber(call.services.currency)
+        self._may_send = asyncio.Event()
+
+    async def receive_messages(self) -> None:
+        """Return when the client closes; raise a GridtwinError if it breaks the protocol or a limit."""
+        message_bucket = limits.TokenBucket(limits.SOCKET_MESSAGES)
+        change_bucket = limits.TokenBucket(limits.SUBSCRIPTION_CHANGES)
+        feed, wake_sender = self._services.feed, self._may_send.set
+        try:
+            while (frame := await self._socket.receive()).type in (WSMsgType.TEXT, WSMsgType.BINARY):
+                message_bucket.take_token()
+                try:
+                    message = _decoder.decode(frame.data)
+                except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
+                    raise InvalidInputError(f"message is invalid: {error}") from error
+                if isinstance(message, Acknowledge):
+                    self._subscriber.acknowledge(message.request_id, message.version)
+                elif isinstance(message, Subscribe):
+                    change_bucket.take_token()
+                    areas = self._services.resolve_areas(message.areas)
+                    self._subscriber.subscribe(message.request_id, areas, message.min_version)
+                    feed.add_listener(wake_sender)
+                else:
+                    self._subscriber.pause()
+                    feed.remove_listener(wake_sender)
+                wake_sender()
+        finally:
+            feed.remove_listener(wake_sender)
+
+    async def send_updates(self) -> None:
+        services, subscriber = self._services, self._subscriber
+        while True:
+            await self._may_send.wait()
+            self._may_send.clear()
+            while subscriber.needs_head:
+                generation = subscriber.generation
+                try:
+                    subscriber.confirm_head(generation, (await services.heads.get_head()).version)
+                except UnavailableError as error:
+                    await asyncio.sleep(error.retry_after_s)
+            snapshot = services.feed.snapshot
+            if snapshot is not None and (update := subscriber.create_update(snapshot)) is not None:
+                async with asyncio.timeout(limits.WRITE_TIMEOUT_S):
+                    await self._socket.send_bytes(update)
+                SENT_BYTES.inc(len(update))
+                UPDATE_AGE_SECONDS.observe((services.currency.get_present_us() - snapshot.manifest.as_of_us) / 1e6)
+
+
+def _check_socket_limits(services: Services, name: str) -> None:
+    if len(services.sockets) >= limits.MAX_SOCKETS:
+        raise UnavailableError(f"this node has {limits.MAX_SOCKETS} sockets, which is the limit", 1.0)
+    if sum(principal.name == name for principal in services.sockets.values()) >= limits.MAX_SOCKETS_PER_PERSON:
+        raise limits.RateLimitedError(f"name={name!r} has the limit of {limits.MAX_SOCKETS_PER_PERSON} sockets", 1.0)
+
+
+async def _serve_socket(call: Call, socket: web.WebSocketResponse, revoked: asyncio.Event) -> tuple[int, str]:
+    """Return the close code and reason."""
+    connection = _Connection(call, socket)
+    coroutines = (connection.receive_messages(), connection.send_updates(), revoked.wait())
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
+            task.result()
+    except InvalidInputError as error:
+        return CLOSE_INVALID_INPUT, str(error)
+    except (UnavailableError, OSError) as error:
+        return WSCloseCode.TRY_AGAIN_LATER, str(error)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+    return (CLOSE_UNAUTHENTICATED, "the credential has been revoked") if revoked.is_set() else (WSCloseCode.OK, "")
+
+
+@routes.add("GET", SUBSCRIPTION_PATH, media_types=("application/octet-stream",))
+async def subscribe(call: Call) -> web.StreamResponse:
+    """Follow versions of some areas over a WebSocket.
+
+    Send `{"type": "subscribe", "request_id": 1, "areas": [0, 1]}`, and answer each binary update with
+    `{"type": "acknowledge", "request_id": N, "version": K}`. docs/api.md specifies the messages.
+    """
+    services, request = call.services, call.request
+    offered = request.headers.get(hdrs.SEC_WEBSOCKET_PROTOCOL)
+    if offered and SOCKET_PROTOCOL not in map(str.strip, offered.split(",")):
+        # aiohttp would log the offered subprotocols, one of which may be a credential.
+        raise InvalidInputError(f"Sec-WebSocket-Protocol must include {SOCKET_PROTOCOL!r}")
+    _check_socket_limits(services, call.principal.name)
+    socket = web.WebSocketResponse(
+        timeout=CLOSE_TIMEOUT_S,
+        heartbeat=HEARTBEAT_INTERVAL_S,
+        protocols=[SOCKET_PROTOCOL],
+        compress=False,
+        max_msg_size=limits.MAX_SOCKET_MESSAGE_BYTES,
+    )
+    with services.watch_revocation(call.principal) as revoked, SOCKETS.track_inprogress():
+        await socket.prepare(request)
+        code, reason = await _serve_socket(call, socket, revoked)
+    reason_bytes = reason.encode()[:MAX_CLOSE_REASON_BYTES].decode(errors="ignore").encode()
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(CLOSE_TIMEOUT_S):
+            await socket.close(code=code, message=reason_bytes)
+    # A graceful close would keep the unsent updates of a client that does not read.
+    if request.transport is not None and request.transport.get_write_buffer_size():
+        request.transport.abort()
+    return socket

@@ -1,0 +1,136 @@
+"""What gateways have sent: raw readings, their checksums, and each gateway's health."""
+
+import io
+from typing import Annotated, Literal
+
+import msgspec
+import numpy as np
+from aiohttp import hdrs, web
+
+from gridtwin.api.application import create_json_response
+from gridtwin.api.limits import BULK
+from gridtwin.api.routing import Call, Parameters, RouteTable
+from gridtwin.arrays import RecordArray
+from gridtwin.errors import InvalidInputError
+from gridtwin.model.sensors import Position, Quality, SensorKind, Sensors
+from gridtwin.model.times import format_time, parse_time
+from gridtwin.protocol import operator as wire
+from gridtwin.telemetry.messages import MAX_PAGE_READING_COUNT
+
+MAX_JSON_READINGS = 2000
+MAX_JSON_CHECKSUMS = 20_000
+"""JSON is formatted on the event loop, so its size is limited; `format=npy` is for bulk."""
+MEDIA_TYPES = ("application/json", "application/x-npy")
+
+routes = RouteTable("Telemetry")
+
+
+class RangeParameters(Parameters):
+    start: Annotated[str, msgspec.Meta(description="The first event time, in RFC 3339.")]
+    end: Annotated[str, msgspec.Meta(description="The event time at which the range ends, exclusive.")]
+    gateway_id: str | None = None
+    format: Literal["json", "npy"] = "json"
+
+    def parse_range(self) -> tuple[int, int]:
+        return parse_time(self.start, "start"), parse_time(self.end, "end")
+
+
+class ReadingParameters(RangeParameters, kw_only=True):
+    sensor_id: str | None = None
+    limit: Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_READING_COUNT)] = 1000
+    after: Annotated[str, msgspec.Meta(pattern=r"^[0-9]{1,18}-[0-9]{1,9}$")] | None = None
+
+
+class ChecksumParameters(RangeParameters, kw_only=True):
+    interval_us: Annotated[int, msgspec.Meta(ge=1)]
+
+
+class GatewayParameters(Parameters):
+    status: wire.GatewayStatus | None = None
+    gateway_id: str | None = None
+    limit: Annotated[int, msgspec.Meta(ge=0, le=100_000)] = 100
+
+
+async def _send_array(call: Call, array: RecordArray, headers: dict[str, str]) -> web.StreamResponse:
+    file = io.BytesIO()
+    np.save(file, array, allow_pickle=False)
+    headers[hdrs.CONTENT_TYPE] = MEDIA_TYPES[1]
+    return await call.services.renderer.send(call.request, [file.getvalue()], headers)
+
+
+def _describe_readings(sensors: Sensors, readings: RecordArray) -> list[wire.Reading]:
+    is_breaker = (sensors.kind[readings["sensor_index"]] == SensorKind.BREAKER).tolist()
+    sensor_ids = sensors.id[readings["sensor_index"]].tolist()
+    return [
+        wire.Reading(
+            sensor_ids[row].decode(),
+            format_time(event_time_us),
+            Position(int(value)).name.lower() if is_breaker[row] else value,
+            [str(flag.name).lower() for flag in Quality(quality)],
+            is_conflict,
+        )
+        for row, (event_time_us, _, value, quality, is_conflict) in enumerate(readings.tolist())
+    ]
+
+
+@routes.add("GET", "/v1/readings", media_types=MEDIA_TYPES, response_type=wire.ReadingPage)
+async def list_readings(call: Call, parameters: ReadingParameters) -> web.StreamResponse:
+    """Return a page of the stored readings of one gateway or one sensor, by event time.
+
+    Copies of a reading appear once, and conflicting values all appear. The page includes everything that was
+    acknowledged before the request. With `format=npy` the next page's `after` is in `Gridtwin-Next-After`.
+    """
+    services, system = call.services, call.services.context.system
+    if parameters.gateway_id is not None and parameters.sensor_id is None:
+        gateway = services.elements.gateways.find_row(parameters.gateway_id)
+        sensors = np.arange(*system.gateway_sensor_start[gateway : gateway + 2], dtype=np.int64)
+    elif parameters.sensor_id is not None and parameters.gateway_id is None:
+        sensors = np.array([services.elements.sensors.find_row(parameters.sensor_id)])
+    else:
+        raise InvalidInputError("expected exactly one of gateway_id and sensor_id")
+    if parameters.format == "json" and parameters.limit > MAX_JSON_READINGS:
+        raise InvalidInputError(f"limit={parameters.limit} needs format=npy; JSON allows {MAX_JSON_READINGS}")
+    after = None
+    if parameters.after is not None:
+        time_text, _, sensor_text = parameters.after.partition("-")
+        after = (int(time_text), int(sensor_text))
+    page = await services.telemetry.read_readings(sensors, *parameters.parse_range(), parameters.limit, after)
+    next_after = "-".join(map(str, page.next_after)) if page.next_after else None
+    if parameters.format == "npy":
+        return await _send_array(call, page.readings, {"Gridtwin-Next-After": next_after} if next_after else {})
+    return create_json_response(wire.ReadingPage(_describe_readings(system.sensors, page.readings), next_after))
+
+
+@routes.add("GET", "/v1/checksums", rate_limit=BULK, media_types=MEDIA_TYPES, response_type=list[wire.GatewayChecksums])
+async def list_checksums(call: Call, parameters: ChecksumParameters) -> web.StreamResponse:
+    """Return the count and checksum of the distinct readings in each interval, for one gateway or all."""
+    services = call.services
+    gateway_ids = services.context.system.sensors.gateway_id
+    gateways = np.arange(len(gateway_ids))
+    if parameters.gateway_id is not None:
+        gateways = np.array([services.elements.gateways.find_row(parameters.gateway_id)])
+    start_us, end_us = parameters.parse_range()
+    checksum_count = len(gateways) * -((start_us - end_us) // parameters.interval_us)
+    if parameters.format == "json" and checksum_count > MAX_JSON_CHECKSUMS:
+        raise InvalidInputError(f"{checksum_count} checksums need format=npy; JSON allows {MAX_JSON_CHECKSUMS}")
+    digests = await services.telemetry.compute_digests(gateways, start_us, end_us, parameters.interval_us)
+    if parameters.format == "npy":
+        return await _send_array(call, digests, {})
+    rows = zip(gateway_ids[gateways].tolist(), digests["count"].tolist(), digests["checksum"].tolist(), strict=True)
+    return create_json_response(
+        [
+            wire.GatewayChecksums(gateway_id.decode(), counts, [f"{checksum:016x}" for checksum in checksums])
+            for gateway_id, counts, checksums in rows
+        ]
+    )
+
+
+@routes.add("GET", "/v1/gateways", rate_limit=BULK)
+async def list_gateways(call: Call, parameters: GatewayParameters) -> wire.GatewayReport:
+    """Return how many gateways are silent or replaying, and each one's gaps, backlog and expected completion.
+
+    Gateways that need attention come first. The report is at most a few seconds old; `time` says when it was made.
+    """
+    gateway = None if parameters.gateway_id is None else call.services.elements.gateways.find_row(parameters.gateway_id)
+    survey = await call.services.gateways.get_survey()
+    return await survey.create_report(call.services.context.system, parameters.status, gateway, parameters.limit)

@@ -1,0 +1,103 @@
+"""What route handlers share within one API node."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator, Sequence
+from functools import cached_property
+
+from gridtwin.api.access import AccessControl
+from gridtwin.api.audit import AuditLog
+from gridtwin.api.currency import CurrencyMonitor, SharedHeadReader
+from gridtwin.api.elements import ElementIndex
+from gridtwin.api.feed import VersionFeed
+from gridtwin.api.gateways import GatewaySurveyor
+from gridtwin.api.render_jobs import EncodedVersion, RenderModel
+from gridtwin.api.renderer import Chunks, Renderer
+from gridtwin.errors import InvalidInputError, NotFoundError
+from gridtwin.log.blobs import BlobStore
+from gridtwin.log.client import ShardClient
+from gridtwin.runtime.context import NodeContext
+from gridtwin.runtime.credentials import Principal
+from gridtwin.telemetry.client import FrameClient
+from gridtwin.telemetry.queries import TelemetryQueries
+from gridtwin.versions.manifest import Manifest
+from gridtwin.versions.reader import AreaRecord, VersionReader
+
+
+class Services:
+    def __init__(self, context: NodeContext, shards: ShardClient, blobs: BlobStore, frames: FrameClient) -> None:
+        self.context = context
+        self.shards = shards
+        self.blobs = blobs
+        self.frames = frames
+        self.reader = VersionReader(context, blobs)
+        self.heads = SharedHeadReader(self.reader.get_head)
+        """The only source of "latest" for a client."""
+        self.feed = VersionFeed(self.reader)
+        self.currency = CurrencyMonitor(context.config.shard_count, context.clock.get_time_us)
+        self.renderer = Renderer(context.config.model_path)
+        self.access = AccessControl(context.config, context.security)
+        self.audit = AuditLog(context)
+        self.elements = ElementIndex(context.system)
+        self.gateways = GatewaySurveyor(lambda: self.telemetry.list_gateway_health(), context.clock.get_time_us)
+        self.sockets: dict[asyncio.Event, Principal] = {}
+        """The holder of each open socket, by the event that is set on revocation."""
+        self._compressed_model: Chunks | None = None
+        self.access.credentials.add_revocation_listener(self._signal_revoked_sockets)
+
+    @cached_property
+    def telemetry(self) -> TelemetryQueries:
+        return TelemetryQueries(self.context.system, self.shards)
+
+    async def run(self) -> None:
+        """Run the background work until cancelled."""
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self.heads.run())
+                group.create_task(self.feed.run())
+                group.create_task(self.currency.run(self.frames.get_watermark, range(self.context.config.shard_count)))
+        finally:
+            await self.renderer.close()
+
+    def resolve_areas(self, areas: Sequence[int] | None) -> Sequence[int]:
+        """Return `areas` in ascending order without duplicates, or every area for None."""
+        area_count = self.context.system.partition.area_count
+        if areas is None:
+            return range(area_count)
+        if not areas:
+            raise InvalidInputError("areas is empty; omit it to select every area")
+        for area in areas:
+            if not 0 <= area < area_count:
+                raise InvalidInputError(f"area={area} does not exist; expected 0 to {area_count - 1}")
+        return sorted(set(areas))
+
+    async def read_version(self, manifest: Manifest, areas: Sequence[int]) -> tuple[EncodedVersion, list[AreaRecord]]:
+        model_hash = self.context.system.content_hash
+        if manifest.model_hash != model_hash:
+            raise NotFoundError(
+                f"version={manifest.version} used model {manifest.model_hash}; this node has model {model_hash}"
+            )
+        records = await self.reader.read_areas(manifest, areas)
+        keyframes, deltas = tuple(record.keyframe for record in records), tuple(record.delta for record in records)
+        return EncodedVersion(manifest.version, manifest.as_of_us, tuple(areas), keyframes, deltas), records
+
+    async def get_compressed_model(self) -> Chunks:
+        if self._compressed_model is None:
+            self._compressed_model = await self.renderer.render(RenderModel())
+        return self._compressed_model
+
+    @contextlib.contextmanager
+    def watch_revocation(self, principal: Principal) -> Iterator[asyncio.Event]:
+        revoked = asyncio.Event()
+        self.sockets[revoked] = principal
+        try:
+            if self.access.credentials.is_revoked(principal):
+                revoked.set()
+            yield revoked
+        finally:
+            del self.sockets[revoked]
+
+    def _signal_revoked_sockets(self) -> None:
+        for revoked, principal in self.sockets.items():
+            if self.access.credentials.is_revoked(principal):
+                revoked.set()

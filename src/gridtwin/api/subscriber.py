@@ -1,0 +1,86 @@
+"""The server's side of one subscription, without I/O."""
+
+from collections import deque
+from collections.abc import Hashable, Sequence
+
+from gridtwin.api.currency import CurrencyMonitor
+from gridtwin.api.feed import Snapshot
+from gridtwin.protocol.subscription import (
+    FORMAT_VERSION,
+    MAX_UNACKNOWLEDGED_UPDATES,
+    AreaEntry,
+    UpdateHeader,
+    encode_update,
+)
+
+
+class Subscriber:
+    """Decides which version a connection gets next. It never queues one, so a slow client only skips versions."""
+
+    def __init__(self, currency: CurrencyMonitor) -> None:
+        self.areas: Sequence[int] = ()
+        """Empty while the subscription is paused."""
+        self.generation = 0
+        """Identifies the latest `subscribe`, for which the caller must read the head and call `confirm_head`."""
+        self.needs_head = False
+        self._currency = currency
+        self._min_version = 0
+        self._sent_version = 0
+        self._request_id = 0
+        self._present_at_request_us = 0
+        self._unacknowledged_versions: deque[int] = deque()
+        self._keyframe_ids: dict[int, Hashable] = {}
+
+    def subscribe(self, request_id: int, areas: Sequence[int], min_version: int) -> None:
+        self.areas = areas
+        self.generation += 1
+        self.needs_head = True
+        # The version that was sent last may be sent again, because the areas may differ.
+        self._min_version = max(min_version, self._sent_version)
+        self._record_request(request_id)
+
+    def confirm_head(self, generation: int, version: int) -> None:
+        if generation == self.generation:
+            self.needs_head = False
+            self._min_version = max(self._min_version, version)
+
+    def pause(self) -> None:
+        self.areas = ()
+        self.needs_head = False
+
+    def acknowledge(self, request_id: int, version: int) -> None:
+        while self._unacknowledged_versions and self._unacknowledged_versions[0] <= version:
+            self._unacknowledged_versions.popleft()
+        self._record_request(request_id)
+
+    def create_update(self, snapshot: Snapshot) -> bytes | None:
+        """Return the message for `snapshot` and count it as sent, or None if it must not be sent now."""
+        manifest = snapshot.manifest
+        is_window_full = len(self._unacknowledged_versions) >= MAX_UNACKNOWLEDGED_UPDATES
+        if not self.areas or self.needs_head or is_window_full or manifest.version < self._min_version:
+            return None
+        self._sent_version = manifest.version
+        self._min_version = manifest.version + 1
+        self._unacknowledged_versions.append(manifest.version)
+        entries = []
+        has_frame = {}
+        for area in self.areas:
+            record = snapshot.records[area]
+            has_keyframe = self._keyframe_ids.get(area) == record.keyframe_id
+            self._keyframe_ids[area] = record.keyframe_id
+            entries.append(AreaEntry(area, b"" if has_keyframe else record.keyframe, record.delta))
+            has_frame[area] = record.has_frame
+        header = UpdateHeader(
+            FORMAT_VERSION,
+            manifest.model_hash,
+            manifest.version,
+            manifest.as_of_us,
+            self._request_id,
+            self._present_at_request_us - manifest.as_of_us,
+            self._currency.find_stale_areas(has_frame),
+        )
+        return encode_update(header, entries)
+
+    def _record_request(self, request_id: int) -> None:
+        self._request_id = request_id
+        self._present_at_request_us = self._currency.get_present_us()
