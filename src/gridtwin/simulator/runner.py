@@ -46,7 +46,7 @@ class _EncodedFlush(NamedTuple):
 class GatewayProcess:
     """Runs every `count`th gateway in the order of their rates.
 
-    A thread generates the next flush of all its gateways in one kernel call, while the event loop sends the present one.
+    A thread generates the next flush of all its gateways in one call, while the event loop sends the present one.
     """
 
     def __init__(
