@@ -19,6 +19,7 @@ def describe_sensor(system: System, sensor_index: int) -> SensorInfo:
     elements = system.grid.buses if is_on_bus else system.grid.branches
     return SensorInfo(
         sensor_id=sensors.id[sensor_index].decode(),
+        sensor_index=int(sensor_index),
         gateway_id=sensors.gateway_id[sensors.gateway_index[sensor_index]].decode(),
         kind=kind.name.lower(),
         element_id=int(elements.id[sensors.element_index[sensor_index]]),

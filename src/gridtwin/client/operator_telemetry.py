@@ -1,7 +1,7 @@
 """The part of `OperatorClient` that concerns raw readings, gateways and overrides."""
 
 import io
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from typing import Literal
 
 import msgspec
@@ -50,14 +50,14 @@ class TelemetryClient(OperatorTransport):
         return np.concatenate([page async for page in pages])
 
     async def get_checksums(
-        self, start_us: int, end_us: int, interval_us: int, *, gateway_id: str | None = None
+        self, start_us: int, end_us: int, interval_us: int, *, gateway_indices: Sequence[int] | None = None
     ) -> RecordArray:
         """Return the `count` and `checksum` of distinct readings, of shape (gateway_count, interval_count).
 
-        Without `gateway_id`, the rows are all gateways in the model's order. That costs the same one scan.
+        `gateway_indices` are at most 2,000 rows of the model's `gateway_ids`; by default, all gateways.
         """
         parameters: Parameters = {
-            "gateway_id": gateway_id,
+            "gateway_indices": gateway_indices,
             "start": format_time(start_us),
             "end": format_time(end_us),
             "interval_us": int(interval_us),

@@ -139,6 +139,7 @@ class ViolationReport(msgspec.Struct, kw_only=True):
 
 class SensorInfo(msgspec.Struct, kw_only=True):
     sensor_id: str
+    sensor_index: int
     gateway_id: str
     kind: str
     element_id: int

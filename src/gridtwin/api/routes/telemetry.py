@@ -43,6 +43,10 @@ class ReadingParameters(RangeParameters, kw_only=True):
 
 class ChecksumParameters(RangeParameters, kw_only=True):
     interval_us: Annotated[int, msgspec.Meta(ge=1)]
+    gateway_indices: Annotated[
+        list[Annotated[int, msgspec.Meta(ge=0, lt=2**31)]] | None,
+        msgspec.Meta(description="Rows of the model's `gateway_ids`, as an alternative to `gateway_id`."),
+    ] = None
 
 
 class GatewayParameters(Parameters):
@@ -103,11 +107,13 @@ async def list_readings(call: Call, parameters: ReadingParameters) -> web.Stream
 
 @routes.add("GET", "/v1/checksums", rate_limit=BULK, media_types=MEDIA_TYPES, response_type=list[wire.GatewayChecksums])
 async def list_checksums(call: Call, parameters: ChecksumParameters) -> web.StreamResponse:
-    """Return the count and checksum of the distinct readings in each interval, for one gateway or all."""
+    """Return the count and checksum of the distinct readings in each interval, for some gateways or all."""
     services = call.services
     gateway_ids = services.context.system.sensors.gateway_id
-    gateways = np.arange(len(gateway_ids))
+    gateways = np.array(parameters.gateway_indices) if parameters.gateway_indices else np.arange(len(gateway_ids))
     if parameters.gateway_id is not None:
+        if parameters.gateway_indices:
+            raise InvalidInputError("expected at most one of gateway_id and gateway_indices")
         gateways = np.array([services.elements.gateways.find_row(parameters.gateway_id)])
     start_us, end_us = parameters.parse_range()
     checksum_count = len(gateways) * -((start_us - end_us) // parameters.interval_us)
