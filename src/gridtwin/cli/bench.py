@@ -122,6 +122,9 @@ def run_bench(
             Participant(part.value, index, count),
             participant.CheckOptions(skip_accuracy, read_back_fraction),
         )
+        participant.load_participant(scenario, seed, role.part)
+        if start_time_us == 0:  # The benchmark on this machine chooses the start once every participant has loaded.
+            start_time_us = int(input(participant.PROMPT))
         participant.run_participant(Run(scenario, seed, start_time_us), role, config, options, output, record)
         return
     if merge is not None:

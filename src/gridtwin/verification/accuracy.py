@@ -6,7 +6,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array, RecordArray
 from gridtwin.model.grid import Grid
-from gridtwin.model.sensors import SensorKind
+from gridtwin.model.sensors import MAX_READING_AGE_US, SensorKind
 from gridtwin.model.state import Label
 from gridtwin.simulator.simulation import Simulation, Truth
 from gridtwin.verification.check_state import Observable, StateChecker
@@ -87,7 +87,10 @@ def collect_inputs(simulation: Simulation, sample: StateSample) -> SampleInputs:
 def check_observed_labels(simulation: Simulation, sample: StateSample, inputs: SampleInputs) -> Findings:
     """Repeat the checks on every version, now with the exact set of sensors that had a reading."""
     findings, system = Findings(), simulation.system
-    observable = Observable(system, inputs.has_good_reading | system.sensors.is_on_change)
+    times_us = range(sample.as_of_us - MAX_READING_AGE_US, sample.received_at_us + 1, 50_000)
+    was_online = np.any([simulation.get_online_gateways(time_us) for time_us in times_us], axis=0)
+    is_confirmed = system.sensors.is_on_change & was_online[system.sensors.gateway_index]
+    observable = Observable(system, inputs.has_good_reading | is_confirmed)
     StateChecker(system, findings).check(sample.state, observable, describe_sample(simulation, sample))
     return findings
 

@@ -20,7 +20,6 @@ from gridtwin.model.system import System
 from gridtwin.protocol.batch import READING_SIZE
 from gridtwin.runtime.config_file import load_config
 from gridtwin.runtime.launcher import bind_to_parent
-from gridtwin.runtime.process import get_core_count
 from gridtwin.simulator.deployment import get_cluster_settings, get_layout
 from gridtwin.simulator.scenario import Scenario
 from gridtwin.simulator.simulation import Simulation, load_scenario_system, prepare_simulation
@@ -34,7 +33,7 @@ from gridtwin.verification.checker import (
 )
 from gridtwin.verification.clock import read_time_us
 from gridtwin.verification.faults import FaultInjector, build_command_prefixes, enter_network_namespace
-from gridtwin.verification.participant import connect_client
+from gridtwin.verification.participant import PROMPT, connect_client
 from gridtwin.verification.records import Record, Run, ServerRecord
 from gridtwin.verification.report import Report
 from gridtwin.verification.resources import (
@@ -47,6 +46,7 @@ from gridtwin.verification.resources import (
 from gridtwin.verification.summary import Findings, Participant
 
 REPLICA_COUNT = 3
+START_DELAY_S = 1.0
 FIRST_VERSION_TIMEOUT_S = 120.0
 CHECK_TIMEOUT_S = 1800.0
 LOG_TAIL_LENGTH = 3000
@@ -85,12 +85,6 @@ async def _fetch_node_details(config_path: Path, findings: Findings) -> None:
             add_node_details((await client.get_cluster_status())["nodes"], findings)
 
 
-def _choose_start_time_us(scenario: Scenario, process_count: int) -> int:
-    """Leave time for every participant to load; that takes about 2 s of CPU, and more on a large grid."""
-    lead_s = 2.0 + (2.0 + scenario.grid.sensor_count / 1e6) * max(1.0, process_count / get_core_count())
-    return math.ceil(time.time() + lead_s) * 1_000_000
-
-
 class Benchmark:
     """`arguments` select the scenario, the seed and the checks; they are passed on to each participant's command."""
 
@@ -119,9 +113,12 @@ class Benchmark:
             if config_path is None:
                 supervisor = stack.enter_context(self._start_cluster(system))
                 config_path = supervisor.config_path
-            asyncio.run(_wait_for_version(config_path, system))
             stack.callback(self._stop_participants)
-            run = self._start_participants(config_path, has_remote_servers=supervisor is None)
+            self._start_participants(config_path, has_remote_servers=supervisor is None)
+            if supervisor is not None:
+                supervisor.wait_until_ready()
+            asyncio.run(_wait_for_version(config_path, system))
+            run = self._announce_start()
             simulation = create_simulation(run)
             self._report_progress(
                 f"Running: {run.scenario.warmup_s:g} s of warm-up, then {run.scenario.duration_s:g} s"
@@ -147,13 +144,12 @@ class Benchmark:
         supervisor = Supervisor(config_path, report_progress=self._report_progress, command_prefixes=prefixes)
         try:
             with supervisor:
-                supervisor.wait_until_ready()
                 yield supervisor
         finally:
             for path in Path(supervisor.config.data_directory).glob("*.log"):
                 shutil.copy(path, self.output_directory / f"node-{path.name}")
 
-    def _start_participants(self, config_path: Path, has_remote_servers: bool) -> Run:
+    def _start_participants(self, config_path: Path, has_remote_servers: bool) -> None:
         gateway_count, client_count = self._scenario.traffic.process_count, self._scenario.clients.process_count
         participants = [Participant("gateways", index, gateway_count) for index in range(gateway_count)]
         participants += [Participant("clients", index, client_count) for index in range(client_count)]
@@ -162,11 +158,10 @@ class Benchmark:
             Participant("prober"),
             *[Participant("servers")] * has_remote_servers,
         ]
-        run = Run(self._scenario, self._seed, _choose_start_time_us(self._scenario, len(participants)))
         for participant in participants:
             options = {
                 "--config": config_path,
-                "--start-time-us": run.start_time_us,
+                "--start-time-us": 0,
                 "--part": participant.part,
                 "--index": participant.index,
                 "--count": participant.count,
@@ -177,8 +172,19 @@ class Benchmark:
             command += [f"{name}={value}" for name, value in options.items()]
             with (self.output_directory / f"{participant.name}.log").open("wb") as log:
                 self._processes[participant.name] = subprocess.Popen(
-                    bind_to_parent(command), stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0
+                    bind_to_parent(command), stdin=subprocess.PIPE, stdout=log, stderr=log, process_group=0
                 )
+
+    def _announce_start(self) -> Run:
+        """Wait for each participant's prompt, a line on its output, and answer with the start time."""
+        for name in self._processes:
+            while PROMPT not in (self.output_directory / f"{name}.log").read_text(errors="replace"):
+                self._wait_until(read_time_us() + 50_000)
+        run = Run(self._scenario, self._seed, math.ceil(time.time() + START_DELAY_S) * 1_000_000)
+        for process in self._processes.values():
+            assert process.stdin is not None
+            with process.stdin as stdin:
+                stdin.write(b"%d\n" % run.start_time_us)
         return run
 
     def _record_servers(self, simulation: Simulation, supervisor: Supervisor) -> ServerRecord:

@@ -104,7 +104,8 @@ class StateChecker:
         # The from end's voltage and flow give the to end's: I_f = Y_ff V_f + Y_ft V_t, I_t = Y_tf V_f + Y_tt V_t.
         flow = (branches[self._ties, 0:4:2] + 1j * branches[self._ties, 1:4:2]) / grid.base_mva
         magnitude, angle_deg = np.moveaxis(buses[self._end_bus[self._ties], :2], 2, 0)
-        near = np.where(is_closed[self._ties].all(axis=1) & (magnitude[:, 0] > 0), magnitude[:, 0], np.nan)
+        is_connected = (is_closed[self._ties] | (np.abs(flow) > AGREEMENT_PU)).all(axis=1)
+        near = np.where(is_connected & (magnitude[:, 0] > 0), magnitude[:, 0], np.nan)
         with np.errstate(invalid="ignore"):
             far = (flow[:, 0].conj() / near - self._own[:, 0] * near) / self._mutual[:, 0]
         far_flow = far * (self._mutual[:, 1] * near + self._own[:, 1] * far).conj()

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import importlib
 import socket
 import time
 from pathlib import Path
@@ -13,13 +14,23 @@ import uvloop
 from gridtwin.client.operator import OperatorClient
 from gridtwin.errors import GridtwinError, InvalidInputError
 from gridtwin.runtime.process import raise_open_file_limit
-from gridtwin.simulator.simulation import Simulation
+from gridtwin.simulator.scenario import Scenario
+from gridtwin.simulator.simulation import Simulation, prepare_simulation
 from gridtwin.verification.checker import create_simulation, finish_participant
 from gridtwin.verification.clock import measure_clock_offset_ms, read_time_us, sleep_until
 from gridtwin.verification.records import Record, Run, SubscriberRecord
 from gridtwin.verification.subscriber import SubscriberRecorder, get_client_areas, reread_versions
-from gridtwin.verification.summary import Participant
+from gridtwin.verification.summary import Part, Participant
 from gridtwin.versions.warmup import warm_up_kernels
+
+PROMPT = "start_time_us: "
+PART_MODULES: dict[Part, str] = {
+    "gateways": "gridtwin.simulator.runner",
+    "clients": "gridtwin.verification.subscriber",
+    "inspector": "gridtwin.verification.inspector",
+    "prober": "gridtwin.verification.prober",
+    "servers": "gridtwin.verification.resources",
+}
 
 
 class CheckOptions(msgspec.Struct, frozen=True):
@@ -92,6 +103,15 @@ async def _measure_offset(config_path: Path, record: Record) -> None:
         record.clock_offset_ms = await measure_clock_offset_ms(client)
 
 
+def load_participant(scenario: Scenario, seed: int, part: Part) -> None:
+    """Do the slow part of starting, which needs no start time."""
+    importlib.import_module(PART_MODULES[part])
+    if part == "gateways":
+        prepare_simulation(scenario, seed)
+    else:
+        warm_up_kernels()
+
+
 def run_participant(
     run: Run,
     participant: Participant,
@@ -109,8 +129,6 @@ def run_participant(
         )
     raise_open_file_limit()
     simulation, record = create_simulation(run), Record(run, participant, host_name=socket.gethostname())
-    if participant.part != "gateways":
-        warm_up_kernels()
     if (late_s := (read_time_us() - simulation.measurement_start_us) / 1e6) > 0:
         raise GridtwinError(f"{participant.name} was ready {late_s:.1f} s after the warm-up; use a later start time")
     if participant.part == "gateways":
