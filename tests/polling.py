@@ -3,6 +3,8 @@
 import asyncio
 import time
 
+import psutil
+
 from gridtwin.errors import UnavailableError
 
 TIMEOUT_S = 120.0
@@ -25,3 +27,11 @@ async def retry_while_unavailable(operation, *arguments, timeout_s=TIMEOUT_S):
             if time.monotonic() > deadline_s:
                 raise
             await asyncio.sleep(0.05)
+
+
+def has_exited(process):
+    """An orphan stays a zombie in a container whose first process does not reap it."""
+    try:
+        return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True

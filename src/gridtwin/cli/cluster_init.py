@@ -113,11 +113,11 @@ def create_certificates(config_path: ConfigArgument) -> None:
 def _load_system(model_path: Path, sensors_path: Path | None, area_count: int | None) -> "System":
     from gridtwin.model.assembly import build_system
     from gridtwin.model.importers import load_model
-    from gridtwin.model.importers.csv_files import load_sensors
+    from gridtwin.model.importers.telemetry_csv import read_sensors
 
     grid, sensors, _ = load_model(model_path)
     if sensors_path is not None:
-        sensors = load_sensors(sensors_path, grid)
+        sensors = read_sensors(sensors_path, grid)
     if sensors is None:
         raise InvalidInputError(f"model={str(model_path)!r} contains no sensors; pass --sensors")
     return build_system(grid, sensors, area_count or max(1, len(grid.buses) // BUSES_PER_AREA))

@@ -1,0 +1,60 @@
+# Metadata store: etcd through hedged JSON requests, or SQLite
+
+## Problem
+
+Every version is committed by one compare-and-swap, and every "latest" read is a linearizable read. The store's
+latency is therefore part of freshness, and its failover is part of the 1,000 ms limit on the gap between versions.
+
+## Client library (prototype, three members, one machine)
+
+| Client, etcd 3.4.16 | Transaction p50 / p99 ms | Import ms | MiB | Result |
+|---|---|---|---|---|
+| aiohttp on the JSON gateway | 3.5 / 5.7 | 98 | 15 | Chosen: the API nodes need aiohttp anyway |
+| aetcd | 3.5 / 6.5 | 74 | 14 | Takes one host; needs grpcio |
+| etcd-client-py | 2.5 / 6.2 | 26 | 2 | Returns no revisions, so no compare-and-swap |
+| etcd3gw | 6.6 / 13.2 | 167 | 12 | Synchronous |
+
+With etcd's default election timeout of 1,000 ms the prototype's failover took 0.96 to 1.81 s; with 300 ms, 0.34 to
+0.51 s. We use 300 ms with pre-vote. Spurious elections under a saturated disk have not been measured.
+
+## Failover is the client's problem too
+
+A follower forwards a request to the dead leader and reports nothing, so a client that waits for its own timeout
+wastes most of the gap. `experiments/etcd_failover/measure.py`, etcd 3.4.23 with mutual TLS, five faults each, on a
+busy shared machine:
+
+| Next member is tried after | Write p50 / p99 ms | Leader killed, gap ms | Leader paused, gap ms |
+|---|---|---|---|
+| 1,000 ms | 6.6 / 12.0 | 553, 574, 1021, 1022, 1033 | 441, 1008, 1008, 1009, 1011 |
+| 75 ms, without cancelling the earlier copy (chosen) | 6.7 / 11.7 | 327, 336, 413, 495, 533 | 397, 398, 404, 464, 554 |
+
+The write latency is twice the prototype's. TLS and the machine's load both differ, and were not separated.
+
+Hedging a write creates a new problem: the second copy fails because the first succeeded.
+
+- Reporting that as a mismatch is wrong: the caller would believe that its commit did not happen.
+- Comparing the stored value with one's own is wrong too: two standby sequencers can write the same next term, and both
+  would believe that they won.
+- Chosen: each value starts with a random write ID and the revision that it replaced. The failure branch of the
+  transaction returns the key. Our ID means success; another ID over the same revision means a true mismatch; anything
+  else is reported as an unknown outcome. It costs 17 bytes.
+
+One anomaly remains. A copy of a *creating* write that waits in a paused member can recreate a key that was deleted
+meanwhile, with the same value. Callers that delete keys must tolerate that.
+
+## A member that loses its disk
+
+Starting it again with `--initial-cluster-state=new` gives it its old ID without its votes. etcd refuses that only if
+it can reach a peer, which it cannot after a total power loss. So each member runs under a small gridtwin node that
+records whether it has ever been part of a quorum. An empty member bootstraps only if all the others say that they have
+not; otherwise it waits for a quorum, removes its old ID and joins under a new one. A first idea, to ask whether
+the peers have a data directory, deadlocks on paper when one member starts first: the others wait for a quorum that
+needs them. The price is one more Python process per member, and that the first start needs all three.
+
+A member that starts on an *old* copy of its data is not detected. The administrator's guide forbids it.
+
+## Embedded store
+
+SQLite in WAL mode with full syncs, in its own process, with handlers that run to completion on the event loop, which
+makes it trivially linearizable. Revisions come from one counter, so a recreated key never reuses one. The in-memory
+store for tests is the same class without a file. All three pass `tests/metadata/test_contract.py`.

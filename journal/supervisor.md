@@ -1,0 +1,47 @@
+# Supervisor and start-up
+
+## Problem
+
+One command starts up to 35 processes. Crashed ones must return, and none may remain after Ctrl-C or after the supervisor is
+killed, because a leftover node holds its ports and its data directory.
+
+## Leaving no process
+
+| Option | Result |
+|---|---|
+| Signal handlers in the supervisor | Do not run on SIGKILL |
+| Each child watches a pipe or its parent's ID | A paused child does not run, fault tests pause children, and etcd cannot be taught to |
+| `PR_SET_PDEATHSIG` in `preexec_fn` | Python code between fork and exec is unsafe in a process with threads |
+| A small script sets `PR_SET_PDEATHSIG` and executes the command | Chosen; works for etcd and for paused children |
+
+The kernel sends that signal when the parent *thread* exits, so one long-lived thread starts every child. A change of
+user or group clears the setting, so a command prefix such as `setpriv` runs before the script. Children get their own
+process group but not their own session: with Linux's autogroups, niceness only counts within a session, and history
+and what-if nodes rely on it.
+
+Children write to log files, not to pipes, so a slow supervisor cannot block a node. The supervisor copies and
+truncates a file at 4 MiB, which can lose the lines written during the copy.
+
+## Kernels
+
+Numba compiles on first use, so a fresh installation would compile each kernel in every process that needs it, while peers
+time out. The supervisor first runs each package's `warmup` module, in parallel, under a file lock, and records a
+fingerprint of the sources so that later starts skip it. Numba's cache does not notice a change to a callee in another
+file, so the Makefile deletes the cache whenever a kernel's source has changed.
+
+## Ports
+
+Asking the kernel for free ports returns ephemeral ones, which any outgoing connection can take while a node restarts.
+Probing a fixed range lets two concurrent `init` commands choose the same ports. We probe below the ephemeral range and
+advance a cursor in a locked file.
+
+## Rolling restart
+
+A restart that the supervisor drives covers one machine, and two supervisors could take two replicas of a shard down
+together. Instead one command asks each node to exit, by RPC, and whoever supervises it starts it again. The request names
+the process instance, so a repeated request cannot stop the successor.
+
+## Demo and the disk
+
+Readings are never deleted, so a demo must end. Letting the log reach its limit would leave a stale screen without an
+explanation, and wiping the data in place would repeat version numbers (P6). The demo stops with a message.

@@ -1,0 +1,45 @@
+from collections import Counter, defaultdict
+
+import pytest
+
+from gridtwin.cluster.layout import Layout, choose_layout, choose_multi_host_layout
+from gridtwin.cluster.placement import place_nodes
+from gridtwin.errors import InvalidInputError
+from gridtwin.runtime.config import ClusterConfig
+from gridtwin.runtime.config_file import validate_config
+
+
+@pytest.mark.parametrize(("host_count", "domain_count"), [(3, 3), (8, 8), (12, 3), (31, 4), (100, 100), (1000, 10)])
+def test_redundant_nodes_share_no_failure_domain(host_count, domain_count):
+    hosts = [f"host{index}@rack{index % domain_count}" for index in range(host_count)]
+    nodes = place_nodes(choose_multi_host_layout(38_000, host_count), hosts)
+    validate_config(ClusterConfig(1, nodes))
+    groups = defaultdict(list)
+    for node in nodes:
+        if node.shard is not None or node.role in ("etcd", "api", "sequencer"):
+            groups[node.role, node.shard].append(node.domain)
+    assert all(len(set(domains)) == len(domains) > 1 for domains in groups.values())
+    if host_count >= 100:
+        assert max(Counter(node.host for node in nodes).values()) == 1
+
+
+def test_concurrent_local_clusters_get_disjoint_ports():
+    first, second = ({port for node in place_nodes(Layout()) for port in node.ports} for _ in range(2))
+    assert first.isdisjoint(second)
+
+
+@pytest.mark.parametrize(
+    ("hosts", "expected_message"),
+    [(["a", "b"], "at least 3"), (["a@x", "b@x", "c@y"], "at least 3"), (["a", "b", "a"], "2 times"), (["a/b"], "a/b")],
+)
+def test_invalid_hosts(hosts, expected_message):
+    with pytest.raises(InvalidInputError, match=expected_message):
+        place_nodes(Layout(), hosts)
+
+
+def test_layout_fits_the_grid_and_the_machine():
+    assert choose_layout(38_000, 32) == Layout()
+    for layout in (choose_layout(38_000, 2), choose_layout(300, 32)):
+        assert (layout.shard_count, layout.worker_count) == (1, 2)
+    with pytest.raises(InvalidInputError, match="worker_count=0"):
+        Layout(worker_count=0)
