@@ -60,7 +60,7 @@ def infer_from_prior(system, state):
 
 
 def trust_silent_breaker(system, state):
-    state.breakers[find_first(state.breakers["label"] == Label.UNKNOWN)] = state.breakers[
+    state.breakers[state.breakers["label"] == Label.UNKNOWN] = state.breakers[
         find_first(state.breakers["position"] == Position.CLOSED)
     ]
 

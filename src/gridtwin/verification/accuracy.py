@@ -202,6 +202,8 @@ class SampleEvaluation:
         findings.add_sum("exempt_value_count", (is_published & self._is_exempt).sum())
         for name, sigma_count in (("three_sigma_count", 3), ("ten_sigma_count", 10)):
             findings.add_sum(name, (is_counted & (self._error <= sigma_count * self._sigma + resolution)).sum())
+        is_within = self._compute_errors(self.reference.value) <= 3 * self.reference.sigma + resolution
+        findings.add_sum("reference_three_sigma_count", (is_within & self._is_in_limit).sum())
         # Zero injections and flows through open ends are exact, so they say nothing about calibration.
         is_random = is_counted & (self.reference.sigma > 5 * resolution)
         findings.add_sum("random_value_count", is_random.sum())

@@ -36,6 +36,7 @@ RATIOS = {
     "coverage": ("covered_value_count", "determinable_value_count"),
     "three_sigma_fraction": ("three_sigma_count", "published_value_count"),
     "one_sigma_fraction": ("one_sigma_count", "random_value_count"),
+    "reference_three_sigma_fraction": ("reference_three_sigma_count", "determinable_value_count"),
     "ten_sigma_fraction": ("ten_sigma_count", "published_value_count"),
     "corrupt_sensor_detection_fraction": ("detected_sensor_count", "detectable_corrupt_sensor_count"),
     "acknowledged_within_1_s_fraction": ("promptly_acknowledged_reading_count", "sent_reading_count"),
