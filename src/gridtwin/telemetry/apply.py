@@ -10,6 +10,7 @@ from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64A
 from gridtwin.jit import compile_kernel
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality
 from gridtwin.protocol.batch import HAS_FUTURE_READINGS, HEADER_DTYPE, HEADER_SIZE, READING_DTYPE, READING_SIZE
+from gridtwin.telemetry.compilation import compile_leaf_kernel
 from gridtwin.telemetry.layout import BUCKET_COUNT, BUCKET_SHIFT, CONFLICT_BIT, INTERVAL_COUNT, TableArrays
 
 PENDING_DTYPE = np.dtype(
@@ -23,26 +24,30 @@ PENDING_DTYPE = np.dtype(
 )
 """A batch that has readings after its area's as-of time."""
 
+_ZERO = np.uint64(0)
 _FUTURE = int(Quality.FUTURE)
 _OPEN = int(Position.OPEN)
 _CLOSED = int(Position.CLOSED)
 _PAYLOAD_TYPE = numba.types.Array(numba.types.uint8, 1, "C", readonly=True)
 
 
-@compile_kernel
-def _store_reading(slots: RecordArray, sensor: int, stamp: int, value: float) -> None:
-    slot = slots[sensor]
-    stored = slot["stamp"]
-    if stamp >> 8 > stored >> 8:
-        slot["stamp"] = stamp
-        slot["value"] = value
-    elif stamp >> 8 == stored >> 8:
-        slot["stamp"] = stored | stamp | (CONFLICT_BIT if value != slot["value"] else 0)
-        slot["value"] = min(value, slot["value"])
+@compile_leaf_kernel
+def _store_reading(slot: Any, stamp: int, value: float) -> None:
+    stored_stamp, stored_value = slot["stamp"], slot["value"]
+    if stamp >> 8 == stored_stamp >> 8:
+        slot["stamp"] = stored_stamp | stamp | (CONFLICT_BIT if value != stored_value else 0)
+        slot["value"] = min(value, stored_value)
+    else:
+        slot["stamp"] = max(stamp, stored_stamp)
+        slot["value"] = value if stamp > stored_stamp else stored_value
 
 
-@compile_kernel
-def _record_position(buckets: RecordArray, row: int, time_us: int, position: int) -> None:
+@compile_leaf_kernel
+def _record_position(buckets: RecordArray, seen_positions: ByteArray, row: int, time_us: int, value: float) -> None:
+    position = int(value)
+    if position != _OPEN and position != _CLOSED:
+        return
+    seen_positions[row] |= position
     number = (time_us >> BUCKET_SHIFT) + 1
     index = 0
     while index < BUCKET_COUNT and buckets[row, index]["number"] > number:
@@ -64,7 +69,7 @@ def _record_position(buckets: RecordArray, row: int, time_us: int, position: int
         bucket["last_closed"] = max(bucket["last_closed"], offset)
 
 
-@compile_kernel
+@compile_leaf_kernel
 def apply_columns(
     table: TableArrays, sensor_index: IndexArray, time_us: Int64Array, value: FloatArray, quality: ByteArray
 ) -> None:
@@ -74,41 +79,45 @@ def apply_columns(
         if quality[index] & _FUTURE:
             table.future_time_us[sensor] = max(table.future_time_us[sensor], time_us[index])
             continue
-        _store_reading(table.slots, sensor, time_us[index] << 8 | quality[index], value[index])
-        if table.is_breaker[sensor] and quality[index] == 0 and _OPEN <= value[index] <= _CLOSED:
+        _store_reading(table.slots[sensor], time_us[index] << 8 | quality[index], value[index])
+        if table.is_breaker[sensor] and quality[index] == 0:
             row = table.status_index[sensor]
-            table.seen_positions[row] |= int(value[index])
-            _record_position(table.buckets, row, time_us[index], int(value[index]))
+            _record_position(table.buckets, table.seen_positions, row, time_us[index], value[index])
 
 
-@compile_kernel
+@compile_leaf_kernel
 def _apply_batch(table: TableArrays, payload: ByteArray, offset: int, after_us: int, until_us: int) -> None:
     """Apply the unmarked readings with an event time in (after_us, until_us]."""
-    slots, _, buckets, seen_positions, status_index, is_breaker, gateway_sensor_start = table
     header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
     start = offset + HEADER_SIZE
     readings = payload[start : start + header["reading_count"] * READING_SIZE].view(READING_DTYPE)
-    first_sensor = gateway_sensor_start[header["gateway_index"]]
-    base_stamp = header["base_time_us"] << 8
+    first_sensor = table.gateway_sensor_start[header["gateway_index"]]
+    slots, is_breaker, rows = table.slots[first_sensor:], table.is_breaker[first_sensor:], table.selected_rows
+    base_us = header["base_time_us"]
     # The as-of time never decreases, so an analog reading that has expired can never be used.
-    is_expired = header["base_time_us"] + header["newest_offset_us"] < until_us - 2 * MAX_READING_AGE_US
-    for index in range(len(readings)):
-        reading = readings[index]
-        sensor = first_sensor + reading["wire_index"]
-        if is_expired and not is_breaker[sensor]:
-            continue
-        stamp = base_stamp + reading["stamp"]
-        if stamp & _FUTURE or not after_us < stamp >> 8 <= until_us:
-            continue
-        value = np.float64(reading["value"])
-        _store_reading(slots, sensor, stamp, value)
-        if is_breaker[sensor] and stamp & 0xFF == 0 and _OPEN <= value <= _CLOSED:
-            row = status_index[sensor]
-            seen_positions[row] |= int(value)
-            _record_position(buckets, row, stamp >> 8, int(value))
+    is_recent = base_us + header["newest_offset_us"] >= until_us - MAX_READING_AGE_US
+    low_us, high_us = after_us - base_us, until_us - base_us
+
+    # Each loop selects rows for the next without a branch, because none of the conditions is predictable.
+    count = _ZERO
+    for index in range(np.uint64(len(readings))):
+        stamp = readings[index]["stamp"]
+        rows[count] = index
+        is_due = (stamp >> 8 > low_us) & (stamp >> 8 <= high_us) & (stamp & _FUTURE == 0)
+        count += np.uint64(is_due & (is_recent | is_breaker[readings[index]["wire_index"]]))
+    status_count = _ZERO
+    for index in range(count):
+        reading = readings[rows[index]]
+        _store_reading(slots[reading["wire_index"]], (base_us << 8) + reading["stamp"], np.float64(reading["value"]))
+        rows[status_count] = rows[index]
+        status_count += np.uint64(is_breaker[reading["wire_index"]] & (reading["stamp"] & 0xFF == 0))
+    for index in range(status_count):
+        reading = readings[rows[index]]
+        row = table.status_index[first_sensor + reading["wire_index"]]
+        _record_position(table.buckets, table.seen_positions, row, base_us + (reading["stamp"] >> 8), reading["value"])
 
 
-@compile_kernel
+@compile_leaf_kernel
 def _record_future_readings(table: TableArrays, payload: ByteArray, offset: int) -> None:
     header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
     start = offset + HEADER_SIZE
@@ -119,7 +128,7 @@ def _record_future_readings(table: TableArrays, payload: ByteArray, offset: int)
             table.future_time_us[sensor] = max(table.future_time_us[sensor], time_us)
 
 
-@compile_kernel
+@compile_leaf_kernel
 def _add_interval(intervals: Int64Array, gateway: int, from_us: int, until_us: int) -> None:
     """Merge (from_us, until_us] into the gateway's newest disjoint intervals, which are ordered newest first."""
     first = 0
@@ -132,11 +141,15 @@ def _add_interval(intervals: Int64Array, gateway: int, from_us: int, until_us: i
         from_us = min(from_us, intervals[gateway, end, 0])
         until_us = max(until_us, intervals[gateway, end, 1])
         end += 1
-    if end != first + 1:
-        older = intervals[gateway, end:].copy()
-        kept_count = min(len(older), INTERVAL_COUNT - first - 1)
-        intervals[gateway, first + 1 :] = 0
-        intervals[gateway, first + 1 : first + 1 + kept_count] = older[:kept_count]
+    if end == first:
+        for index in range(INTERVAL_COUNT - 1, first, -1):
+            for side in range(2):
+                intervals[gateway, index, side] = intervals[gateway, index - 1, side]
+    elif end > first + 1:
+        for index in range(first + 1, INTERVAL_COUNT):
+            source = index + end - first - 1
+            for side in range(2):
+                intervals[gateway, index, side] = intervals[gateway, source, side] if source < INTERVAL_COUNT else 0
     intervals[gateway, first, 0] = from_us
     intervals[gateway, first, 1] = until_us
 
@@ -228,7 +241,7 @@ def apply_pending(
     return kept_count, first_payload_number + released_count
 
 
-@compile_kernel
+@compile_leaf_kernel
 def find_reported_intervals(
     intervals: Int64Array,
     gateway_start: IndexArray,

@@ -1,9 +1,9 @@
 """Derives each breaker's evidence from its sensors' reports and from the intervals that their gateways reported."""
 
 from gridtwin.arrays import BoolArray, IndexArray, Int64Array, RecordArray
-from gridtwin.jit import compile_kernel
 from gridtwin.model.frame import NO_AGE_US, Evidence
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position
+from gridtwin.telemetry.compilation import compile_leaf_kernel
 from gridtwin.telemetry.layout import BUCKET_COUNT, BUCKET_SHIFT, CONFLICT_BIT, TableArrays
 
 CHATTER_CHANGE_COUNT = 6
@@ -13,7 +13,7 @@ _OPEN = int(Position.OPEN)
 _CLOSED = int(Position.CLOSED)
 
 
-@compile_kernel
+@compile_leaf_kernel
 def _find_changes(buckets: RecordArray, row: int, min_time_us: int) -> tuple[int, int]:
     """Return the count of changes since `min_time_us`, and the time of the last of them or 0."""
     change_count = change_time_us = previous_position = 0
@@ -34,7 +34,7 @@ def _find_changes(buckets: RecordArray, row: int, min_time_us: int) -> tuple[int
     return change_count, change_time_us
 
 
-@compile_kernel
+@compile_leaf_kernel
 def collect_evidence(
     table: TableArrays,
     is_excluded: BoolArray,
@@ -50,7 +50,7 @@ def collect_evidence(
     breakers: RecordArray,
 ) -> None:
     """Fill `breakers` for `areas`."""
-    slots, _, buckets, seen_positions, status_index, _, _ = table
+    slots, buckets, seen_positions, status_index = table.slots, table.buckets, table.seen_positions, table.status_index
     min_time_us = as_of_us - MAX_READING_AGE_US
     row_index = 0
     for area in areas:

@@ -8,6 +8,7 @@ import numpy as np
 from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array, RecordArray
 from gridtwin.model.sensors import Quality, SensorKind
 from gridtwin.model.system import System
+from gridtwin.protocol.batch import MAX_READING_COUNT
 
 SLOT_DTYPE = np.dtype([("stamp", "<i8"), ("value", "<f8")])
 """A sensor's newest reading; `stamp` is event_time_us << 8 | quality, and 0 without a reading."""
@@ -25,7 +26,8 @@ plus an offset in microseconds, or 0. Minima and maxima do not depend on arrival
 
 INTERVAL_COUNT = 32
 
-MEMBER_DTYPE = np.dtype([("sensor_index", "<i4"), ("sigma", "<f4")])
+MEMBER_DTYPE = np.dtype([("sensor_index", "<u4"), ("weight", "<f4")])
+"""`weight` is 1 / sigma^2."""
 
 
 class TableArrays(NamedTuple):
@@ -42,6 +44,8 @@ class TableArrays(NamedTuple):
     """For each sensor, its row in `buckets`, or -1."""
     is_breaker: BoolArray
     gateway_sensor_start: IndexArray
+    selected_rows: RecordArray
+    """Scratch space for the row numbers of one batch."""
 
 
 @dataclass(frozen=True)
@@ -71,6 +75,9 @@ class TableLayout:
         self.gateway_area = get_gateway_areas(system)
         self.quantity_groups = _group_sensors(system, ~self.is_breaker, len(system.quantities))
         self.breaker_groups = _group_sensors(system, self.is_breaker, len(system.breakers))
+        first_members = self.quantity_groups.members[self.quantity_groups.start[:-1]]
+        self.quantity_gateway: IndexArray = self.sensor_gateway[first_members["sensor_index"]]
+        """The gateway of each quantity's first sensor."""
         self.max_group_size = int(np.diff(self.quantity_groups.start).max(initial=1))
 
     def create_arrays(self) -> TableArrays:
@@ -84,6 +91,7 @@ class TableLayout:
             self.status_index,
             self.is_breaker,
             self.gateway_sensor_start,
+            np.zeros(MAX_READING_COUNT, np.uint32),
         )
 
 
@@ -97,7 +105,7 @@ def _group_sensors(system: System, is_member: BoolArray, group_count: int) -> Gr
     group_index = system.sensor_target_index[sensor_index]
     members = np.empty(len(sensor_index), MEMBER_DTYPE)
     members["sensor_index"] = sensor_index[np.argsort(group_index, kind="stable")]
-    members["sigma"] = system.sensors.sigma[members["sensor_index"]]
+    members["weight"] = np.clip(system.sensors.sigma[members["sensor_index"]], 1e-18, 1e18) ** -2.0
     start = np.zeros(group_count + 1, np.int32)
     np.cumsum(np.bincount(group_index, minlength=group_count), out=start[1:])
     return Groups(start, members)

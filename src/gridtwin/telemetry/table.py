@@ -52,9 +52,8 @@ class TelemetryTable:
         self._pending_count = 0
         self._reported_from_us = np.zeros(gateway_count, np.int64)
         self._reported_until_us = np.zeros(gateway_count, np.int64)
-        self._is_excluded = np.zeros(len(layout.is_breaker), np.bool_)
         self._excluded = np.zeros(len(layout.is_breaker), EXCLUDED_DTYPE)
-        self._candidates = np.empty(layout.max_group_size, voting.CANDIDATE_DTYPE)
+        self._voting = voting.create_voting_arrays(layout, self.arrays.slots)
 
     def add_entry(self, payload: bytes) -> None:
         """Add the payload of a LIVE or REPLAY entry, which a log node has validated."""
@@ -150,25 +149,16 @@ class TelemetryTable:
             layout.sensor_start,
             areas,
             as_of_us,
-            self._is_excluded,
+            self._voting.is_excluded,
             self._excluded,
         )
         quantities = np.zeros(_count_rows(layout.quantity_start, areas), QUANTITY_DTYPE)
-        excluded_count = voting.fuse_quantities(
-            self.arrays.slots,
-            self._is_excluded,
-            layout.quantity_groups.start,
-            layout.quantity_groups.members,
-            layout.is_angle,
-            layout.sensor_gateway,
-            self._reported_until_us,
-            layout.quantity_start,
-            areas,
-            as_of_us,
-            self._candidates,
-            quantities,
-            self._excluded,
-            excluded_count,
+        review_count = voting.fuse_quantities(
+            self._voting, layout.gateway_start, layout.quantity_start, areas, as_of_us, quantities
+        )
+        voting.estimate_noise(self._voting, review_count, as_of_us, quantities)
+        excluded_count = voting.vote_quantities(
+            self._voting, review_count, self._reported_until_us, as_of_us, quantities, self._excluded, excluded_count
         )
         excluded = np.zeros(excluded_count, EXCLUDED_DTYPE)  # Zeroed, so that padding bytes are reproducible.
         np.take(self._excluded, np.argsort(self._excluded["sensor_index"][:excluded_count]), out=excluded, mode="clip")
@@ -179,7 +169,7 @@ class TelemetryTable:
         breakers = np.zeros(_count_rows(layout.breaker_start, areas), BREAKER_EVIDENCE_DTYPE)
         collect_evidence(
             self.arrays,
-            self._is_excluded,
+            self._voting.is_excluded,
             layout.breaker_groups.start,
             layout.breaker_groups.members,
             layout.is_on_change,

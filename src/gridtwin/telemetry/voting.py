@@ -1,40 +1,84 @@
-"""Votes among the redundant sensors of each analog quantity, and fuses the readings that agree.
+"""Turns the readings of each analog quantity's redundant sensors into one value with a calibrated variance.
 
-With the newest fused reading at t, reading i has the weight w_i = 1 / (sigma_i^2 * (1 + (t - t_i) / AGING_US)).
-The fused value is sum(w_i * z_i) / sum(w_i), and its variance is 1 / sum(w_i).
+Reading i has the weight w_i = a_i / (f_i * sigma_i^2). The age factor a_i falls linearly with age and is 1 for the
+newest fused reading. The noise factor f_i is 1 unless its gateway's redundant sensors scatter significantly more than
+their sigmas state, at that event time. The fused value is sum(w_i * z_i) / sum(w_i), with the variance 1 / sum(w_i).
+
+The kernels run in the order `exclude_unusable_readings`, `fuse_quantities`, `estimate_noise`, `vote_quantities`.
+They share one file because Numba's cache notices no change to a callee in another file.
 """
+
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from gridtwin.arrays import BoolArray, IndexArray, Int64Array, RecordArray
-from gridtwin.jit import compile_kernel
 from gridtwin.model.frame import NO_AGE_US, QuantityFlag, RejectionReason
 from gridtwin.model.sensors import MAX_READING_AGE_US, Quality
-from gridtwin.telemetry.layout import CONFLICT_BIT
+from gridtwin.telemetry.compilation import compile_leaf_kernel
+from gridtwin.telemetry.layout import CONFLICT_BIT, TableLayout
 
 AGREEMENT_SIGMAS = 4.0
 """Two estimates of one value agree within this many standard deviations of their difference."""
-AGING_US = 5_000_000
-"""A reading that is this much older than the newest one has half its weight."""
+ZERO_WEIGHT_AGE_US = 2 * MAX_READING_AGE_US
 VOTE_WINDOW_US = 1_000_000
 """Readings that are more than this older than a contradicting reading have no vote against it."""
 
+NOISE_PERIOD_SHIFT = 18
+NOISE_PERIOD_COUNT = 32
+"""Noise is estimated for each gateway and each period of 2^NOISE_PERIOD_SHIFT microseconds of event time."""
+MAX_NOISE_SIGMAS = 12.0
+"""A quantity with a larger residual has a faulty sensor or has changed, and says nothing about noise."""
+MIN_NOISE_SAMPLE_COUNT = 8
+
 CANDIDATE_DTYPE = np.dtype(
-    [
-        ("time_us", "<i8"),
-        ("value", "<f8"),
-        ("variance", "<f8"),
-        ("sensor_index", "<i4"),
-        ("cluster", "<i4"),
-    ]
+    [("time_us", "<i8"), ("value", "<f8"), ("variance", "<f8"), ("sensor_index", "<i4"), ("cluster", "<i4")]
 )
+SCATTER_DTYPE = np.dtype([("square_sum", "<f4"), ("count", "<f4")])
+"""A sum of squared normalized residuals, and its expected value."""
 
 _CLOCK_UNSYNCHRONIZED = int(Quality.CLOCK_UNSYNCHRONIZED)
 _DISPUTED_FLAG = int(QuantityFlag.DISPUTED)
 _NO_CLUSTER = -1
 
 
-@compile_kernel
+class VotingArrays(NamedTuple):
+    """The inputs of the kernels, and their scratch space."""
+
+    slots: RecordArray
+    is_excluded: BoolArray
+    member_start: RecordArray
+    members: RecordArray
+    is_angle: BoolArray
+    quantity_gateway: IndexArray
+    sensor_gateway: IndexArray
+    candidates: RecordArray
+    gateway_scatter: RecordArray
+    is_gateway_suspect: BoolArray
+    period_scatter: RecordArray
+    reviews: IndexArray
+    """The quantities that need more than `fuse_quantities`, each with its row in the frame."""
+
+
+def create_voting_arrays(layout: TableLayout, slots: RecordArray) -> VotingArrays:
+    groups, gateway_count = layout.quantity_groups, len(layout.gateway_area)
+    return VotingArrays(
+        slots,
+        np.zeros(len(slots), np.bool_),
+        groups.start.astype(np.uint32),
+        groups.members,
+        layout.is_angle,
+        layout.quantity_gateway,
+        layout.sensor_gateway,
+        np.zeros(layout.max_group_size + 1, CANDIDATE_DTYPE),
+        np.zeros(gateway_count, SCATTER_DTYPE),
+        np.zeros(gateway_count, np.bool_),
+        np.zeros((gateway_count, NOISE_PERIOD_COUNT), SCATTER_DTYPE),
+        np.zeros((len(layout.is_angle), 2), np.int32),
+    )
+
+
+@compile_leaf_kernel
 def _exclude_reading(
     excluded: RecordArray, excluded_count: int, sensor: int, value: float, age_us: int, reason: RejectionReason
 ) -> int:
@@ -46,7 +90,7 @@ def _exclude_reading(
     return excluded_count + 1
 
 
-@compile_kernel
+@compile_leaf_kernel
 def exclude_unusable_readings(
     slots: RecordArray,
     future_time_us: Int64Array,
@@ -63,7 +107,8 @@ def exclude_unusable_readings(
     min_stamp = max(as_of_us - MAX_READING_AGE_US, 1) << 8
     for area in areas:
         start, end = sensor_start[area], sensor_start[area + 1]
-        is_excluded[start:end] = False
+        for sensor in range(start, end):
+            is_excluded[sensor] = False
         for sensor in suppressed_sensors:
             if start <= sensor < end:
                 is_excluded[sensor] = True
@@ -96,12 +141,145 @@ def exclude_unusable_readings(
     return excluded_count
 
 
-@compile_kernel
+@compile_leaf_kernel
+def _get_age_factor(age_us: int) -> float:
+    return 1.0 - age_us * (1.0 / ZERO_WEIGHT_AGE_US)
+
+
+@compile_leaf_kernel
+def _is_noisy(scatter: Any) -> bool:
+    """Whether a chi-square sum exceeds its mean by five standard deviations, plus a margin for its skew."""
+    count = scatter["count"]
+    return bool(count >= MIN_NOISE_SAMPLE_COUNT and scatter["square_sum"] > count + 5.0 * (2.0 * count) ** 0.5 + 10.0)
+
+
+@compile_leaf_kernel
+def _write_quantity(
+    row: Any, count: int, value: float, weight_sum: float, newest_age_us: int, oldest_age_us: int
+) -> None:
+    row["sensor_count"] = min(count, 255)
+    row["value"] = value if count else np.nan
+    row["variance"] = _get_age_factor(newest_age_us) / weight_sum if count else np.nan
+    row["newest_age_us"] = newest_age_us if count else NO_AGE_US
+    row["oldest_age_us"] = oldest_age_us if count else NO_AGE_US
+
+
+@compile_leaf_kernel
+def fuse_quantities(
+    arrays: VotingArrays,
+    gateway_start: IndexArray,
+    quantity_start: IndexArray,
+    areas: IndexArray,
+    as_of_us: int,
+    quantities: RecordArray,
+) -> int:
+    """Fill `quantities` as if all usable readings agreed, and return the count of `reviews`."""
+    slots, is_excluded, member_start, members = arrays.slots, arrays.is_excluded, arrays.member_start, arrays.members
+    row_index = review_count = 0
+    for area in areas:
+        for gateway in range(gateway_start[area], gateway_start[area + 1]):
+            arrays.gateway_scatter[gateway]["square_sum"] = arrays.gateway_scatter[gateway]["count"] = 0.0
+        first_row_index = row_index
+        for quantity in range(quantity_start[area], quantity_start[area + 1]):
+            count = oldest_age_us = 0
+            newest_age_us = MAX_READING_AGE_US
+            origin = weight_sum = weighted_sum = square_sum = 0.0
+            for member_index in range(member_start[quantity], member_start[quantity + 1]):
+                member = members[member_index]
+                slot = slots[member["sensor_index"]]
+                age_us = as_of_us - (slot["stamp"] >> 8)
+                if (age_us > MAX_READING_AGE_US) | (slot["stamp"] == 0) | is_excluded[member["sensor_index"]]:
+                    continue
+                origin = origin if count else slot["value"]
+                difference, weight = slot["value"] - origin, member["weight"] * _get_age_factor(age_us)
+                count += 1
+                weight_sum += weight
+                weighted_sum += weight * difference
+                square_sum += weight * difference * difference
+                newest_age_us, oldest_age_us = min(newest_age_us, age_us), max(oldest_age_us, age_us)
+            row, shift = quantities[row_index], weighted_sum / weight_sum
+            row_index += 1
+            _write_quantity(row, count, origin + shift, weight_sum, newest_age_us, oldest_age_us)
+            # The chi-square bounds every pair's statistic. The flag marks the row until `vote_quantities` sets it.
+            chi_square = (square_sum - weighted_sum * shift) / _get_age_factor(oldest_age_us) if count > 1 else 0.0
+            row["flags"] = not chi_square <= AGREEMENT_SIGMAS**2
+            if (count > 1) & (chi_square < MAX_NOISE_SIGMAS**2):
+                scatter = arrays.gateway_scatter[arrays.quantity_gateway[quantity]]
+                scatter["square_sum"] += min(square_sum - weighted_sum * shift, 2.0 * AGREEMENT_SIGMAS**2 + count)
+                scatter["count"] += count - 1
+        for gateway in range(gateway_start[area], gateway_start[area + 1]):
+            scatter = arrays.gateway_scatter[gateway]
+            limit = scatter["count"] + 2.0 * (2.0 * scatter["count"]) ** 0.5
+            arrays.is_gateway_suspect[gateway] = scatter["square_sum"] > limit
+            for period in range(NOISE_PERIOD_COUNT):
+                scatter = arrays.period_scatter[gateway, period]
+                scatter["square_sum"] = scatter["count"] = 0.0
+        for index in range(row_index - first_row_index):
+            quantity = quantity_start[area] + index
+            is_suspect = arrays.is_gateway_suspect[arrays.quantity_gateway[quantity]]
+            arrays.reviews[review_count, 0], arrays.reviews[review_count, 1] = quantity, first_row_index + index
+            review_count += is_suspect | (quantities[first_row_index + index]["flags"] != 0)
+    return review_count
+
+
+@compile_leaf_kernel
+def _collect_candidates(arrays: VotingArrays, quantity: int, as_of_us: int) -> int:
+    count = 0
+    for member_index in range(arrays.member_start[quantity], arrays.member_start[quantity + 1]):
+        sensor = arrays.members[member_index]["sensor_index"]
+        time_us, value = arrays.slots[sensor]["stamp"] >> 8, arrays.slots[sensor]["value"]
+        if time_us < max(as_of_us - MAX_READING_AGE_US, 1) or arrays.is_excluded[sensor]:
+            continue
+        if count and arrays.is_angle[quantity]:
+            value -= 360.0 * np.rint((value - arrays.candidates[0]["value"]) / 360.0)
+        candidate = arrays.candidates[count]
+        candidate["time_us"] = time_us
+        candidate["value"] = value
+        candidate["variance"] = 1.0 / arrays.members[member_index]["weight"]
+        candidate["sensor_index"] = sensor
+        count += 1
+    return count
+
+
+@compile_leaf_kernel
+def _get_period_scatter(period_scatter: RecordArray, sensor_gateway: IndexArray, candidate: Any) -> Any:
+    period = (candidate["time_us"] >> NOISE_PERIOD_SHIFT) & (NOISE_PERIOD_COUNT - 1)
+    return period_scatter[sensor_gateway[candidate["sensor_index"]], period]
+
+
+@compile_leaf_kernel
+def estimate_noise(arrays: VotingArrays, review_count: int, as_of_us: int, quantities: RecordArray) -> None:
+    """Add each reading's squared normalized residual to the scatter of its gateway and period."""
+    candidates = arrays.candidates
+    for review in range(review_count):
+        quantity, row = arrays.reviews[review, 0], quantities[arrays.reviews[review, 1]]
+        if row["sensor_count"] < 2 or not arrays.is_gateway_suspect[arrays.quantity_gateway[quantity]]:
+            continue
+        count = _collect_candidates(arrays, quantity, as_of_us)
+        weight_sum = max_square = 0.0
+        for index in range(count):
+            weight_sum += 1.0 / candidates[index]["variance"]
+        for index in range(count):
+            candidate = candidates[index]
+            variance = max(candidate["variance"] - 1.0 / weight_sum, 0.25 * candidate["variance"])
+            candidate["value"] = (candidate["value"] - row["value"]) ** 2 / variance
+            max_square = max(max_square, candidate["value"])
+        for index in range(count if max_square < MAX_NOISE_SIGMAS**2 else 0):
+            scatter = _get_period_scatter(arrays.period_scatter, arrays.sensor_gateway, candidates[index])
+            scatter["square_sum"] += min(candidates[index]["value"], 2.0 * AGREEMENT_SIGMAS**2)
+            scatter["count"] += 1.0
+
+
+@compile_leaf_kernel
 def _assign_clusters(candidates: RecordArray, count: int) -> int:
     """Sort newest first, group the readings that agree, and return the cluster count. Cluster 0 has the newest."""
-    candidates[:count] = candidates[:count][np.argsort(-candidates["time_us"][:count], kind="mergesort")]
     for index in range(count):
         candidates[index]["cluster"] = _NO_CLUSTER
+        candidates[count] = candidates[index]  # The spare row.
+        while index and candidates[index - 1]["time_us"] < candidates[count]["time_us"]:
+            candidates[index] = candidates[index - 1]
+            index -= 1
+        candidates[index] = candidates[count]
     cluster_count = 0
     for seed in range(count):
         if candidates[seed]["cluster"] != _NO_CLUSTER:
@@ -119,7 +297,7 @@ def _assign_clusters(candidates: RecordArray, count: int) -> int:
     return cluster_count
 
 
-@compile_kernel
+@compile_leaf_kernel
 def _choose_cluster(
     candidates: RecordArray, count: int, cluster_count: int, sensor_gateway: IndexArray, reported_until_us: Int64Array
 ) -> int:
@@ -154,7 +332,7 @@ def _choose_cluster(
     return winner
 
 
-@compile_kernel
+@compile_leaf_kernel
 def _vote(
     candidates: RecordArray,
     count: int,
@@ -194,71 +372,38 @@ def _vote(
     return kept_count, excluded_count
 
 
-@compile_kernel
-def fuse_quantities(
-    slots: RecordArray,
-    is_excluded: BoolArray,
-    member_start: IndexArray,
-    members: RecordArray,
-    is_angle: BoolArray,
-    sensor_gateway: IndexArray,
+@compile_leaf_kernel
+def vote_quantities(
+    arrays: VotingArrays,
+    review_count: int,
     reported_until_us: Int64Array,
-    quantity_start: IndexArray,
-    areas: IndexArray,
     as_of_us: int,
-    candidates: RecordArray,
     quantities: RecordArray,
     excluded: RecordArray,
     excluded_count: int,
 ) -> int:
-    """Fill `quantities` for `areas`, append to `excluded`, and return its new count."""
-    min_time_us = max(as_of_us - MAX_READING_AGE_US, 1)
-    row_index = 0
-    for area in areas:
-        for quantity in range(quantity_start[area], quantity_start[area + 1]):
-            row = quantities[row_index]
-            row_index += 1
-            count = 0
-            low, high = -np.inf, np.inf  # The intersection of intervals around the readings.
-            for member_index in range(member_start[quantity], member_start[quantity + 1]):
-                sensor = members[member_index]["sensor_index"]
-                time_us = slots[sensor]["stamp"] >> 8
-                if time_us < min_time_us or is_excluded[sensor]:
-                    continue
-                value, sigma = slots[sensor]["value"], np.float64(members[member_index]["sigma"])
-                if count and is_angle[quantity]:
-                    value -= 360.0 * np.rint((value - candidates[0]["value"]) / 360.0)
-                candidate = candidates[count]
-                candidate["time_us"] = time_us
-                candidate["value"] = value
-                candidate["variance"] = sigma * sigma
-                candidate["sensor_index"] = sensor
-                count += 1
-                # Since (a + b) / sqrt(2) <= hypot(a, b), intervals of this width overlap only if the readings agree.
-                margin = AGREEMENT_SIGMAS * 0.5**0.5 * sigma
-                low, high = max(low, value - margin), min(high, value + margin)
-            if low > high:
-                count, excluded_count = _vote(
-                    candidates, count, sensor_gateway, reported_until_us, as_of_us, excluded, excluded_count
-                )
-            row["sensor_count"] = min(count, 255)
-            row["flags"] = _DISPUTED_FLAG if count == 0 and low > high else 0
-            if count == 0:
-                row["value"] = row["variance"] = np.nan
-                row["newest_age_us"] = row["oldest_age_us"] = NO_AGE_US
-                continue
-            newest_us = oldest_us = candidates[0]["time_us"]
-            for index in range(1, count):
-                newest_us = max(newest_us, candidates[index]["time_us"])
-                oldest_us = min(oldest_us, candidates[index]["time_us"])
-            weight_sum = weighted_sum = 0.0
-            for index in range(count):
-                candidate = candidates[index]
-                weight = AGING_US / (candidate["variance"] * (AGING_US + newest_us - candidate["time_us"]))
-                weight_sum += weight
-                weighted_sum += weight * (candidate["value"] - candidates[0]["value"])
-            row["value"] = candidates[0]["value"] + weighted_sum / weight_sum
-            row["variance"] = 1.0 / weight_sum
-            row["newest_age_us"] = as_of_us - newest_us
-            row["oldest_age_us"] = as_of_us - oldest_us
+    """Fuse the listed quantities again, with noise factors and a vote. Returns the new count of `excluded`."""
+    candidates = arrays.candidates
+    for review in range(review_count):
+        row = quantities[arrays.reviews[review, 1]]
+        count = _collect_candidates(arrays, arrays.reviews[review, 0], as_of_us)
+        for index in range(count):
+            scatter = _get_period_scatter(arrays.period_scatter, arrays.sensor_gateway, candidates[index])
+            if _is_noisy(scatter):
+                candidates[index]["variance"] *= scatter["square_sum"] / scatter["count"]
+        if row["flags"]:
+            count, excluded_count = _vote(
+                candidates, count, arrays.sensor_gateway, reported_until_us, as_of_us, excluded, excluded_count
+            )
+            row["flags"] = 0 if count else _DISPUTED_FLAG
+        newest_age_us, oldest_age_us = MAX_READING_AGE_US, 0
+        weight_sum = weighted_sum = 0.0
+        for index in range(count):
+            age_us = as_of_us - candidates[index]["time_us"]
+            weight = _get_age_factor(age_us) / candidates[index]["variance"]
+            weight_sum += weight
+            weighted_sum += weight * (candidates[index]["value"] - candidates[0]["value"])
+            newest_age_us, oldest_age_us = min(newest_age_us, age_us), max(oldest_age_us, age_us)
+        value = candidates[0]["value"] + weighted_sum / weight_sum
+        _write_quantity(row, count, value, weight_sum, newest_age_us, oldest_age_us)
     return excluded_count
