@@ -144,7 +144,9 @@ class SampleEvaluation:
         )
         undetectable = corrupt[inputs.bias_sigmas[corrupt] < limit]
         self.undetectable_count = len(undetectable)
-        added = np.union1d(np.setdiff1d(np.flatnonzero(is_analog), inputs.sensor_index), undetectable)
+        is_added = is_analog.copy()
+        is_added[inputs.sensor_index], is_added[undetectable] = False, True
+        added = np.flatnonzero(is_added)
         if not len(undetectable) and not (self._is_invented.any() and len(added)):
             return
         bias = np.where(np.isin(added, undetectable), inputs.bias_sigmas[added] * sensors.sigma[added], 0.0)

@@ -1,6 +1,5 @@
 """Figures from the inspector's record: accuracy, coverage, version gaps and the detection of corrupt sensors."""
 
-import os
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,6 +8,7 @@ import numpy as np
 from gridtwin.arrays import Int64Array, RecordArray
 from gridtwin.model.sensors import MAX_READING_AGE_US, SensorKind
 from gridtwin.model.system import System
+from gridtwin.runtime.process import get_core_count
 from gridtwin.simulator.simulation import CorruptionKind, Simulation
 from gridtwin.verification.accuracy import (
     DETECTABLE_SIGMAS,
@@ -18,7 +18,7 @@ from gridtwin.verification.accuracy import (
     compute_prediction_sigmas,
 )
 from gridtwin.verification.check_subscribers import check_subscriber, measure_max_gap
-from gridtwin.verification.records import InspectorRecord
+from gridtwin.verification.records import InspectorRecord, StateSample
 from gridtwin.verification.summary import Findings
 
 COVERAGE_TARGET = 0.99
@@ -110,14 +110,16 @@ def check_inspector(simulation: Simulation, record: InspectorRecord, findings: F
     measure_false_flags(simulation, record, findings)
     if skips_accuracy or not record.samples:
         return
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else 1) as executor:
-        futures = []
-        for sample in record.samples:
-            inputs = collect_inputs(simulation, sample)
-            futures.append(executor.submit(SampleEvaluation, simulation, sample, inputs))
-            findings.merge(check_observed_labels(simulation, sample, inputs))
-        evaluations = [future.result() for future in futures]
+
+    def evaluate_sample(sample: StateSample) -> SampleEvaluation:
+        # A Simulation generates readings in buffers of its own, so threads cannot share one.
+        own = Simulation(simulation.scenario, simulation.seed, simulation.start_time_us)
+        return SampleEvaluation(own, sample, collect_inputs(own, sample))
+
+    with ThreadPoolExecutor(get_core_count()) as executor:
+        evaluations = list(executor.map(evaluate_sample, record.samples))
     for evaluation in evaluations:
+        findings.merge(check_observed_labels(simulation, evaluation.sample, evaluation.inputs))
         evaluation.check_inferred_labels(findings)
         if (fault_index := evaluation.sample.fault_index) is None:
             evaluation.measure(findings)
