@@ -15,8 +15,13 @@ from gridtwin.model.system import Breakers, Partition, Quantities, System
 from gridtwin.model.tables import compute_group_starts, invert_permutation, select_rows
 from gridtwin.model.validation import find_home_buses, validate_grid, validate_sensors
 
-MIN_TIE_IMPEDANCE_PU = 1e-4
+BUSES_PER_AREA = 128
+MIN_TIE_IMPEDANCE_PU = 2e-4
 """A branch with a smaller impedance never joins two areas, so that one area can treat it as zero-impedance."""
+
+
+def choose_area_count(grid: Grid) -> int:
+    return max(1, len(grid.buses) // BUSES_PER_AREA)
 
 
 def build_system(grid: Grid, sensors: Sensors, area_count: int) -> System:

@@ -106,16 +106,23 @@ class CsvTable:
             index = _to_numpy(encoded.indices, np.int32)
             first_rows = np.unique(index, return_index=True)[1].tolist()
             texts = zip(encoded.dictionary.to_pylist(), first_rows, strict=True)
-            time_us = np.array([parse_time(text, f"{self._describe_row(row)}: {name}") for text, row in texts])[index]
+            time_us = np.array([self._parse_time(text, name, row) for text, row in texts])[index]
         self.require((time_us > 0) & (time_us <= MAX_TIME_US), name, "a time after 1970-01-01T00:00:00Z")
         return time_us
+
+    def _parse_time(self, text: str, name: str, index: int) -> int:
+        try:
+            return parse_time(text, name)
+        except InvalidInputError as error:
+            raise InvalidInputError(f"{self._describe_row(index)}: {error}") from error
 
     def _require_values(self, name: str) -> None:
         is_printable = pc.match_substring_regex(self._columns[name], r"^[^\x00-\x1f]+$")
         self.require(_to_mask(is_printable), name, "a value without control characters")
 
     def _describe_row(self, index: int) -> str:
-        return f"row {self._header_row_number + 1 + self._rows[index]}"
+        key_name, keys = next(iter(self._columns.items()))
+        return f"row {self._header_row_number + 1 + self._rows[index]}, {key_name} {format_value(keys[index].as_py())}"
 
 
 def _find_header(text: str, required: Sequence[str]) -> tuple[int, int, str, list[str]]:

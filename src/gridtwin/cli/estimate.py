@@ -1,0 +1,91 @@
+"""`gridtwin estimate` and `gridtwin model import`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+ModelArgument = Annotated[
+    Path,
+    typer.Argument(
+        metavar="MODEL", help="A MATPOWER case, a pandapower or power-grid-model JSON file, or a system directory."
+    ),
+]
+SensorsOption = Annotated[Path | None, typer.Option(help="The sensor CSV. It replaces the model's own measurements.")]
+AreasOption = Annotated[
+    int | None, typer.Option(min=1, show_default="one per 128 buses", help="The largest number of areas.")
+]
+
+
+def estimate_state(
+    model: ModelArgument,
+    output: Annotated[
+        Path,
+        typer.Option(
+            "--output", "-o", help="A .json, .csv, .parquet, .arrow or .m file, or - for JSON on standard output."
+        ),
+    ],
+    sensors: SensorsOption = None,
+    readings: Annotated[Path | None, typer.Option(help="The reading CSV.")] = None,
+    as_of: Annotated[
+        str | None, typer.Option(show_default="the newest valid event time", help="An RFC 3339 time.")
+    ] = None,
+    areas: AreasOption = None,
+) -> None:
+    """Estimate the state once from files, in one process."""
+    from gridtwin.errors import InvalidInputError
+    from gridtwin.model.export import export_state, get_file_format
+    from gridtwin.model.files import write_file
+    from gridtwin.model.state import Label
+    from gridtwin.model.times import format_time, parse_time
+
+    file_format = get_file_format(output)
+    as_of_us = None if as_of is None else parse_time(as_of, "--as-of")
+    if output.is_file() and any(
+        path and path.exists() and output.samefile(path) for path in (model, sensors, readings)
+    ):
+        raise InvalidInputError(f"output={str(output)!r} is also an input file; expected another path")
+    from gridtwin.offline import estimate_files
+
+    result = estimate_files(model, sensors, readings, as_of_us, areas)
+    state = result.state
+    content = export_state(result.system, state, None, 1, result.as_of_us, file_format)
+    if str(output) == "-":
+        typer.echo(content)
+    else:
+        write_file(output, [content])
+    tables = (state.buses, state.energized, state.branches, state.breakers)
+    counts = ", ".join(
+        f"{sum(int((table['label'] == label).sum()) for table in tables)} {label.name.lower()}"
+        for label in (Label.OBSERVED, Label.INFERRED, Label.UNKNOWN)
+    )
+    summary = f"As of {format_time(result.as_of_us)}: {counts} values; {len(state.rejections)} rejected sensors"
+    if result.expired_sensor_count:
+        summary += f"; {result.expired_sensor_count} sensors have no reading in the 5 s up to this time (see --as-of)"
+    typer.echo(summary, err=True)
+
+
+def import_model(
+    model: ModelArgument,
+    output: Annotated[Path, typer.Option("--output", "-o", help="The system directory to write.")],
+    sensors: SensorsOption = None,
+    areas: AreasOption = None,
+) -> None:
+    """Validate and partition a model with its sensors, and write a system directory for a cluster."""
+    from gridtwin.model.importers.system import import_system
+    from gridtwin.model.storage import save_system
+
+    system = import_system(model, sensors, areas)
+    save_system(system, output)
+    typer.echo(
+        f"Wrote {output}: {len(system.grid.buses)} buses, {len(system.grid.branches)} branches, "
+        f"{len(system.sensors)} sensors, {len(system.sensors.gateway_id)} gateways, "
+        f"{system.partition.area_count} areas, model hash {system.content_hash}"
+    )
+
+
+def register(app: typer.Typer) -> None:
+    app.command("estimate")(estimate_state)
+    model_app = typer.Typer(no_args_is_help=True, help="Prepare grid models.")
+    model_app.command("import")(import_model)
+    app.add_typer(model_app, name="model")

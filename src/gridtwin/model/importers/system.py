@@ -1,0 +1,44 @@
+"""A partitioned system for a cluster, from the user's files."""
+
+from pathlib import Path
+
+import numpy as np
+
+from gridtwin.errors import InvalidInputError
+from gridtwin.model.assembly import build_system, choose_area_count
+from gridtwin.model.importers import read_model
+from gridtwin.model.importers.measurements import Model
+from gridtwin.model.storage import load_system
+from gridtwin.model.system import System
+from gridtwin.model.validation import require_rows
+
+MAX_GATEWAY_SENSOR_COUNT = 65_536
+"""A batch identifies a sensor by a 16-bit index within its gateway."""
+
+
+def read_model_with_sensors(model_path: Path, sensors_path: Path | None) -> Model:
+    """Read a model. The sensors in `sensors_path` replace its own sensors and measurements."""
+    model = read_model(model_path)
+    if sensors_path is not None:
+        from gridtwin.model.importers.telemetry_csv import read_sensors  # Imports pyarrow.
+
+        model = Model(model.grid, read_sensors(sensors_path, model.grid))
+    if model.sensors is None:
+        raise InvalidInputError(f"model={str(model_path)!r} contains no sensors; pass --sensors")
+    return model
+
+
+def import_system(model_path: Path, sensors_path: Path | None, area_count: int | None) -> System:
+    """Build a system. A system directory is used unchanged unless there are other sensors or an `area_count`."""
+    if model_path.is_dir() and sensors_path is None and area_count is None:
+        return load_system(model_path)
+    model = read_model_with_sensors(model_path, sensors_path)
+    assert model.sensors is not None
+    if len(model.sensors) == 0:
+        raise InvalidInputError(f"sensors={str(sensors_path)!r} has no rows; expected at least one sensor")
+    count = np.bincount(model.sensors.gateway_index, minlength=len(model.sensors.gateway_id))
+    expected = f"at most {MAX_GATEWAY_SENSOR_COUNT} for each gateway of a cluster"
+    require_rows(
+        count <= MAX_GATEWAY_SENSOR_COUNT, "gateway", model.sensors.gateway_id, "sensor_count", count, expected
+    )
+    return build_system(model.grid, model.sensors, area_count or choose_area_count(model.grid))

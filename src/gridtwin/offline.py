@@ -1,0 +1,113 @@
+"""One estimate from files in one process, by the frame and estimation code of the cluster."""
+
+import time
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray
+from gridtwin.errors import InvalidInputError
+from gridtwin.estimation.local import estimate_frames
+from gridtwin.model.assembly import build_system, choose_area_count
+from gridtwin.model.importers.measurements import CurrentPhasors
+from gridtwin.model.importers.system import read_model_with_sensors
+from gridtwin.model.sensors import MAX_READING_AGE_US, Quality, Readings, Sensors
+from gridtwin.model.state import BUS_COLUMNS, State
+from gridtwin.model.system import System
+from gridtwin.model.tables import find_rows, select_rows
+from gridtwin.telemetry.offline import build_frames
+
+MAX_CLOCK_LEAD_US = 86_400_000_000
+"""A reading this far ahead of the machine's clock does not set the default as-of time, unless all readings are."""
+_PHASOR_ITERATION_LIMIT = 30
+_PHASOR_TOLERANCE_PU = 1e-9
+
+
+@dataclass(frozen=True)
+class Estimate:
+    system: System
+    state: State
+    as_of_us: int
+    expired_sensor_count: int
+    """Sensors that have readings, but none in the 5 s up to the as-of time. On-change sensors do not count."""
+
+
+def estimate_files(
+    model_path: Path,
+    sensors_path: Path | None = None,
+    readings_path: Path | None = None,
+    as_of_us: int | None = None,
+    area_count: int | None = None,
+) -> Estimate:
+    model = read_model_with_sensors(model_path, sensors_path)
+    assert model.sensors is not None
+    system = build_system(model.grid, model.sensors, area_count or choose_area_count(model.grid))
+    if readings_path is not None:
+        from gridtwin.model.importers.telemetry_csv import read_readings  # Imports pyarrow.
+
+        readings = read_readings(readings_path, system.sensors)
+    elif model.readings is not None:
+        readings = _adopt_readings(model.readings, model.sensors, system.sensors, as_of_us)
+    else:
+        raise InvalidInputError(f"model={str(model_path)!r} has no readings for these sensors; pass --readings")
+    if as_of_us is None:
+        as_of_us = find_newest_valid_time(readings, time.time_ns() // 1000)
+    if readings_path is None and model.current_phasors is not None:
+        state = _estimate_with_current_phasors(system, readings, as_of_us, model.current_phasors)
+    else:
+        state = estimate_readings(system, readings, as_of_us)
+    return Estimate(system, state, as_of_us, _count_expired_sensors(system.sensors, readings, as_of_us))
+
+
+def estimate_readings(system: System, readings: Readings, as_of_us: int) -> State:
+    return estimate_frames(system, build_frames(system, readings, as_of_us), as_of_us)
+
+
+def find_newest_valid_time(readings: Readings, now_us: int) -> int:
+    """Return the newest event time, preferring good readings that are not far in the future."""
+    if len(readings) == 0:
+        raise InvalidInputError("there are no readings, so the as-of time has no default; pass --as-of")
+    time_us = readings.event_time_us
+    is_valid: BoolArray = np.ones(len(readings), np.bool_)
+    for is_preferred in (readings.quality == Quality.GOOD, time_us <= now_us + MAX_CLOCK_LEAD_US):
+        if (is_valid & is_preferred).any():
+            is_valid &= is_preferred
+    return int(time_us[is_valid].max())
+
+
+def _adopt_readings(readings: Readings, source: Sensors, target: Sensors, as_of_us: int | None) -> Readings:
+    """Convert a model's own measurements to the system's sensor order. They are valid at any as-of time."""
+    readings = replace(readings, sensor_index=find_rows(target.id, source.id)[0][readings.sensor_index])
+    return readings if as_of_us is None else replace(readings, event_time_us=np.full(len(readings), as_of_us))
+
+
+def _count_expired_sensors(sensors: Sensors, readings: Readings, as_of_us: int) -> int:
+    age_us = as_of_us - readings.event_time_us
+    is_expired = np.zeros(len(sensors), np.bool_)
+    is_expired[readings.sensor_index] = True
+    is_expired[readings.sensor_index[(age_us >= 0) & (age_us <= MAX_READING_AGE_US)]] = False
+    return int(np.count_nonzero(is_expired & ~sensors.is_on_change))
+
+
+def _estimate_with_current_phasors(system: System, readings: Readings, as_of_us: int, phasors: CurrentPhasors) -> State:
+    """Iterate S = V * conj(I) with the estimated voltages. A phasor whose voltage is not determined is omitted."""
+    bus, _ = find_rows(system.grid.buses.id, phasors.bus_id)
+    reading_id = system.sensors.id[readings.sensor_index]
+    p_row, has_p = find_rows(reading_id, phasors.p_sensor_id)
+    q_row, has_q = find_rows(reading_id, phasors.q_sensor_id)
+    factor = np.where(has_p & has_q, 1 + 0j, np.nan)
+    for iteration in range(_PHASOR_ITERATION_LIMIT + 1):
+        if iteration == _PHASOR_ITERATION_LIMIT:
+            factor[:] = np.nan
+        value, power = readings.value.copy(), phasors.power_mva * factor
+        value[p_row[has_p]], value[q_row[has_q]] = power.real[has_p], power.imag[has_q]
+        state = estimate_readings(system, select_rows(replace(readings, value=value), ~np.isnan(value)), as_of_us)
+        magnitude, angle_deg = (
+            state.buses["value"][bus, BUS_COLUMNS.index(name)] for name in ("voltage_pu", "angle_deg")
+        )
+        updated = magnitude * np.exp(1j * np.deg2rad(np.where(phasors.is_global, angle_deg, 0)))
+        if np.all(np.isnan(factor) | (np.abs(updated - factor) < _PHASOR_TOLERANCE_PU)):
+            break
+        factor = np.where(np.isnan(factor), np.nan, updated)
+    return state

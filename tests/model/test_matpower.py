@@ -1,0 +1,75 @@
+import numpy as np
+import pytest
+
+from gridtwin.errors import InvalidInputError
+from gridtwin.model.grid import BranchKind
+from gridtwin.model.importers import load_model
+from gridtwin.model.power_flow import solve_power_flow
+from tests.model.support import THREE_BUS_CASE, get_case_path, load_text
+
+
+def test_ids_statuses_and_kinds(tmp_path):
+    grid = load_text(tmp_path, THREE_BUS_CASE + "mpc.bus_name = {'50% }'; 'O''Neil'; 'Zürich'};")
+    assert grid.buses.id.tolist() == [10, 20, 35]
+    assert [name.decode() for name in grid.buses.name] == ["50% }", "O'Neil", "Zürich"]
+    assert grid.buses.substation_index.tolist() == [0, 1, 1]
+    assert grid.branches.id.tolist() == [1, 2, 3]
+    assert grid.branches.is_to_closed.tolist() == [True, False, True]
+    assert grid.branches.kind.tolist() == [BranchKind.LINE, BranchKind.LINE, BranchKind.TRANSFORMER]
+    np.testing.assert_array_equal(grid.branches.rating_mva, [80, 80, np.nan])
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        ("\n", "\r\n"),
+        (" 0 0 1 1.02", ", 0, ... a comment\n 0,1,1.02"),
+        ("0.9;", "0.9 % it's ]"),
+        ("mpc.gen = [", "%{\nmpc.baseMVA = 1;\n%}\nmpc.gen = ["),
+        ("0.98", "49/50"),
+        ("function", "\ufefffunction"),
+    ],
+)
+def test_matlab_spellings_give_the_same_model(tmp_path, old, new):
+    expected = solve_power_flow(load_text(tmp_path, THREE_BUS_CASE)).voltage_pu
+    actual = solve_power_flow(load_text(tmp_path, THREE_BUS_CASE.replace(old, new))).voltage_pu
+    np.testing.assert_allclose(actual, expected, atol=1e-12)
+
+
+def test_the_mva_base_does_not_change_the_model(tmp_path):
+    conversion = """mpc.baseMVA = 1e4;
+        mpc.branch(:, [BR_R BR_X]) = mpc.branch(:, [BR_R, BR_X]) * mpc.baseMVA / 10^2;
+        mpc.branch(:, BR_B) = mpc.branch(:, 5) ./ 100;"""
+    expected, actual = load_text(tmp_path, THREE_BUS_CASE), load_text(tmp_path, THREE_BUS_CASE + conversion)
+    assert actual.base_mva == 100
+    np.testing.assert_allclose(solve_power_flow(actual).to_power_mva, solve_power_flow(expected).to_power_mva)
+
+
+@pytest.mark.parametrize(("name", "loss_mw"), [("case33bw", 0.2027), ("case14", 13.393), ("case118", 132.863)])
+def test_public_cases_have_their_published_losses(name, loss_mw):
+    flow = solve_power_flow(load_model(get_case_path(name))[0], distribute_slack=False)
+    assert (flow.from_power_mva + flow.to_power_mva).real.sum() == pytest.approx(loss_mw, abs=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        ("20 35 0 ", "20 36 0 ", "mpc.branch row 3: T_BUS=36"),
+        ("20 35 0 ", "20 20 0 ", "branch 3: to_bus=20"),
+        (" 35 1 20", " 20 1 20", "bus 20 is defined more than once"),
+        ("0    0.2", "0 0", "branch 3: impedance_pu=0"),
+        ("0    0.2", "0 NaN", "branch 3: reactance_pu=nan"),
+        ("0    0.2", "0", "mpc.branch row 3: it has 10 columns"),
+        ("0    0.2", "0 high", "mpc.branch row 3: cannot evaluate 'high'"),
+        ("150 1;\n];", "150", "line 12: 'mpc.branch' is incomplete"),
+        ("= 100;", "= 0;", "baseMVA"),
+        ("mpc.gen =", "mpc.other =", "mpc.gen is missing"),
+        ("mpc.version = '2';", "mpc = scale_load(2, mpc);", "line 2: .* is not a statement"),
+        ("mpc.version = '2';", "x = __import__('os');", "line 2: cannot evaluate"),
+        ("mpc.version = '2';", "x = " + "(" * 10_000, "longer than the limit"),
+    ],
+    ids=lambda value: value[:30],
+)
+def test_errors_name_the_cause(tmp_path, old, new, message):
+    with pytest.raises(InvalidInputError, match=message):
+        load_text(tmp_path, THREE_BUS_CASE.replace(old, new))

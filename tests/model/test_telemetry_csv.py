@@ -1,0 +1,91 @@
+import numpy as np
+import pytest
+
+from gridtwin.errors import InvalidInputError
+from gridtwin.model.importers.telemetry_csv import read_readings, read_sensors
+from gridtwin.model.sensors import Position, Quality, SensorKind
+from gridtwin.model.times import parse_time
+from tests.model.support import EVENT_TIME, THREE_BUS_CASE, load_text
+
+SENSORS = """\
+sensor_id,gateway_id,kind,element_id,side,sigma,reporting
+v-35,gw-1,voltage_pu,35,,0.004,
+p-3ü,gw-2,p_flow_mw,3,to,0.5,periodic
+cb-1f,gw-1,breaker,1,from,,on_change
+"""
+READINGS = f"""\
+sensor_id,event_time,value,quality
+cb-1f,{EVENT_TIME},closed,good
+v-35,{EVENT_TIME},1.013,
+p-3ü,{EVENT_TIME},-20,substituted|test
+"""
+
+
+def read_files(directory, sensor_text, reading_text, encoding="utf-8"):
+    (directory / "s.csv").write_bytes(sensor_text.encode(encoding))
+    (directory / "r.csv").write_bytes(reading_text.encode(encoding))
+    sensors = read_sensors(directory / "s.csv", load_text(directory, THREE_BUS_CASE))
+    return sensors, read_readings(directory / "r.csv", sensors)
+
+
+SPELLINGS = {
+    "plain": lambda text: text,
+    "crlf": lambda text: text.replace("\n", "\r\n"),
+    "no final newline": str.rstrip,
+    "semicolons and decimal commas": lambda text: text.replace(",", ";").replace(".", ","),
+    "tabs": lambda text: text.replace(",", "\t"),
+    "spaces": lambda text: text.replace(",", " , "),
+    "title, blank and comment rows": lambda text: "Export of 8 January\n" + text.replace("\n", "\n\n# note\n"),
+    "extra column": lambda text: text.replace("\n", ",note\n"),
+    "upper case": lambda text: text.replace("closed", "CLOSED").replace("sensor_id", "Sensor ID"),
+    "short rows": lambda text: text.replace(",\n", "\n"),
+    "time with an offset": lambda text: text.replace(EVENT_TIME, "2027-01-08 13:00:00.250000000+01:00"),
+}
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+@pytest.mark.parametrize("spelling", SPELLINGS)
+def test_spellings_give_the_same_values(tmp_path, spelling, encoding):
+    convert = SPELLINGS[spelling]
+    sensors, readings = read_files(tmp_path, convert(SENSORS), convert(READINGS), encoding)
+    assert [text.decode() for text in sensors.id] == ["v-35", "p-3ü", "cb-1f"]
+    assert sensors.gateway_id[sensors.gateway_index].tolist() == [b"gw-1", b"gw-2", b"gw-1"]
+    assert sensors.kind.tolist() == [SensorKind.VOLTAGE_PU, SensorKind.P_FLOW_MW, SensorKind.BREAKER]
+    assert (sensors.element_index.tolist(), sensors.side.tolist()) == ([2, 2, 0], [0, 1, 0])
+    assert sensors.is_on_change.tolist() == [False, False, True]
+    np.testing.assert_array_equal(sensors.sigma, [0.004, 0.5, np.nan])
+    assert readings.sensor_index.tolist() == [2, 0, 1]
+    assert readings.event_time_us.tolist() == [parse_time(EVENT_TIME)] * 3
+    assert readings.value.tolist() == [Position.CLOSED, 1.013, -20]
+    assert readings.quality.tolist() == [0, 0, Quality.SUBSTITUTED | Quality.TEST]
+
+
+def test_files_may_have_only_a_header(tmp_path):
+    sensors, readings = read_files(tmp_path, SENSORS.splitlines()[0], READINGS.splitlines()[0])
+    assert (len(sensors), len(readings)) == (0, 0)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        ("0.004", "0", "row 2, sensor_id 'v-35': sigma='0'"),
+        ("0.5", "-0.5", "row 3, sensor_id 'p-3ü': sigma='-0.5'"),
+        ("0.5", "0,5", "row 3 has 8 cells"),
+        (",35,", ",36,", "element_id='36'; expected the ID of a bus"),
+        (",3,to", ",4,to", "element_id='4'; expected the ID of a branch"),
+        (",to,", ",,", "side=''"),
+        ("voltage_pu", "voltage", "kind='voltage'"),
+        ("p-3ü,gw", "v-35,gw", "sensor 'v-35' is defined more than once"),
+        ("gw-2", "g" * 1000, "at most 256 bytes"),
+        (",sigma,", ",deviation,", "the header lacks sigma"),
+        ("v-35,2027", "v-99,2027", "row 3.*'v-99'"),
+        ("1.013", "nan", "row 3, sensor_id 'v-35': value='nan'"),
+        ("closed", "1", "value='1'; expected one of intermediate, open"),
+        (",good", ",fine", "quality='fine'"),
+        ("Z,1.013", ",1.013", "row 3.*event_time=.* has no UTC offset"),
+    ],
+    ids=lambda value: value[:20],
+)
+def test_errors_name_the_row_and_the_value(tmp_path, old, new, message):
+    with pytest.raises(InvalidInputError, match=message):
+        read_files(tmp_path, SENSORS.replace(old, new), READINGS.replace(old, new))
