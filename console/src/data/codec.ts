@@ -1,0 +1,110 @@
+/** Decodes the area encoding of gridtwin.versions.codec. */
+
+import { decompress } from "fzstd";
+import { type AnalogTable, BRANCH_COLUMN_COUNT, BUS_COLUMN_COUNT, type GridState, type RowCounts } from "./state";
+
+const FORMAT_VERSION = 1;
+const HEADER_BYTES = 20;
+const AGE_STEP_S = 0.01;
+const NO_AGE_S = 2147;
+const SIGMA_STEPS = Float64Array.from({ length: 256 }, (_, code) => (code === 0 ? 0 : 0.25 * 2 ** (code / 10)));
+
+/** Integers are doubles, because times exceed 32 bits. */
+export interface Image {
+  powerExponent: number;
+  counts: RowCounts;
+  rejectionCount: number;
+  integers: Float64Array;
+}
+
+export interface Rejection {
+  sensorIndex: number;
+  sinceMs: number;
+  reason: number;
+}
+
+let scratch = new Float64Array(0);
+
+/** Decodes a keyframe, or a delta from `keyframe`. The image of a delta is valid until the next call. */
+export function unpackImage(compressed: Uint8Array, keyframe?: Image): Image {
+  const data = decompress(compressed);
+  const header = new DataView(data.buffer, data.byteOffset, HEADER_BYTES);
+  const formatVersion = header.getUint16(0, true);
+  if (formatVersion !== FORMAT_VERSION) {
+    throw new Error(`encoded area has format_version=${formatVersion}; expected ${FORMAT_VERSION}`);
+  }
+  const [bus, branch, breaker, rejectionCount] = [4, 8, 12, 16].map((offset) => header.getUint32(offset, true));
+  const analogCount = BUS_COLUMN_COUNT * bus + BRANCH_COLUMN_COUNT * branch;
+  const size = 3 * analogCount + 3 * bus + 8 * breaker + 3 * rejectionCount;
+  if (keyframe && scratch.length < size) scratch = new Float64Array(size);
+  const integers = keyframe ? scratch.subarray(0, size) : new Float64Array(size);
+  if (keyframe) integers.fill(0, keyframe.integers.length).set(keyframe.integers);
+  let position = HEADER_BYTES;
+  for (let index = 0; index < size; index++) {
+    let byte = data[position++];
+    if (byte === 0) continue;
+    const isNegative = byte & 1;
+    let magnitude = (byte & 127) >> 1;
+    for (let scale = 64; byte >= 128; scale *= 128) {
+      byte = data[position++];
+      magnitude += (byte & 127) * scale;
+    }
+    integers[index] += isNegative ? -magnitude - 1 : magnitude;
+  }
+  if (position !== data.length) throw new Error(`encoded area has ${data.length} bytes; expected ${position}`);
+  return { powerExponent: header.getInt16(2, true), counts: { bus, branch, breaker }, rejectionCount, integers };
+}
+
+function restoreTable(
+  table: AnalogTable,
+  firstRow: number,
+  rowCount: number,
+  scales: number[],
+  integers: Float64Array,
+  offset: number,
+): number {
+  const count = rowCount * scales.length;
+  const { value, sigma, label, flags, reason } = table;
+  for (let column = 0; column < scales.length; column++) {
+    const step = 1 / scales[column];
+    let item = column * table.rowCount + firstRow;
+    for (let index = offset + column * rowCount, end = index + rowCount; index < end; index++, item++) {
+      const status = integers[index + 2 * count] | 0;
+      label[item] = status & 3;
+      flags[item] = status >> 2;
+      reason[item] = status >> 10;
+      value[item] = status & 3 ? integers[index] * step : NaN;
+      sigma[item] = status & 3 ? SIGMA_STEPS[integers[index + count] & 255] * step : NaN;
+    }
+  }
+  return offset + 3 * count;
+}
+
+/** Writes an area's image to the rows of `state` that begin at `first`, and appends its rejections. */
+export function restoreArea(image: Image, state: GridState, first: RowCounts, rejections: Rejection[]): void {
+  const { counts, integers } = image;
+  const power = 10 ** image.powerExponent;
+  let offset = restoreTable(state.buses, first.bus, counts.bus, [1e6, 1e4, power, power], integers, 0);
+  const branchScales = [power, power, power, power, 1e2];
+  offset = restoreTable(state.branches, first.branch, counts.branch, branchScales, integers, offset);
+  const takeColumn = (length: number) => integers.subarray(offset, (offset += length));
+  const { energized, breakers } = state;
+  for (const column of [energized.value, energized.label, energized.reason]) {
+    column.set(takeColumn(counts.bus), first.bus);
+  }
+  breakers.lastReportTimeMs.set(takeColumn(counts.breaker), first.breaker);
+  const ages = takeColumn(counts.breaker);
+  for (let row = 0; row < ages.length; row++) {
+    const ageS = ages[row] * AGE_STEP_S;
+    breakers.evidenceAgeS[first.breaker + row] = ageS >= NO_AGE_S ? Infinity : ageS;
+  }
+  for (const name of ["position", "label", "reason", "flags", "evidence", "lastReportPosition"] as const) {
+    breakers[name].set(takeColumn(counts.breaker), first.breaker);
+  }
+  const [sensorSteps, timeSteps, reasons] = [0, 1, 2].map(() => takeColumn(image.rejectionCount));
+  for (let row = 0, sensorIndex = 0, sinceMs = 0; row < image.rejectionCount; row++) {
+    sensorIndex += sensorSteps[row];
+    sinceMs += timeSteps[row];
+    rejections.push({ sensorIndex, sinceMs, reason: reasons[row] });
+  }
+}

@@ -1,0 +1,47 @@
+/** The messages between the page and the decoder thread. */
+
+import type { Layer, MapGeometry } from "../map/symbols";
+import type { Difference, Summary, Violation } from "./analysis";
+import type { Rejection } from "./codec";
+import type { Geometry } from "./model";
+import type { RowCounts } from "./state";
+import type { EncodedVersion } from "./update";
+
+export const MAX_LIST_LENGTH = 100;
+
+export interface SetupRequest {
+  geometry: Geometry;
+}
+
+export interface DecodeRequest {
+  /** Undefined where the area's keyframe is that of the previous request. */
+  keyframes: (Uint8Array | undefined)[];
+  deltas: Uint8Array[];
+  /** A state to compare with. */
+  baseline?: EncodedVersion;
+  layer: Layer;
+  /** Added to the age of breaker evidence. */
+  ageS: number;
+  /** The buffer of a state that is no longer displayed. */
+  reusableBuffer?: ArrayBuffer;
+}
+
+/** The first `MAX_LIST_LENGTH` items of a ranked list. */
+export interface Ranking<T> {
+  items: T[];
+  count: number;
+}
+
+export interface DecodeResult {
+  buffer: ArrayBuffer;
+  counts: RowCounts;
+  mapChanges: MapGeometry;
+  summary: Summary;
+  violations: Ranking<Violation>;
+  rejections: Ranking<Rejection>;
+  differences: Ranking<Difference>;
+  /** Every rejected sensor's index and reason, in pairs. */
+  rejectionPairs: Int32Array;
+}
+
+export type DecodeResponse = DecodeResult | { error: string };

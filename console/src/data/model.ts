@@ -1,0 +1,242 @@
+/** The static grid model, with the indices and map positions that the console derives from it. */
+
+export interface ModelDocument {
+  model_hash: string;
+  areas: { bus_start: number[]; branch_start: number[]; breaker_start: number[]; gateway_start: number[] };
+  buses: {
+    id: number[];
+    name: string[];
+    substation_index: number[];
+    base_kv: number[];
+    min_voltage_pu: (number | null)[];
+    max_voltage_pu: (number | null)[];
+    is_zero_injection: boolean[];
+  };
+  branches: {
+    id: number[];
+    name: string[];
+    kind: number[];
+    from_bus_index: number[];
+    to_bus_index: number[];
+    rating_mva: (number | null)[];
+    is_from_closed: boolean[];
+    is_to_closed: boolean[];
+  };
+  breakers: { id: string[]; branch_index: number[]; side: number[]; gateway_index: number[] };
+  generators: { id: number[]; bus_index: number[] };
+  substations: { name: string[]; x_km: number[]; y_km: number[] };
+  gateway_ids: string[];
+}
+
+export const BranchKind = { line: 0, transformer: 1, coupler: 2 } as const;
+export const BRANCH_KIND_NAMES = ["Line", "Transformer", "Coupler"];
+
+export type ElementKind = "substation" | "bus" | "branch" | "breaker" | "area";
+export interface ElementRef {
+  kind: ElementKind;
+  index: number;
+}
+
+/** What the decoder thread needs of the model. A branch end is numbered 2 * branch index + side. */
+export interface Geometry {
+  busStart: Int32Array;
+  branchStart: Int32Array;
+  breakerStart: Int32Array;
+  busPositions: Float32Array;
+  minVoltage: Float32Array;
+  maxVoltage: Float32Array;
+  endBus: Int32Array;
+  /** -1 where the end has no breaker. */
+  endBreaker: Int32Array;
+  isEndClosedInModel: Uint8Array;
+  hasRating: Uint8Array;
+  isBackbone: Uint8Array;
+}
+
+/** Groups the rows 0..keys.length by key, in two flat arrays. */
+class Groups {
+  private readonly starts: Int32Array;
+  private readonly rows: Int32Array;
+
+  constructor(keys: ArrayLike<number>, keyCount: number) {
+    this.starts = new Int32Array(keyCount + 1);
+    this.rows = new Int32Array(keys.length);
+    for (let row = 0; row < keys.length; row++) this.starts[keys[row] + 1]++;
+    for (let key = 0; key < keyCount; key++) this.starts[key + 1] += this.starts[key];
+    const next = this.starts.slice();
+    for (let row = 0; row < keys.length; row++) this.rows[next[keys[row]]++] = row;
+  }
+
+  get(key: number): number[] {
+    return Array.from(this.rows.subarray(this.starts[key], this.starts[key + 1]));
+  }
+}
+
+export function findArea(starts: ArrayLike<number>, row: number): number {
+  let [low, high] = [0, starts.length - 1];
+  while (high - low > 1) {
+    const middle = (low + high) >> 1;
+    if (starts[middle] <= row) low = middle;
+    else high = middle;
+  }
+  return low;
+}
+
+export type Bounds = [minX: number, minY: number, maxX: number, maxY: number];
+
+export function computeBounds(positions: Float32Array): Bounds {
+  const bounds: Bounds = [Infinity, Infinity, -Infinity, -Infinity];
+  for (let index = 0; index < positions.length; index++) {
+    const axis = index & 1;
+    bounds[axis] = Math.min(bounds[axis], positions[index]);
+    bounds[axis + 2] = Math.max(bounds[axis + 2], positions[index]);
+  }
+  return bounds;
+}
+
+export class GridModel {
+  readonly areaCount: number;
+  readonly geometry: Geometry;
+  readonly substationBuses: Groups;
+  readonly busEnds: Groups;
+  readonly busGenerators: Groups;
+  /** The median length of a line, which scales symbols and zoom levels. */
+  readonly spacingKm: number;
+  private readonly rowsById = new Map<ElementKind, Map<string, number>>();
+
+  constructor(readonly document: ModelDocument) {
+    const { areas, buses, branches, breakers, generators, substations } = document;
+    this.areaCount = areas.bus_start.length - 1;
+    const endBus = new Int32Array(2 * branches.id.length);
+    const isEndClosedInModel = new Uint8Array(endBus.length);
+    for (let branch = 0; branch < branches.id.length; branch++) {
+      endBus[2 * branch] = branches.from_bus_index[branch];
+      endBus[2 * branch + 1] = branches.to_bus_index[branch];
+      isEndClosedInModel[2 * branch] = Number(branches.is_from_closed[branch]);
+      isEndClosedInModel[2 * branch + 1] = Number(branches.is_to_closed[branch]);
+    }
+    const endBreaker = new Int32Array(endBus.length).fill(-1);
+    breakers.branch_index.forEach((branch, breaker) => (endBreaker[2 * branch + breakers.side[breaker]] = breaker));
+    this.substationBuses = new Groups(buses.substation_index, substations.name.length);
+    this.busEnds = new Groups(endBus, buses.id.length);
+    this.busGenerators = new Groups(generators.bus_index, buses.id.length);
+    this.spacingKm = this.measureSpacing();
+    const backboneKv = Float32Array.from(buses.base_kv).sort()[Math.floor(buses.id.length * 0.8)];
+    this.geometry = {
+      busStart: Int32Array.from(areas.bus_start),
+      branchStart: Int32Array.from(areas.branch_start),
+      breakerStart: Int32Array.from(areas.breaker_start),
+      busPositions: this.placeBuses(),
+      minVoltage: new Float32Array(buses.min_voltage_pu.map((limit) => limit ?? NaN)),
+      maxVoltage: new Float32Array(buses.max_voltage_pu.map((limit) => limit ?? NaN)),
+      endBus,
+      endBreaker,
+      isEndClosedInModel,
+      hasRating: new Uint8Array(branches.rating_mva.map((rating) => Number(rating !== null))),
+      isBackbone: new Uint8Array(branches.from_bus_index.map((bus) => Number(buses.base_kv[bus] > backboneKv))),
+    };
+  }
+
+  getBreakerEnd(breaker: number): number {
+    return 2 * this.document.breakers.branch_index[breaker] + this.document.breakers.side[breaker];
+  }
+
+  /** Returns the bus that locates the element; for an area or a substation, its first. */
+  getHomeBus({ kind, index }: ElementRef): number {
+    if (kind === "area") return this.geometry.busStart[index];
+    if (kind === "substation") return this.substationBuses.get(index)[0];
+    if (kind === "bus") return index;
+    return this.geometry.endBus[kind === "branch" ? 2 * index : this.getBreakerEnd(index)];
+  }
+
+  getSubstation(element: ElementRef): number {
+    return this.document.buses.substation_index[this.getHomeBus(element)];
+  }
+
+  getArea(element: ElementRef): number {
+    return findArea(this.geometry.busStart, this.getHomeBus(element));
+  }
+
+  getName({ kind, index }: ElementRef): string {
+    const { buses, branches, breakers, substations } = this.document;
+    if (kind === "area") return `Area ${index}`;
+    if (kind === "substation") return substations.name[index] || `Substation ${index}`;
+    if (kind === "bus") return buses.name[index] || `Bus ${buses.id[index]}`;
+    if (kind === "branch") return branches.name[index] || `Branch ${branches.id[index]}`;
+    const branchName = this.getName({ kind: "branch", index: breakers.branch_index[index] });
+    const isInternal = branches.kind[breakers.branch_index[index]] !== BranchKind.line;
+    const home: ElementRef = isInternal
+      ? { kind: "bus", index: this.getHomeBus({ kind, index }) }
+      : { kind: "substation", index: this.getSubstation({ kind, index }) };
+    return `${branchName} at ${this.getName(home)}`;
+  }
+
+  /** Returns the identifier that the API and links use. */
+  getId({ kind, index }: ElementRef): string {
+    return String(this.getIds(kind)?.[index] ?? index);
+  }
+
+  findElement(kind: ElementKind, id: string | number): ElementRef | undefined {
+    const ids = this.getIds(kind);
+    if (!ids) {
+      const count = kind === "area" ? this.areaCount : this.document.substations.name.length;
+      return /^\d+$/.test(String(id)) && Number(id) < count ? { kind, index: Number(id) } : undefined;
+    }
+    if (!this.rowsById.has(kind)) this.rowsById.set(kind, new Map(ids.map((item, row) => [String(item), row])));
+    const index = this.rowsById.get(kind)!.get(String(id));
+    return index === undefined ? undefined : { kind, index };
+  }
+
+  /** Returns exact matches first, then names that start with `query`, then names that contain it. */
+  search(query: string, limit: number): ElementRef[] {
+    const needle = query.trim().toLowerCase();
+    if (!needle) return [];
+    const { buses, branches, breakers, substations } = this.document;
+    const ranks: ElementRef[][] = [[], [], []];
+    for (const kind of ["bus", "branch"] as const) {
+      const index = (kind === "bus" ? buses : branches).id.indexOf(Number(needle));
+      if (index >= 0) ranks[0].push({ kind, index });
+    }
+    const columns = { substation: substations.name, bus: buses.name, branch: branches.name, breaker: breakers.id };
+    for (const [kind, names] of Object.entries(columns) as [ElementKind, string[]][]) {
+      names.forEach((name, index) => {
+        const position = name.toLowerCase().indexOf(needle);
+        if (position < 0) return;
+        const rank = ranks[name.length === needle.length ? 0 : position === 0 ? 1 : 2];
+        if (rank.length < limit) rank.push({ kind, index });
+      });
+    }
+    return ranks.flat().slice(0, limit);
+  }
+
+  private getIds(kind: ElementKind): (string | number)[] | undefined {
+    const { buses, branches, breakers } = this.document;
+    return { bus: buses.id, branch: branches.id, breaker: breakers.id, substation: undefined, area: undefined }[kind];
+  }
+
+  private measureSpacing(): number {
+    const { buses, branches, substations } = this.document;
+    const lengths = branches.from_bus_index.map((fromBus, branch) => {
+      const [from, to] = [buses.substation_index[fromBus], buses.substation_index[branches.to_bus_index[branch]]];
+      return Math.hypot(substations.x_km[from] - substations.x_km[to], substations.y_km[from] - substations.y_km[to]);
+    });
+    const sorted = new Float32Array(lengths.filter((length) => length > 0)).sort();
+    return sorted[sorted.length >> 1] ?? 1;
+  }
+
+  /** Spreads the buses of a substation on a small circle, so that each is visible when zoomed in. */
+  private placeBuses(): Float32Array {
+    const { buses, substations } = this.document;
+    const positions = new Float32Array(2 * buses.id.length);
+    for (let substation = 0; substation < substations.name.length; substation++) {
+      const members = this.substationBuses.get(substation);
+      const radiusKm = members.length > 1 ? 0.04 * this.spacingKm * Math.sqrt(members.length) : 0;
+      members.forEach((bus, rank) => {
+        const angle = (2 * Math.PI * rank) / members.length;
+        positions[2 * bus] = substations.x_km[substation] + radiusKm * Math.sin(angle);
+        positions[2 * bus + 1] = substations.y_km[substation] + radiusKm * Math.cos(angle);
+      });
+    }
+    return positions;
+  }
+}

@@ -1,0 +1,90 @@
+/** Text for times, numbers and the estimator's codes. All times are UTC. */
+
+const COUNT_FORMAT = new Intl.NumberFormat("en-US");
+
+export function formatCount(count: number): string {
+  return COUNT_FORMAT.format(count);
+}
+
+export function formatClock(timeMs: number, fractionDigits = 0): string {
+  return new Date(timeMs).toISOString().slice(11, fractionDigits ? 20 + fractionDigits : 19);
+}
+
+export function formatDateTime(timeMs: number, fractionDigits = 0): string {
+  return `${new Date(timeMs).toISOString().slice(0, 10)} ${formatClock(timeMs, fractionDigits)} UTC`;
+}
+
+export function formatDuration(seconds: number): string {
+  if (!Number.isFinite(seconds)) return "none";
+  if (seconds < 10) return `${seconds.toFixed(1)} s`;
+  if (seconds < 120) return `${Math.round(seconds)} s`;
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
+export type Unit = "pu" | "°" | "MW" | "Mvar" | "%";
+
+export function formatNumber(value: number, unit: Unit): string {
+  const magnitude = Math.abs(value);
+  const powerDigits = magnitude >= 10 || value === 0 ? 1 : magnitude >= 0.1 ? 2 : 3;
+  const digits = { pu: 3, "°": 2, "%": 0, MW: powerDigits, Mvar: powerDigits }[unit];
+  return value
+    .toFixed(digits)
+    .replace(/^-(?=[0.]*$)/, "")
+    .replace("-", "−");
+}
+
+export function formatSigma(sigma: number): string {
+  return sigma >= 10 ? sigma.toFixed(0) : sigma === 0 ? "0" : String(Number(sigma.toPrecision(1)));
+}
+
+export function formatCode(code: string): string {
+  return code.replaceAll("_", " ");
+}
+
+/** Indexed by gridtwin.model.state.Reason. */
+export const REASON_TEXTS = [
+  "no telemetry reached the estimator for this area",
+  "a fresh reading measures it",
+  "other fresh readings determine it",
+  "the fresh readings do not determine it",
+  "the estimate did not converge here",
+  "it is de-energized",
+  "a breaker is open",
+  "its own sensor was rejected",
+  "a nearby breaker position is unknown",
+  "the branch has no rating",
+  "its island has no angle reference",
+  "the measured flows prove it",
+  "there is no evidence from the last 5 s",
+  "the report contradicts the flows",
+  "a crew reported it",
+];
+
+/** Indexed by gridtwin.model.frame.Evidence. */
+export const EVIDENCE_TEXTS = [
+  "never reported",
+  "fresh",
+  "expired",
+  "reports are missing (sequence gap)",
+  "bad quality",
+  "neither open nor closed",
+  "reports disagree",
+  "chattering",
+  "replaced by a crew report",
+];
+
+/** Indexed by gridtwin.model.frame.RejectionReason. */
+export const REJECTION_TEXTS = [
+  "",
+  "outvoted by redundant sensors",
+  "redundant sensors disagree",
+  "two values for one time",
+  "bad quality",
+  "wrong clock",
+  "suppressed by an operator",
+  "inconsistent with other readings",
+  "sign is reversed",
+  "wrong scale",
+  "contradicted by flows",
+  "superseded by newer readings",
+];

@@ -1,0 +1,160 @@
+/** Every line style and marker of the map. Colour is reserved for what is abnormal, and never the only difference. */
+
+export type Layer = "voltage" | "loading" | "labels";
+export const LAYER_TITLES: Record<Layer, string> = { voltage: "Voltage", loading: "Loading", labels: "Labels" };
+
+export const Colors = {
+  quiet: "#9aa3ac",
+  normal: "#66707b",
+  strong: "#39424c",
+  dead: "#0b0d10",
+  alarm: "#d11a2a",
+  warning: "#d98200",
+  unknown: "#a31fb3",
+  inferred: "#3f88c5",
+  manual: "#0057d9",
+  simulated: "#007d73",
+};
+
+export interface LineStyle {
+  title: string;
+  color: string;
+  width: number;
+  /** The parts of the branch that are drawn, as pairs of fractions of its length. */
+  dashes?: number[];
+  /** By default, all. */
+  layers?: Layer[];
+}
+
+/** In drawing order. */
+export const LINE_STYLES = {
+  line: { title: "", color: "#b3bac2", width: 0.8 },
+  backbone: { title: "Branch in service", color: "#838d98", width: 1.3, layers: ["voltage", "loading"] },
+  observedLine: { title: "Flow observed", color: Colors.quiet, width: 1.5, layers: ["labels"] },
+  inferredLine: { title: "Flow inferred", color: Colors.inferred, width: 0.8, layers: ["labels"] },
+  busyLine: { title: "Loading 60 to 85%", color: Colors.strong, width: 1.8, layers: ["loading"] },
+  heavyLine: { title: "Loading 85 to 100%", color: Colors.warning, width: 3, layers: ["loading"] },
+  openLine: { title: "Open or de-energized", color: Colors.dead, width: 1.1, dashes: [0, 0.3, 0.7, 1] },
+  unknownLine: {
+    title: "Flow unknown",
+    color: Colors.unknown,
+    width: 1.3,
+    dashes: [0, 0.12, 0.22, 0.34, 0.44, 0.56, 0.66, 0.78, 0.88, 1],
+  },
+  overloadedLine: { title: "Loading over 100%", color: Colors.alarm, width: 4.5 },
+} satisfies Record<string, LineStyle>;
+
+/** SVG paths in a 24 by 24 box. */
+const CIRCLE = "M12 3a9 9 0 1 0 0 18a9 9 0 1 0 0-18z";
+const SQUARE = "M3 3h18v18H3z";
+const DIAMOND = "M12 1l11 11l-11 11L1 12z";
+const DOWN = "M2 4h20L12 22z";
+const UP = "M2 20h20L12 2z";
+const OCTAGON = "M8 2h8l6 6v8l-6 6H8l-6-6V8z";
+const QUESTION = "M9 9.5c0-4 6-4 6 0c0 2-3 2-3 4.5M12 17v.5";
+const EXCLAMATION = "M12 6.5v7M12 17v.5";
+const CROSS = "M8 8l8 8M16 8l-8 8";
+
+export interface MarkerStyle {
+  title: string;
+  color: string;
+  outline: string;
+  isHollow?: boolean;
+  glyph?: string;
+  /** The smallest and largest size in pixels. */
+  size: [number, number];
+  layers?: Layer[];
+}
+
+export const MARKER_STYLES = {
+  observedBus: { title: "Voltage observed", color: Colors.normal, outline: CIRCLE, size: [1.5, 11] },
+  inferredBus: {
+    title: "Voltage inferred",
+    color: Colors.normal,
+    outline: CIRCLE,
+    isHollow: true,
+    size: [1.5, 11],
+    layers: ["voltage", "loading"],
+  },
+  markedInferredBus: {
+    title: "Voltage inferred",
+    color: Colors.inferred,
+    outline: CIRCLE,
+    isHollow: true,
+    size: [3, 12],
+    layers: ["labels"],
+  },
+  lowBus: {
+    title: "Voltage near its lower limit",
+    color: Colors.warning,
+    outline: DOWN,
+    isHollow: true,
+    size: [7, 15],
+    layers: ["voltage"],
+  },
+  highBus: {
+    title: "Voltage near its upper limit",
+    color: Colors.warning,
+    outline: UP,
+    isHollow: true,
+    size: [7, 15],
+    layers: ["voltage"],
+  },
+  unknownBreaker: {
+    title: "Breaker unknown",
+    color: Colors.unknown,
+    outline: SQUARE,
+    isHollow: true,
+    glyph: QUESTION,
+    size: [3, 14],
+    layers: ["labels"],
+  },
+  unknownBus: { title: "Voltage unknown", color: Colors.unknown, outline: DIAMOND, glyph: QUESTION, size: [6, 19] },
+  deadBus: { title: "De-energized", color: Colors.dead, outline: SQUARE, glyph: CROSS, size: [7, 16] },
+  undervoltage: { title: "Undervoltage", color: Colors.alarm, outline: DOWN, size: [11, 19] },
+  overvoltage: { title: "Overvoltage", color: Colors.alarm, outline: UP, size: [11, 19] },
+  overload: { title: "Overload", color: Colors.alarm, outline: OCTAGON, glyph: EXCLAMATION, size: [14, 21] },
+  conflict: {
+    title: "Breaker contradicts flows",
+    color: Colors.warning,
+    outline: SQUARE,
+    glyph: EXCLAMATION,
+    size: [13, 19],
+  },
+  override: {
+    title: "Crew report",
+    color: Colors.manual,
+    outline: SQUARE,
+    glyph: "M7.5 17V7l4.5 6l4.5-6v10",
+    size: [14, 19],
+  },
+  revised: {
+    title: "Revised since it was shown",
+    color: Colors.manual,
+    outline: CIRCLE,
+    glyph: "M7 16h10l-5-9z",
+    size: [11, 18],
+    layers: [],
+  },
+  simulatedLoss: {
+    title: "Simulated: loses supply",
+    color: Colors.simulated,
+    outline: SQUARE,
+    glyph: CROSS,
+    size: [9, 17],
+    layers: [],
+  },
+  simulatedTrip: {
+    title: "Simulated: branch opens",
+    color: Colors.simulated,
+    outline: OCTAGON,
+    glyph: "M14 5.5l-5 7h6l-5 6",
+    size: [20, 24],
+    layers: [],
+  },
+} satisfies Record<string, MarkerStyle>;
+
+export type LineName = keyof typeof LINE_STYLES;
+export type MarkerName = keyof typeof MARKER_STYLES;
+/** For a marker, its (x, y) pairs. For a line style, the pairs of all starts followed by those of all ends. */
+export type MapGeometry = Partial<Record<LineName | MarkerName, Float32Array>>;

@@ -1,0 +1,269 @@
+/** A substation's one-line diagram. */
+
+import type { ComponentChildren } from "preact";
+import { useMemo } from "preact/hooks";
+import { BranchKind, type ElementRef } from "../data/model";
+import { type Analog, BranchColumn, BusColumn, getAnalog, Label, LABEL_NAMES, Position } from "../data/state";
+import { formatNumber, type Unit } from "../format";
+import { BreakerSymbol, describePosition, Marker, type ViewProps } from "./common";
+import { type Bay, BREAKER_OFFSET, type Busbar, FEEDER_LENGTH, layOutSubstation } from "./diagramLayout";
+
+const MAX_NAME_LENGTH = 19;
+
+function shortenName(name: string): string {
+  return name.length > MAX_NAME_LENGTH ? `${name.slice(0, 7)}…${name.slice(8 - MAX_NAME_LENGTH)}` : name;
+}
+
+function ValueText({
+  analog,
+  unit,
+  x,
+  y,
+  isAlarm,
+}: {
+  analog: Analog;
+  unit: Unit;
+  x: number;
+  y: number;
+  isAlarm?: boolean;
+}) {
+  const isUnknown = analog.label === Label.unknown;
+  const text = isUnknown
+    ? `? ${unit}`
+    : `${analog.label === Label.observed ? "●" : "○"} ${formatNumber(analog.value, unit)} ${unit}`;
+  return (
+    <text x={x} y={y} class={isUnknown ? "unknown" : isAlarm ? "alarm" : undefined}>
+      {isAlarm ? `${text} !` : text}
+    </text>
+  );
+}
+
+function Target(props: ViewProps & { element: ElementRef; description?: string; children: ComponentChildren }) {
+  const { store, element } = props;
+  const isSelected = store.selection?.kind === element.kind && store.selection.index === element.index;
+  const select = () => store.update({ selection: element });
+  const name = [store.model.getName(element), props.description].filter(Boolean).join(": ");
+  return (
+    <g
+      class={isSelected ? "target selected" : "target"}
+      role="button"
+      tabindex={0}
+      aria-label={name}
+      onClick={select}
+      onKeyDown={(event) => event.key === "Enter" && select()}
+    >
+      <title>{name}</title>
+      {props.children}
+    </g>
+  );
+}
+
+function Conductor({ branch, path, ...view }: ViewProps & { branch: number; path: string }) {
+  const { state } = view.picture;
+  const [from, to] = [BranchColumn.pFrom, BranchColumn.pTo].map((column) => getAnalog(state.branches, branch, column));
+  const isOverloaded = getAnalog(state.branches, branch, BranchColumn.loading).value > 100;
+  const isUnknown = from.label === Label.unknown && to.label === Label.unknown;
+  return (
+    <Target {...view} element={{ kind: "branch", index: branch }}>
+      <path d={path} class="halo" />
+      <path d={path} class={`conductor ${isUnknown ? "unknown" : isOverloaded ? "alarm" : ""}`} />
+    </Target>
+  );
+}
+
+function BusbarSymbol({ busbar: { bus, labelX, x, y, width }, ...view }: ViewProps & { busbar: Busbar }) {
+  const { model } = view.store;
+  const { state } = view.picture;
+  const voltage = getAnalog(state.buses, bus, BusColumn.voltage);
+  const isDead = state.isDeEnergized(bus);
+  const isAlarm =
+    !isDead && (voltage.value < model.geometry.minVoltage[bus] || voltage.value > model.geometry.maxVoltage[bus]);
+  const appearance = isDead ? "dead" : voltage.label === Label.unknown ? "unknown" : isAlarm ? "alarm" : "";
+  const baseKv = model.document.buses.base_kv[bus];
+  return (
+    <Target {...view} element={{ kind: "bus", index: bus }}>
+      <path d={`M${x} ${y}h${width}`} class="halo" />
+      <rect x={x} y={y - 3} width={width} height="6" class={`busbar ${appearance}`} />
+      <g text-anchor="end">
+        <text x={labelX} y={y - 12} class="name">
+          {shortenName(model.getName({ kind: "bus", index: bus }))}
+        </text>
+        {isDead ? (
+          <text x={labelX} y={y + 4} class="name">
+            ✕ de-energized
+          </text>
+        ) : (
+          <ValueText analog={voltage} unit="pu" x={labelX} y={y + 4} isAlarm={isAlarm} />
+        )}
+        {baseKv > 0 && <text x={labelX} y={y + 20} class="muted">{`${baseKv} kV level`}</text>}
+      </g>
+    </Target>
+  );
+}
+
+function InjectionBay({ bay: { bus, x, y }, ...view }: ViewProps & { bay: Bay }) {
+  const hasGenerator = view.store.model.busGenerators.get(bus).length > 0;
+  const { buses } = view.picture.state;
+  return (
+    <Target {...view} element={{ kind: "bus", index: bus }} description="net injection">
+      <path d={`M${x} ${y}v60`} class="conductor" />
+      {hasGenerator ? (
+        <path d={`M${x} ${y + 60}a12 12 0 1 0 .01 0m-7 12q3.500 -8 7 0t7 0`} class="conductor" />
+      ) : (
+        <path d={`M${x - 8} ${y + 60}h16l-8 16z`} class="busbar" />
+      )}
+      <ValueText analog={getAnalog(buses, bus, BusColumn.pInjection)} unit="MW" x={x + 16} y={y + 27} />
+      <ValueText analog={getAnalog(buses, bus, BusColumn.qInjection)} unit="Mvar" x={x + 16} y={y + 42} />
+      <text x={x} y={y + 100} text-anchor="middle" class="muted">
+        {hasGenerator ? "generation" : "load"}
+      </text>
+    </Target>
+  );
+}
+
+function BranchBay({ bay: { x, y, direction, isInternal }, end, ...view }: ViewProps & { bay: Bay; end: number }) {
+  const { store, picture } = view;
+  const { model } = store;
+  const [branch, breakerIndex] = [end >> 1, model.geometry.endBreaker[end]];
+  const breaker = breakerIndex < 0 ? undefined : picture.state.getBreaker(breakerIndex, store.ageS);
+  const getValue = (column: number) => getAnalog(picture.state.branches, branch, column);
+  const loading = getValue(BranchColumn.loading);
+  const remoteSubstation = model.getSubstation({ kind: "bus", index: model.geometry.endBus[end ^ 1] });
+  const [breakerY, tipY] = [y + direction * BREAKER_OFFSET, y + direction * FEEDER_LENGTH];
+  const textY = direction > 0 ? y + 27 : y - 53;
+  const openRemote = () => store.update({ diagramSubstation: remoteSubstation });
+  return (
+    <g>
+      {!isInternal && (
+        <>
+          <Conductor
+            {...view}
+            branch={branch}
+            path={`M${x} ${y}V${tipY}m-6 ${-8 * direction}l6 ${8 * direction}l6 ${-8 * direction}`}
+          />
+          <text
+            x={x}
+            y={tipY + (direction > 0 ? 17 : -9)}
+            text-anchor="middle"
+            class="link"
+            role="link"
+            tabindex={0}
+            onClick={openRemote}
+            onKeyDown={(event) => event.key === "Enter" && openRemote()}
+          >
+            {shortenName(model.getName({ kind: "substation", index: remoteSubstation }))}
+          </text>
+        </>
+      )}
+      <ValueText analog={getValue(end & 1 ? BranchColumn.pTo : BranchColumn.pFrom)} unit="MW" x={x + 16} y={textY} />
+      <ValueText
+        analog={getValue(end & 1 ? BranchColumn.qTo : BranchColumn.qFrom)}
+        unit="Mvar"
+        x={x + 16}
+        y={textY + 15}
+      />
+      {model.geometry.hasRating[branch] > 0 && (
+        <ValueText analog={loading} unit="%" x={x + 16} y={textY + 30} isAlarm={loading.value > 100} />
+      )}
+      <g transform={`translate(${x} ${breakerY})`}>
+        {breaker ? (
+          <Target
+            {...view}
+            element={{ kind: "breaker", index: breakerIndex }}
+            description={`breaker ${describePosition(breaker.position)}, ${LABEL_NAMES[breaker.label]}`}
+          >
+            <rect x="-10" y="-10" width="20" height="20" class="halo" />
+            <BreakerSymbol breaker={breaker} />
+          </Target>
+        ) : (
+          !model.geometry.isEndClosedInModel[end] && <path d="M-7 -5h14M-7 5h14" class="conductor" />
+        )}
+      </g>
+    </g>
+  );
+}
+
+function BreakerKey({ position, label, title }: { position: number; label: number; title: string }) {
+  const breaker = {
+    position,
+    label,
+    reason: 0,
+    flags: 0,
+    evidence: 0,
+    evidenceAgeS: 0,
+    lastReportPosition: 0,
+    lastReportTimeMs: 0,
+  };
+  return (
+    <li>
+      <svg width="18" height="18" viewBox="-14 -14 28 28" aria-hidden="true">
+        <BreakerSymbol breaker={breaker} />
+      </svg>
+      {title}
+    </li>
+  );
+}
+
+export function Diagram({ substation, ...view }: ViewProps & { substation: number }) {
+  const { store } = view;
+  const { model } = store;
+  const element: ElementRef = { kind: "substation", index: substation };
+  const { width, height, busbars, bays, links } = useMemo(() => layOutSubstation(model, substation), [substation]);
+  const area = model.getArea(element);
+  return (
+    <section class="diagram-view" aria-label="One-line diagram">
+      <div class="toolbar">
+        <button type="button" onClick={() => store.update({ diagramSubstation: undefined, focus: [element] })}>
+          ← Map
+        </button>
+        <h2>{model.getName(element)}</h2>
+        <span class={store.isAreaStale(area) ? "tag alarm" : "muted"}>
+          {`Area ${area}${store.isAreaStale(area) ? " is stale" : ""}`}
+        </span>
+      </div>
+      <div class="diagram">
+        <svg viewBox={`0 0 ${width} ${height}`} style={{ minWidth: `${0.8 * width}px`, maxWidth: `${1.15 * width}px` }}>
+          {links.map(({ branch, path, x, y }) => (
+            <>
+              <Conductor {...view} branch={branch} path={path} />
+              {model.document.branches.kind[branch] === BranchKind.transformer && (
+                <g class="transformer">
+                  <circle cx={x} cy={y + 6} r="11" />
+                  <circle cx={x} cy={y + 19} r="11" />
+                  <circle cx={x} cy={y + 6} r="11" class="outline" />
+                </g>
+              )}
+            </>
+          ))}
+          {bays.map((bay) =>
+            bay.end === undefined ? (
+              <InjectionBay {...view} bay={bay} />
+            ) : (
+              <BranchBay {...view} bay={bay} end={bay.end} />
+            ),
+          )}
+          {busbars.map((busbar) => (
+            <BusbarSymbol {...view} busbar={busbar} />
+          ))}
+        </svg>
+      </div>
+      <ul class="legend" aria-label="Diagram legend">
+        <BreakerKey position={Position.closed} label={Label.observed} title="Closed" />
+        <BreakerKey position={Position.open} label={Label.observed} title="Open" />
+        <BreakerKey position={Position.closed} label={Label.inferred} title="Dashed frame: position inferred" />
+        <BreakerKey position={0} label={Label.unknown} title="Position unknown" />
+        <li>
+          <Marker name="conflict" />
+          Report contradicts flows
+        </li>
+        <li>
+          <Marker name="override" />
+          Crew report
+        </li>
+        <li>● observed value</li>
+        <li>○ inferred value</li>
+        <li>Positive flows leave the busbar; a positive injection feeds it</li>
+      </ul>
+    </section>
+  );
+}

@@ -1,0 +1,177 @@
+/** Moves along both time axes: the time of the grid, and the version up to which readings are known. */
+
+import { useState } from "preact/hooks";
+import type { Difference } from "../data/analysis";
+import { showHistory, showTime } from "../data/history";
+import { type Analog, BranchColumn, BusColumn, getAnalog, Label, LABEL_NAMES } from "../data/state";
+import { formatNumber } from "../format";
+import { describePosition, Marker, Note, Remainder, Row, Section, type ViewProps } from "./common";
+
+const TIME_STEPS = { "−10 min": -600, "−1 min": -60, "−10 s": -10, "+10 s": 10, "+1 min": 60 };
+
+/** Applies its value on release, so that dragging sends one query. */
+function VersionSlider(props: {
+  name: string;
+  min: number;
+  max: number;
+  value: number;
+  onCommit(version: number): void;
+}) {
+  const [drag, setDrag] = useState<{ value: number; max: number }>();
+  const value = drag?.value ?? props.value;
+  return (
+    <label>
+      {`${props.name} ${value}`}
+      <input
+        type="range"
+        aria-label={props.name}
+        min={props.min}
+        max={drag?.max ?? props.max}
+        value={value}
+        onInput={(event) => setDrag({ value: event.currentTarget.valueAsNumber, max: drag?.max ?? props.max })}
+        onChange={(event) => {
+          props.onCommit(event.currentTarget.valueAsNumber);
+          setDrag(undefined);
+        }}
+      />
+    </label>
+  );
+}
+
+function DifferenceRow({
+  store,
+  picture: { state },
+  difference: { element, before },
+}: ViewProps & { difference: Difference }) {
+  const { kind, index } = element;
+  const describe = ({ value, label }: Pick<Analog, "value" | "label">) => {
+    if (label === Label.unknown) return "unknown";
+    if (kind === "breaker") return describePosition(value);
+    return kind === "bus" ? `${formatNumber(value, "pu")} pu` : `${formatNumber(value, "MW")} MW`;
+  };
+  const after =
+    kind === "breaker"
+      ? { value: state.breakers.position[index], label: state.breakers.label[index] }
+      : kind === "bus"
+        ? getAnalog(state.buses, index, BusColumn.voltage)
+        : getAnalog(state.branches, index, BranchColumn.pFrom);
+  const detail = `was shown as ${describe(before)}${before.label ? `, ${LABEL_NAMES[before.label]}` : ""}`;
+  return (
+    <Row store={store} element={element} icon={<Marker name="revised" />} detail={detail}>
+      {describe(after)}
+      {after.label !== Label.unknown && <small>{LABEL_NAMES[after.label]}</small>}
+    </Row>
+  );
+}
+
+export function ShareLink() {
+  const [copiedUrl, setCopiedUrl] = useState<string>();
+  const copy = () => navigator.clipboard.writeText(location.href).then(() => setCopiedUrl(location.href));
+  return (
+    <Section title="Share this view">
+      <div class="item">
+        <input aria-label="Link to this view" readOnly value={location.href} style={{ flex: 1 }} />
+        <button type="button" onClick={copy}>
+          {copiedUrl === location.href ? "Copied" : "Copy"}
+        </button>
+      </div>
+    </Section>
+  );
+}
+
+export function HistoryPanel(view: ViewProps) {
+  const { store, picture } = view;
+  const { mode, header, differences } = picture;
+  const latestVersion = Math.max(header.version, store.live?.encoded.header.version ?? 0);
+  const shownVersion = mode.kind === "history" ? mode.shownVersion : header.version;
+  const isRevised = header.version !== shownVersion;
+  const asOfMs = header.as_of_us / 1000;
+  const [typedTime, setTypedTime] = useState(() => new Date(asOfMs).toISOString().slice(0, 19));
+  return (
+    <>
+      <Section title="Time of the grid">
+        <div class="actions">
+          {Object.entries(TIME_STEPS).map(([title, seconds]) => (
+            <button
+              type="button"
+              class="small"
+              disabled={seconds > 0 && mode.kind === "live"}
+              onClick={() => showTime(store, asOfMs + 1000 * seconds)}
+            >
+              {title}
+            </button>
+          ))}
+        </div>
+        <form
+          class="item"
+          onSubmit={(event) => {
+            event.preventDefault();
+            showTime(store, Date.parse(`${typedTime}Z`));
+          }}
+        >
+          <input
+            type="datetime-local"
+            aria-label="Time in UTC"
+            step="1"
+            required
+            value={typedTime}
+            onInput={(event) => setTypedTime(event.currentTarget.value)}
+          />
+          <button>Go (UTC)</button>
+        </form>
+        <div class="form">
+          <VersionSlider
+            name="Shown in version"
+            min={1}
+            max={latestVersion}
+            value={shownVersion}
+            onCommit={(version) => showHistory(store, version)}
+          />
+        </div>
+        {mode.kind === "live" && (
+          <button type="button" onClick={() => showHistory(store, header.version)}>
+            Freeze this version
+          </button>
+        )}
+      </Section>
+      {mode.kind === "history" && (
+        <Section title="What is known about it">
+          <div class="segmented" role="group">
+            <button type="button" aria-pressed={!isRevised} onClick={() => showHistory(store, shownVersion)}>
+              As shown then
+            </button>
+            <button
+              type="button"
+              aria-pressed={isRevised}
+              onClick={() => showHistory(store, shownVersion, latestVersion)}
+            >
+              As known now
+            </button>
+          </div>
+          <div class="form">
+            <VersionSlider
+              name="Known at version"
+              min={shownVersion}
+              max={latestVersion}
+              value={header.version}
+              onCommit={(version) => showHistory(store, shownVersion, version)}
+            />
+          </div>
+          <Note>A later version includes the readings that arrived late.</Note>
+        </Section>
+      )}
+      {mode.kind === "history" && <ShareLink />}
+      {isRevised && (
+        <Section title="Revised since it was shown" count={differences.count}>
+          {differences.items.map((difference) => (
+            <DifferenceRow {...view} difference={difference} />
+          ))}
+          <Remainder count={differences.count} shownCount={differences.items.length} />
+          <Note>
+            Compared: breaker positions, and voltages and active flows that moved by over 3 sigma or became known.
+          </Note>
+        </Section>
+      )}
+    </>
+  );
+}

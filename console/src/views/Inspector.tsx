@@ -1,0 +1,320 @@
+/** Everything that the displayed version says about the selected element, and what can be done with it. */
+
+import { BRANCH_KIND_NAMES, type ElementRef } from "../data/model";
+import {
+  type Analog,
+  BranchColumn,
+  BusColumn,
+  Flag,
+  getAnalog,
+  Label,
+  LABEL_NAMES,
+  Position,
+  POSITION_NAMES,
+} from "../data/state";
+import { EVIDENCE_TEXTS, formatDateTime, formatDuration, formatNumber, REASON_TEXTS, type Unit } from "../format";
+import {
+  AnalogValue,
+  BreakerSymbol,
+  describePosition,
+  LabelBadge,
+  Marker,
+  Note,
+  Row,
+  Section,
+  type ViewProps,
+} from "./common";
+import { CrewReportSection, SensorSection } from "./Overrides";
+import { ProvenanceSection } from "./Provenance";
+import { WhatIfButtons } from "./WhatIf";
+
+/** A flow beyond this many sigma shows that a branch end is closed. */
+const FLOW_SIGNIFICANCE = 4;
+
+type DetailProps = ViewProps & { index: number };
+
+function ValueTable({ rows }: { rows: [name: string, analog: Analog, unit: Unit][] }) {
+  const unknown = rows.find(([, analog]) => analog.label === Label.unknown);
+  const hasCritical = rows.some(([, analog]) => analog.flags & Flag.critical);
+  return (
+    <>
+      <table class="values">
+        <tbody>
+          {rows.map(([name, analog, unit]) => (
+            <tr>
+              <th>{analog.flags & Flag.critical ? `${name} †` : name}</th>
+              <td>
+                <AnalogValue analog={analog} unit={unit} />
+              </td>
+              <td>
+                <LabelBadge label={analog.label} reason={analog.reason} />
+              </td>
+            </tr>
+          ))}
+        </tbody>
+      </table>
+      {unknown && <Note>{`${unknown[0]} is unknown because ${REASON_TEXTS[unknown[1].reason]}.`}</Note>}
+      {hasCritical && <Note>† Rests on one sensor that no other reading can check.</Note>}
+    </>
+  );
+}
+
+function BusRow({ store, picture: { state }, index }: DetailProps) {
+  const voltage = getAnalog(state.buses, index, BusColumn.voltage);
+  const detail = `bus ${store.model.document.buses.id[index]}${state.isDeEnergized(index) ? ", de-energized" : ""}`;
+  return (
+    <Row store={store} element={{ kind: "bus", index }} detail={detail}>
+      <AnalogValue analog={voltage} unit="pu" />
+      <small>{LABEL_NAMES[voltage.label]}</small>
+    </Row>
+  );
+}
+
+/** One end of a branch: its breaker, if it has one, and its active flow. */
+function EndRow({ store, picture: { state }, index: end, title }: DetailProps & { title: string }) {
+  const { endBreaker, isEndClosedInModel } = store.model.geometry;
+  const breaker = endBreaker[end] < 0 ? undefined : state.getBreaker(endBreaker[end], store.ageS);
+  const flow = getAnalog(state.branches, end >> 1, end & 1 ? BranchColumn.pTo : BranchColumn.pFrom);
+  const detail = breaker
+    ? `breaker ${describePosition(breaker.position)}${breaker.label ? `, ${LABEL_NAMES[breaker.label]}` : ""}`
+    : `no breaker, ${isEndClosedInModel[end] ? "closed" : "open"} in the model`;
+  return (
+    <Row
+      store={store}
+      element={breaker ? { kind: "breaker", index: endBreaker[end] } : { kind: "branch", index: end >> 1 }}
+      title={title}
+      detail={detail}
+      icon={
+        <svg width="22" height="22" viewBox="-14 -14 28 28" aria-hidden="true">
+          {breaker && <BreakerSymbol breaker={breaker} />}
+        </svg>
+      }
+    >
+      <AnalogValue analog={flow} unit="MW" />
+      <small>{LABEL_NAMES[flow.label]}</small>
+    </Row>
+  );
+}
+
+function BusDetails({ index, ...view }: DetailProps) {
+  const { model } = view.store;
+  const { state } = view.picture;
+  const getValue = (column: number) => getAnalog(state.buses, index, column);
+  const energizedLabel = state.energized.label[index];
+  const [lower, upper] = [model.geometry.minVoltage[index], model.geometry.maxVoltage[index]];
+  return (
+    <>
+      <Section title="State">
+        <p class="verdict">
+          {state.isDeEnergized(index) && <Marker name="deadBus" size={20} />}
+          <strong class={energizedLabel ? undefined : "unknown"}>
+            {!energizedLabel ? "MAY BE ENERGIZED" : state.isDeEnergized(index) ? "DE-ENERGIZED" : "ENERGIZED"}
+          </strong>
+          <LabelBadge label={energizedLabel} reason={state.energized.reason[index]} />
+        </p>
+        <ValueTable
+          rows={[
+            ["Voltage", getValue(BusColumn.voltage), "pu"],
+            ["Angle", getValue(BusColumn.angle), "°"],
+            ["P injection", getValue(BusColumn.pInjection), "MW"],
+            ["Q injection", getValue(BusColumn.qInjection), "Mvar"],
+          ]}
+        />
+        {lower < upper && <Note>{`Limits: ${formatNumber(lower, "pu")} to ${formatNumber(upper, "pu")} pu.`}</Note>}
+      </Section>
+      <Section title="Branches">
+        {model.busEnds.get(index).map((end) => (
+          <EndRow {...view} index={end} title={model.getName({ kind: "branch", index: end >> 1 })} />
+        ))}
+      </Section>
+    </>
+  );
+}
+
+function BranchDetails({ index, ...view }: DetailProps) {
+  const { model } = view.store;
+  const getValue = (column: number) => getAnalog(view.picture.state.branches, index, column);
+  const rating = model.document.branches.rating_mva[index];
+  return (
+    <>
+      <Section title="Flows">
+        <ValueTable
+          rows={[
+            ["Loading", getValue(BranchColumn.loading), "%"],
+            ["P from", getValue(BranchColumn.pFrom), "MW"],
+            ["Q from", getValue(BranchColumn.qFrom), "Mvar"],
+            ["P to", getValue(BranchColumn.pTo), "MW"],
+            ["Q to", getValue(BranchColumn.qTo), "Mvar"],
+          ]}
+        />
+        {rating !== null && (
+          <Note>{`Rating: ${formatNumber(rating, "MW")} MVA. Positive flows enter the branch.`}</Note>
+        )}
+      </Section>
+      <Section title="Ends">
+        {["From", "To"].map((name, side) => {
+          const bus: ElementRef = { kind: "bus", index: model.geometry.endBus[2 * index + side] };
+          return <EndRow {...view} index={2 * index + side} title={`${name} ${model.getName(bus)}`} />;
+        })}
+      </Section>
+    </>
+  );
+}
+
+/** Says whether the flows through a breaker support its position. */
+function judgeFlows(position: number, flags: number, flows: Analog[]): { text: string; isWarning: boolean } {
+  if (flags & Flag.conflict) return { text: "The flows CONTRADICT the reported position.", isWarning: true };
+  if (flows.every((flow) => flow.label === Label.unknown)) {
+    return { text: "The flows are unknown, so nothing checks the position.", isWarning: true };
+  }
+  const hasFlow = flows.some((flow) => Math.abs(flow.value) > FLOW_SIGNIFICANCE * flow.sigma);
+  if (position !== Position.open && position !== Position.closed) {
+    return { text: "The position is not confirmed. Do not infer it from these flows.", isWarning: true };
+  }
+  if (position === Position.open) {
+    return hasFlow
+      ? { text: "Power flows, which CONTRADICTS an open breaker.", isWarning: true }
+      : { text: "No power flows, which agrees with an open breaker but does not prove it.", isWarning: false };
+  }
+  if (!hasFlow) return { text: "No significant power flows, so the flows do not confirm it.", isWarning: false };
+  return flows.some((flow) => flow.label === Label.observed)
+    ? { text: "Measured power flows, which agrees with a closed breaker.", isWarning: false }
+    : { text: "The estimated flow agrees with a closed breaker. No sensor measures it here.", isWarning: false };
+}
+
+function BreakerDetails({ index, ...view }: DetailProps) {
+  const { store, picture } = view;
+  const { model } = store;
+  const breaker = picture.state.getBreaker(index, store.ageS);
+  const end = model.getBreakerEnd(index);
+  const columns = end & 1 ? [BranchColumn.pTo, BranchColumn.qTo] : [BranchColumn.pFrom, BranchColumn.qFrom];
+  const [p, q] = columns.map((column) => getAnalog(picture.state.branches, end >> 1, column));
+  const verdict = judgeFlows(breaker.position, breaker.flags, [p, q]);
+  const isOverride = (breaker.flags & Flag.override) !== 0;
+  const gatewayId = model.document.gateway_ids[model.document.breakers.gateway_index[index]];
+  const hasAged = breaker.label === Label.unknown && picture.state.breakers.label[index] !== Label.unknown;
+  return (
+    <>
+      <Section title="Position">
+        <p class="verdict">
+          <svg width="34" height="34" viewBox="-14 -14 28 28" aria-hidden="true">
+            <BreakerSymbol breaker={breaker} />
+          </svg>
+          <strong class={breaker.label ? undefined : "unknown"}>{describePosition(breaker.position)}</strong>
+          <LabelBadge label={breaker.label} />
+          {isOverride && <span class="tag manual">Crew report</span>}
+        </p>
+        <dl>
+          <dt>Because</dt>
+          <dd>{REASON_TEXTS[breaker.reason]}</dd>
+          <dt>Evidence age</dt>
+          <dd>{isOverride ? "see the crew report" : formatDuration(breaker.evidenceAgeS)}</dd>
+          <dt>Source</dt>
+          <dd>{`sensor ${model.getId({ kind: "breaker", index })} on gateway ${gatewayId}`}</dd>
+          <dt>Telemetry</dt>
+          <dd>{hasAged ? "expired" : EVIDENCE_TEXTS[breaker.evidence]}</dd>
+          <dt>Last report</dt>
+          <dd>
+            {breaker.lastReportTimeMs
+              ? `${POSITION_NAMES[breaker.lastReportPosition]} at ${formatDateTime(breaker.lastReportTimeMs)}`
+              : "none"}
+          </dd>
+        </dl>
+      </Section>
+      <Section title="Flows through it">
+        <p class={verdict.isWarning ? "callout warning" : "callout"}>{verdict.text}</p>
+        <ValueTable
+          rows={[
+            ["P", p, "MW"],
+            ["Q", q, "Mvar"],
+          ]}
+        />
+      </Section>
+      <Section title="Either side">
+        <BusRow {...view} index={model.geometry.endBus[end]} />
+        <EndRow {...view} index={end ^ 1} title="Other end of the branch" />
+        <BusRow {...view} index={model.geometry.endBus[end ^ 1]} />
+      </Section>
+      <CrewReportSection store={store} breaker={index} />
+    </>
+  );
+}
+
+function AreaDetails({ store, picture, index }: DetailProps) {
+  const { busStart } = store.model.geometry;
+  const isLive = picture.mode.kind === "live";
+  return (
+    <Section title="State">
+      <dl>
+        <dt>Status</dt>
+        <dd>
+          {store.isAreaStale(index) ? "stale" : isLive ? `current, ${formatDuration(store.ageS)} old` : "not live"}
+        </dd>
+        <dt>Buses</dt>
+        <dd>{busStart[index + 1] - busStart[index]}</dd>
+        <dt>Unknown</dt>
+        <dd>{`${picture.summary.unknownBusCountByArea[index]} voltages`}</dd>
+      </dl>
+    </Section>
+  );
+}
+
+function SubstationDetails({ index, ...view }: DetailProps) {
+  return (
+    <Section title="Buses">
+      {view.store.model.substationBuses.get(index).map((bus) => (
+        <BusRow {...view} index={bus} />
+      ))}
+    </Section>
+  );
+}
+
+const DETAIL_VIEWS = {
+  bus: BusDetails,
+  branch: BranchDetails,
+  breaker: BreakerDetails,
+  area: AreaDetails,
+  substation: SubstationDetails,
+};
+
+export function Inspector({ element, ...view }: ViewProps & { element: ElementRef }) {
+  const { store } = view;
+  const { model } = store;
+  const { kind, index } = element;
+  const Details = DETAIL_VIEWS[kind];
+  const [area, substation] = [model.getArea(element), model.getSubstation(element)];
+  const kindName = kind === "branch" ? BRANCH_KIND_NAMES[model.document.branches.kind[index]] : kind;
+  const hasValues = kind !== "area" && kind !== "substation";
+  return (
+    <aside class="inspector" aria-label="Selected element">
+      <div class="inspector-head">
+        <div>
+          <small>
+            <span class="kind">{kindName}</span>
+            {hasValues && ` ${model.getId(element)}`}
+            {kind !== "area" && ` in area ${area}`}
+          </small>
+          <h2>{model.getName(element)}</h2>
+        </div>
+        <button type="button" aria-label="Close" onClick={() => store.update({ selection: undefined })}>
+          ✕
+        </button>
+      </div>
+      {store.isAreaStale(area) && <p class="callout alarm">⚠ These values are stale.</p>}
+      {view.picture.mode.kind !== "live" && <p class="callout past">These values are not live.</p>}
+      {kind !== "area" && (
+        <div class="actions">
+          {store.diagramSubstation !== substation && (
+            <button type="button" onClick={() => store.update({ diagramSubstation: substation })}>
+              One-line diagram
+            </button>
+          )}
+          <WhatIfButtons {...view} element={element} />
+        </div>
+      )}
+      <Details {...view} index={index} />
+      {hasValues && <SensorSection {...view} element={element} />}
+      {hasValues && <ProvenanceSection {...view} element={element} />}
+    </aside>
+  );
+}

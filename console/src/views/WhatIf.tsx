@@ -1,0 +1,245 @@
+/** Composing a what-if from selected elements, and stepping through its result. */
+
+import { useState } from "preact/hooks";
+import type { ElementKind, ElementRef, GridModel } from "../data/model";
+import { Position } from "../data/state";
+import { type Action, cancelJob, type Job, runWhatIf, showStep, type Simulation } from "../data/whatIf";
+import { formatCode, formatCount, formatDuration, formatNumber } from "../format";
+import type { Store } from "../store";
+import { Marker, Note, Remainder, Row, Section, type ViewProps } from "./common";
+import { ShareLink } from "./History";
+
+const MAX_ROWS = 30;
+
+function describeAction(model: GridModel, { type, id }: Action): string {
+  const [verb, kind] = type.split("_");
+  const element = kind === "generator" ? undefined : model.findElement(kind as ElementKind, id);
+  return `${verb[0].toUpperCase()}${verb.slice(1)} ${kind} ${element ? model.getName(element) : id}`;
+}
+
+function listActions({ store, picture }: ViewProps, element: ElementRef): [title: string, action: Action][] {
+  const { model } = store;
+  const { kind, index } = element;
+  if (kind === "substation") return [["What if it is lost?", { type: "lose_substation", id: index }]];
+  if (kind === "branch") return [["What if it trips?", { type: "lose_branch", id: model.document.branches.id[index] }]];
+  if (kind === "breaker") {
+    const id = model.getId(element);
+    const { position } = picture.state.getBreaker(index, store.ageS);
+    const actions: [string, Action][] = [];
+    if (position !== Position.open) actions.push(["What if it opens?", { type: "open_breaker", id }]);
+    if (position !== Position.closed) actions.push(["What if it closes?", { type: "close_breaker", id }]);
+    return actions;
+  }
+  return [
+    ["What if the substation is lost?", { type: "lose_substation", id: model.getSubstation(element) }],
+    ...model.busGenerators.get(index).map((generator): [string, Action] => {
+      const id = model.document.generators.id[generator];
+      return [`What if generator ${id} trips?`, { type: "lose_generator", id }];
+    }),
+  ];
+}
+
+export function WhatIfButtons({ element, ...view }: ViewProps & { element: ElementRef }) {
+  const { store } = view;
+  if (!store.canOperate) return null;
+  const addAction = (action: Action) => {
+    const others = store.whatIfActions.filter(
+      ({ type, id }) => id !== action.id || type.split("_")[1] !== action.type.split("_")[1],
+    );
+    store.update({ whatIfActions: [...others, action], tab: "whatif" });
+  };
+  return (
+    <>
+      {listActions(view, element).map(([title, action]) => (
+        <button type="button" key={title} onClick={() => addAction(action)}>
+          {title}
+        </button>
+      ))}
+    </>
+  );
+}
+
+function ActionSection({ store, picture: { header, mode: pictureMode } }: ViewProps) {
+  const [mode, setMode] = useState<Job["mode"]>("ac");
+  const { whatIfActions: actions, pendingJob, model } = store;
+  // A revised past is not a published version, so a what-if cannot run on it.
+  const isRevised = pictureMode.kind === "history" && pictureMode.shownVersion !== header.version;
+  return (
+    <Section title="New what-if">
+      {!store.canOperate && <Note>Running a what-if requires the operator role.</Note>}
+      {store.canOperate && !actions.length && (
+        <Note>Select a breaker, branch, bus or substation, then choose “What if…”. Actions can be combined.</Note>
+      )}
+      {actions.map((action) => (
+        <div class="item">
+          {describeAction(model, action)}
+          <button
+            type="button"
+            class="small"
+            onClick={() => store.update({ whatIfActions: actions.filter((other) => other !== action) })}
+          >
+            Remove
+          </button>
+        </div>
+      ))}
+      {actions.length > 0 && !pendingJob && (
+        <div class="actions">
+          <button
+            type="button"
+            class="primary"
+            disabled={isRevised}
+            onClick={() => runWhatIf(store, header.version, mode, actions)}
+          >
+            Run on the displayed version
+          </button>
+          <select
+            aria-label="Power flow"
+            value={mode}
+            onChange={(event) => setMode(event.currentTarget.value as Job["mode"])}
+          >
+            <option value="ac">AC</option>
+            <option value="dc">DC (faster)</option>
+          </select>
+        </div>
+      )}
+      {actions.length > 0 && (
+        <Note>
+          {isRevised
+            ? "Choose “As shown then” to run it on a published version."
+            : "Nothing is switched: this is a simulation."}
+        </Note>
+      )}
+      {pendingJob && (
+        <div class="item" role="status">
+          {pendingJob.status === "queued" ? "Queued" : `Running, ${pendingJob.step_count} steps so far`}
+          <button type="button" disabled={!store.canOperate} onClick={() => cancelJob(store, pendingJob)}>
+            Cancel
+          </button>
+        </div>
+      )}
+    </Section>
+  );
+}
+
+function OutcomeSection({ store, simulation: { job, result } }: { store: Store; simulation: Simulation }) {
+  const range = result.outcome_range;
+  const formatPower = (power: number) => `${formatNumber(power, "MW")} MW`;
+  return (
+    <Section title="Simulated outcome">
+      <p>
+        <span class="tag simulated">{`simulated, ${job.mode.toUpperCase()}`}</span>{" "}
+        {job.actions.map((action) => describeAction(store.model, action)).join("; ")}
+      </p>
+      {result.cannot_answer ? (
+        <p class="callout alarm">{`Cannot answer: ${result.cannot_answer}`}</p>
+      ) : (
+        <dl>
+          <dt>Load lost</dt>
+          <dd>
+            <strong>{formatPower(result.lost_mw)}</strong>
+          </dd>
+          <dt>Buses lost</dt>
+          <dd>{formatCount(result.lost_bus_count)}</dd>
+          <dt>Islands</dt>
+          <dd>{result.island_count}</dd>
+        </dl>
+      )}
+      {range && (
+        <p class="callout warning">{`Unknown inputs change the outcome: ${formatPower(range.min_lost_mw)} to ${formatPower(range.max_lost_mw)} lost.`}</p>
+      )}
+      {result.warnings.map((warning) => (
+        <p class="callout warning">{warning}</p>
+      ))}
+      <details>
+        <summary>{`Assumptions about unknown inputs: ${formatCount(result.assumptions.length)}`}</summary>
+        <ul>
+          {result.assumptions.slice(0, MAX_ROWS).map((assumption) => (
+            <li>{assumption}</li>
+          ))}
+        </ul>
+        <Remainder count={result.assumptions.length} shownCount={MAX_ROWS} />
+      </details>
+    </Section>
+  );
+}
+
+function StepSection({ store, simulation }: { store: Store; simulation: Simulation }) {
+  const { steps } = simulation.result;
+  const stepCount = store.simulationStep;
+  return (
+    <Section title="Spread" count={steps.length}>
+      <div class="item">
+        <button type="button" disabled={stepCount <= 0} onClick={() => showStep(store, simulation, stepCount - 1)}>
+          ◀ Back
+        </button>
+        <output aria-label="Step">{stepCount ? `Step ${stepCount} of ${steps.length}` : "Before the actions"}</output>
+        <button
+          type="button"
+          disabled={stepCount >= steps.length}
+          onClick={() => showStep(store, simulation, stepCount + 1)}
+        >
+          Next ▶
+        </button>
+      </div>
+      {steps.map((step, index) => {
+        const { branches, buses } = simulation.outages[index];
+        const names = branches.map((branch) => store.model.getName({ kind: "branch", index: branch })).join(", ");
+        const appearance = index + 1 === stepCount ? "selected" : index < stepCount ? "" : "pending";
+        return (
+          <button type="button" class={`row ${appearance}`} onClick={() => showStep(store, simulation, index + 1)}>
+            <Marker name={branches.length ? "simulatedTrip" : "simulatedLoss"} size={16} />
+            <span class="row-text">
+              <span title={names}>{names || formatCode(step.cause)}</span>
+              <span class="row-detail">{`${formatCode(step.cause)} at ${formatDuration(step.time_s)}`}</span>
+            </span>
+            <span class="row-end">
+              {step.lost_mw > 0 && `−${formatNumber(step.lost_mw, "MW")} MW`}
+              {buses.length > 0 && (
+                <small>{`${formatCount(buses.length)} ${buses.length > 1 ? "buses" : "bus"}`}</small>
+              )}
+            </span>
+          </button>
+        );
+      })}
+    </Section>
+  );
+}
+
+function ViolationSection({ store, simulation: { result } }: { store: Store; simulation: Simulation }) {
+  return (
+    <Section title="Violations at the end" count={result.violations.length}>
+      {result.violations.slice(0, MAX_ROWS).map(({ kind, element_id, value }) => {
+        const isOverload = kind === "overload";
+        return (
+          <Row
+            store={store}
+            element={store.model.findElement(isOverload ? "branch" : "bus", element_id)}
+            detail={formatCode(kind)}
+          >
+            {isOverload ? `${formatNumber(value, "%")} %` : `${formatNumber(value, "pu")} pu`}
+            <small>simulated</small>
+          </Row>
+        );
+      })}
+      <Remainder count={result.violations.length} shownCount={MAX_ROWS} />
+    </Section>
+  );
+}
+
+export function WhatIfPanel(view: ViewProps) {
+  const { store, picture } = view;
+  const simulation = picture.mode.kind === "simulation" ? picture.mode.simulation : undefined;
+  return (
+    <>
+      {simulation && (
+        <>
+          <OutcomeSection store={store} simulation={simulation} />
+          {simulation.result.steps.length > 0 && <StepSection store={store} simulation={simulation} />}
+          {simulation.result.violations.length > 0 && <ViolationSection store={store} simulation={simulation} />}
+          <ShareLink />
+        </>
+      )}
+      <ActionSection {...view} />
+    </>
+  );
+}

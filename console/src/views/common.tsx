@@ -1,0 +1,162 @@
+/** Small components and hooks that several views use. Names are always rendered as text nodes. */
+
+import type { ComponentChildren } from "preact";
+import { useEffect, useRef, useState } from "preact/hooks";
+import type { ElementRef } from "../data/model";
+import { type Analog, type Breaker, Flag, Label, LABEL_NAMES, Position } from "../data/state";
+import { formatCount, formatNumber, formatSigma, REASON_TEXTS, type Unit } from "../format";
+import { MARKER_STYLES, type MarkerName, type MarkerStyle } from "../map/symbols";
+import type { Picture, Store } from "../store";
+
+export interface ViewProps {
+  store: Store;
+  picture: Picture;
+}
+
+export function Marker({ name, size = 14 }: { name: MarkerName; size?: number }) {
+  const { color, outline, isHollow, glyph }: MarkerStyle = MARKER_STYLES[name];
+  return (
+    <svg class="marker" width={size} height={size} viewBox="-1 -1 26 26" aria-hidden="true">
+      <path d={outline} fill={isHollow ? "#fff" : color} stroke={color} stroke-width={isHollow ? 3.5 : 1} />
+      {glyph && <path d={glyph} fill="none" stroke={isHollow ? color : "#fff"} stroke-width="2.4" />}
+    </svg>
+  );
+}
+
+const LABEL_MARKERS: MarkerName[] = ["unknownBus", "observedBus", "inferredBus"];
+
+export function LabelBadge({ label, reason }: { label: number; reason?: number }) {
+  return (
+    <span class={`label ${LABEL_NAMES[label]}`} title={reason === undefined ? undefined : REASON_TEXTS[reason]}>
+      <Marker name={LABEL_MARKERS[label]} size={label === Label.unknown ? 13 : 10} />
+      {LABEL_NAMES[label]}
+    </span>
+  );
+}
+
+export function AnalogValue({ analog, unit }: { analog: Analog; unit: Unit }) {
+  if (analog.label === Label.unknown) return <span class="value unknown">?</span>;
+  return (
+    <span class="value">
+      {formatNumber(analog.value, unit)} <small>{`± ${formatSigma(analog.sigma)} ${unit}`}</small>
+    </span>
+  );
+}
+
+export function describePosition(position: number): string {
+  return position === Position.open ? "OPEN" : position === Position.closed ? "CLOSED" : "UNKNOWN";
+}
+
+/** A breaker, centred on the origin: filled if closed, hollow if open, dashed if inferred, a diamond if unknown. */
+export function BreakerSymbol({ breaker }: { breaker: Breaker }) {
+  const isKnown = breaker.label !== Label.unknown;
+  const badge = breaker.flags & Flag.conflict ? "conflict" : breaker.flags & Flag.override ? "override" : undefined;
+  return (
+    <g class="breaker">
+      {isKnown ? (
+        <rect x="-8" y="-8" width="16" height="16" class={breaker.position === Position.open ? "open" : "closed"} />
+      ) : (
+        <g transform="translate(-13 -13)">
+          <Marker name="unknownBus" size={26} />
+        </g>
+      )}
+      {breaker.label === Label.inferred && <rect x="-12" y="-12" width="24" height="24" class="inferred" />}
+      {badge && (
+        <g transform="translate(-30 -8)">
+          <Marker name={badge} size={16} />
+        </g>
+      )}
+    </g>
+  );
+}
+
+export function Section(props: { title: string; count?: number; children: ComponentChildren }) {
+  return (
+    <section aria-label={props.title}>
+      <h3>
+        {props.title}
+        {props.count !== undefined && <span class="count">{formatCount(props.count)}</span>}
+      </h3>
+      {props.children}
+    </section>
+  );
+}
+
+export function Note({ children, isError }: { children: ComponentChildren; isError?: boolean }) {
+  return (
+    <p class={isError ? "note error" : "note"} role={isError ? "alert" : undefined}>
+      {children}
+    </p>
+  );
+}
+
+export function Remainder({ count, shownCount }: { count: number; shownCount: number }) {
+  return count > shownCount ? <Note>{`and ${formatCount(count - shownCount)} more`}</Note> : null;
+}
+
+interface RowProps {
+  store: Store;
+  element?: ElementRef;
+  icon?: ComponentChildren;
+  title?: string;
+  detail?: ComponentChildren;
+  children?: ComponentChildren;
+}
+
+/** A list item that selects its element. */
+export function Row({ store, element, icon, title, detail, children }: RowProps) {
+  const isSelected = element && store.selection?.kind === element.kind && store.selection.index === element.index;
+  const name = title ?? (element && store.model.getName(element));
+  return (
+    <button type="button" class={isSelected ? "row selected" : "row"} onClick={() => element && store.reveal(element)}>
+      {icon}
+      <span class="row-text">
+        <span class="row-title" title={name}>
+          {name}
+        </span>
+        <span class="row-detail">{detail}</span>
+      </span>
+      <span class="row-end">{children}</span>
+    </button>
+  );
+}
+
+export interface Loaded<T> {
+  value?: T;
+  error?: string;
+  reload(): void;
+}
+
+/**
+ * Calls `load` whenever `key` changes, and again `intervalMs` after each result. A failure discards the value, so
+ * that an old list is never mistaken for a current one.
+ */
+export function useLoaded<T>(key: string, load: () => Promise<T>, intervalMs?: number): Loaded<T> {
+  const [result, setResult] = useState<{ key?: string; value?: T; error?: string }>({});
+  const [reloadCount, setReloadCount] = useState(0);
+  const latestLoad = useRef(load);
+  latestLoad.current = load;
+  useEffect(() => {
+    let [isCancelled, timer] = [false, 0];
+    const poll = async () => {
+      const outcome = await latestLoad.current().then(
+        (value) => ({ value }),
+        (error: Error) => ({ error: error.message }),
+      );
+      if (isCancelled) return;
+      setResult({ key, ...outcome });
+      if (intervalMs) timer = window.setTimeout(poll, intervalMs);
+    };
+    void poll();
+    return () => {
+      isCancelled = true;
+      clearTimeout(timer);
+    };
+  }, [key, reloadCount, intervalMs]);
+  return { ...(result.key === key ? result : {}), reload: () => setReloadCount((count) => count + 1) };
+}
+
+export function LoadStatus({ loaded }: { loaded: Loaded<unknown> }) {
+  if (loaded.error) return <Note isError>{loaded.error}</Note>;
+  return loaded.value === undefined ? <Note>Loading…</Note> : null;
+}
