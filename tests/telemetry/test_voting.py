@@ -2,7 +2,8 @@ import numpy as np
 import pytest
 
 from gridtwin.model.frame import NO_AGE_US, QuantityFlag, RejectionReason
-from gridtwin.model.sensors import Quality
+from gridtwin.model.sensors import Quality, Readings, SensorKind
+from gridtwin.telemetry.offline import build_frames
 from tests.telemetry.support import build_view, create_payload
 
 HEARD = (-10, 0)
@@ -78,3 +79,18 @@ def test_a_flagged_reading_also_ends_the_use_of_an_older_good_one(quality):
     view = build_view(create_payload("gw-a", [("v", -2, 1.0), ("v", -1, 1.0, quality)]))
     assert view.get_quantity("v")["sensor_count"] == 0
     assert view.excluded == {"v": RejectionReason.BAD_QUALITY}
+
+
+def test_a_noise_burst_gets_a_larger_variance_and_clean_gateways_keep_theirs(small_system):
+    sensors = small_system.sensors
+    analog = np.flatnonzero(sensors.kind != SensorKind.BREAKER)
+    noisy_gateway = np.bincount(sensors.gateway_index).argmax()
+    noise = np.random.default_rng(1).normal(size=len(analog)) * sensors.sigma[analog]
+    value = noise * np.where(sensors.gateway_index[analog] == noisy_gateway, 3, 1)
+    readings = Readings(analog, np.zeros(len(analog), np.int64), value, np.zeros(len(analog), np.uint8))
+    quantities = np.concatenate([frame.quantities for frame in build_frames(small_system, readings, 0)])
+    quantity_index = small_system.sensor_target_index[analog]
+    factor = quantities["variance"] * np.bincount(quantity_index, sensors.sigma[analog] ** -2.0)
+    is_noisy = np.bincount(quantity_index, sensors.gateway_index[analog] == noisy_gateway) > 0
+    assert factor[~is_noisy] == pytest.approx(1, rel=1e-5)
+    assert 6 < np.nanmedian(factor[is_noisy]) < 12
