@@ -20,6 +20,7 @@ from gridtwin.model.system import System
 from gridtwin.protocol.batch import READING_SIZE
 from gridtwin.runtime.config_file import load_config
 from gridtwin.runtime.launcher import bind_to_parent
+from gridtwin.runtime.process import get_core_count
 from gridtwin.simulator.deployment import get_cluster_settings, get_layout
 from gridtwin.simulator.scenario import Scenario
 from gridtwin.simulator.simulation import Simulation, load_scenario_system, prepare_simulation
@@ -47,6 +48,8 @@ from gridtwin.verification.summary import Findings, Participant
 
 REPLICA_COUNT = 3
 START_DELAY_S = 1.0
+CONNECT_TIME_S = 0.008
+"""The time that a process needs to connect one gateway with TLS."""
 FIRST_VERSION_TIMEOUT_S = 120.0
 CHECK_TIMEOUT_S = 1800.0
 LOG_TAIL_LENGTH = 3000
@@ -180,7 +183,9 @@ class Benchmark:
         for name in self._processes:
             while PROMPT not in (self.output_directory / f"{name}.log").read_text(errors="replace"):
                 self._wait_until(read_time_us() + 50_000)
-        run = Run(self._scenario, self._seed, math.ceil(time.time() + START_DELAY_S) * 1_000_000)
+        scenario = self._scenario
+        connect_s = CONNECT_TIME_S * scenario.grid.gateway_count / min(scenario.traffic.process_count, get_core_count())
+        run = Run(scenario, self._seed, math.ceil(time.time() + START_DELAY_S + connect_s) * 1_000_000)
         for process in self._processes.values():
             assert process.stdin is not None
             with process.stdin as stdin:
