@@ -1,13 +1,16 @@
-/** The WebGL map. Each symbol is one deck.gl layer, which is rebuilt only when its members change. */
+/** The map's viewport: panning, zooming and picking. */
 
-import { Deck, type Layer as DeckLayer, OrthographicView } from "@deck.gl/core";
-import { IconLayer, LineLayer } from "@deck.gl/layers";
 import { type Bounds, computeBounds, type ElementRef, type GridModel } from "../data/model";
-import { LINE_STYLES, type LineStyle, type MapGeometry, MARKER_STYLES, type MarkerStyle } from "./symbols";
+import { MapScene } from "./scene";
+import { Colors, LINE_STYLES, type LineStyle, type MapGeometry, MARKER_STYLES, type MarkerStyle } from "./symbols";
 
-const ICON_PIXELS = 64;
 const PICK_RADIUS_PIXELS = 10;
+const DRAG_THRESHOLD_PIXELS = 4;
+const KEY_STEP_PIXELS = 80;
 const PADDING_PIXELS = 40;
+const ZOOM_PER_WHEEL_PIXEL = 0.004;
+/** The map shows at least this many typical line lengths around an element. */
+const MIN_SPAN = 16;
 
 export interface ViewState {
   target: [number, number];
@@ -15,7 +18,7 @@ export interface ViewState {
   zoom: number;
 }
 
-/** Draws beneath the grid: the selection, stale areas, and simulated outages. */
+/** Lines beneath the grid: the selection, stale areas, and simulated outages. */
 export interface Highlight {
   id: string;
   segments: Float32Array;
@@ -23,83 +26,39 @@ export interface Highlight {
   width: number;
 }
 
-function parseColor(color: string): [number, number, number] {
-  const number = parseInt(color.slice(1), 16);
-  return [number >> 16, (number >> 8) & 255, number & 255];
-}
-
-function drawIconAtlas(styles: MarkerStyle[]): HTMLCanvasElement {
-  const canvas = Object.assign(document.createElement("canvas"), {
-    width: ICON_PIXELS * styles.length,
-    height: ICON_PIXELS,
-  });
-  const context = canvas.getContext("2d", { willReadFrequently: true })!;
-  context.lineCap = context.lineJoin = "round";
-  styles.forEach(({ color, outline, isHollow, glyph }, index) => {
-    context.setTransform(ICON_PIXELS / 26, 0, 0, ICON_PIXELS / 26, (index + 1 / 26) * ICON_PIXELS, ICON_PIXELS / 26);
-    context.fillStyle = isHollow ? "#fff" : color;
-    context.strokeStyle = color;
-    context.lineWidth = isHollow ? 3.5 : 1;
-    context.fill(new Path2D(outline));
-    context.stroke(new Path2D(outline));
-    context.strokeStyle = isHollow ? color : "#fff";
-    context.lineWidth = 2.4;
-    context.stroke(new Path2D(glyph));
-  });
-  return canvas;
-}
-
-function createLineLayer(id: string, positions: Float32Array, color: string, width: number): DeckLayer {
-  const half = positions.length / 2;
-  const attributes = {
-    getSourcePosition: { value: positions.subarray(0, half), size: 2 },
-    getTargetPosition: { value: positions.subarray(half), size: 2 },
-  };
-  const data = { length: half / 2, attributes };
-  return new LineLayer({ id, data, getColor: parseColor(color), getWidth: width, antialiasing: true });
+interface Listener {
+  /** The listener must call `draw`. */
+  onViewChange(): void;
+  onClick(element?: ElementRef): void;
 }
 
 export class GridMap {
   viewState: ViewState = { target: [0, 0], zoom: 0 };
-  private readonly deck: Deck<OrthographicView>;
-  private readonly atlas = drawIconAtlas(Object.values(MARKER_STYLES));
-  private readonly iconMapping = Object.fromEntries(
-    Object.keys(MARKER_STYLES).map((name, index) => [
-      name,
-      { x: index * ICON_PIXELS, y: 0, width: ICON_PIXELS, height: ICON_PIXELS },
-    ]),
-  );
-  private readonly layers = new Map<string, { positions: Float32Array; layer: DeckLayer }>();
+  private size: [number, number];
+  private readonly scene: MapScene;
   private readonly bounds: Bounds;
-  private hasChanged = false;
+  private readonly resizeObserver: ResizeObserver;
+  /** What the map keeps in view when it is resized, until the operator moves it. */
+  private fittedBounds?: Bounds;
 
+  /** Throws if the browser has no WebGL 2. */
   constructor(
-    private readonly container: HTMLDivElement,
+    canvas: HTMLCanvasElement,
     private readonly model: GridModel,
-    private readonly listener: { onViewChange(): void; onClick(element?: ElementRef): void; onError(): void },
+    private readonly listener: Listener,
   ) {
+    this.scene = new MapScene(canvas, Colors.background);
     this.bounds = computeBounds(model.geometry.busPositions);
-    this.deck = new Deck({
-      parent: container,
-      views: new OrthographicView({ flipY: false }),
-      controller: { scrollZoom: { speed: 0.006 }, doubleClickZoom: false },
-      deviceProps: { webgl: { antialias: false } },
-      parameters: { depthCompare: "always", depthWriteEnabled: false },
-      _pickable: false,
-      onViewStateChange: ({ viewState }) => this.setView(viewState as ViewState),
-      onResize: () => listener.onViewChange(),
-      onError: (error) => {
-        console.error(error);
-        listener.onError();
-      },
+    this.size = [canvas.clientWidth, canvas.clientHeight];
+    this.resizeObserver = new ResizeObserver(() => {
+      if (canvas.clientWidth === this.size[0] && canvas.clientHeight === this.size[1]) return;
+      this.size = [canvas.clientWidth, canvas.clientHeight];
+      if (this.fittedBounds) this.showBounds(this.fittedBounds);
+      else this.setView(this.viewState);
     });
-    let pressedAt = [0, 0];
-    container.addEventListener("pointerdown", (event) => (pressedAt = [event.offsetX, event.offsetY]));
-    container.addEventListener("click", ({ offsetX, offsetY }) => {
-      const isDrag = Math.hypot(offsetX - pressedAt[0], offsetY - pressedAt[1]) > 4;
-      if (!isDrag) listener.onClick(this.findElementAt(offsetX, offsetY));
-    });
-    this.showBounds(this.bounds);
+    this.resizeObserver.observe(canvas);
+    this.addControls(canvas);
+    this.showAll();
   }
 
   /** The length in pixels of a typical line. */
@@ -108,71 +67,60 @@ export class GridMap {
   }
 
   draw(geometry: MapGeometry, highlights: Highlight[]): void {
-    const layers: DeckLayer[] = [];
-    const addLayer = (id: string, positions: Float32Array | undefined, createLayer: () => DeckLayer) => {
-      if (!positions) return;
-      if (this.layers.get(id)?.positions !== positions) {
-        // An empty layer is hidden instead of removed, because creating one compiles shaders and loads the atlas.
-        const previous = this.layers.get(id)?.layer;
-        if (!positions.length && !previous) return;
-        const layer = positions.length ? createLayer() : previous!.clone({ visible: false });
-        this.layers.set(id, { positions, layer });
-        this.hasChanged = true;
-      }
-      layers.push(this.layers.get(id)!.layer);
-    };
-    for (const { id, segments, color, width } of highlights) {
-      addLayer(id, segments, () => createLineLayer(id, segments, color, width));
+    const positions: Record<string, Float32Array | undefined> = geometry;
+    for (const highlight of highlights) this.scene.setLines(highlight.id, highlight.segments, highlight);
+    for (const [name, style] of Object.entries<LineStyle>(LINE_STYLES))
+      this.scene.setLines(name, positions[name], style);
+    for (const [name, style] of Object.entries<MarkerStyle>(MARKER_STYLES)) {
+      this.scene.setMarkers(name, positions[name], style);
     }
-    const positionsByName = geometry as Record<string, Float32Array>;
-    for (const [name, { color, width }] of Object.entries<LineStyle>(LINE_STYLES)) {
-      addLayer(name, positionsByName[name], () => createLineLayer(name, positionsByName[name], color, width));
-    }
-    for (const [name, { size }] of Object.entries<MarkerStyle>(MARKER_STYLES)) {
-      addLayer(name, positionsByName[name], () => this.createMarkerLayer(name, positionsByName[name], size));
-    }
-    if (this.hasChanged) this.deck.setProps({ layers });
-    this.hasChanged = false;
+    this.scene.render();
   }
 
   destroy(): void {
-    this.deck.finalize();
+    this.resizeObserver.disconnect();
+    this.scene.destroy();
   }
 
   showAll(): void {
     this.showBounds(this.bounds);
   }
 
-  showBounds([minX, minY, maxX, maxY]: Bounds): void {
-    const minSpanKm = 7 * this.model.spacingKm;
-    const scale = Math.min(
-      Math.max(this.container.clientWidth - PADDING_PIXELS, 1) / Math.max(maxX - minX, minSpanKm),
-      Math.max(this.container.clientHeight - PADDING_PIXELS, 1) / Math.max(maxY - minY, minSpanKm),
+  showBounds(bounds: Bounds): void {
+    const [minX, minY, maxX, maxY] = bounds;
+    const gridSpanKm = Math.max(this.bounds[2] - this.bounds[0], this.bounds[3] - this.bounds[1], this.model.spacingKm);
+    const minSpanKm = Math.min(MIN_SPAN * this.model.spacingKm, gridSpanKm / 2);
+    const scales = [maxX - minX, maxY - minY].map(
+      (spanKm, axis) => Math.max(this.size[axis] - PADDING_PIXELS, 1) / Math.max(spanKm, minSpanKm),
     );
-    this.setView({ target: [(minX + maxX) / 2, (minY + maxY) / 2], zoom: Math.log2(scale) });
+    this.setView({ target: [(minX + maxX) / 2, (minY + maxY) / 2], zoom: Math.log2(Math.min(...scales)) }, bounds);
   }
 
-  zoomBy(step: number): void {
-    this.setView({ target: this.viewState.target, zoom: this.viewState.zoom + step });
+  /** Keeps the position under `pixel`, by default the centre, where it is. */
+  zoomBy(step: number, pixel = [this.size[0] / 2, this.size[1] / 2]): void {
+    const [minX, minY, maxX, maxY] = this.bounds;
+    const minZoom = Math.log2(200 / Math.max(maxX - minX, maxY - minY, this.model.spacingKm));
+    const zoom = Math.min(Math.log2(2000 / this.model.spacingKm), Math.max(minZoom, this.viewState.zoom + step));
+    const [x, y] = this.unproject(pixel[0], pixel[1]);
+    const { target } = this.viewState;
+    const ratio = 2 ** (this.viewState.zoom - zoom);
+    this.setView({ target: [x + (target[0] - x) * ratio, y + (target[1] - y) * ratio], zoom });
   }
 
   getSize(): [number, number] {
-    return [this.deck.width || this.container.clientWidth, this.deck.height || this.container.clientHeight];
+    return this.size;
   }
 
   /** Returns the pixel of a map position. */
   project(x: number, y: number): [number, number] {
     const { target, zoom } = this.viewState;
-    const [width, height] = this.getSize();
-    return [width / 2 + (x - target[0]) * 2 ** zoom, height / 2 - (y - target[1]) * 2 ** zoom];
+    return [this.size[0] / 2 + (x - target[0]) * 2 ** zoom, this.size[1] / 2 - (y - target[1]) * 2 ** zoom];
   }
 
   /** Returns the bus, or else the branch, nearest to a pixel. A search is faster than a GPU read-back. */
   findElementAt(pixelX: number, pixelY: number): ElementRef | undefined {
-    const { target, zoom } = this.viewState;
-    const [width, height] = this.getSize();
-    const x = target[0] + (pixelX - width / 2) / 2 ** zoom;
-    const y = target[1] - (pixelY - height / 2) / 2 ** zoom;
+    const { zoom } = this.viewState;
+    const [x, y] = this.unproject(pixelX, pixelY);
     const { busPositions, endBus } = this.model.geometry;
     let nearest: ElementRef | undefined;
     let nearestDistance2 = (PICK_RADIUS_PIXELS / 2 ** zoom) ** 2;
@@ -192,26 +140,49 @@ export class GridMap {
     return nearest;
   }
 
-  private setView({ target, zoom }: ViewState): void {
-    const [minX, minY, maxX, maxY] = this.bounds;
-    const minZoom = Math.log2(200 / Math.max(maxX - minX, maxY - minY, 7 * this.model.spacingKm));
-    const maxZoom = Math.log2(2000 / this.model.spacingKm);
-    this.viewState = { target: [target[0], target[1]], zoom: Math.min(maxZoom, Math.max(minZoom, zoom)) };
-    this.deck.setProps({ viewState: { ...this.viewState, minZoom, maxZoom } });
+  private unproject(pixelX: number, pixelY: number): [number, number] {
+    const { target, zoom } = this.viewState;
+    return [target[0] + (pixelX - this.size[0] / 2) / 2 ** zoom, target[1] - (pixelY - this.size[1] / 2) / 2 ** zoom];
+  }
+
+  private panBy(pixelsX: number, pixelsY: number): void {
+    const target = this.unproject(this.size[0] / 2 - pixelsX, this.size[1] / 2 - pixelsY);
+    this.setView({ target, zoom: this.viewState.zoom });
+  }
+
+  private setView(viewState: ViewState, fittedBounds?: Bounds): void {
+    this.viewState = { ...viewState };
+    this.fittedBounds = fittedBounds;
+    this.scene.setView(viewState.target, 2 ** viewState.zoom, this.model.spacingKm, this.size);
     this.listener.onViewChange();
   }
 
-  private createMarkerLayer(name: string, positions: Float32Array, [minPixels, maxPixels]: number[]): DeckLayer {
-    return new IconLayer({
-      id: name,
-      data: { length: positions.length / 2, attributes: { getPosition: { value: positions, size: 2 } } },
-      iconAtlas: this.atlas as never,
-      iconMapping: this.iconMapping,
-      getIcon: name as never,
-      sizeUnits: "common",
-      getSize: this.model.spacingKm * maxPixels * 0.012,
-      sizeMinPixels: minPixels,
-      sizeMaxPixels: maxPixels,
-    });
+  private addControls(canvas: HTMLCanvasElement): void {
+    let drag: { x: number; y: number; hasMoved: boolean } | undefined;
+    canvas.onpointerdown = (event) => {
+      if (event.button !== 0 || !event.isPrimary) return;
+      canvas.setPointerCapture(event.pointerId);
+      drag = { x: event.clientX, y: event.clientY, hasMoved: false };
+    };
+    canvas.onpointermove = ({ clientX: x, clientY: y, isPrimary }) => {
+      if (!drag || !isPrimary || (!drag.hasMoved && Math.hypot(x - drag.x, y - drag.y) < DRAG_THRESHOLD_PIXELS)) return;
+      this.panBy(x - drag.x, y - drag.y);
+      drag = { x, y, hasMoved: true };
+    };
+    canvas.onpointerup = (event) => {
+      if (drag && !drag.hasMoved) this.listener.onClick(this.findElementAt(event.offsetX, event.offsetY));
+      drag = undefined;
+    };
+    canvas.onpointercancel = () => (drag = undefined);
+    canvas.onwheel = (event) => {
+      event.preventDefault();
+      const pixels = event.deltaMode === WheelEvent.DOM_DELTA_PIXEL ? event.deltaY : 40 * event.deltaY;
+      this.zoomBy(-ZOOM_PER_WHEEL_PIXEL * pixels, [event.offsetX, event.offsetY]);
+    };
+    canvas.onkeydown = (event) => {
+      const step = { ArrowLeft: [1, 0], ArrowRight: [-1, 0], ArrowUp: [0, 1], ArrowDown: [0, -1] }[event.key];
+      if (step) this.panBy(step[0] * KEY_STEP_PIXELS, step[1] * KEY_STEP_PIXELS);
+      else if (event.key === "+" || event.key === "-") this.zoomBy(event.key === "+" ? 0.5 : -0.5);
+    };
   }
 }

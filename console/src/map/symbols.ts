@@ -4,6 +4,7 @@ export type Layer = "voltage" | "loading" | "labels";
 export const LAYER_TITLES: Record<Layer, string> = { voltage: "Voltage", loading: "Loading", labels: "Labels" };
 
 export const Colors = {
+  background: "#e6e9ec",
   quiet: "#9aa3ac",
   normal: "#66707b",
   strong: "#39424c",

@@ -78,7 +78,7 @@ export function AlarmPanel(view: ViewProps) {
         )}
       </Section>
       {summary.conflictBreakers.length > 0 && (
-        <Section title="Breaker reports that contradict flows" count={summary.conflictBreakers.length}>
+        <Section title="Breakers that contradict flows" count={summary.conflictBreakers.length}>
           {summary.conflictBreakers.slice(0, MAX_LIST_LENGTH).map((index) => {
             const breaker = state.getBreaker(index, store.ageS);
             return (

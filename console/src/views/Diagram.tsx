@@ -71,7 +71,7 @@ function Conductor({ branch, path, ...view }: ViewProps & { branch: number; path
   );
 }
 
-function BusbarSymbol({ busbar: { bus, labelX, x, y, width }, ...view }: ViewProps & { busbar: Busbar }) {
+function BusbarSymbol({ busbar: { bus, x, y, width }, ...view }: ViewProps & { busbar: Busbar }) {
   const { model } = view.store;
   const { state } = view.picture;
   const voltage = getAnalog(state.buses, bus, BusColumn.voltage);
@@ -79,6 +79,7 @@ function BusbarSymbol({ busbar: { bus, labelX, x, y, width }, ...view }: ViewPro
   const isAlarm =
     !isDead && (voltage.value < model.geometry.minVoltage[bus] || voltage.value > model.geometry.maxVoltage[bus]);
   const appearance = isDead ? "dead" : voltage.label === Label.unknown ? "unknown" : isAlarm ? "alarm" : "";
+  const labelX = x - 12;
   const baseKv = model.document.buses.base_kv[bus];
   return (
     <Target {...view} element={{ kind: "bus", index: bus }}>

@@ -106,7 +106,7 @@ function createLegend(layer: Layer, extraMarkers: MarkerName[]) {
 
 export function MapView({ store }: { store: Store }) {
   const { model, picture, selection, focus, layer, simulationStep } = store;
-  const container = useRef<HTMLDivElement>(null);
+  const canvas = useRef<HTMLCanvasElement>(null);
   const [map, setMap] = useState<GridMap>();
   const [hasFailed, setHasFailed] = useState(false);
   const [, setViewChangeCount] = useState(0);
@@ -117,13 +117,13 @@ export function MapView({ store }: { store: Store }) {
       setHover(undefined);
     };
     const onClick = (element?: ElementRef) => store.update({ selection: element });
-    const created = new GridMap(container.current!, model, {
-      onViewChange,
-      onClick,
-      onError: () => setHasFailed(true),
-    });
-    setMap(created);
-    return () => created.destroy();
+    try {
+      const created = new GridMap(canvas.current!, model, { onViewChange, onClick });
+      setMap(created);
+      return () => created.destroy();
+    } catch {
+      setHasFailed(true);
+    }
   }, []);
 
   const mode = picture?.mode;
@@ -140,6 +140,8 @@ export function MapView({ store }: { store: Store }) {
     };
   }, [simulation, simulationStep]);
   useLayoutEffect(() => {
+    // A map beneath a diagram is drawn when it is uncovered.
+    if (store.diagramSubstation !== undefined) return;
     const { segments, ...markers } = outages;
     map?.draw({ ...store.mapGeometry, ...markers }, [
       { id: "selection", segments: selectedSegments, color: SELECTION_COLOR, width: 9 },
@@ -152,7 +154,7 @@ export function MapView({ store }: { store: Store }) {
   }, [map, focus]);
 
   const ranked = useMemo(() => rankSubstations(model), []);
-  const names = useMemo(() => map && placeNames(map, model, ranked), [map?.viewState, map?.getSize().join()]);
+  const names = useMemo(() => map && placeNames(map, model, ranked), [map?.viewState]);
   const isComparison = mode?.kind === "history" && mode.baseline !== undefined;
   const legend = useMemo(
     () => createLegend(layer, simulation ? ["simulatedLoss", "simulatedTrip"] : isComparison ? ["revised"] : []),
@@ -164,10 +166,11 @@ export function MapView({ store }: { store: Store }) {
   return (
     <div class="map-view" inert={store.diagramSubstation !== undefined}>
       <div class="map-frame">
-        <div
+        <canvas
           class={hover ? "map picking" : "map"}
           aria-label="Map"
-          ref={container}
+          ref={canvas}
+          tabindex={0}
           onPointerLeave={() => setHover(undefined)}
           onPointerMove={({ offsetX: x, offsetY: y, buttons }) => {
             const element = buttons ? undefined : map?.findElementAt(x, y);

@@ -1,6 +1,6 @@
-/** Lays out a substation's one-line diagram: one row of busbars per voltage level, with a bay per connection. */
+/** Lays out a substation's one-line diagram: rows of busbars from the highest voltage down, with a bay per connection. */
 
-import type { GridModel } from "../data/model";
+import { BranchKind, type GridModel } from "../data/model";
 
 export const BAY_WIDTH = 132;
 export const BREAKER_OFFSET = 30;
@@ -10,6 +10,7 @@ const FEEDER_SPACE = 145;
 const LANE_HEIGHT = 16;
 const BUS_LABEL_WIDTH = 150;
 const MARGIN = 24;
+const OVERLAP_SHIFT = 44;
 
 export interface Bay {
   /** The branch end; undefined for the bus's injection. */
@@ -25,7 +26,6 @@ export interface Bay {
 
 export interface Busbar {
   bus: number;
-  labelX: number;
   x: number;
   y: number;
   width: number;
@@ -47,21 +47,56 @@ export interface DiagramLayout {
   links: Link[];
 }
 
+/**
+ * Returns each bus's row: its distance in branches, couplers excepted, from the highest voltage. A connection then
+ * never skips a row, and so never runs through another busbar.
+ */
+function assignRows(model: GridModel, buses: number[]): Map<number, number> {
+  const {
+    buses: { base_kv },
+    branches,
+  } = model.document;
+  const rows = new Map<number, number>();
+  for (const root of buses.toSorted((left, right) => base_kv[right] - base_kv[left])) {
+    const queue: [bus: number, row: number][] = [[root, 0]];
+    while (queue.length) {
+      const [bus, row] = queue.shift()!;
+      if (rows.has(bus) || !buses.includes(bus)) continue;
+      rows.set(bus, row);
+      for (const end of model.busEnds.get(bus)) {
+        if (branches.kind[end >> 1] === BranchKind.coupler) queue.unshift([model.geometry.endBus[end ^ 1], row]);
+        else queue.push([model.geometry.endBus[end ^ 1], row + 1]);
+      }
+    }
+  }
+  return rows;
+}
+
+/** Returns whether a link would descend to `bays` along the line that another link descends from its own bay. */
+function hasOverlap(bays: Bay[], upperBays: Bay[]): boolean {
+  const uppers = upperBays.filter((bay) => bay.isInternal && bay.direction > 0);
+  return bays.some(
+    (bay) =>
+      bay.direction < 0 && uppers.some((upper) => Math.abs(upper.x - bay.x) < 20 && upper.end !== (bay.end! ^ 1)),
+  );
+}
+
 export function layOutSubstation(model: GridModel, substation: number): DiagramLayout {
-  const { base_kv, substation_index, is_zero_injection } = model.document.buses;
+  const { substation_index, is_zero_injection } = model.document.buses;
   const { endBus } = model.geometry;
   const buses = model.substationBuses.get(substation);
-  const levels = [...new Set(buses.map((bus) => base_kv[bus]))].sort((left, right) => right - left);
+  const rows = assignRows(model, buses);
+  let upperBays: Bay[] = [];
   const layout: DiagramLayout = { width: 0, height: MARGIN, busbars: [], bays: [], links: [] };
   const laneYByBranch = new Map<number, number>();
-  for (const level of levels) {
+  for (let row = 0; row <= Math.max(...rows.values()); row++) {
     const bays: Bay[] = [];
     const busbars: Busbar[] = [];
     let x = MARGIN;
-    for (const bus of buses.filter((member) => base_kv[member] === level)) {
+    for (const bus of buses.filter((member) => rows.get(member) === row)) {
       const busBays: Bay[] = model.busEnds.get(bus).map((end) => {
         const isInternal = substation_index[endBus[end ^ 1]] === substation;
-        const isUpward = isInternal ? base_kv[endBus[end ^ 1]] > level : level === levels[0];
+        const isUpward = isInternal ? rows.get(endBus[end ^ 1])! < row : row === 0;
         return { end, bus, x: 0, y: 0, direction: isUpward ? -1 : 1, isInternal };
       });
       busBays.sort((left, right) => Number(right.isInternal) - Number(left.isInternal));
@@ -70,10 +105,15 @@ export function layOutSubstation(model: GridModel, substation: number): DiagramL
       const barX = x + BUS_LABEL_WIDTH;
       for (const side of sides) side.forEach((bay, slot) => (bay.x = barX + (slot + 0.35) * BAY_WIDTH));
       const width = BAY_WIDTH * Math.max(1, ...sides.map((side) => side.length));
-      busbars.push({ bus, labelX: barX - 12, x: barX, y: 0, width });
+      busbars.push({ bus, x: barX, y: 0, width });
       bays.push(...busBays);
       x = barX + width;
     }
+    while (hasOverlap(bays, upperBays)) {
+      for (const item of [...bays, ...busbars]) item.x += OVERLAP_SHIFT;
+      x += OVERLAP_SHIFT;
+    }
+    upperBays = bays;
     const measureSide = (direction: number) => {
       const side = bays.filter((bay) => bay.direction === direction);
       return side.some((bay) => !bay.isInternal) ? FEEDER_SPACE : side.length ? LINK_STUB_LENGTH : 2 * MARGIN;

@@ -21,6 +21,7 @@ from gridtwin.model.sensors import Position
 from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, concatenate_states
 from gridtwin.model.times import format_time
 from gridtwin.protocol.operator import GridModel
+from gridtwin.protocol.subscription import STALE_AFTER_S
 
 EXTREME_COUNT = 5
 MAX_LISTED_AREAS = 20
@@ -163,12 +164,12 @@ def _open_display(as_json: bool) -> Iterator[Callable[[Summary | None], None]]:
 async def watch_grid(
     profile: Path, areas: list[int] | None, as_json: bool, interval_s: float, duration_s: float | None
 ) -> None:
-    async with OperatorClient(profile, timeout_s=10.0) as client:
+    async with OperatorClient(profile) as client:
         model = await client.get_model()
         async with client.subscribe(areas) as subscription:
             end_time_s = time.monotonic() + (math.inf if duration_s is None else duration_s)
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(anext(subscription), 1.0)
+                await asyncio.wait_for(anext(subscription), STALE_AFTER_S)
             with _open_display(as_json) as show_summary:
                 while True:
                     subscription.raise_if_failed()

@@ -1,0 +1,235 @@
+/**
+ * Draws lines and markers with three.js, one plain draw call per symbol.
+ *
+ * Nothing is instanced: a software rasterizer, which remote desktops fall back to, pays per instance as for a whole
+ * draw call (journal/console-rendering.md).
+ */
+
+import {
+  BufferAttribute,
+  BufferGeometry,
+  Camera,
+  CanvasTexture,
+  DataTexture,
+  DoubleSide,
+  FloatType,
+  GLSL3,
+  type IUniform,
+  LinearFilter,
+  Mesh,
+  Points,
+  RawShaderMaterial,
+  RGFormat,
+  Scene,
+  Vector2,
+  Vector3,
+  WebGLRenderer,
+} from "three";
+import type { MarkerStyle } from "./symbols";
+
+const ICON_PIXELS = 48;
+const TEXTURE_WIDTH = 2048;
+/** A marker reaches its largest size when a typical line is this many pixels long. */
+const FULL_SIZE_SPACING_PIXELS = 70;
+
+const PROJECTION = `
+  precision highp float;
+  uniform vec2 center, halfViewport;
+  uniform float pixelsPerKm, pixelRatio;
+  uniform float sizeFraction;
+  vec2 projectToPixels(vec2 position) { return (position - center) * pixelsPerKm; }`;
+
+// Each segment is two triangles, whose vertices look up their end points by index.
+const LINE_VERTEX_SHADER = `${PROJECTION}
+  uniform highp sampler2D points;
+  uniform int segmentCount;
+  uniform float width;
+  out float offset;
+  flat out float zoomedWidth;
+  vec2 fetchPoint(int index) {
+    return projectToPixels(texelFetch(points, ivec2(index % ${TEXTURE_WIDTH}, index / ${TEXTURE_WIDTH}), 0).xy);
+  }
+  void main() {
+    int segment = gl_VertexID / 6, corner = gl_VertexID % 6;
+    vec2 start = fetchPoint(segment), end = fetchPoint(segmentCount + segment);
+    vec2 direction = (end - start) / max(distance(start, end), 1e-6);
+    zoomedWidth = width + 0.8 * min(sizeFraction, 1.0);
+    offset = (float(corner & 1) - 0.5) * (zoomedWidth + 1.0 / pixelRatio);
+    vec2 pixel = (corner == 2 || corner == 4 || corner == 5 ? end : start) + offset * vec2(-direction.y, direction.x);
+    gl_Position = vec4(pixel / halfViewport, 0.0, 1.0);
+  }`;
+
+const LINE_FRAGMENT_SHADER = `
+  precision highp float;
+  uniform vec3 color;
+  uniform float pixelRatio;
+  in float offset;
+  flat in float zoomedWidth;
+  out vec4 fragment;
+  void main() { fragment = vec4(color, min(1.0, (0.5 * zoomedWidth - abs(offset)) * pixelRatio + 0.5)); }`;
+
+const MARKER_VERTEX_SHADER = `${PROJECTION}
+  uniform vec2 sizeRange;
+  in vec2 location;
+  void main() {
+    gl_Position = vec4(projectToPixels(location) / halfViewport, 0.0, 1.0);
+    gl_PointSize = pixelRatio * clamp(sizeFraction * sizeRange.y, sizeRange.x, sizeRange.y);
+  }`;
+
+const MARKER_FRAGMENT_SHADER = `
+  precision mediump float;
+  uniform sampler2D icon;
+  out vec4 fragment;
+  void main() { fragment = texture(icon, gl_PointCoord, -0.5); }`;
+
+function parseColor(color: string): Vector3 {
+  const number = parseInt(color.slice(1), 16);
+  return new Vector3(number >> 16, (number >> 8) & 255, number & 255).divideScalar(255);
+}
+
+function createIcon({ color, outline, isHollow, glyph }: MarkerStyle): CanvasTexture {
+  const canvas = Object.assign(document.createElement("canvas"), { width: ICON_PIXELS, height: ICON_PIXELS });
+  const context = canvas.getContext("2d", { willReadFrequently: true })!;
+  context.lineCap = context.lineJoin = "round";
+  context.scale(ICON_PIXELS / 26, ICON_PIXELS / 26);
+  context.translate(1, 1);
+  context.fillStyle = isHollow ? "#fff" : color;
+  context.strokeStyle = color;
+  context.lineWidth = isHollow ? 3.5 : 1;
+  context.fill(new Path2D(outline));
+  context.stroke(new Path2D(outline));
+  context.strokeStyle = isHollow ? color : "#fff";
+  context.lineWidth = 2.4;
+  context.stroke(new Path2D(glyph));
+  return Object.assign(new CanvasTexture(canvas), { flipY: false, premultiplyAlpha: true, magFilter: LinearFilter });
+}
+
+/** Returns a capacity with room to grow, so that most updates reuse their GPU memory. */
+function chooseCapacity(length: number): number {
+  return 2 * TEXTURE_WIDTH * Math.ceil((1.25 * length) / (2 * TEXTURE_WIDTH));
+}
+
+interface Drawable {
+  object: Mesh<BufferGeometry, RawShaderMaterial> | Points<BufferGeometry, RawShaderMaterial>;
+  positions?: Float32Array;
+}
+
+/** Symbols are drawn in the order in which they are first set. */
+export class MapScene {
+  private readonly renderer: WebGLRenderer;
+  private readonly scene = new Scene();
+  private readonly camera = new Camera();
+  private readonly drawables = new Map<string, Drawable>();
+  private readonly view = {
+    center: { value: new Vector2() },
+    halfViewport: { value: new Vector2() },
+    pixelsPerKm: { value: 1 },
+    pixelRatio: { value: 1 },
+    sizeFraction: { value: 1 },
+  };
+  private isDirty = true;
+
+  /** Throws if the browser has no WebGL 2. */
+  constructor(canvas: HTMLCanvasElement, background: string) {
+    this.renderer = new WebGLRenderer({ canvas, depth: false });
+    this.renderer.setClearColor(background);
+    this.renderer.sortObjects = false;
+    this.renderer.debug.checkShaderErrors = false;
+    canvas.addEventListener("webglcontextrestored", () => {
+      this.renderer.setClearColor(background);
+      this.isDirty = true;
+    });
+  }
+
+  setView(center: number[], pixelsPerKm: number, spacingKm: number, [width, height]: number[]): void {
+    const { view, renderer } = this;
+    const halfViewport = new Vector2(width / 2, height / 2);
+    if (!halfViewport.equals(view.halfViewport.value) || view.pixelRatio.value !== devicePixelRatio) {
+      renderer.setDrawingBufferSize(width, height, devicePixelRatio);
+    }
+    view.center.value.fromArray(center);
+    view.halfViewport.value = halfViewport;
+    view.pixelsPerKm.value = pixelsPerKm;
+    view.pixelRatio.value = devicePixelRatio;
+    view.sizeFraction.value = (spacingKm * pixelsPerKm) / FULL_SIZE_SPACING_PIXELS;
+    this.isDirty = true;
+  }
+
+  /** `positions` has the (x, y) pairs of all starts followed by those of all ends. */
+  setLines(id: string, positions: Float32Array | undefined, style: { color: string; width: number }): void {
+    const object = this.prepareUpdate(id, positions, () => {
+      const uniforms = { color: { value: parseColor(style.color) }, width: { value: style.width } };
+      const data = { points: { value: null }, segmentCount: { value: 0 } };
+      const material = this.createMaterial(LINE_VERTEX_SHADER, LINE_FRAGMENT_SHADER, { ...uniforms, ...data });
+      return new Mesh(new BufferGeometry(), material);
+    });
+    if (!object || !positions) return;
+    const { points, segmentCount } = object.material.uniforms;
+    if (!points.value || points.value.image.data.length < positions.length) {
+      points.value?.dispose();
+      const data = new Float32Array(chooseCapacity(positions.length));
+      points.value = new DataTexture(data, TEXTURE_WIDTH, data.length / (2 * TEXTURE_WIDTH), RGFormat, FloatType);
+    }
+    points.value.image.data.set(positions);
+    points.value.needsUpdate = true;
+    segmentCount.value = positions.length / 4;
+    object.geometry.setDrawRange(0, 6 * segmentCount.value);
+  }
+
+  setMarkers(id: string, positions: Float32Array | undefined, style: MarkerStyle): void {
+    const object = this.prepareUpdate(id, positions, () => {
+      const uniforms = { icon: { value: null }, sizeRange: { value: new Vector2(...style.size) } };
+      const material = this.createMaterial(MARKER_VERTEX_SHADER, MARKER_FRAGMENT_SHADER, uniforms);
+      material.premultipliedAlpha = true;
+      return new Points(new BufferGeometry(), material);
+    });
+    if (!object || !positions) return;
+    const { geometry, material } = object;
+    material.uniforms.icon.value ??= createIcon(style);
+    if ((geometry.getAttribute("location")?.array.length ?? 0) < positions.length) {
+      geometry.dispose();
+      geometry.setAttribute("location", new BufferAttribute(new Float32Array(chooseCapacity(positions.length)), 2));
+    }
+    geometry.getAttribute("location").array.set(positions);
+    geometry.getAttribute("location").needsUpdate = true;
+    geometry.setDrawRange(0, positions.length / 2);
+  }
+
+  /** Draws a frame if anything has changed. */
+  render(): void {
+    if (this.isDirty) this.renderer.render(this.scene, this.camera);
+    this.isDirty = false;
+  }
+
+  destroy(): void {
+    this.renderer.dispose();
+  }
+
+  /** Returns the symbol's object if `positions` must be uploaded to it. */
+  private prepareUpdate(id: string, positions: Float32Array | undefined, createObject: () => Drawable["object"]) {
+    if (!this.drawables.has(id)) {
+      const object = Object.assign(createObject(), { frustumCulled: false, visible: false });
+      this.scene.add(object);
+      this.drawables.set(id, { object });
+    }
+    const drawable = this.drawables.get(id)!;
+    if (drawable.positions === positions) return undefined;
+    this.isDirty ||= drawable.object.visible || Boolean(positions?.length);
+    drawable.positions = positions;
+    drawable.object.visible = Boolean(positions?.length);
+    return drawable.object.visible ? drawable.object : undefined;
+  }
+
+  private createMaterial(vertexShader: string, fragmentShader: string, uniforms: Record<string, IUniform>) {
+    return new RawShaderMaterial({
+      glslVersion: GLSL3,
+      vertexShader,
+      fragmentShader,
+      uniforms: { ...this.view, ...uniforms },
+      transparent: true,
+      depthTest: false,
+      side: DoubleSide,
+      forceSinglePass: true,
+    });
+  }
+}
