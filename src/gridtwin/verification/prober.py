@@ -39,7 +39,7 @@ class Prober:
             for task in tasks:
                 task.cancel()
         if self._polls:
-            await self._check_exports(self._polls[len(self._polls) // 2][3])
+            await self._check_exports(self._polls[len(self._polls) // 2][2])
         return ProberRecord(np.array(self._polls, POLL_DTYPE), self._findings)
 
     async def _poll(self, node_index: int) -> None:
