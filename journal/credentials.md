@@ -22,6 +22,13 @@ Generations only grow, so merging two copies of the table needs no order.
 Issuing replaces the earlier credential. Letting both live would allow rotation without a pause, but then demoting an
 administrator to viewer would leave the old credential valid. A gateway spools during the pause.
 
+## Handshake cost
+
+On a busy test machine whose OpenSSL configuration prefers P-384, a handshake cost 4 to 5 ms of CPU on each side; with
+X25519 it cost 1.2 ms (client) and 0.55 ms (server). Sending neither session tickets nor the authority's certificate
+lowered those to 0.9 and 0.4 ms, and public listeners do that. We do not pin the key exchange group: that would override the
+host's cryptographic policy, and exclude the post-quantum groups of newer OpenSSL versions.
+
 ## Known limits
 
 - A node that has an empty disk *and* no metadata quorum knows no revocations. For a log node this does not matter,

@@ -45,3 +45,8 @@ the process instance, so a repeated request cannot stop the successor.
 
 Readings are never deleted, so a demo must end. Letting the log reach its limit would leave a stale screen without an
 explanation, and wiping the data in place would repeat version numbers (P6). The demo stops with a message.
+
+## A bug that the rolling restart test found
+
+On a graceful stop the metadata node closed its database while its RPC listener still ran. The resulting internal errors
+crashed a log node and the sequencer. SIGKILL had never shown this. Every node now closes its listener before it cancels its role.

@@ -151,6 +151,8 @@ async def _serve(config: ClusterConfig, node: NodeConfig) -> None:
     freeze_task = asyncio.create_task(_freeze_heap_when_ready(context))
     done, pending = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
     context.ready.clear()
+    # No handler may run while the role releases its resources.
+    context.server.close()
     for task in (*pending, freeze_task):
         task.cancel()
     await asyncio.wait(pending, timeout=SHUTDOWN_TIMEOUT_S)

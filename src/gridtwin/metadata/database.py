@@ -2,6 +2,7 @@
 
 import sqlite3
 from pathlib import Path
+from typing import Any
 
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.metadata.limits import get_prefix_end, validate_entry
@@ -39,11 +40,11 @@ class Database:
 
     def get(self, key: str) -> Versioned | None:
         validate_entry(key)
-        row = self._connection.execute("SELECT value, revision FROM entries WHERE key = ?", (key.encode(),)).fetchone()
-        return Versioned(*row) if row else None
+        rows = self._select("SELECT value, revision FROM entries WHERE key = ?", (key.encode(),))
+        return Versioned(*rows[0]) if rows else None
 
     def list_prefix(self, prefix: str) -> dict[str, Versioned]:
-        rows = self._connection.execute(
+        rows = self._select(
             "SELECT key, value, revision FROM entries WHERE key >= ? AND key < ? ORDER BY key",
             (prefix.encode(), get_prefix_end(prefix)),
         )
@@ -62,9 +63,15 @@ class Database:
                     transaction.execute("DELETE FROM entries WHERE key = ?", (key.encode(),))
                 else:
                     transaction.execute("REPLACE INTO entries VALUES (?, ?, ?)", (key.encode(), value, revision))
-        except sqlite3.OperationalError as error:
+        except sqlite3.Error as error:
             raise UnavailableError(f"the metadata database cannot write key={key!r}: {error}", 1.0) from error
         return revision
 
     def close(self) -> None:
         self._connection.close()
+
+    def _select(self, query: str, parameters: tuple[bytes, ...]) -> list[Any]:
+        try:
+            return self._connection.execute(query, parameters).fetchall()
+        except sqlite3.Error as error:
+            raise UnavailableError(f"the metadata database cannot be read: {error}", 1.0) from error

@@ -104,13 +104,17 @@ class Security:
 
     @cached_property
     def _public_server_context(self) -> ssl.SSLContext:
-        return self._create_context(ssl.PROTOCOL_TLS_SERVER)
+        # Omitting the authority's certificate and session tickets shortens each of a storm's handshakes.
+        context = self._create_context(ssl.PROTOCOL_TLS_SERVER, is_mutual=False)
+        context.num_tickets = 0
+        return context
 
-    def _create_context(self, protocol: int) -> ssl.SSLContext:
+    def _create_context(self, protocol: int, *, is_mutual: bool = True) -> ssl.SSLContext:
         context = ssl.SSLContext(protocol)
         context.minimum_version = ssl.TLSVersion.TLSv1_2
         try:
-            context.load_verify_locations(self.paths.ca_certificate)
+            if is_mutual:
+                context.load_verify_locations(self.paths.ca_certificate)
             context.load_cert_chain(self.certificate_path)
         except OSError as error:
             raise InvalidInputError(f"the certificates in {self.paths.directory} are invalid: {error}") from error

@@ -32,6 +32,7 @@ from gridtwin.simulator.scenario import load_scenario
 SEED = 1
 GATEWAYS_NAME = "gateways"
 REPORT_INTERVAL_S = 10.0
+REQUEST_TIMEOUT_S = 3.0
 VERSION_INTERVAL_MS = 200.0
 MAX_DATA_BYTES = 8 << 30
 MIN_DATA_BYTES = 128 << 20
@@ -136,7 +137,7 @@ class _Monitor:
         self._profile_path = get_profile_path(supervisor.config_path, "operator")
 
     async def run(self, duration_s: float | None, budget_bytes: int) -> None:
-        async with OperatorClient(self._profile_path) as client:
+        async with OperatorClient(self._profile_path, timeout_s=REQUEST_TIMEOUT_S) as client:
             await self._wait_for_readings(client)
             profile = load_profile(self._profile_path)
             self._report_progress(
