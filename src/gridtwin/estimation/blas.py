@@ -8,7 +8,7 @@ import numpy as np
 from numba import types
 from numba.extending import get_cython_function_address
 
-from gridtwin.jit import compile_kernel
+from gridtwin.estimation.compilation import compile_helper, compile_inline
 
 
 def _bind_routine(name: str, argument_count: int) -> types.ExternalFunction:
@@ -30,17 +30,17 @@ _FACTORS = np.array([-1.0, 0.0, 1.0])
 MAX_DIMENSION = len(_INTEGERS) - 1
 
 
-@compile_kernel
+@compile_inline
 def _get_letter(letter: int) -> int:
     return int(np.int64(_LETTERS.ctypes.data)) + letter
 
 
-@compile_kernel
+@compile_inline
 def _get_integer(value: int) -> int:
     return int(np.int64(_INTEGERS.ctypes.data)) + 4 * value
 
 
-@compile_kernel
+@compile_inline
 def _get_factor(value: int) -> int:
     return int(np.int64(_FACTORS.ctypes.data)) + 8 * (value + 1)
 
@@ -49,7 +49,7 @@ Matrix = tuple[int, int]
 """The address of the first item, and the leading dimension."""
 
 
-@compile_kernel
+@compile_helper
 def multiply_general(
     operation: int, shape: tuple[int, int, int], alpha: int, a: Matrix, b: Matrix, beta: int, c: Matrix
 ) -> None:
@@ -60,22 +60,24 @@ def multiply_general(
     _dgemm(first, second, m, n, k, _get_factor(alpha), a[0], lda, b[0], ldb, _get_factor(beta), c[0], ldc)
 
 
-@compile_kernel
+@compile_helper
 def multiply_symmetric_negated(shape: tuple[int, int], a: Matrix, b: Matrix, c: Matrix) -> None:
     """C = -A B, for C of `shape` and the lower triangle of a symmetric A."""
     m, n = _get_integer(shape[0]), _get_integer(shape[1])
     lda, ldb, ldc = _get_integer(a[1]), _get_integer(b[1]), _get_integer(c[1])
-    _dsymm(_get_letter(LEFT), _get_letter(LOWER), m, n, _get_factor(-1), a[0], lda, b[0], ldb, _get_factor(0), c[0], ldc)
+    _dsymm(
+        _get_letter(LEFT), _get_letter(LOWER), m, n, _get_factor(-1), a[0], lda, b[0], ldb, _get_factor(0), c[0], ldc
+    )
 
 
-@compile_kernel
+@compile_helper
 def subtract_outer_product(shape: tuple[int, int], a: Matrix, c: Matrix) -> None:
     """C -= A A' in the lower triangle, for A of `shape`."""
     n, k, lda, ldc = _get_integer(shape[0]), _get_integer(shape[1]), _get_integer(a[1]), _get_integer(c[1])
     _dsyrk(_get_letter(LOWER), _get_letter(NORMAL), n, k, _get_factor(-1), a[0], lda, _get_factor(1), c[0], ldc)
 
 
-@compile_kernel
+@compile_helper
 def solve_triangular(side: int, operation: int, shape: tuple[int, int], a: Matrix, b: Matrix) -> None:
     """B = op(A)^-1 B for LEFT or B op(A)^-1 for RIGHT, for B of `shape` and a lower triangular A."""
     m, n, lda, ldb = _get_integer(shape[0]), _get_integer(shape[1]), _get_integer(a[1]), _get_integer(b[1])

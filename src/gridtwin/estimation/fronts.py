@@ -8,9 +8,9 @@ import numpy as np
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray
 from gridtwin.estimation import blas
 from gridtwin.estimation.blas import LEFT, NORMAL, RIGHT, TRANSPOSED, Matrix
+from gridtwin.estimation.compilation import compile_allocating, compile_helper, compile_inline
 from gridtwin.estimation.layout import SIDE_COUNT
 from gridtwin.estimation.sparse import ROUNDING_RATIO, compute_probe
-from gridtwin.jit import compile_kernel
 
 COVARIANCE_TOLERANCE = 0.02
 """A subtree keeps its covariance between rounds while none of its boundary variances changes by this fraction."""
@@ -29,12 +29,12 @@ class Front(NamedTuple):
     prescribed: FloatArray
 
 
-@compile_kernel
+@compile_inline
 def _locate(array: FloatArray, row: int, column: int) -> Matrix:
     return int(np.int64(array.ctypes.data)) + 8 * (row * array.shape[1] + column), array.shape[1]
 
 
-@compile_kernel
+@compile_helper
 def _add_child(information: FloatArray, positions: IndexArray, matrix: FloatArray, forward: FloatArray) -> None:
     count = len(positions)
     cursor = SIDE_COUNT * count
@@ -47,19 +47,19 @@ def _add_child(information: FloatArray, positions: IndexArray, matrix: FloatArra
         cursor += count - row
 
 
-@compile_kernel
+@compile_inline
 def _copy_vector(source: FloatArray, target: FloatArray) -> None:
     for index in range(len(source)):
         target[index] = source[index]
 
 
-@compile_kernel
+@compile_inline
 def _subtract_multiple(source: FloatArray, factor: float, target: FloatArray) -> None:
     for index in range(len(source)):
         target[index] -= factor * source[index]
 
 
-@compile_kernel
+@compile_allocating
 def eliminate_front(
     front: Front, left: FloatArray, right: FloatArray, threshold: float, workspace: FloatArray, information: FloatArray
 ) -> None:
@@ -108,7 +108,9 @@ def eliminate_front(
         if retained > 0:
             blas.solve_triangular(RIGHT, TRANSPOSED, (retained, count), diagonal, below)
             blas.subtract_outer_product((retained, count), below, _locate(matrix, count, count))
-            blas.multiply_general(NORMAL, (retained, SIDE_COUNT, count), -1, below, sides, 1, _locate(forward, 0, count))
+            blas.multiply_general(
+                NORMAL, (retained, SIDE_COUNT, count), -1, below, sides, 1, _locate(forward, 0, count)
+            )
     for side in range(SIDE_COUNT):
         _copy_vector(forward[side, count:], information[side * retained :])
     cursor = SIDE_COUNT * retained
@@ -118,7 +120,7 @@ def eliminate_front(
     information[cursor] = scale
 
 
-@compile_kernel
+@compile_helper
 def _extract_child(
     solution: FloatArray, covariance: FloatArray, positions: IndexArray, mode: int, result: FloatArray
 ) -> bool:
@@ -142,7 +144,7 @@ def _extract_child(
     return is_updated
 
 
-@compile_kernel
+@compile_allocating
 def solve_front(
     front: Front,
     result: FloatArray,

@@ -63,6 +63,7 @@ BUS_DTYPE = np.dtype(
         ("incident_start", "i4"),
         ("incident_stop", "i4"),
         ("component", "i4"),
+        ("is_slack", "?"),
         ("is_source", "?"),
         ("reading", "u1"),  # The energization that the bus's own readings indicate.
         ("dead_sensor_count", "u1"),
@@ -71,6 +72,7 @@ BUS_DTYPE = np.dtype(
         ("is_solved", "?"),
         ("is_reference", "?"),
         ("uses_angles", "?"),
+        ("has_reference", "?"),
     ],
     align=True,
 )
@@ -92,6 +94,7 @@ END_DTYPE = np.dtype(
         ("drop_slope", "c16"),
         ("drop_offset", "c16"),
         ("breaker", "i4"),  # The row in the frame; -1 without one.
+        ("change_age_us", "i4"),  # Since the breaker last operated.
         ("tie_slot", "i4"),  # The row in the table of all tie ends; -1 inside an area.
     ],
     align=True,
@@ -112,7 +115,9 @@ BRANCH_DTYPE = np.dtype(
         ("has_lost_flow", "?"),
         ("accepted", "u1"),  # The hypotheses that no reading refutes.
         ("modelled", "u1"),  # Those of `accepted` that agree best with the reports.
-        ("published", "u1"),  # `modelled`, refined by the final estimate.
+        ("retained", "u1"),  # Those of `accepted` that the whole grid's estimate does not refute either.
+        ("published", "u1"),  # Those of `retained` that agree best with the reports.
+        ("is_forced_free", "?"),  # Contradicted here or, for a tie, in the neighbouring area.
     ],
     align=True,
 )
@@ -156,12 +161,13 @@ TIE_END_DTYPE = np.dtype(
         ("q", "<f4"),
         ("p_variance", "<f4"),  # Infinite where undetermined.
         ("q_variance", "<f4"),
-        ("age_us", "<i4"),
+        ("age_us", "<i4"),  # Of the readings behind the flow.
+        ("change_age_us", "<i4"),
         ("component", "<i4"),
         ("report", "u1"),
         ("reading", "u1"),
         ("flags", "u1"),
-        ("padding", "u1"),
+        ("accepted", "u1"),  # The hypotheses that the area's estimate does not refute.
     ],
     align=True,
 )
@@ -182,6 +188,9 @@ COMPONENT_DTYPE = np.dtype(
         ("angle_count", "<i4"),
         ("angle_cosine", "<f4"),  # Sums over the angle readings minus the buses' angles.
         ("angle_sine", "<f4"),
+        ("newest_angle_age_us", "<i4"),
+        ("oldest_angle_age_us", "<i4"),
+        ("has_slack", "?"),
         ("has_source", "?"),
         ("has_readings", "?"),
         ("has_conflict", "?"),
@@ -189,6 +198,19 @@ COMPONENT_DTYPE = np.dtype(
     align=True,
 )
 """A component is a set of one area's buses that closed branches connect."""
+
+ISLAND_DTYPE = np.dtype(
+    [
+        ("rotation", "f8"),  # Aligns the component's angles with its island's.
+        ("energization", "u1"),
+        ("is_solved", "?"),
+        ("uses_angles", "?"),
+        ("has_reference", "?"),
+        ("is_reference", "?"),
+    ],
+    align=True,
+)
+"""What a component learns from the whole grid's connectivity."""
 
 
 class Tables(NamedTuple):

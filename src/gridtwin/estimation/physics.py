@@ -6,8 +6,8 @@ import math
 import numpy as np
 
 from gridtwin.arrays import FloatArray
+from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper, compile_inline
 from gridtwin.estimation.layout import MODE_FREE, MODE_SERIES, MODE_SHORT, MODE_SHUNT, Structure, Tables
-from gridtwin.jit import compile_kernel
 
 MIN_MAGNITUDE_PU = 0.2
 MAX_MAGNITUDE_PU = 2.5
@@ -15,12 +15,12 @@ MAX_MAGNITUDE_STEP_PU = 0.2
 MAX_ANGLE_STEP_RAD = 0.6
 
 
-@compile_kernel
+@compile_inline
 def wrap_angle(angle: float) -> float:
     return angle - 2 * math.pi * math.floor(angle / (2 * math.pi) + 0.5)
 
 
-@compile_kernel
+@compile_allocating
 def evaluate_rows(tables: Tables, structure: Structure, is_linearizing: bool) -> None:
     """Set `values` and the Jacobian at `point` or, unless `is_linearizing`, `estimates` at `estimate_point`.
 
@@ -126,7 +126,7 @@ def evaluate_rows(tables: Tables, structure: Structure, is_linearizing: bool) ->
             jacobian[entry + 2, 0] = jacobian[entry + 2, 3] = 1.0
 
 
-@compile_kernel
+@compile_entry
 def take_step(tables: Tables, structure: Structure) -> float:
     """Move `estimate_point` by the solved step, shortened if it is too long, and return the fraction taken."""
     point, estimate, ends = tables.point, tables.estimate_point, tables.ends
@@ -150,7 +150,7 @@ def take_step(tables: Tables, structure: Structure) -> float:
     return fraction
 
 
-@compile_kernel
+@compile_helper
 def compute_voltage_ratio(slope: complex, offset: complex, magnitude: float, flow: FloatArray) -> complex:
     """Return V_far / V across a closed branch, or the no-load ratio where `flow` (P, Q) gives an implausible one."""
     drop = slope * complex(flow[0], -flow[1]) * (1 / (magnitude * magnitude))

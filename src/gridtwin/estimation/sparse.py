@@ -10,14 +10,14 @@ import math
 import numpy as np
 
 from gridtwin.arrays import FloatArray
+from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper
 from gridtwin.estimation.layout import SIDE_COUNT, Structure, Tables
-from gridtwin.jit import compile_kernel
 
 ROUNDING_RATIO = 1e-13
 """A pivot below this fraction of the largest entry that was cancelled to obtain it is a rounding error."""
 
 
-@compile_kernel
+@compile_helper
 def compute_probe(pivot: float, scale: float, unknown: int, side: int) -> float:
     """Return the value of an undetermined `unknown` in probe `side`.
 
@@ -34,7 +34,7 @@ def compute_probe(pivot: float, scale: float, unknown: int, side: int) -> float:
     return amplitude * (math.copysign(0.5, uniform) + 2 * uniform)
 
 
-@compile_kernel
+@compile_entry
 def assemble_gain(tables: Tables, structure: Structure) -> None:
     """Set `factor` to H' W H and the first right-hand side to H' W (z - h)."""
     rows, values = tables.rows, tables.values
@@ -54,7 +54,12 @@ def assemble_gain(tables: Tables, structure: Structure) -> None:
             forward[variable, 1, 0] += jacobian[entry, 1] * r0 + jacobian[entry, 3] * r1
         for pair in range(np.uint32(pair_start[element]), np.uint32(pair_start[element + 1])):
             left, right, block = np.uint32(pairs[pair, 0]), np.uint32(pairs[pair, 1]), np.uint32(pairs[pair, 2])
-            a0, a1, a2, a3 = w0 * jacobian[left, 0], w0 * jacobian[left, 1], w1 * jacobian[left, 2], w1 * jacobian[left, 3]
+            a0, a1, a2, a3 = (
+                w0 * jacobian[left, 0],
+                w0 * jacobian[left, 1],
+                w1 * jacobian[left, 2],
+                w1 * jacobian[left, 3],
+            )
             b0, b1, b2, b3 = jacobian[right, 0], jacobian[right, 1], jacobian[right, 2], jacobian[right, 3]
             gain[block, 0] += a0 * b0 + a2 * b2
             gain[block, 1] += a0 * b1 + a2 * b3
@@ -62,7 +67,7 @@ def assemble_gain(tables: Tables, structure: Structure) -> None:
             gain[block, 3] += a1 * b1 + a3 * b3
 
 
-@compile_kernel
+@compile_allocating
 def factorize_gain(tables: Tables, structure: Structure, damping: float) -> float:
     """Eliminate the interior variables in place, with forward substitution, and return the boundary's entry scale.
 
@@ -141,7 +146,7 @@ def factorize_gain(tables: Tables, structure: Structure, damping: float) -> floa
     return boundary_scale
 
 
-@compile_kernel
+@compile_entry
 def substitute_backward(structure: Structure) -> None:
     """Complete `solution`, whose boundary variables are given."""
     factor, forward, solution = structure.factor, structure.forward, structure.solution
@@ -155,11 +160,15 @@ def substitute_backward(structure: Structure) -> None:
                 x0, x1 = solution[row, 0, side], solution[row, 1, side]
                 y0 -= factor[block, 0] * x0 + factor[block, 2] * x1
                 y1 -= factor[block, 1] * x0 + factor[block, 3] * x1
-            solution[column, 0, side] = factor[diagonal, 0] * y0 + factor[diagonal, 2] * y1 + prescribed[column, 0, side]
-            solution[column, 1, side] = factor[diagonal, 1] * y0 + factor[diagonal, 3] * y1 + prescribed[column, 1, side]
+            solution[column, 0, side] = (
+                factor[diagonal, 0] * y0 + factor[diagonal, 2] * y1 + prescribed[column, 0, side]
+            )
+            solution[column, 1, side] = (
+                factor[diagonal, 1] * y0 + factor[diagonal, 3] * y1 + prescribed[column, 1, side]
+            )
 
 
-@compile_kernel
+@compile_allocating
 def compute_variances(tables: Tables, structure: Structure) -> None:
     """Complete `covariance` on the factor's pattern (Takahashi), from its boundary block, and set each row's variance."""
     factor, covariance = structure.factor, structure.covariance
@@ -191,7 +200,12 @@ def compute_variances(tables: Tables, structure: Structure) -> None:
                     source = np.uint32(source + one)
                     while block_row[source] != block_row[other]:
                         source = np.uint32(source + one)
-                z0, z1, z2, z3 = covariance[source, 0], covariance[source, 1], covariance[source, 2], covariance[source, 3]
+                z0, z1, z2, z3 = (
+                    covariance[source, 0],
+                    covariance[source, 1],
+                    covariance[source, 2],
+                    covariance[source, 3],
+                )
                 covariance[other, 0] -= z0 * u0 + z1 * u2
                 covariance[other, 1] -= z0 * u1 + z1 * u3
                 covariance[other, 2] -= z2 * u0 + z3 * u2
@@ -223,7 +237,7 @@ def compute_variances(tables: Tables, structure: Structure) -> None:
         rows[2 * element].variance, rows[2 * element + 1].variance = max(first, 0.0), max(second, 0.0)
 
 
-@compile_kernel
+@compile_entry
 def project_solution(tables: Tables, structure: Structure) -> None:
     """Set each row's `residual` after the step, and its `excess` from the probes."""
     rows, values, jacobian, solution = tables.rows, tables.values, structure.jacobian, structure.solution
@@ -246,7 +260,7 @@ def project_solution(tables: Tables, structure: Structure) -> None:
         next_row.excess = 0.5 * (first1 * first1 + second1 * second1)
 
 
-@compile_kernel
+@compile_allocating
 def multiply_covariance(structure: Structure, row_factors: FloatArray, product: FloatArray) -> None:
     """Set `product` to H G^-1 H' `row_factors`, with the whole grid's gain matrix G and the area's rows H."""
     factor, covariance, jacobian = structure.factor, structure.covariance, structure.jacobian
@@ -293,7 +307,7 @@ def multiply_covariance(structure: Structure, row_factors: FloatArray, product: 
         product[2 * element], product[2 * element + 1] = f0, f1
 
 
-@compile_kernel
+@compile_entry
 def export_boundary(structure: Structure, offsets: FloatArray, scale: float, information: FloatArray) -> bool:
     """Write `BoundaryBlock.information`, given the point's `offsets` from the shared base. Return whether it is finite."""
     factor, forward, column_start = structure.factor, structure.forward, structure.column_start
@@ -322,7 +336,7 @@ def export_boundary(structure: Structure, offsets: FloatArray, scale: float, inf
     return math.isfinite(total)
 
 
-@compile_kernel
+@compile_entry
 def import_boundary(structure: Structure, offsets: FloatArray, result: FloatArray, has_covariance: bool) -> None:
     """Read `BoundaryBlock.result` into `solution` and, if `has_covariance`, into `covariance`."""
     covariance, solution, column_start = structure.covariance, structure.solution, structure.column_start

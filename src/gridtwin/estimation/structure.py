@@ -5,11 +5,11 @@ import heapq
 import numpy as np
 
 from gridtwin.arrays import IndexArray
+from gridtwin.estimation.compilation import compile_allocating, compile_helper
 from gridtwin.estimation.layout import FLOW_NONE, FLOW_OWN, SIDE_COUNT, Structure, Tables
-from gridtwin.jit import compile_kernel
 
 
-@compile_kernel
+@compile_helper
 def _append_unmarked(source: IndexArray, marks: IndexArray, stamp: int, output: IndexArray, count: int) -> int:
     """Append the items of `source` whose mark is not `stamp` to `output[:count]`, mark them, and return the count."""
     for item in source:
@@ -20,7 +20,7 @@ def _append_unmarked(source: IndexArray, marks: IndexArray, stamp: int, output: 
     return count
 
 
-@compile_kernel
+@compile_allocating
 def order_buses(tables: Tables, boundary_buses: IndexArray) -> IndexArray:
     """Return the buses in minimum-degree order, followed by `boundary_buses` in their given order."""
     buses, ends, incident = tables.buses, tables.ends, tables.incident_ends
@@ -70,7 +70,7 @@ def order_buses(tables: Tables, boundary_buses: IndexArray) -> IndexArray:
     return order
 
 
-@compile_kernel
+@compile_allocating
 def _list_entries(tables: Tables, bus_order: IndexArray) -> tuple[IndexArray, IndexArray, IndexArray]:
     """Return `variable_slot`, `entry_start` and `entry_variable`. Each element's first entry is its own bus."""
     buses, ends, source = tables.buses, tables.ends, tables.flow_source
@@ -121,7 +121,7 @@ def _list_entries(tables: Tables, bus_order: IndexArray) -> tuple[IndexArray, In
     return variable_slot[: link_count + bus_count].copy(), start, variables
 
 
-@compile_kernel
+@compile_allocating
 def _analyze_pattern(
     entry_start: IndexArray, entry_variable: IndexArray, variable_count: int, interior_count: int
 ) -> tuple[IndexArray, IndexArray, IndexArray, IndexArray, IndexArray, IndexArray]:

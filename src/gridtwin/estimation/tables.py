@@ -6,6 +6,7 @@ from gridtwin.arrays import IndexArray, RecordArray
 from gridtwin.estimation import layout
 from gridtwin.estimation.boundary import Boundary
 from gridtwin.estimation.layout import Tables
+from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.sensors import FIRST_BRANCH_KIND, SensorKind
 from gridtwin.model.system import System
 
@@ -62,7 +63,9 @@ class TableBuilder:
         self._reference_rank = np.argsort(np.lexsort((grid.buses.id, ~grid.buses.is_slack)))
         self._is_fixed = np.ones((len(grid.branches), 2), np.bool_)
         self._is_fixed[system.breakers.branch_index, system.breakers.side] = False
-        ends, self.tie_branches = self._create_branches(boundary.tie_branches, np.ones(len(boundary.tie_branches), bool))
+        ends, self.tie_branches = self._create_branches(
+            boundary.tie_branches, np.ones(len(boundary.tie_branches), bool)
+        )
         self.tie_ends = ends.ravel()
         """The ends of all ties, for decisions that every worker must make identically."""
 
@@ -72,6 +75,7 @@ class TableBuilder:
         ends["report"][~ends["is_fixed"]] = layout.UNREPORTED
         ends["tie_slot"] = self._boundary.end_slot[branch_index]
         ends["breaker"] = ends["current_element"] = -1
+        ends["change_age_us"] = NO_AGE_US
         return ends, branches
 
     def get_analog_sensors(self, area: int) -> tuple[IndexArray, IndexArray]:
@@ -116,6 +120,7 @@ class TableBuilder:
         own_buses["shunt"] = grid.buses.shunt_conductance_pu[own] - 1j * grid.buses.shunt_susceptance_pu[own]
         own_buses["reference_rank"] = self._reference_rank[own]
         own_buses["reference_angle"] = np.where(grid.buses.is_slack[own], np.radians(grid.buses.angle_deg[own]), 0)
+        own_buses["is_slack"] = grid.buses.is_slack[own]
         own_buses["is_source"] = self._is_source[own]
         incident_ends = np.argsort(ends["bus"], kind="stable").astype(np.int32)
         incident_start = np.searchsorted(ends["bus"][incident_ends], np.arange(len(buses) + 1))

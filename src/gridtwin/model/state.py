@@ -102,7 +102,13 @@ def create_unknown_area_state(partition: Partition, area: int) -> State:
     return create_unknown_state(*(int(start[area + 1] - start[area]) for start in starts))
 
 
+def _concatenate_records(parts: Sequence[RecordArray]) -> RecordArray:
+    # NumPy copies padded records field by field, and opaque items ten times faster.
+    opaque = np.dtype((np.void, parts[0].itemsize))
+    return np.concatenate([part.view(opaque) for part in parts]).view(parts[0].dtype)
+
+
 def concatenate_states(states: Sequence[State]) -> State:
     """Join area states. With every area in order, the rows are the `System`'s indices."""
     tables = ([getattr(state, field.name) for state in states] for field in fields(State))
-    return State(*(np.concatenate(parts, dtype=parts[0].dtype) for parts in tables))
+    return State(*map(_concatenate_records, tables))

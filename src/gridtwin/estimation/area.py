@@ -1,0 +1,281 @@
+"""One area's part of an attempt, from its frame to its labelled state."""
+
+from collections import OrderedDict
+from dataclasses import replace
+from enum import IntEnum
+
+import numpy as np
+
+from gridtwin.arrays import FloatArray, RecordArray
+from gridtwin.errors import InvalidInputError
+from gridtwin.estimation import bad_data, breakers, islands, labels, layout, physics, readings, sparse, ties
+from gridtwin.estimation.boundary import Boundary, BoundaryBlock
+from gridtwin.estimation.layout import Structure
+from gridtwin.estimation.rejections import SensorIndex, list_rejections
+from gridtwin.estimation.screening import MIN_SCORE_RATIO, Screening
+from gridtwin.estimation.structure import create_structure, order_buses
+from gridtwin.estimation.tables import TableBuilder
+from gridtwin.model.frame import (
+    BREAKER_EVIDENCE_DTYPE,
+    EXCLUDED_DTYPE,
+    NO_AGE_US,
+    QUANTITY_DTYPE,
+    Frame,
+    RejectionReason,
+)
+from gridtwin.model.state import (
+    ANALOG_DTYPE,
+    BRANCH_COLUMNS,
+    BREAKER_DTYPE,
+    BUS_COLUMNS,
+    ENERGIZED_DTYPE,
+    REJECTION_DTYPE,
+    Reason,
+    State,
+    create_unknown_state,
+)
+from gridtwin.model.system import System
+from gridtwin.model.tables import compute_group_starts
+
+MAX_STRUCTURE_COUNT = 8
+LIVE_TOLERANCE_SIGMAS = 0.2
+"""The largest linearization error of a converged warm step."""
+EXACT_TOLERANCE_SIGMAS = 0.03
+"""The largest converged step after a flat start."""
+
+
+class Change(IntEnum):
+    """What an area requests of the next round."""
+
+    NONE = 0
+    MODEL = 1
+    TOPOLOGY = 2
+
+
+def _get_read_only(array: RecordArray) -> RecordArray:
+    """Return the array in the one layout for which kernels are compiled."""
+    view = np.require(array, requirements="CA").view() if not array.flags.carray else array.view()
+    view.flags.writeable = False
+    return view
+
+
+class Area:
+    def __init__(self, system: System, boundary: Boundary, builder: TableBuilder, area: int) -> None:
+        partition = system.partition
+        self.index = area
+        self.tables, self._quantity_map, self._boundary_buses = builder.create_tables(area)
+        self.block = BoundaryBlock(boundary.get_variables(area))
+        self.components = np.zeros(0, layout.COMPONENT_DTYPE)
+        self.switching_age_us = NO_AGE_US
+        self._component_buffer = np.zeros(self.tables.own_count, layout.COMPONENT_DTYPE)
+        self._base_mva = float(system.grid.base_mva)
+        starts = (partition.branch_start, partition.breaker_start, partition.gateway_start)
+        self._branch_count, self._breaker_count, self._gateway_count = (int(s[area + 1] - s[area]) for s in starts)
+        self._bus_order = order_buses(self.tables, self._boundary_buses)
+        self._offsets = np.zeros((len(self._boundary_buses), 2))
+        self._structures: OrderedDict[tuple[bool, bytes], Structure] = OrderedDict()
+        self._screening = Screening(self.tables, lambda: self._get_structure(True))
+        self._row_marks = np.zeros(len(self.tables.rows), np.bool_)
+        self._rejections = np.zeros(0, REJECTION_DTYPE)
+        self._is_cold = self._needs_screening = True
+        self._has_frame = self._has_failed = False
+        self._frame: Frame
+        self._structure: Structure
+
+        first, stop = (int(index) for index in system.gateway_sensor_start[partition.gateway_start[area : area + 2]])
+        sensors, quantity = builder.get_analog_sensors(area)
+        sensor_quantity = np.full(stop - first, -1, np.int32)
+        sensor_quantity[sensors - first] = quantity
+        self._sensor_index = SensorIndex(
+            first,
+            sensor_quantity,
+            compute_group_starts(quantity, len(self._quantity_map)).astype(np.int32),
+            (sensors[np.argsort(quantity, kind="stable")] - first).astype(np.int32),
+            (system.breakers.sensor_index[slice(*partition.breaker_start[area : area + 2])] - first).astype(np.int32),
+        )
+
+    @property
+    def is_cold(self) -> bool:
+        return self._is_cold and self._has_frame
+
+    def _get_structure(self, is_isolated: bool) -> Structure:
+        key = (is_isolated, self.tables.flow_source.tobytes())
+        if key not in self._structures:
+            boundary_count = 0 if is_isolated else len(self._boundary_buses)
+            self._structures[key] = create_structure(self.tables, self._bus_order, boundary_count)
+            if len(self._structures) > MAX_STRUCTURE_COUNT:
+                self._structures.popitem(last=False)
+        self._structures.move_to_end(key)
+        return self._structures[key]
+
+    def adopt_state(self, state: State) -> None:
+        tables = self.tables
+        voltage = state.buses["value"][:, [1, 0]] * [np.pi / 180, 1]
+        is_known = np.isfinite(voltage).all(axis=1) & (voltage[:, 1] > readings.MIN_VOLTAGE_PU)
+        tables.estimate_point[: tables.own_count][is_known] = voltage[is_known]
+        self._is_cold &= bool(is_known.mean() < 0.5)
+        self._needs_screening = True
+        self._rejections = np.array(state.rejections, REJECTION_DTYPE)
+        # A quantity was rejected if all of its sensors were; fewer were outvoted or disputed.
+        reasons = (RejectionReason.RESIDUAL, RejectionReason.REVERSED, RejectionReason.MISSCALED)
+        index = self._sensor_index
+        sensors = self._rejections["sensor_index"][np.isin(self._rejections["reason"], reasons)]
+        counts = np.bincount(index.sensor_quantity[sensors - index.first_sensor], minlength=len(self._quantity_map))
+        rejected_rows = self._quantity_map["row"][counts == np.diff(index.quantity_start)]
+        tables.rows["verdict"] = layout.ACCEPTED
+        tables.rows["verdict"][rejected_rows] = layout.REJECTED
+        tables.rows["variance"][rejected_rows] = tables.rows["excess"][rejected_rows] = 0.0
+        tables.history["gross_error"][rejected_rows] = 0.0
+
+    def _normalize_frame(self, frame: Frame | None) -> Frame:
+        counts = (len(self._quantity_map), self._breaker_count, self._gateway_count)
+        if frame is None:
+            frame = Frame(
+                np.zeros(counts[0], QUANTITY_DTYPE),
+                np.zeros(counts[1], BREAKER_EVIDENCE_DTYPE),
+                np.zeros(0, EXCLUDED_DTYPE),
+                np.full(counts[2], NO_AGE_US, np.int32),
+            )
+        lengths = (len(frame.quantities), len(frame.breakers), len(frame.gateway_age_us))
+        if lengths != counts:
+            raise InvalidInputError(
+                f"the frame of area={self.index} has {lengths} quantities, breakers and gateways; expected {counts}"
+            )
+        return Frame(*map(_get_read_only, (frame.quantities, frame.breakers, frame.excluded, frame.gateway_age_us)))
+
+    def load_frame(
+        self, frame: Frame | None, as_of_us: int, neighbour_switching_age_us: int, tie_table: RecordArray
+    ) -> None:
+        """Start an attempt: screen the readings if anything changed, and describe the area to its neighbours."""
+        tables = self.tables
+        self._has_frame, self._has_failed = frame is not None, False
+        self._frame = frame = self._normalize_frame(frame)
+        tables.point[:] = tables.estimate_point
+        is_needed, self.switching_age_us = readings.load_reports(tables, frame.breakers)
+        times_us = as_of_us, min(self.switching_age_us, neighbour_switching_age_us)
+        is_needed |= readings.load_quantities(
+            tables, self._quantity_map, frame.quantities, frame.gateway_age_us, times_us
+        )
+        is_needed |= readings.classify_buses(tables)
+        is_needed |= breakers.start_tests(tables, False)
+        is_estimated = False
+        if self._is_cold:
+            tables.branches["has_lost_flow"] = True
+        if is_needed or self._needs_screening:
+            is_estimated = self._screening.run(self._is_cold)
+        # Screening is repeated unless the attempt completes.
+        self._needs_screening = True
+        self._describe_components(True)
+        ties.describe_tie_ends(tables, is_estimated, False, tie_table)
+
+    def _describe_components(self, is_isolated: bool) -> None:
+        breakers.assign_modes(self.tables, is_isolated)
+        self.components = self._component_buffer[: islands.summarize_components(self.tables, self._component_buffer)]
+
+    def restart_from_estimate(self, tie_table: RecordArray) -> None:
+        """Prepare for new topology decisions in the middle of an attempt."""
+        self.tables.point[:] = self.tables.estimate_point
+        self._describe_components(False)
+        ties.describe_tie_ends(self.tables, not self._has_failed, False, tie_table)
+
+    def apply_topology(
+        self, island_table: RecordArray, tie_table: RecordArray, slot_accepted: RecordArray, base: FloatArray
+    ) -> None:
+        tables = self.tables
+        ties.apply_islands(tables, island_table, self.components, tie_table, slot_accepted)
+        breakers.assign_modes(tables, False)
+        self._structure = self._get_structure(False)
+        ties.place_ghosts(tables, self._boundary_buses, self.block.variables, base)
+
+    def condense_model(self, base: FloatArray) -> None:
+        """Linearize at the point, and write the block's information."""
+        tables, structure = self.tables, self._structure
+        ties.compute_offsets(tables.point, self._boundary_buses, self.block.variables, base, self._offsets)
+        readings.set_weights(tables, structure, False)
+        physics.evaluate_rows(tables, structure, True)
+        if self._has_failed:
+            tables.rows["weight"] = 0.0
+        sparse.assemble_gain(tables, structure)
+        scale = sparse.factorize_gain(tables, structure, 0.0)
+        if not sparse.export_boundary(structure, self._offsets, scale, self.block.information):
+            self.block.information[:] = 0.0
+            self._has_failed = True
+
+    def review_solution(self, remaining_round_count: int, is_exact: bool) -> Change:
+        """Complete the solve from the block's result, test it, and return what the next round must redo.
+
+        In the last rounds the area gives up step by step: first optional refinements, then the readings that do not
+        converge, then all of its values.
+        """
+        tables, structure = self.tables, self._structure
+        if self._has_failed:
+            return Change.NONE
+        sparse.import_boundary(structure, self._offsets, self.block.result, self.block.has_new_covariance)
+        sparse.substitute_backward(structure)
+        if self.block.has_new_covariance:
+            sparse.compute_variances(tables, structure)
+        sparse.project_solution(tables, structure)
+        fraction = physics.take_step(tables, structure)
+        physics.evaluate_rows(tables, structure, False)
+        error, step, _ = bad_data.measure_step(tables)
+        breakers.retest_free_branches(tables, structure)
+        is_refining = remaining_round_count > 6
+        is_converged = fraction == 1 and error < (LIVE_TOLERANCE_SIGMAS if is_refining else 2 * LIVE_TOLERANCE_SIGMAS)
+        score = bad_data.find_suspicious_rows(tables, self._row_marks)
+        if error == np.inf or (remaining_round_count <= 1 and not is_converged):
+            self._has_failed = True
+            return Change.MODEL
+        change = Change.NONE if is_converged else Change.MODEL
+        if score > 0 and fraction == 1 and error < 0.2 * score and remaining_round_count > 1:
+            if remaining_round_count > 4 and breakers.find_suspects(tables, self._row_marks, False):
+                return Change.TOPOLOGY
+            change = self._reject_readings()
+        elif not is_converged and remaining_round_count in (3, 5):
+            bad_data.drop_diverging_rows(tables, LIVE_TOLERANCE_SIGMAS)
+        elif is_converged and remaining_round_count > 3:
+            if breakers.release_contradictions(tables):
+                return Change.TOPOLOGY
+            is_changed = bad_data.readmit_rows(tables, is_exact and is_refining)
+            is_changed |= bad_data.corroborate_currents(tables, is_exact and is_refining)
+            if is_changed or (is_exact and is_refining and step > EXACT_TOLERANCE_SIGMAS):
+                change = Change.MODEL
+        if change:
+            tables.point[:] = tables.estimate_point
+        return change
+
+    def _reject_readings(self) -> Change:
+        angles = self.tables.rows[: 2 * self.tables.own_count : 2]
+        angle_count = np.count_nonzero(angles["weight"])
+        bad_data.reject_rows(self.tables, self._structure, MIN_SCORE_RATIO)
+        # An island whose last angle reading is rejected needs another reference.
+        return Change.TOPOLOGY if angle_count and not angles["weight"].any() else Change.MODEL
+
+    def describe_solution(self, tie_table: RecordArray) -> None:
+        if self._has_failed:
+            self.tables.rows["weight"], self.tables.rows["excess"] = 0.0, np.inf
+            self.tables.branches["retained"] = self.tables.branches["accepted"]
+            self.tables.estimate_point[:] = np.nan_to_num(self.tables.point)
+        ties.describe_tie_ends(self.tables, True, True, tie_table)
+
+    def create_state(self, as_of_us: int, tie_table: RecordArray) -> State:
+        tables, frame = self.tables, self._frame
+        counts = tables.own_count, self._branch_count, self._breaker_count
+        if not self._has_frame:
+            return create_unknown_state(*counts)
+        self._is_cold = self._needs_screening = self._has_failed
+        breaker_states = np.zeros(self._breaker_count, BREAKER_DTYPE)
+        labels.label_breakers(tables, tie_table, frame.breakers, breaker_states)
+        self._rejections = list_rejections(
+            tables, self._quantity_map, self._sensor_index, frame.excluded, breaker_states, self._rejections, as_of_us
+        )
+        if self._has_failed:
+            state = create_unknown_state(*counts)
+            state.buses["reason"] = state.branches["reason"] = state.energized["reason"] = Reason.NOT_CONVERGED
+            return replace(state, breakers=breaker_states, rejections=self._rejections)
+        buses = np.zeros((tables.own_count, len(BUS_COLUMNS)), ANALOG_DTYPE)
+        energized = np.zeros(tables.own_count, ENERGIZED_DTYPE)
+        branches = np.zeros((self._branch_count, len(BRANCH_COLUMNS)), ANALOG_DTYPE)
+        labels.find_critical_rows(tables, self._structure, self._row_marks)
+        labels.label_buses(tables, self._row_marks, self._base_mva, buses, energized)
+        labels.label_branches(tables, self._row_marks, tie_table, self._base_mva, branches)
+        return State(buses, energized, branches, breaker_states, self._rejections)

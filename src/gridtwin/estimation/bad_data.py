@@ -1,0 +1,218 @@
+"""Normalized-residual tests on the linearized problem."""
+
+import math
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray
+from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper
+from gridtwin.estimation.layout import ACCEPTED, DISCOUNTED, DIVERGED, REJECTED, Structure, Tables
+from gridtwin.estimation.readings import is_current_large, is_determined, is_observed
+from gridtwin.estimation.sparse import multiply_covariance
+
+REJECTION_SIGMAS = 5.0
+READMISSION_SIGMAS = 4.0
+MIN_ERROR_SIGMAS = 6.0
+"""A smaller error, in the sensor's own sigma, can be a change that the sensor has not had to report yet."""
+PARAMETER_TOLERANCE = 0.03
+"""An error below this fraction of the apparent power can come from a line parameter."""
+MIN_REDUNDANCY = 1e-3
+"""A reading is critical if its residual shows less than this fraction of its error."""
+AMBIGUITY_MARGIN = 4.0
+"""Two explanations whose objectives differ by less than this cannot be told apart."""
+STALE_PREFERENCE = 1.5
+MAX_REJECTIONS_PER_PASS = 24
+
+
+@compile_helper
+def _get_error_tolerance(tables: Tables, index: int) -> float:
+    tolerance = MIN_ERROR_SIGMAS * tables.history[index].sensor_sigma
+    if index < 2 * tables.injection_start:
+        return float(tolerance)
+    apparent = math.hypot(tables.estimates[index], tables.estimates[index ^ 1])
+    return float(max(tolerance, PARAMETER_TOLERANCE * min(apparent, abs(tables.rows[index].measured) + apparent / 2)))
+
+
+@compile_helper
+def _compute_score(tables: Tables, index: int) -> float:
+    """Return a row's squared normalized residual if it is large enough for rejection, and 0 otherwise."""
+    row = tables.rows[index]
+    redundancy = 1 - row.weight * row.variance
+    if redundancy < (MIN_REDUNDANCY if row.reading_weight > 0 else 1e-5):
+        return 0.0
+    score = row.residual**2 * row.weight / redundancy
+    is_large = score > REJECTION_SIGMAS**2 and abs(row.residual) > redundancy * _get_error_tolerance(tables, index)
+    return float(score) if is_large else 0.0
+
+
+@compile_entry
+def find_suspicious_rows(tables: Tables, is_suspicious: BoolArray) -> float:
+    """Mark the readings and zero injections with a large normalized residual; return the largest of a reading."""
+    rows, largest = tables.rows, 0.0
+    for index in range(2 * tables.link_start):
+        row = rows[index]
+        is_suspicious[index] = False
+        if row.residual**2 * row.weight > REJECTION_SIGMAS**2 * (1 - row.weight * row.variance):
+            score = _compute_score(tables, index)
+            is_suspicious[index] = score > 0
+            largest = max(largest, score if row.reading_weight > 0 else 0.0)
+    return math.sqrt(largest)
+
+
+@compile_helper
+def _reject_row(tables: Tables, index: int, gross_error: float, is_ambiguous: bool) -> None:
+    row = tables.rows[index]
+    row.verdict, row.weight = DISCOUNTED if row.is_stale else REJECTED, 0.0
+    row.rejection_count = min(row.rejection_count + 1 + is_ambiguous, 100)
+    tables.history[index].gross_error = min(gross_error, 1e30)
+
+
+@compile_allocating
+def reject_rows(tables: Tables, structure: Structure, min_score_ratio: float) -> int:
+    """Reject readings by largest normalized residual, updating the others exactly after each; return the count.
+
+    Scores below `min_score_ratio` of the first are left for the next linearization. Where another reading explains
+    the residuals equally well, both are rejected. Afterwards `residual` and `variance` describe the reduced problem.
+    """
+    rows, row_count = tables.rows, 2 * tables.link_start
+    columns = np.empty((MAX_REJECTIONS_PER_PASS, len(rows)))
+    selector, scores = np.zeros(len(rows)), np.zeros(row_count)
+    rejected_count, min_score = 0, 0.0
+    for step in range(MAX_REJECTIONS_PER_PASS):
+        best, best_priority = -1, 0.0
+        for index in range(row_count):
+            row = rows[index]
+            is_large = row.residual**2 * row.weight > REJECTION_SIGMAS**2 * (1 - row.weight * row.variance)
+            scores[index] = _compute_score(tables, index) if is_large and row.reading_weight > 0 else 0.0
+            priority = scores[index] * (STALE_PREFERENCE if row.is_stale else 1.0)
+            if priority > best_priority:
+                best, best_priority = index, priority
+        if best < 0 or scores[best] < min_score:
+            break
+        min_score = max(min_score, min_score_ratio * scores[best])
+        worst, column = rows[best], columns[step]
+        selector[best] = 1.0
+        multiply_covariance(structure, selector, column)
+        selector[best] = 0.0
+        for earlier in range(step):
+            factor = columns[earlier, best]
+            for index in range(row_count):
+                column[index] += factor * columns[earlier, index]
+        # Scaled like this, the column's outer product is the covariance that removing the row adds.
+        scale = 1 / math.sqrt(1 / worst.weight - worst.variance)
+        normalized = worst.residual * scale
+        _reject_row(tables, best, abs(normalized * scale / worst.weight), False)
+        rejected_count += 1
+        for index in range(row_count):
+            row = rows[index]
+            gross_error = abs(row.residual) / max(1 - row.weight * row.variance, MIN_REDUNDANCY)
+            column[index] *= scale
+            row.residual += column[index] * normalized
+            row.variance += column[index] ** 2
+            if index == best or scores[index] < scores[best] - AMBIGUITY_MARGIN or worst.is_stale != row.is_stale:
+                continue
+            # The row was as suspicious as the rejected one, and the two were the only checks of each other.
+            if (1 - row.weight * row.variance) * gross_error**2 * row.weight < AMBIGUITY_MARGIN:
+                _reject_row(tables, index, gross_error, True)
+                worst.rejection_count += 1
+                rejected_count += 1
+    return rejected_count
+
+
+@compile_entry
+def readmit_rows(tables: Tables, is_exact: bool) -> bool:
+    """Accept excluded readings that the estimate corroborates. Return whether that justifies another solve."""
+    rows, history = tables.rows, tables.history
+    is_changed = False
+    for index in range(2 * tables.link_start):
+        row = rows[index]
+        if row.verdict in (ACCEPTED, DIVERGED) or row.reading_weight == 0 or history[index].gross_error == math.inf:
+            continue
+        variance = 1 / row.reading_weight
+        spread = variance + row.variance + row.excess
+        # A first rejection in this attempt may be the echo of an error that has since been removed elsewhere.
+        is_checked = spread < max(4 * variance, (history[index].gross_error / 8) ** 2) or row.rejection_count == 1
+        limit = max(READMISSION_SIGMAS * math.sqrt(spread), 0.7 * _get_error_tolerance(tables, index))
+        if is_checked and abs(row.residual) < limit and row.rejection_count < 4:
+            row.verdict = ACCEPTED
+            is_changed |= is_exact or spread > 4 * variance
+    return is_changed
+
+
+@compile_entry
+def corroborate_currents(tables: Tables, is_exact: bool) -> bool:
+    """Decide which unpaired current readings may be used. Return whether that requires another solve."""
+    rows, is_changed = tables.rows, False
+    for index in range(len(tables.ends)):
+        end = tables.ends[index]
+        if end.current_element < 0 or not is_current_large(tables, end):
+            continue
+        row, past = rows[2 * end.current_element], tables.history[2 * end.current_element]
+        p, q = rows[2 * (tables.flow_start + index)], rows[2 * (tables.flow_start + index) + 1]
+        if past.is_corroborated and row.weight > 0 and not (is_determined(p) and is_determined(q)):
+            past.is_corroborated, is_changed = False, True
+        elif past.is_corroborated and row.weight * row.variance > 1 - MIN_REDUNDANCY:
+            past.is_corroborated, is_changed = False, True
+        elif row.weight == 0 and not past.is_corroborated and is_determined(p) and is_determined(q):
+            is_directed = tables.estimates[2 * end.current_element] ** 2 > 4 * (p.variance + q.variance)
+            past.is_corroborated = is_directed and row.variance * row.reading_weight < 100
+            is_changed |= is_exact and past.is_corroborated
+    return is_changed
+
+
+@compile_entry
+def measure_step(tables: Tables) -> tuple[float, float, float]:
+    """Return the largest linearization error, change of a reading's estimate, and residual, each in sigmas.
+
+    A zero injection counts with the sigma of the sensors around it.
+    """
+    rows, values, estimates = tables.rows, tables.values, tables.estimates
+    error = change = residual = 0.0
+    for index in range(2 * tables.link_start):
+        row = rows[index]
+        if row.weight == 0:
+            continue
+        weight = row.weight if row.reading_weight > 0 else max(row.weight * 4e-4, 1e5)
+        misfit = row.measured - estimates[index]
+        if not math.isfinite(misfit):
+            return math.inf, math.inf, math.inf
+        error = max(error, (misfit - row.residual) ** 2 * weight * (0.04 if index >= 2 * tables.current_start else 1.0))
+        change = max(change, (estimates[index] - values[index]) ** 2 * weight)
+        residual = max(residual, misfit**2 * weight)
+    return math.sqrt(error), math.sqrt(change), math.sqrt(residual)
+
+
+@compile_allocating
+def drop_diverging_rows(tables: Tables, tolerance: float) -> int:
+    """Exclude the readings around the largest linearization errors, and return their count."""
+    rows, buses, ends = tables.rows, tables.buses, tables.ends
+    errors = np.zeros(tables.own_count)
+    home = np.full(tables.link_start, -1, np.int32)
+    for index in range(tables.own_count):
+        home[tables.injection_start + index] = index
+    for index in range(len(ends)):
+        for element in (np.int32(tables.flow_start + index), ends[index].current_element):
+            if element >= 0 and ends[index].is_own:
+                home[element] = ends[index].bus
+    for index in range(2 * tables.link_start):
+        row, bus = rows[index], home[index // 2]
+        if bus >= 0 and row.weight > 0:
+            weight = row.weight if row.reading_weight > 0 else max(row.weight * 4e-4, 1e5)
+            errors[bus] = max(
+                errors[bus], abs(row.measured - tables.estimates[index] - row.residual) * math.sqrt(weight)
+            )
+    limit = max(tolerance, 0.03 * errors.max())
+    is_dropped = np.zeros(len(buses), np.bool_)
+    for index in range(tables.own_count):
+        if not errors[index] <= limit:
+            is_dropped[index] = True
+            for position in range(buses[index].incident_start, buses[index].incident_stop):
+                if buses[index].zero_injection_weight > 0:
+                    is_dropped[ends[tables.incident_ends[position]].far_bus] = True
+    count = 0
+    for index in range(2 * tables.link_start):
+        row = rows[index]
+        if home[index // 2] >= 0 and is_dropped[home[index // 2]] and is_observed(row):
+            row.verdict = DIVERGED
+            count += 1
+    return count

@@ -1,0 +1,296 @@
+"""Hypothesis tests on breaker positions, and the branch models that follow from them."""
+
+import math
+from typing import TypeAlias
+
+import numpy as np
+
+from gridtwin.arrays import RecordArray
+from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline
+from gridtwin.estimation.layout import (
+    ALL_HYPOTHESES,
+    BOTH_CLOSED,
+    CLOSED,
+    DEAD,
+    FLOW_NONE,
+    FLOW_OWN,
+    FLOW_PARTNER,
+    FROM_CLOSED,
+    LIVE,
+    MODE_FREE,
+    MODE_REMOTE,
+    MODE_SERIES,
+    MODE_SHORT,
+    MODE_SHUNT,
+    MODE_ZERO,
+    TO_CLOSED,
+    UNDETERMINED,
+    UNREPORTED,
+    Structure,
+    Tables,
+)
+from gridtwin.estimation.readings import is_determined, is_observed, is_usable
+
+REFUTATION_SIGMAS = 5.5
+VOLTAGE_TOLERANCE = 0.25
+"""The tests allow |V|^2 to differ from 1 per unit by this much, so that they need no voltage estimate."""
+DROP_TOLERANCE = 0.05
+"""The relative error in a branch's impedance that does not refute its being closed."""
+
+Flow: TypeAlias = tuple[float, float, float, float, int]
+"""P, Q, their variances (infinite where undetermined), and what the bus's readings say about its energization."""
+
+
+@compile_inline
+def is_refuted(difference: float, variance: float, tolerance: float) -> bool:
+    return abs(difference) > REFUTATION_SIGMAS * math.sqrt(variance) + tolerance + 1e-12
+
+
+@compile_helper
+def _can_equal(flow: Flow, expected: complex) -> bool:
+    tolerance = VOLTAGE_TOLERANCE * abs(expected)
+    return not (
+        is_refuted(flow[0] - expected.real, flow[2], tolerance)
+        or is_refuted(flow[1] - expected.imag, flow[3], tolerance)
+    )
+
+
+@compile_helper
+def check_flows(ends: RecordArray, branch: RecordArray, index: int, sent: Flow, received: Flow) -> int:
+    """Return the hypotheses about branch `index` that the flows at its from and to ends do not refute."""
+    is_from_zero, is_to_zero = _can_equal(sent, 0j), _can_equal(received, 0j)
+    accepted = int(is_from_zero and is_to_zero)
+    if is_to_zero and (_can_equal(sent, ends[2 * index].open_term) or (is_from_zero and sent[4] != LIVE)):
+        accepted |= 2
+    if is_from_zero and (_can_equal(received, ends[2 * index + 1].open_term) or (is_to_zero and received[4] != LIVE)):
+        accepted |= 4
+    is_balanced = True
+    if sent[2] + sent[3] + received[2] + received[3] < math.inf:
+        squared = max(sent[0] ** 2 + sent[1] ** 2, received[0] ** 2 + received[1] ** 2)
+        shunt, loss = branch["total_shunt"], branch["impedance"] * squared
+        tolerance = VOLTAGE_TOLERANCE * abs(shunt) + 0.5 * abs(loss) + 0.02 * math.sqrt(squared)
+        tolerance += 0.0 if LIVE in (sent[4], received[4]) else abs(shunt)
+        mismatch = complex(sent[0] + received[0], sent[1] + received[1]) - shunt - loss
+        is_balanced = not is_refuted(mismatch.real, sent[2] + received[2], tolerance)
+        is_balanced &= not is_refuted(mismatch.imag, sent[3] + received[3], tolerance)
+    elif sent[2] + received[2] < math.inf:
+        tolerance = (
+            0.2 * max(abs(sent[0]), abs(received[0])) + abs(branch["total_shunt"]) + abs(branch["impedance"].real)
+        )
+        is_balanced = not is_refuted(sent[0] + received[0], sent[2] + received[2], tolerance)
+    return (accepted | (BOTH_CLOSED if is_balanced else 0)) & check_energization(sent[4], received[4])
+
+
+@compile_inline
+def check_energization(first: int, second: int) -> int:
+    """Return the hypotheses that the energization of the two buses permits."""
+    is_mixed = (first == LIVE and second == DEAD) or (first == DEAD and second == LIVE)
+    return ALL_HYPOTHESES & ~BOTH_CLOSED if is_mixed else ALL_HYPOTHESES
+
+
+@compile_helper
+def select_hypotheses(ends: RecordArray, index: int, accepted: int) -> int:
+    """Return the `accepted` hypotheses about branch `index` that contradict the fewest reports."""
+    first, second = ends[2 * index], ends[2 * index + 1]
+    if accepted == ALL_HYPOTHESES and first.report != UNREPORTED and second.report != UNREPORTED:
+        return 1 << ((first.report == CLOSED) + 2 * (second.report == CLOSED))
+    selected, least_cost = 0, 3
+    for hypothesis in range(4):
+        cost = 0 if accepted >> hypothesis & 1 else 4
+        for side in range(2):
+            end = ends[2 * index + side]
+            if end.report != UNREPORTED and (end.report == CLOSED) != (hypothesis >> side & 1):
+                cost += 4 if end.is_fixed else 1
+        if cost < least_cost:
+            selected, least_cost = 0, cost
+        if cost == least_cost and cost < 3:
+            selected |= 1 << hypothesis
+    return selected
+
+
+@compile_inline
+def is_decided(hypotheses: int) -> bool:
+    return hypotheses != 0 and hypotheses & (hypotheses - 1) == 0
+
+
+@compile_inline
+def is_unreported(ends: RecordArray, index: int) -> bool:
+    return bool(ends[2 * index].report == UNREPORTED or ends[2 * index + 1].report == UNREPORTED)
+
+
+@compile_helper
+def agrees_with_reports(ends: RecordArray, index: int, accepted: int) -> bool:
+    return accepted & select_hypotheses(ends, index, ALL_HYPOTHESES) != 0
+
+
+@compile_helper
+def get_measured_flow(tables: Tables, index: int) -> Flow:
+    end, first_row = tables.ends[index], 2 * (tables.flow_start + index)
+    p, q = tables.rows[first_row], tables.rows[first_row + 1]
+    return (
+        p.measured if is_usable(p) else 0.0,
+        q.measured if is_usable(q) else 0.0,
+        1.0 / p.reading_weight if is_usable(p) else math.inf,
+        1.0 / q.reading_weight if is_usable(q) else math.inf,
+        np.int64(tables.buses[end.bus].reading if end.is_own else UNDETERMINED),
+    )
+
+
+@compile_helper
+def get_estimated_flow(tables: Tables, index: int) -> Flow:
+    end, first_row = tables.ends[index], 2 * (tables.flow_start + index)
+    if not (end.is_own and tables.buses[end.bus].is_solved):
+        return get_measured_flow(tables, index)
+    p, q = tables.rows[first_row], tables.rows[first_row + 1]
+    return (
+        tables.estimates[first_row],
+        tables.estimates[first_row + 1],
+        p.variance if is_observed(p) else (p.variance + p.excess if is_determined(p) else math.inf),
+        q.variance if is_observed(q) else (q.variance + q.excess if is_determined(q) else math.inf),
+        np.int64(tables.buses[end.bus].reading),
+    )
+
+
+@compile_entry
+def assign_modes(tables: Tables, is_isolated: bool) -> None:
+    """Set each end's mode and flow source. In an isolated solve, every tie has a free flow."""
+    ends, source = tables.ends, tables.flow_source
+    for index in range(len(tables.branches)):
+        branch = tables.branches[index]
+        is_free = (
+            branch.is_tested or branch.is_contradicted or (branch.is_tie and (is_isolated or branch.is_forced_free))
+        )
+        modelled = branch.modelled = 0 if is_free else select_hypotheses(ends, index, branch.accepted)
+        for side in range(2):
+            end, closed_here = ends[2 * index + side], TO_CLOSED if side else FROM_CLOSED
+            if modelled == BOTH_CLOSED:
+                end.mode = MODE_SHORT if branch.is_short else MODE_SERIES
+            elif (end.is_fixed and end.report != CLOSED) or (modelled != 0 and modelled & closed_here == 0):
+                end.mode = MODE_ZERO
+            elif modelled != 0 and modelled & BOTH_CLOSED == 0 and (is_decided(modelled) or end.open_term == 0):
+                end.mode = MODE_SHUNT
+            else:
+                end.mode = MODE_FREE if end.is_own else MODE_REMOTE
+            has_variable = end.mode in (MODE_FREE, MODE_SHORT)
+            is_shared = end.mode == MODE_SHORT and side == 1
+            source[2 * index + side] = FLOW_PARTNER if is_shared else (FLOW_OWN if has_variable else FLOW_NONE)
+
+
+@compile_entry
+def start_tests(tables: Tables, is_screening: bool) -> bool:
+    """Choose each branch's hypotheses from its own readings. Return whether screening is needed to say more."""
+    ends, buses = tables.ends, tables.buses
+    is_needed = False
+    for index in range(len(tables.branches)):
+        branch = tables.branches[index]
+        branch.is_tested = False
+        if not branch.is_tie:
+            branch.accepted = check_energization(
+                buses[ends[2 * index].bus].reading, buses[ends[2 * index + 1].bus].reading
+            )
+            if ends[2 * index].is_fixed and ends[2 * index + 1].is_fixed:
+                branch.accepted = ALL_HYPOTHESES
+        if is_unreported(ends, index):
+            sent, received = get_measured_flow(tables, 2 * index), get_measured_flow(tables, 2 * index + 1)
+            accepted = check_flows(ends, branch, index, sent, received)
+            selected = select_hypotheses(ends, index, accepted)
+            is_needed |= not is_decided(selected) and selected != branch.published
+            if not branch.is_tie:
+                branch.accepted = accepted
+            # Flows that are measured at both ends and balance need no solve.
+            is_proven = accepted == BOTH_CLOSED and sent[2] + received[2] < math.inf
+            branch.is_tested = is_screening and not is_proven
+        if branch.is_suspect:
+            branch.is_tested, is_needed = is_screening, True
+    return is_needed
+
+
+@compile_entry
+def retest_free_branches(tables: Tables, structure: Structure) -> None:
+    """Set `retained` from the estimate of each branch with a free flow."""
+    ends, rows, branches = tables.ends, tables.rows, tables.branches
+    for index in range(len(branches)):
+        branch = branches[index]
+        branch.retained = ALL_HYPOTHESES if branch.is_tested else branch.accepted
+        if MODE_FREE in (ends[2 * index].mode, ends[2 * index + 1].mode):
+            sent, received = get_estimated_flow(tables, 2 * index), get_estimated_flow(tables, 2 * index + 1)
+            branch.retained &= check_flows(ends, branch, index, sent, received)
+    for element in range(tables.link_start, structure.element_count):
+        index = structure.variable_slot[element - tables.link_start] - len(tables.buses)
+        if ends[index].mode != MODE_FREE:
+            continue
+        flow_row = 2 * (tables.flow_start + index)
+        drop = abs(ends[index].drop_slope) * math.hypot(tables.estimates[flow_row], tables.estimates[flow_row + 1])
+        for row_index in (2 * element, 2 * element + 1):
+            row = rows[row_index]
+            if is_determined(row) and is_refuted(tables.estimates[row_index], row.variance, DROP_TOLERANCE * drop):
+                branches[index // 2].retained &= ~BOTH_CLOSED
+
+
+@compile_entry
+def settle_tests(tables: Tables, is_final: bool) -> bool:
+    """Adopt the results of the isolated solve's tests, and return whether any branch left the test.
+
+    Until `is_final`, only branches with one hypothesis left do so: they may let the next solve decide others.
+    """
+    has_settled = False
+    for index in range(len(tables.branches)):
+        branch = tables.branches[index]
+        if not branch.is_tested or branch.is_tie:
+            branch.is_tested &= not is_final
+            continue
+        is_reported = not is_unreported(tables.ends, index)
+        selected = select_hypotheses(tables.ends, index, branch.retained)
+        if is_final or is_decided(branch.retained if is_reported else selected):
+            branch.is_suspect = is_reported and not agrees_with_reports(tables.ends, index, branch.retained)
+            branch.accepted = branch.retained if branch.is_suspect or not is_reported else ALL_HYPOTHESES
+            branch.is_tested, has_settled = False, True
+    return has_settled
+
+
+@compile_entry
+def find_suspects(tables: Tables, is_suspicious: RecordArray, is_isolated: bool) -> bool:
+    """Free the flows of reported branches whose position may explain the `is_suspicious` rows. Return whether any."""
+    ends, is_found = tables.ends, False
+    for index in range(len(tables.branches)):
+        branch, first, second = tables.branches[index], ends[2 * index], ends[2 * index + 1]
+        if (
+            branch.modelled == 0
+            or (first.is_fixed and second.is_fixed)
+            or (branch.was_contradicted and not is_isolated)
+        ):
+            continue
+        sent, received = get_measured_flow(tables, 2 * index), get_measured_flow(tables, 2 * index + 1)
+        has_readings = min(sent[2], received[2]) < math.inf
+        is_flow_suspicious = is_bus_suspicious = False
+        for end_index in (2 * index, 2 * index + 1):
+            flow_row, bus_row = 2 * (tables.flow_start + end_index), 2 * (tables.injection_start + ends[end_index].bus)
+            is_flow_suspicious |= is_suspicious[flow_row] or is_suspicious[flow_row + 1]
+            is_bus_suspicious |= ends[end_index].is_own and (is_suspicious[bus_row] or is_suspicious[bus_row + 1])
+        is_suspect = is_flow_suspicious or (is_bus_suspicious and not has_readings)
+        if branch.modelled == BOTH_CLOSED:
+            # The largest residuals of an open branch that is modelled as closed can be far from it.
+            is_suspect |= has_readings and (is_isolated or branch.has_lost_flow)
+            is_suspect &= check_flows(ends, branch, index, sent, received) & ~BOTH_CLOSED != 0
+            # A tie that only its flows show to be closed has no report to fall back on.
+            is_suspect |= is_flow_suspicious and branch.is_tie and branch.accepted == BOTH_CLOSED
+            # Without flow readings, the isolated solve has already had the evidence for a branch inside the area.
+            is_suspect &= has_readings or is_isolated or branch.is_tie
+        if is_suspect and is_isolated:
+            branch.is_tested = is_found = True
+        elif is_suspect:
+            branch.is_contradicted = branch.was_contradicted = is_found = True
+    return is_found
+
+
+@compile_entry
+def release_contradictions(tables: Tables) -> bool:
+    """End the free flows of branches whose reports the estimate no longer refutes. Return whether any."""
+    is_released = False
+    for index in range(len(tables.branches)):
+        branch = tables.branches[index]
+        if branch.is_contradicted and agrees_with_reports(tables.ends, index, branch.retained):
+            if is_unreported(tables.ends, index) and branch.retained & BOTH_CLOSED == 0:
+                continue
+            branch.is_contradicted, is_released = False, True
+    return is_released

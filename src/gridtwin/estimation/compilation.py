@@ -1,0 +1,48 @@
+"""The decorators for this package's kernels, which call each other across files and pass many arrays."""
+
+import hashlib
+import re
+from functools import cache
+from pathlib import Path
+from typing import cast
+
+import numba
+
+from gridtwin.jit import Function
+
+_IMPORT = re.compile(r"^from gridtwin\.(estimation\.\w+|model\.(?:frame|state)) import", re.MULTILINE)
+
+
+@cache
+def _hash_sources(module: str) -> str:
+    """Hash a module of `gridtwin` together with the modules from which it imports kernels or constants."""
+    source = Path(__file__).parents[1].joinpath(*module.split(".")).with_suffix(".py").read_text(encoding="utf-8")
+    return hashlib.sha256("".join([source, *map(_hash_sources, _IMPORT.findall(source))]).encode()).hexdigest()
+
+
+def _compile_cached(function: Function, **options: bool) -> Function:
+    kernel = numba.njit(cache=True, nogil=True, error_model="numpy", no_cfunc_wrapper=True, **options)(function)
+    if not numba.config.DISABLE_JIT:
+        # Numba's own stamp covers only the kernel's file, so a changed callee would leave a stale kernel in use.
+        kernel._cache._cache_file._source_stamp = _hash_sources(function.__module__.removeprefix("gridtwin."))
+    return cast(Function, kernel)
+
+
+def compile_allocating(function: Function) -> Function:
+    """Compile a kernel that creates or returns arrays."""
+    return _compile_cached(function)
+
+
+def compile_entry(function: Function) -> Function:
+    """Compile a kernel that creates no array. It omits reference counting, which dominates calls with `Tables`."""
+    return _compile_cached(function, _nrt=False)
+
+
+def compile_helper(function: Function) -> Function:
+    """Compile a function that creates no array and that only kernels call."""
+    return cast(Function, numba.extending.register_jitable(error_model="numpy", _nrt=False)(function))
+
+
+def compile_inline(function: Function) -> Function:
+    """Like `compile_helper`, for a short function in an inner loop."""
+    return cast(Function, numba.extending.register_jitable(error_model="numpy", _nrt=False, forceinline=True)(function))

@@ -1,0 +1,191 @@
+"""One worker's part of the distributed estimate."""
+
+import asyncio
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, IndexArray
+from gridtwin.errors import InvalidInputError
+from gridtwin.estimation.area import Area, Change
+from gridtwin.estimation.boundary import Attempt, Boundary, BoundarySolver
+from gridtwin.estimation.exchange import Exchange, create_tag, gather_all
+from gridtwin.estimation.islands import resolve_islands
+from gridtwin.estimation.layout import COMPONENT_DTYPE, ISLAND_DTYPE, TIE_END_DTYPE
+from gridtwin.estimation.merge_tree import MergeTreeSolver
+from gridtwin.estimation.tables import TableBuilder
+from gridtwin.estimation.ties import decide_ties
+from gridtwin.model.frame import NO_AGE_US, Frame
+from gridtwin.model.state import State
+from gridtwin.model.system import System
+
+WARM_ROUND_LIMIT = 11
+COLD_ROUND_LIMIT = 22
+SUMMARY_DTYPE = np.dtype(
+    [("switching_age_us", "<i4"), ("component_count", "<i4"), ("change", "<i2"), ("is_cold", "<i2")]
+)
+_TIE_END_BYTES = np.dtype((np.void, TIE_END_DTYPE.itemsize))
+_COMPONENT_BYTES = np.dtype((np.void, COMPONENT_DTYPE.itemsize))
+"""NumPy copies opaque items many times faster than structured ones."""
+
+
+@dataclass(frozen=True)
+class _Assignment:
+    key: bytes
+    worker_areas: dict[int, IndexArray]
+    worker_slots: dict[int, IndexArray]
+
+
+def create_solver(scheme: str, boundary: Boundary) -> BoundarySolver:
+    if scheme == "merge_tree":
+        return MergeTreeSolver(boundary)
+    raise InvalidInputError(f"scheme={scheme!r} is unknown; expected 'merge_tree'")
+
+
+class Estimator:
+    """Estimates the areas of one worker, together with the other workers' estimators. It runs one attempt at a time.
+
+    An attempt is a series of rounds. Before each, all workers exchange a summary of every area, from which each derives
+    the same tie positions, islands and set of changed areas. The attempt ends when no area requests another round.
+    """
+
+    def __init__(self, system: System, scheme: str = "merge_tree") -> None:
+        self.system = system
+        self.round_count = 0
+        """The number of rounds that the latest attempt took."""
+        self._boundary = boundary = Boundary(system)
+        self._builder = TableBuilder(system, boundary)
+        self._solver = create_solver(scheme, boundary)
+        self._areas: dict[int, Area] = {}
+        self._assignment = _Assignment(b"", {}, {})
+        self._summaries = np.zeros(boundary.area_count, SUMMARY_DTYPE)
+        self._summaries["switching_age_us"] = NO_AGE_US
+        self._tie_table = np.zeros(len(boundary.slot_area), TIE_END_DTYPE)
+        self._slot_accepted = np.zeros(len(boundary.slot_area), np.uint8)
+        self._base = np.zeros((len(boundary.bus_index), 2))
+        self._neighbours = np.unique(np.stack([boundary.slot_area, boundary.slot_area[boundary.far_slot]]), axis=1)
+
+    def prepare(self, areas: Iterable[int]) -> None:
+        """Build the tables and elimination orders of `areas`, so that they can move here without delay."""
+        for area in areas:
+            self._get_area(int(area))
+
+    def adopt(self, area: int, state: State) -> None:
+        """Seed the warm start and the verdicts of `area` from its last published state."""
+        self._get_area(area).adopt_state(state)
+
+    def _get_area(self, index: int) -> Area:
+        if index not in self._areas:
+            if not 0 <= index < self._boundary.area_count:
+                raise InvalidInputError(f"area={index} does not exist; expected 0 to {self._boundary.area_count - 1}")
+            self._areas[index] = Area(self.system, self._boundary, self._builder, index)
+        return self._areas[index]
+
+    async def estimate(
+        self,
+        as_of_us: int,
+        frames: Mapping[int, Frame | None],
+        area_worker: IndexArray,
+        worker_index: int,
+        exchange: Exchange,
+    ) -> dict[int, State]:
+        """Return the state of each area a with `area_worker[a] == worker_index`. A missing frame counts as None.
+
+        Every worker that has an area must make the same call. It may be cancelled at any time.
+        """
+        attempt = Attempt(area_worker, worker_index, exchange)
+        self._update_assignment(area_worker)
+        if worker_index not in self._assignment.worker_areas:
+            return {}
+        areas = [self._get_area(index) for index in self._assignment.worker_areas[worker_index].tolist()]
+        blocks = {area.index: area.block for area in areas}
+        # These ages are one attempt old, so they count slightly too many readings as preceding the event.
+        nearby_age_us = np.full(len(area_worker), NO_AGE_US)
+        np.minimum.at(nearby_age_us, self._neighbours[0], self._summaries["switching_age_us"][self._neighbours[1]])
+        for area in areas:
+            area.load_frame(frames.get(area.index), int(as_of_us), int(nearby_age_us[area.index]), self._tie_table)
+            if area.is_cold:
+                await asyncio.sleep(0)
+        await self._exchange_topology(attempt, areas, 0)
+        is_exact = bool(self._summaries["is_cold"].mean() > 0.5)
+        round_limit = COLD_ROUND_LIMIT if self._summaries["is_cold"].any() else WARM_ROUND_LIMIT
+        is_changed: BoolArray = np.ones(len(area_worker), np.bool_)
+        for round_index in range(round_limit):
+            for area in areas:
+                if is_changed[area.index]:
+                    area.condense_model(self._base)
+            await self._solver.solve(blocks, is_changed, attempt, 2 * round_index)
+            changes = [area.review_solution(round_limit - 1 - round_index, is_exact) for area in areas]
+            for area in areas:
+                area.describe_solution(self._tie_table)
+            await self._exchange_summaries(attempt, areas, changes, 2 * round_index + 1)
+            self.round_count = round_index + 1
+            is_changed = self._summaries["change"] != Change.NONE
+            if not is_changed.any():
+                break
+            if (self._summaries["change"] == Change.TOPOLOGY).any():
+                for area in areas:
+                    area.restart_from_estimate(self._tie_table)
+                await self._exchange_topology(attempt, areas, 2 * round_index + 2)
+                is_changed[:] = True
+        return {area.index: area.create_state(int(as_of_us), self._tie_table) for area in areas}
+
+    def _update_assignment(self, area_worker: IndexArray) -> None:
+        if len(area_worker) != self._boundary.area_count:
+            raise InvalidInputError(f"area_worker has {len(area_worker)} items; expected {self._boundary.area_count}")
+        if area_worker.tobytes() != self._assignment.key:
+            workers = np.unique(area_worker).tolist()
+            slot_worker = area_worker[self._boundary.slot_area]
+            self._assignment = _Assignment(
+                area_worker.tobytes(),
+                {worker: np.flatnonzero(area_worker == worker).astype(np.int32) for worker in workers},
+                {worker: np.flatnonzero(slot_worker == worker).astype(np.int32) for worker in workers},
+            )
+
+    async def _exchange_summaries(
+        self, attempt: Attempt, areas: list[Area], changes: list[Change], round_index: int, suffix: bytes = b""
+    ) -> dict[int, memoryview]:
+        """Complete the tables of summaries and tie ends, and return every worker's `suffix`."""
+        assignment, worker = self._assignment, attempt.worker_index
+        tie_table = self._tie_table.view(_TIE_END_BYTES)
+        rows = [
+            (a.switching_age_us, len(a.components), change, a.is_cold) for a, change in zip(areas, changes, strict=True)
+        ]
+        summaries = self._summaries[assignment.worker_areas[worker]] = np.array(rows, SUMMARY_DTYPE)
+        suffixes = {worker: memoryview(suffix)}
+        peers = [peer for peer in assignment.worker_areas if peer != worker]
+        if peers:
+            payload = b"".join([summaries.tobytes(), tie_table[assignment.worker_slots[worker]].tobytes(), suffix])
+            payloads = await gather_all(attempt.exchange, peers, create_tag(round_index, 0), payload)
+            for peer, received in zip(peers, payloads, strict=True):
+                peer_areas, slots = assignment.worker_areas[peer], assignment.worker_slots[peer]
+                self._summaries[peer_areas] = np.frombuffer(received, SUMMARY_DTYPE, len(peer_areas))
+                offset = len(peer_areas) * SUMMARY_DTYPE.itemsize
+                tie_table[slots] = np.frombuffer(received, _TIE_END_BYTES, len(slots), offset)
+                suffixes[peer] = memoryview(received)[offset + len(slots) * TIE_END_DTYPE.itemsize :]
+        return suffixes
+
+    async def _exchange_topology(self, attempt: Attempt, areas: list[Area], round_index: int) -> None:
+        """Agree on tie positions, islands, angle references and the base of the boundary variables."""
+        boundary, tie_table = self._boundary, self._tie_table
+        own_components = b"".join([area.components.tobytes() for area in areas])
+        parts = await self._exchange_summaries(attempt, areas, [Change.NONE] * len(areas), round_index, own_components)
+        counts = self._summaries["component_count"]
+        starts = np.concatenate([[0], np.cumsum(counts)]).astype(np.int32)
+        component_worker = np.repeat(attempt.area_worker, counts)
+        components = np.empty(starts[-1], COMPONENT_DTYPE)
+        for worker, part in parts.items():
+            components.view(_COMPONENT_BYTES)[component_worker == worker] = np.frombuffer(part, _COMPONENT_BYTES)
+        components["group"] += np.repeat(starts[:-1], counts)
+        slot_component = starts[boundary.slot_area] + tie_table["component"]
+        builder = self._builder
+        ties = decide_ties(
+            builder.tie_ends, builder.tie_branches, tie_table, slot_component, components, self._slot_accepted
+        )
+        islands = np.zeros(len(components), ISLAND_DTYPE)
+        resolve_islands(components, *ties, islands)
+        self._base[boundary.slot_variable, 0] = tie_table["angle"] + islands["rotation"][slot_component]
+        self._base[boundary.slot_variable, 1] = tie_table["magnitude"]
+        for area in areas:
+            area.apply_topology(islands[starts[area.index] :], tie_table, self._slot_accepted, self._base)

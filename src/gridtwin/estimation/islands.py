@@ -1,0 +1,242 @@
+"""Connectivity: components inside an area, and islands, energization and angle references across all areas."""
+
+import cmath
+import math
+
+import numpy as np
+
+from gridtwin.arrays import FloatArray, IndexArray, RecordArray
+from gridtwin.estimation.compilation import compile_allocating, compile_helper, compile_inline
+from gridtwin.estimation.layout import (
+    BOTH_CLOSED,
+    CLOSED,
+    DEAD,
+    DISPUTED,
+    LIVE,
+    MODE_SERIES,
+    MODE_SHORT,
+    UNDETERMINED,
+    Tables,
+)
+from gridtwin.estimation.physics import wrap_angle
+from gridtwin.estimation.readings import is_usable
+from gridtwin.model.frame import NO_AGE_US
+
+MIN_ROTATION_RAD = 0.05
+"""A smaller misalignment is left to the solve, in which a rotation is exactly linear."""
+MAX_WARM_ANGLE_RAD = 0.7
+MAX_WARM_FLOW_PU = 100.0
+SIMULTANEOUS_US = 1_000
+NO_RANK = np.iinfo(np.int64).max
+
+
+@compile_helper
+def _find_root(parent: IndexArray, item: int) -> int:
+    while parent[item] != item:
+        parent[item] = parent[parent[item]]
+        item = parent[item]
+    return item
+
+
+@compile_helper
+def _join_sets(parent: IndexArray, first: int, second: int) -> None:
+    first, second = _find_root(parent, first), _find_root(parent, second)
+    parent[max(first, second)] = min(first, second)
+
+
+@compile_inline
+def may_be_closed(modelled: int) -> bool:
+    return modelled == 0 or modelled & BOTH_CLOSED != 0
+
+
+@compile_allocating
+def summarize_components(tables: Tables, components: RecordArray) -> int:
+    """Label each bus with its component, describe the components, and return their count.
+
+    The buses' energization is set as far as the area alone can tell.
+    """
+    buses, ends, rows = tables.buses, tables.ends, tables.rows
+    closed, possible = np.arange(tables.own_count, dtype=np.int32), np.arange(tables.own_count, dtype=np.int32)
+    for index in range(len(tables.branches)):
+        branch, end = tables.branches[index], ends[2 * index]
+        if not branch.is_tie and may_be_closed(branch.modelled):
+            _join_sets(possible, np.int64(end.bus), np.int64(end.far_bus))
+            if branch.modelled == BOTH_CLOSED:
+                _join_sets(closed, np.int64(end.bus), np.int64(end.far_bus))
+    count = 0
+    for index in range(tables.own_count):
+        bus, root = buses[index], _find_root(closed, index)
+        bus.component = count if root == index else buses[root].component
+        component = components[bus.component]
+        if root == index:
+            count += 1
+            component.group, component.reference_rank = buses[_find_root(possible, index)].component, NO_RANK
+            component.live_count = component.dead_count = component.angle_count = component.oldest_angle_age_us = 0
+            component.angle_cosine = component.angle_sine = 0.0
+            component.newest_angle_age_us = NO_AGE_US
+            component.has_slack = component.has_source = component.has_readings = component.has_conflict = False
+        component.live_count += bus.reading == LIVE
+        component.dead_count += bus.dead_sensor_count
+        component.has_slack |= bus.is_slack
+        component.has_source |= bus.is_source
+        component.has_readings |= bus.has_readings
+        if bus.reference_rank < component.reference_rank:
+            component.reference_rank, component.reference_bus = bus.reference_rank, index
+            component.reference_error = wrap_angle(bus.reference_angle - tables.point[index, 0])
+        angle = rows[2 * index]
+        if is_usable(angle):
+            component.angle_count += 1
+            component.angle_cosine += math.cos(angle.measured - tables.point[index, 0])
+            component.angle_sine += math.sin(angle.measured - tables.point[index, 0])
+            component.newest_angle_age_us = min(component.newest_angle_age_us, angle.age_us)
+            component.oldest_angle_age_us = max(component.oldest_angle_age_us, angle.age_us)
+    for index in range(len(ends)):
+        end, branch = ends[index], tables.branches[index // 2]
+        is_reported_closed = end.report == CLOSED and ends[index ^ 1].report == CLOSED
+        if is_reported_closed and not branch.is_tie and branch.modelled != BOTH_CLOSED:
+            components[buses[end.bus].component].has_conflict = True
+    for index in range(tables.own_count):
+        component = components[buses[index].component]
+        buses[index].is_solved = component.has_readings and component.dead_count <= component.live_count
+    return count
+
+
+@compile_allocating
+def repair_start(tables: Tables, is_flat: bool) -> None:
+    """Make the point plausible along a spanning forest of the closed branches, phase shifts included.
+
+    A branch keeps its voltage difference unless that is implausible, as after a resynchronization, or `is_flat`.
+    """
+    buses, ends, point = tables.buses, tables.ends, tables.point
+    rotation = np.full(tables.own_count, np.nan)
+    queue = np.empty(tables.own_count, np.int32)
+    head = tail = 0
+    if is_flat:
+        point.fill(0.0)
+        point[: len(buses), 1] = 1.0
+    for root in range(tables.own_count):
+        if math.isnan(rotation[root]):
+            rotation[root], queue[tail] = 0.0, root
+            tail += 1
+        while head < tail:
+            bus = queue[head]
+            head += 1
+            for position in range(buses[bus].incident_start, buses[bus].incident_stop):
+                end = ends[tables.incident_ends[position]]
+                far = end.far_bus
+                if (
+                    end.mode not in (MODE_SERIES, MODE_SHORT)
+                    or far >= tables.own_count
+                    or not math.isnan(rotation[far])
+                ):
+                    continue
+                angle, magnitude = point[bus, 0] + cmath.phase(end.drop_offset), point[bus, 1] * abs(end.drop_offset)
+                difference = wrap_angle(point[far, 0] + rotation[bus] - angle)
+                limit = min(MAX_WARM_ANGLE_RAD, MAX_WARM_FLOW_PU * abs(end.drop_slope) + 1e-3)
+                if is_flat or math.hypot(difference, point[far, 1] - magnitude) > limit:
+                    difference, point[far, 1] = 0.0, 1.0 if is_flat else min(max(magnitude, 0.9), 1.1)
+                rotation[far], queue[tail] = angle + difference - point[far, 0], far
+                point[far, 0] = angle + difference
+                tail += 1
+
+
+@compile_helper
+def _find_rotation(parent: IndexArray, offset: FloatArray, item: int) -> tuple[int, float]:
+    rotation = 0.0
+    while parent[item] != item:
+        rotation += offset[item]
+        item = parent[item]
+    return item, rotation
+
+
+@compile_allocating
+def resolve_islands(
+    components: RecordArray,
+    tie_components: IndexArray,
+    tie_gaps: FloatArray,
+    tie_modelled: RecordArray,
+    islands: RecordArray,
+) -> None:
+    """Fill `islands` (ISLAND_DTYPE) for the components of all areas.
+
+    Args:
+        components: With `group` as an index into this table.
+        tie_components: Shape (tie_count, 2): the components at each tie's ends.
+        tie_gaps: The rotation of the to end's component, relative to the from end's, that aligns the two.
+        tie_modelled: Each tie's hypotheses.
+    """
+    count = len(components)
+    closed, possible = np.arange(count, dtype=np.int32), np.arange(count, dtype=np.int32)
+    size, offset = np.ones(count, np.int32), np.zeros(count)
+    for index in range(count):
+        _join_sets(possible, index, np.int64(components[index].group))
+    for tie in range(len(tie_gaps)):
+        first, second = np.int64(tie_components[tie, 0]), np.int64(tie_components[tie, 1])
+        if may_be_closed(tie_modelled[tie]):
+            _join_sets(possible, first, second)
+        (first, first_rotation), (second, second_rotation) = (
+            _find_rotation(closed, offset, first),
+            _find_rotation(closed, offset, second),
+        )
+        if tie_modelled[tie] == BOTH_CLOSED and first != second:
+            gap = wrap_angle(tie_gaps[tie] + first_rotation - second_rotation)
+            gap = gap if abs(gap) > MIN_ROTATION_RAD else 0.0
+            if size[first] < size[second]:
+                first, second, gap = second, first, -gap
+            closed[second], offset[second] = first, gap
+            size[first] += size[second]
+
+    # Totals of each island, at its root.
+    totals = components.copy()
+    angle_sum = np.zeros(count, np.complex128)
+    roots = np.empty(count, np.int32)
+    for index in range(count):
+        roots[index], islands[index].rotation = _find_rotation(closed, offset, index)
+        component, total = components[index], totals[roots[index]]
+        angle_sum[roots[index]] += complex(component.angle_cosine, component.angle_sine) * cmath.rect(
+            1.0, -islands[index].rotation
+        )
+        if roots[index] != index:
+            total.live_count += component.live_count
+            total.dead_count += component.dead_count
+            total.has_readings |= component.has_readings
+            total.has_conflict |= component.has_conflict
+
+    # Totals of each set of islands that undecided breakers may join, at its root.
+    may_be_live, has_slack = np.zeros(count, np.bool_), np.zeros(count, np.bool_)
+    newest_us, oldest_us = np.full(count, NO_AGE_US, np.int64), np.full(count, -1, np.int64)
+    reference = np.full(count, -1, np.int32)
+    for index in range(count):
+        component, total, group = components[index], totals[roots[index]], _find_root(possible, index)
+        if total.dead_count > total.live_count:
+            continue
+        may_be_live[group] |= component.has_source or component.live_count > 0
+        has_slack[group] |= component.has_slack
+        if component.angle_count > 0:
+            newest_us[group] = min(newest_us[group], component.newest_angle_age_us)
+            oldest_us[group] = max(oldest_us[group], component.oldest_angle_age_us)
+        if reference[group] < 0 or component.reference_rank < components[reference[group]].reference_rank:
+            reference[group] = index
+
+    correction = np.zeros(count)
+    for index in range(count):
+        island, total, group = islands[index], totals[roots[index]], _find_root(possible, index)
+        if total.dead_count > total.live_count:
+            island.energization = DISPUTED if total.has_conflict and total.dead_count < 2 else DEAD
+        else:
+            island.energization = LIVE if total.live_count > 0 else (UNDETERMINED if may_be_live[group] else DEAD)
+        island.is_solved = total.has_readings and island.energization in (LIVE, UNDETERMINED)
+        # Without a slack bus an island has its own frequency, so angles of different times cannot be combined.
+        is_synchronous = has_slack[group] or oldest_us[group] - newest_us[group] <= SIMULTANEOUS_US
+        island.uses_angles = oldest_us[group] >= 0 and is_synchronous
+        island.is_reference = not island.uses_angles and reference[group] == index
+        if island.uses_angles:
+            island.has_reference = angle_sum[roots[index]] != 0
+            correction[roots[index]] = cmath.phase(angle_sum[roots[index]])
+        else:
+            island.has_reference = reference[group] >= 0 and roots[reference[group]] == roots[index]
+        if island.is_reference:
+            correction[roots[index]] = wrap_angle(components[index].reference_error - island.rotation)
+    for index in range(count):
+        if abs(correction[roots[index]]) > MIN_ROTATION_RAD:
+            islands[index].rotation += correction[roots[index]]

@@ -1,0 +1,242 @@
+"""Transfers a frame into an area's rows, and decides which rows the solve uses."""
+
+import math
+
+import numpy as np
+
+from gridtwin.arrays import RecordArray
+from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_inline
+from gridtwin.estimation.layout import (
+    ACCEPTED,
+    CLOSED,
+    DEAD,
+    DISCOUNTED,
+    LIVE,
+    MODE_FREE,
+    MODE_SERIES,
+    MODE_SHORT,
+    OPEN,
+    REJECTED,
+    UNDETERMINED,
+    UNREPORTED,
+    Structure,
+    Tables,
+)
+from gridtwin.estimation.physics import MAX_MAGNITUDE_PU, wrap_angle
+from gridtwin.model.frame import NO_AGE_US, Evidence
+
+SILENT_GATEWAY_AGE_US = 20_000
+"""A gateway that has not reported this close to the as-of time may hold back a change."""
+RETRY_INTERVAL_US = 1_000_000
+"""A rejected reading that no other reading can check is tried again this often."""
+INNOVATION_SIGMAS = 7.0
+SIGNIFICANT_SIGMAS = 6.0
+MIN_CURRENT_SIGMAS = 4.0
+"""A smaller current magnitude is not a differentiable function of the flow within its noise."""
+DEAD_VOLTAGE_PU = 0.1
+MIN_VOLTAGE_PU = 0.3
+MAX_READING_PU = 1e7
+MAX_WEIGHT = 1e14
+REFERENCE_WEIGHT = 1e12
+_FRESH, _OVERRIDE = int(Evidence.FRESH), int(Evidence.OVERRIDE)
+
+
+@compile_inline
+def is_usable(row: RecordArray) -> bool:
+    return bool(row["reading_weight"] > 0 and row["verdict"] == ACCEPTED)
+
+
+@compile_inline
+def is_observed(row: RecordArray) -> bool:
+    return bool(row["reading_weight"] > 0 and row["weight"] > 0)
+
+
+@compile_inline
+def is_determined(row: RecordArray) -> bool:
+    """Return whether the null space of the readings leaves the row's value unchanged."""
+    return bool(row["excess"] <= 0.1 * row["variance"] + 1e-18)
+
+
+@compile_inline
+def is_significant(row: RecordArray) -> bool:
+    return bool(is_usable(row) and row["measured"] ** 2 * row["reading_weight"] > SIGNIFICANT_SIGMAS**2)
+
+
+@compile_entry
+def load_reports(tables: Tables, breakers: RecordArray) -> tuple[bool, int]:
+    """Return whether a breaker's report changed, and the age of the area's latest switching event."""
+    is_changed, switching_age_us = False, NO_AGE_US
+    for index in range(len(tables.ends)):
+        end = tables.ends[index]
+        if end.breaker < 0:
+            continue
+        breaker = breakers[end.breaker]
+        has_position = breaker.evidence in (_FRESH, _OVERRIDE) and breaker.position in (OPEN, CLOSED)
+        report = breaker.position if has_position else UNREPORTED
+        end.change_age_us = breaker.change_age_us if has_position else NO_AGE_US
+        switching_age_us = min(switching_age_us, end.change_age_us)
+        if report != end.report:
+            is_changed, end.report = True, report
+            tables.branches[index // 2].is_suspect = tables.branches[index // 2].is_contradicted = False
+    return is_changed, switching_age_us
+
+
+@compile_entry
+def load_quantities(
+    tables: Tables,
+    quantity_map: RecordArray,
+    quantities: RecordArray,
+    gateway_age_us: RecordArray,
+    times_us: tuple[int, int],
+) -> bool:
+    """Load the readings and carry verdicts over. Return whether any reading surprises the previous estimate.
+
+    `times_us` is the as-of time and the age of the latest nearby switching event.
+    """
+    rows, history, estimates, ends = tables.rows, tables.history, tables.estimates, tables.ends
+    as_of_us, switching_age_us = times_us
+    is_surprising = has_lost_reading = False
+    for index in range(len(quantity_map)):
+        quantity, target = quantities[index], quantity_map[index]
+        row, past, element = rows[target.row], history[target.row], target.row // 2
+        value, variance = quantity.value * target.scale, quantity.variance * target.scale**2
+        is_injection = tables.injection_start <= element < tables.flow_start
+        is_constraint = is_injection and tables.buses[element - tables.injection_start].zero_injection_weight > 0
+        row.rejection_count = 0
+        if is_constraint or not (math.isfinite(value) and 0 < variance < math.inf):
+            has_lost_reading |= row.reading_weight > 0
+            row.reading_weight, row.verdict = 0.0, ACCEPTED
+            continue
+        row.measured, row.reading_weight = value, min(1 / variance, MAX_WEIGHT)
+        row.age_us, row.sensor_count = quantity.newest_age_us, quantity.sensor_count
+        is_silent = gateway_age_us[target.gateway] > SILENT_GATEWAY_AGE_US
+        row.is_stale = is_silent or row.age_us > switching_age_us
+        is_voltage = element < tables.injection_start
+        is_angle = is_voltage and target.row % 2 == 0
+        if abs(value) > MAX_READING_PU or (
+            is_voltage and not is_angle and not MIN_VOLTAGE_PU < value < MAX_MAGNITUDE_PU
+        ):
+            row.verdict, past.gross_error = REJECTED, math.inf
+            continue
+        innovation = wrap_angle(value - estimates[target.row]) if is_angle else value - estimates[target.row]
+        event_time_us = as_of_us - row.age_us
+        if row.verdict == ACCEPTED:
+            past.verdict_time_us = event_time_us
+        elif past.gross_error == math.inf or (row.verdict == DISCOUNTED and event_time_us > past.verdict_time_us):
+            row.verdict, past.verdict_time_us, past.gross_error = ACCEPTED, event_time_us, 0.0
+        elif row.verdict != DISCOUNTED:
+            spread = variance + row.variance + row.excess
+            is_checked = spread < max(4 * variance, (past.gross_error / 8) ** 2)
+            if is_checked and row.verdict == REJECTED and innovation**2 < 9 * spread:
+                row.verdict = ACCEPTED
+            elif (not is_checked or row.verdict != REJECTED) and abs(
+                as_of_us - past.verdict_time_us
+            ) > RETRY_INTERVAL_US:
+                row.verdict, past.verdict_time_us, is_surprising = ACCEPTED, as_of_us, True
+        if row.verdict == ACCEPTED and not is_angle and element < tables.current_start:
+            is_surprising |= innovation**2 > INNOVATION_SIGMAS**2 * variance
+
+    for index in range(len(ends)):
+        end, branch, first_row = ends[index], tables.branches[index // 2], 2 * (tables.flow_start + index)
+        if rows[first_row].reading_weight > 0:
+            was_loaded = estimates[first_row] ** 2 * rows[first_row].reading_weight > SIGNIFICANT_SIGMAS**2
+            branch.has_lost_flow = not is_significant(rows[first_row]) and (branch.has_lost_flow or was_loaded)
+        branch.was_contradicted = branch.is_contradicted
+        if end.current_element >= 0 and (has_lost_reading or is_surprising):
+            history[2 * end.current_element].is_corroborated = False
+        change_age_us = min(end.change_age_us, ends[index ^ 1].change_age_us)
+        if change_age_us < NO_AGE_US:
+            for row_index in (first_row, first_row + 1, 2 * np.int64(end.current_element)):
+                if row_index >= 0 and is_usable(rows[row_index]) and rows[row_index].age_us > change_age_us:
+                    rows[row_index].verdict, history[row_index].gross_error = DISCOUNTED, 0.0
+    return is_surprising
+
+
+@compile_allocating
+def classify_buses(tables: Tables) -> bool:
+    """Set what each bus's readings say about its energization. Return whether the set of dead buses changed."""
+    rows, buses, ends = tables.rows, tables.buses, tables.ends
+    was_dead = np.empty(tables.own_count, np.bool_)
+    is_spreading = False
+    for index in range(tables.own_count):
+        bus, voltage = buses[index], rows[2 * index + 1]
+        was_dead[index] = bus.reading == DEAD
+        bus.has_readings = voltage.reading_weight > 0 or rows[2 * index].reading_weight > 0
+        bus.reading, bus.dead_sensor_count = LIVE, 0
+        if is_usable(voltage):
+            continue
+        significant_count = 0
+        for position in range(bus.incident_start - 1, bus.incident_stop):
+            is_flow = position >= bus.incident_start
+            element = tables.flow_start + tables.incident_ends[position] if is_flow else tables.injection_start + index
+            for row_index in (2 * element, 2 * element + 1):
+                bus.has_readings |= rows[row_index].reading_weight > 0
+                significant_count += is_significant(rows[row_index])
+        if voltage.reading_weight > 0 and voltage.measured < DEAD_VOLTAGE_PU and significant_count < 2:
+            bus.reading, bus.dead_sensor_count, is_spreading = DEAD, max(voltage.sensor_count, 1), True
+        elif significant_count == 0:
+            bus.reading = UNDETERMINED
+    while is_spreading:
+        is_spreading = False
+        for index in range(len(ends)):
+            end = ends[index]
+            is_closed = end.report == CLOSED and ends[index ^ 1].report == CLOSED and end.tie_slot < 0
+            if is_closed and buses[end.bus].reading == DEAD and buses[end.far_bus].reading == UNDETERMINED:
+                buses[end.far_bus].reading, is_spreading = DEAD, True
+    is_changed = False
+    for index in range(tables.own_count):
+        is_changed |= was_dead[index] != (buses[index].reading == DEAD)
+    return is_changed
+
+
+@compile_inline
+def is_current_large(tables: Tables, end: RecordArray) -> bool:
+    row = tables.rows[2 * end["current_element"]]
+    has_flow = end["mode"] in (MODE_SERIES, MODE_SHORT, MODE_FREE)
+    return bool(has_flow and is_usable(row) and row.measured * math.sqrt(row.reading_weight) > MIN_CURRENT_SIGMAS)
+
+
+@compile_entry
+def set_weights(tables: Tables, structure: Structure, is_isolated: bool) -> None:
+    """Set every row's weight. An isolated solve uses neither angles nor currents.
+
+    A current magnitude has two solutions, so it only refines a flow that other readings determine.
+    """
+    rows, buses, ends, point = tables.rows, tables.buses, tables.ends, tables.point
+    for index in range(tables.own_count):
+        bus, angle = buses[index], rows[2 * index]
+        injection = 2 * (tables.injection_start + index)
+        for row_index in (2 * index, 2 * index + 1, injection, injection + 1):
+            row = rows[row_index]
+            row.weight = row.reading_weight if bus.is_solved and row.verdict == ACCEPTED else 0.0
+            if row_index >= injection and bus.zero_injection_weight > 0 and bus.is_solved:
+                row.weight = bus.zero_injection_weight
+        if is_isolated or not bus.uses_angles:
+            angle.weight = 0.0
+        if bus.is_reference and bus.is_solved and not is_isolated:
+            angle.measured, angle.weight, angle.reading_weight = bus.reference_angle, REFERENCE_WEIGHT, 0.0
+        if angle.weight > 0 or angle.reading_weight > 0:
+            angle.measured = point[index, 0] + wrap_angle(angle.measured - point[index, 0])
+    for index in range(len(ends)):
+        end, first_row = ends[index], 2 * (tables.flow_start + index)
+        is_solved = end.is_own and buses[end.bus].is_solved
+        for row_index in (first_row, first_row + 1):
+            row = rows[row_index]
+            row.weight = row.reading_weight if is_solved and row.verdict == ACCEPTED else 0.0
+        if end.current_element < 0:
+            continue
+        row = rows[2 * end.current_element]
+        row.weight = 0.0
+        if is_solved and not is_isolated and is_current_large(tables, end):
+            is_paired = is_usable(rows[first_row]) and is_usable(rows[first_row + 1])
+            far_row = 2 * (tables.flow_start + (index ^ 1))
+            is_paired |= end.mode != MODE_FREE and is_usable(rows[far_row]) and is_usable(rows[far_row + 1])
+            flow = point[len(buses) + index]
+            is_differentiable = (flow[0] ** 2 + flow[1] ** 2) * row.reading_weight > 1
+            if is_differentiable and (is_paired or tables.history[2 * end.current_element].is_corroborated):
+                row.weight = row.reading_weight
+    for element in range(tables.link_start, structure.element_count):
+        index = structure.variable_slot[element - tables.link_start] - len(buses)
+        is_linked = ends[index].mode == MODE_SHORT and buses[ends[index].bus].is_solved
+        weight = tables.branches[index // 2].link_weight if is_linked else 0.0
+        rows[2 * element].weight = rows[2 * element + 1].weight = weight

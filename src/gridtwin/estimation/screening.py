@@ -1,0 +1,173 @@
+"""An area's solve without its neighbours: topology tests, bad-data tests and a good linearization point.
+
+It costs no messages, so these tests can take many iterations without delaying other areas' rounds.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray
+from gridtwin.estimation import bad_data, breakers, islands, physics, readings, sparse
+from gridtwin.estimation.layout import ACCEPTED, COMPONENT_DTYPE, DISCOUNTED, REJECTED, Structure, Tables
+
+DAMPING = 0.3
+"""In units of the pivot threshold. A damped step is the shortest one where the readings leave a choice."""
+MAX_ITERATION_COUNT = 10
+MAX_LEVEL_COUNT = 6
+MAX_PASS_COUNT = 8
+LINEARIZATION_SIGMAS = 0.5
+QUIET_RESIDUAL_SIGMAS = 4.0
+MIN_SCORE_RATIO = 1e-3
+GATEWAY_COST = 2.5
+"""One faulty gateway is considered as unlikely as this many independent faulty quantities."""
+STALE_COST = 0.5
+
+
+class Screening:
+    def __init__(self, tables: Tables, get_structure: Callable[[], Structure]) -> None:
+        self._tables = tables
+        self._get_structure = get_structure
+        self._components = np.zeros(tables.own_count, COMPONENT_DTYPE)
+        self._is_suspicious = np.zeros(len(tables.rows), np.bool_)
+        self._structure: Structure
+
+    def run(self, is_flat: bool) -> bool:
+        """Settle the area's breakers and readings. Return whether its rows then hold variances."""
+        tables = self._tables
+        breakers.start_tests(tables, True)
+        residual = self._apply_topology(is_flat)
+        if residual < QUIET_RESIDUAL_SIGMAS and not tables.branches["is_tested"].any():
+            return False
+        has_searched = False
+        for _ in range(MAX_LEVEL_COUNT):
+            if self._analyze() > 0:
+                if not has_searched and breakers.find_suspects(tables, self._is_suspicious, True):
+                    has_searched = True
+                    self._apply_topology(False)
+                    continue
+                self._remove_bad_data()
+            breakers.retest_free_branches(tables, self._structure)
+            if not breakers.settle_tests(tables, False):
+                break
+            self._apply_topology(False)
+        else:
+            self._analyze()
+            breakers.retest_free_branches(tables, self._structure)
+        breakers.settle_tests(tables, True)
+        breakers.assign_modes(tables, True)
+        if self._get_structure() is not self._structure:
+            self._apply_topology(False)
+            if self._analyze() > 0:
+                self._remove_bad_data()
+        return True
+
+    def _apply_topology(self, is_flat: bool) -> float:
+        tables = self._tables
+        breakers.assign_modes(tables, True)
+        self._structure = self._get_structure()
+        islands.summarize_components(tables, self._components)
+        islands.repair_start(tables, is_flat)
+        return self._fit()
+
+    def _solve(self, damping: float) -> None:
+        tables, structure = self._tables, self._structure
+        physics.evaluate_rows(tables, structure, True)
+        sparse.assemble_gain(tables, structure)
+        sparse.factorize_gain(tables, structure, damping)
+        sparse.substitute_backward(structure)
+        sparse.project_solution(tables, structure)
+
+    def _fit(self) -> float:
+        """Iterate to the area's own optimum, and return the largest residual in sigmas."""
+        tables, structure = self._tables, self._structure
+        readings.set_weights(tables, structure, True)
+        residual = np.inf
+        for _ in range(MAX_ITERATION_COUNT):
+            self._solve(DAMPING)
+            fraction = physics.take_step(tables, structure)
+            physics.evaluate_rows(tables, structure, False)
+            error, _, residual = bad_data.measure_step(tables)
+            if error == np.inf:
+                islands.repair_start(tables, True)
+                tables.estimate_point[:] = tables.point
+                break
+            tables.point[:] = tables.estimate_point
+            if fraction == 1 and error < max(LINEARIZATION_SIGMAS, 0.02 * residual):
+                break
+        return residual
+
+    def _analyze(self) -> float:
+        """Compute residuals and variances without moving the point; return the largest normalized residual."""
+        tables = self._tables
+        self._solve(0.0)
+        sparse.compute_variances(tables, self._structure)
+        return bad_data.find_suspicious_rows(tables, self._is_suspicious)
+
+    def _reject_individually(self) -> int:
+        tables, count = self._tables, 0
+        for _ in range(MAX_PASS_COUNT):
+            count += bad_data.reject_rows(tables, self._structure, MIN_SCORE_RATIO)
+            self._fit()
+            if self._analyze() == 0:
+                break
+        return count
+
+    def _remove_bad_data(self) -> None:
+        """Reject readings one by one, unless a whole gateway, or all stale readings, explain the residuals better."""
+        tables, rows = self._tables, self._tables.rows
+        was_suspicious = self._is_suspicious.copy()
+        initial = self._save_verdicts()
+        cost = float(self._reject_individually())
+        if cost >= 2:
+            best = self._save_verdicts()
+            is_used = (initial[0]["verdict"] == ACCEPTED) & (rows["reading_weight"] > 0)
+            is_rejected = is_used & (rows["verdict"] != ACCEPTED)
+            for group, group_cost, verdict in self._find_groups(is_used, is_rejected, was_suspicious):
+                if group_cost >= cost:
+                    continue
+                self._restore_verdicts(initial)
+                rows["verdict"][group], rows["rejection_count"][group] = verdict, 2
+                tables.history["gross_error"][group] = 0.0
+                self._fit()
+                group_cost += self._reject_individually() if self._analyze() > 0 else 0
+                if group_cost < cost:
+                    cost, best = group_cost, self._save_verdicts()
+            self._restore_verdicts(best)
+            self._fit()
+            self._analyze()
+        for _ in range(2):
+            if not bad_data.readmit_rows(tables, True):
+                break
+            self._fit()
+            if self._analyze() > 0:
+                self._reject_individually()
+
+    def _find_groups(
+        self, is_used: BoolArray, is_rejected: BoolArray, was_suspicious: BoolArray
+    ) -> list[tuple[BoolArray, float, int]]:
+        """Return sets of readings with a common cause of error, each with its cost and its verdict."""
+        gateway, is_stale = self._tables.history["gateway"], self._tables.rows["is_stale"]
+        groups = []
+        if (is_rejected & is_stale).any():
+            groups.append((is_used & is_stale, STALE_COST, DISCOUNTED))
+        votes = np.bincount(gateway[is_used], (4.0 * is_rejected + was_suspicious)[is_used])
+        groups += [
+            (is_used & (gateway == index), GATEWAY_COST, REJECTED)
+            for index in np.argsort(-votes)[:2]
+            if votes[index] >= 8
+        ]
+        return groups
+
+    def _save_verdicts(self) -> tuple[np.ndarray, ...]:
+        tables = self._tables
+        return (
+            tables.rows.view(np.uint8).copy().view(tables.rows.dtype),
+            tables.history["gross_error"].copy(),
+            tables.point.copy(),
+        )
+
+    def _restore_verdicts(self, saved: tuple[np.ndarray, ...]) -> None:
+        tables = self._tables
+        tables.rows.view(np.uint8)[:] = saved[0].view(np.uint8)
+        tables.history["gross_error"], tables.point[:] = saved[1], saved[2]

@@ -1,0 +1,174 @@
+"""What areas tell each other about their ties, and the decisions that all of them derive identically from it."""
+
+import cmath
+import math
+
+import numpy as np
+
+from gridtwin.arrays import FloatArray, IndexArray, RecordArray
+from gridtwin.estimation.breakers import (
+    Flow,
+    check_energization,
+    check_flows,
+    get_estimated_flow,
+    get_measured_flow,
+    is_unreported,
+    select_hypotheses,
+)
+from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper
+from gridtwin.estimation.layout import (
+    ALL_HYPOTHESES,
+    BOTH_CLOSED,
+    CLOSED,
+    MODE_SERIES,
+    REJECTED,
+    TIE_CONTRADICTED,
+    TIE_P_OBSERVED,
+    TIE_P_REJECTED,
+    Tables,
+)
+from gridtwin.estimation.physics import MAX_MAGNITUDE_PU, MIN_MAGNITUDE_PU, compute_voltage_ratio, wrap_angle
+from gridtwin.estimation.readings import is_observed, is_usable
+
+
+@compile_helper
+def get_evidence_age(tables: Tables, index: int) -> int:
+    """Return the age of the oldest reading of end `index`'s flow or, without one, of any flow at its bus; else -1."""
+    rows, bus_index = tables.rows, tables.ends[index].bus
+    age_us = -1
+    for row_index in (2 * (tables.flow_start + index), 2 * (tables.flow_start + index) + 1):
+        if is_usable(rows[row_index]):
+            age_us = max(age_us, rows[row_index].age_us)
+    if age_us < 0 and bus_index < tables.own_count:
+        bus = tables.buses[bus_index]
+        for position in range(bus.incident_start - 1, bus.incident_stop):
+            is_flow = position >= bus.incident_start
+            element = (
+                tables.flow_start + tables.incident_ends[position] if is_flow else tables.injection_start + bus_index
+            )
+            if is_usable(rows[2 * element]):
+                age_us = max(age_us, rows[2 * element].age_us)
+    return age_us
+
+
+@compile_entry
+def describe_tie_ends(tables: Tables, is_estimated: bool, is_global: bool, tie_table: RecordArray) -> None:
+    """Write the area's rows of `tie_table`, with flows from the latest solve if `is_estimated`, or else as measured."""
+    point = tables.estimate_point
+    for index in range(len(tables.ends)):
+        end = tables.ends[index]
+        if end.tie_slot < 0 or not end.is_own:
+            continue
+        record, branch = tie_table[end.tie_slot], tables.branches[index // 2]
+        flow = get_estimated_flow(tables, index) if is_estimated else get_measured_flow(tables, index)
+        record.p, record.q, record.p_variance, record.q_variance, record.reading = flow
+        record.angle, record.magnitude = point[end.bus, 0], point[end.bus, 1]
+        ratio = compute_voltage_ratio(
+            end.drop_slope, end.drop_offset, point[end.bus, 1], point[len(tables.buses) + index]
+        )
+        record.far_angle = point[end.bus, 0] + cmath.phase(ratio)
+        record.age_us, record.change_age_us = get_evidence_age(tables, index), end.change_age_us
+        record.component, record.report = tables.buses[end.bus].component, end.report
+        record.accepted = branch.retained if is_global else ALL_HYPOTHESES
+        record.flags = TIE_CONTRADICTED if branch.is_contradicted else 0
+        for part in range(2):
+            row = tables.rows[2 * (tables.flow_start + index) + part]
+            is_rejected = row.reading_weight > 0 and row.verdict == REJECTED
+            record.flags |= (TIE_P_OBSERVED * is_observed(row) + TIE_P_REJECTED * is_rejected) << part
+
+
+@compile_helper
+def get_recorded_flow(record: RecordArray, change_age_us: int) -> Flow:
+    """Return a tie end's flow, which is undetermined if it rests on readings from before a breaker operated."""
+    penalty = math.inf if record["age_us"] > change_age_us else 0.0
+    p_variance, q_variance = record["p_variance"] + penalty, record["q_variance"] + penalty
+    return np.float64(record["p"]), np.float64(record["q"]), p_variance, q_variance, np.int64(record["reading"])
+
+
+@compile_allocating
+def decide_ties(
+    ends: RecordArray,
+    branches: RecordArray,
+    tie_table: RecordArray,
+    slot_component: IndexArray,
+    components: RecordArray,
+    slot_accepted: RecordArray,
+) -> tuple[IndexArray, FloatArray, RecordArray]:
+    """Set each slot's accepted hypotheses, and return the tie arguments of `resolve_islands`."""
+    count = len(branches)
+    tie_components, gaps, modelled = np.empty((count, 2), np.int32), np.empty(count), np.empty(count, np.uint8)
+    for tie in range(count):
+        slots = ends[2 * tie].tie_slot, ends[2 * tie + 1].tie_slot
+        first, second = tie_table[slots[0]], tie_table[slots[1]]
+        ends[2 * tie].report, ends[2 * tie + 1].report = first.report, second.report
+        is_reported_closed = first.report == CLOSED and second.report == CLOSED
+        accepted = check_energization(first.reading, second.reading)
+        if ends[2 * tie].is_fixed and ends[2 * tie + 1].is_fixed:
+            accepted = ALL_HYPOTHESES
+        elif not is_reported_closed:
+            change_age_us = min(first.change_age_us, second.change_age_us)
+            sent, received = get_recorded_flow(first, change_age_us), get_recorded_flow(second, change_age_us)
+            tested = check_flows(ends, branches[tie], tie, sent, received)
+            if tested == BOTH_CLOSED or is_unreported(ends, tie):
+                accepted = tested
+        is_free = (first.flags | second.flags) & TIE_CONTRADICTED
+        modelled[tie] = 0 if is_free else select_hypotheses(ends, tie, accepted)
+        gaps[tie] = first.far_angle - second.angle
+        for side in range(2):
+            slot_accepted[slots[side]] = accepted
+            tie_components[tie, side] = slot_component[slots[side]]
+            if is_reported_closed and modelled[tie] != BOTH_CLOSED:
+                components[tie_components[tie, side]].has_conflict = True
+    return tie_components, gaps, modelled
+
+
+@compile_entry
+def apply_islands(
+    tables: Tables, islands: RecordArray, components: RecordArray, tie_table: RecordArray, slot_accepted: RecordArray
+) -> None:
+    """Adopt the whole grid's decisions about the area's components and ties."""
+    ends = tables.ends
+    for index in range(tables.own_count):
+        bus = tables.buses[index]
+        island = islands[bus.component]
+        bus.energization, bus.is_solved = island.energization, island.is_solved
+        bus.uses_angles, bus.has_reference = island.uses_angles, island.has_reference
+        bus.is_reference = island.is_reference and components[bus.component].reference_bus == index
+        tables.point[index, 0] += island.rotation
+    for index in range(len(ends)):
+        end, branch = ends[index], tables.branches[index // 2]
+        if not end.is_own:
+            record = tie_table[end.tie_slot]
+            end.report, end.change_age_us = record.report, record.change_age_us
+            branch.accepted = slot_accepted[end.tie_slot]
+            branch.is_forced_free = record.flags & TIE_CONTRADICTED != 0
+
+
+@compile_entry
+def place_ghosts(tables: Tables, boundary_buses: IndexArray, variables: IndexArray, base: FloatArray) -> None:
+    """Set each ghost's voltage from the flow of its stiffest closed tie or, without one, to the shared base."""
+    buses, ends, point = tables.buses, tables.ends, tables.point
+    for position in range(len(boundary_buses)):
+        ghost, stiffness = boundary_buses[position], 0.0
+        if ghost < tables.own_count:
+            continue
+        point[ghost, 0], point[ghost, 1] = base[variables[position], 0], base[variables[position], 1]
+        for incident in range(buses[ghost].incident_start, buses[ghost].incident_stop):
+            index = tables.incident_ends[incident] ^ 1
+            end = ends[index]
+            if end.mode == MODE_SERIES and abs(end.mutual_term) > stiffness:
+                stiffness = abs(end.mutual_term)
+                ratio = compute_voltage_ratio(
+                    end.drop_slope, end.drop_offset, point[end.bus, 1], point[len(buses) + index]
+                )
+                point[ghost, 0] = point[end.bus, 0] + cmath.phase(ratio)
+                point[ghost, 1] = min(max(point[end.bus, 1] * abs(ratio), MIN_MAGNITUDE_PU), MAX_MAGNITUDE_PU)
+
+
+@compile_entry
+def compute_offsets(
+    point: FloatArray, boundary_buses: IndexArray, variables: IndexArray, base: FloatArray, offsets: FloatArray
+) -> None:
+    for position in range(len(boundary_buses)):
+        offsets[position, 0] = wrap_angle(point[boundary_buses[position], 0] - base[variables[position], 0])
+        offsets[position, 1] = point[boundary_buses[position], 1] - base[variables[position], 1]
