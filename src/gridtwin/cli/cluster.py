@@ -13,14 +13,17 @@ def start_cluster(
     host: HostOption = None,
     detach: Annotated[bool, typer.Option("--detach", help="Run in the background until `cluster down`.")] = False,
 ) -> None:
-    """Start this machine's nodes and restart those that exit, until Ctrl-C."""
+    """Start this machine's nodes and restart those that exit, until Ctrl-C.
+
+    It fails if a node cannot start. To run the other nodes regardless, use `gridtwin node`.
+    """
     from gridtwin.cluster.foreground import run_supervisor, start_detached_supervisor
     from gridtwin.runtime.config_file import load_config
 
     if detach:
         start_detached_supervisor(config_path.absolute(), load_config(config_path), host, print_progress)
     else:
-        run_supervisor(config_path, host, print_progress)
+        run_supervisor(config_path, host, print_progress, fail_fast=True)
 
 
 def stop_cluster(config_path: ConfigArgument, host: HostOption = None) -> None:

@@ -17,7 +17,7 @@ def run_node(
     if name is None:
         from gridtwin.cluster.foreground import run_supervisor
 
-        run_supervisor(config_path, host, print_progress)
+        run_supervisor(config_path, host, print_progress, fail_fast=False)
         return
     if host is not None:
         raise InvalidInputError(f"--host={host} cannot be combined with name={name!r}")

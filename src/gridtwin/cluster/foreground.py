@@ -1,6 +1,7 @@
 """Runs a supervisor as a command: in the terminal until a signal arrives, or detached from it."""
 
 import contextlib
+import math
 import signal
 import subprocess
 import time
@@ -43,15 +44,13 @@ def stop_on_signal() -> Iterator[None]:
             signal.signal(number, handler)
 
 
-def run_supervisor(config_path: Path, host: str | None, report_progress: ProgressCallback) -> None:
-    """Run the nodes of `host` until a signal arrives."""
+def run_supervisor(config_path: Path, host: str | None, report_progress: ProgressCallback, *, fail_fast: bool) -> None:
+    """Run the nodes of `host` until a signal arrives.
+
+    With `fail_fast`, a node that keeps failing before it is first ready stops all of them.
+    """
     with stop_on_signal(), Supervisor(config_path, host, report_progress) as supervisor:
-        if len(supervisor.nodes) == len(supervisor.config.nodes):
-            supervisor.wait_until_ready()
-        else:
-            # Other machines may start much later, and one failing node must not stop its neighbours.
-            while not _has_become_ready(supervisor, report_progress):
-                pass
+        supervisor.wait_until_ready(math.inf, fail_fast=fail_fast)
         report_progress(f"{READY_MESSAGE}. {_describe_api(supervisor)}")
         while True:
             time.sleep(3600)
@@ -99,15 +98,6 @@ def stop_supervisor(config: ClusterConfig, host: str | None) -> bool:
         if time.monotonic() > deadline_s:
             raise UnavailableError(f"process {process.pid} did not stop within timeout_s={SHUTDOWN_TIMEOUT_S:g}")
         time.sleep(0.1)
-    return True
-
-
-def _has_become_ready(supervisor: Supervisor, report_progress: ProgressCallback) -> bool:
-    try:
-        supervisor.wait_until_ready()
-    except GridtwinError as error:
-        report_progress(str(error))
-        return False
     return True
 
 

@@ -145,7 +145,9 @@ class ProcessSet:
             if has_crashed:
                 child.crash_count += 1
                 child.consecutive_crash_count += 1
-                self._report_crash(name, exit_status)
+                # Reporting only at powers of two bounds the output of a crash loop.
+                if child.consecutive_crash_count.bit_count() == 1:
+                    self._report_crash(name, exit_status)
         if child.process is None and child.should_run and now_s >= child.start_time_s:
             with child.log_path.open("ab") as log_file:
                 # A process group, not a session: Linux's autogroups would cancel niceness between sessions.

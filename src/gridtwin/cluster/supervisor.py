@@ -92,15 +92,17 @@ class Supervisor:
         if self._lock_file is not None:
             self._lock_file.close()
 
-    def wait_until_ready(self, timeout_s: float = READY_TIMEOUT_S, names: Sequence[str] | None = None) -> None:
-        """Wait for `names`, or for every node that has not been stopped. Fails early if one keeps crashing."""
+    def wait_until_ready(
+        self, timeout_s: float = READY_TIMEOUT_S, names: Sequence[str] | None = None, *, fail_fast: bool = True
+    ) -> None:
+        """Wait for `names`, or for every node that has not been stopped. `fail_fast` raises if one keeps crashing."""
         enabled_names = set(self.processes.get_enabled_names() if names is None else names)
         pending = [node for node in self.nodes if node.name in enabled_names]
         initial_crash_counts = self.processes.get_crash_counts()
         start_time_s = report_time_s = time.monotonic()
         while pending := [node for node in pending if not self.is_node_ready(node)]:
             crash_counts = self.processes.get_crash_counts()
-            for node in pending:
+            for node in pending if fail_fast else ():
                 if crash_counts[node.name] - initial_crash_counts[node.name] >= MAX_STARTUP_CRASH_COUNT:
                     raise GridtwinError(f"node {node.name} keeps failing: {self.describe_failure(node.name)}")
             pending_names = ", ".join(node.name for node in pending)
@@ -109,7 +111,7 @@ class Supervisor:
                     f"not ready after timeout_s={timeout_s:g}: {pending_names}; "
                     f"{pending[0].name} last logged: {self.describe_failure(pending[0].name)}"
                 )
-            if time.monotonic() - report_time_s >= PROGRESS_INTERVAL_S:
+            if time.monotonic() - report_time_s >= max(PROGRESS_INTERVAL_S, (report_time_s - start_time_s) / 2):
                 report_time_s = time.monotonic()
                 self._report_progress(f"  {report_time_s - start_time_s:3.0f} s, waiting for: {pending_names}")
             time.sleep(0.1)
