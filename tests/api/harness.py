@@ -41,8 +41,8 @@ from gridtwin.versions.manifest import (
     encode_record,
 )
 from gridtwin.versions.messages import VersionCommitted
+from tests.polling import TIMEOUT_S
 
-TIMEOUT_S = 120
 AREA_COUNT = 4
 KEYFRAME_INTERVAL = 5
 MARKUP_NAME = "<img src=x onerror=alert(1)>[bold]"
