@@ -74,7 +74,7 @@ class SimulatedGateway:
         self._row = row
         self._recorder = recorder
         self._max_buffered_bytes = max_buffered_bytes
-        self._is_online = True
+        self.is_online = True
         self._is_replaying = False
         self.backlog = GeneratedBacklog(simulation, gateway_index, row, recorder)
         self.client = NoncompliantClient.from_profile(
@@ -90,19 +90,24 @@ class SimulatedGateway:
         )
 
     def go_offline(self) -> None:
-        if self._is_online:
-            self._is_online = False
+        if self.is_online:
+            self.is_online = False
             self.client.disconnect()
+
+    def go_online(self, time_us: int) -> None:
+        """Resume flushing; the client buffers until `connect` is called."""
+        self.is_online = True
+        self.report_gap(time_us)
+
+    def connect(self) -> None:
+        if self.is_online:
+            self.client.start()
 
     def report_gap(self, time_us: int) -> None:
         self.client.report_gap(self._epoch_us + time_us)
 
-    def send_flush(self, flush_index: int, body: bytes, base_us: int, start_us: int, end_us: int) -> None:
-        """Send the flush of the interval (start_us, end_us]."""
-        if not self._is_online:
-            self._is_online = True
-            self.report_gap(start_us)
-            self.client.start()
+    def send_flush(self, flush_index: int, body: bytes, base_us: int, end_us: int) -> None:
+        """Send the flush of the interval that ends at `end_us`."""
         try:
             self.client.submit_encoded(body, self._epoch_us + base_us, self._epoch_us + end_us, flush_index)
         except UnavailableError:

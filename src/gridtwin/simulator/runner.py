@@ -5,6 +5,7 @@ import gc
 import math
 import signal
 import time
+from collections import deque
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -28,6 +29,11 @@ from gridtwin.simulator.simulation import Simulation
 
 MAX_LAG_US = 3_000_000
 """A flush that is later than this is skipped, as after a suspension of the machine."""
+MAX_BUSY_US = 5000
+"""A late process sends for this long before it lets the event loop read responses."""
+MAX_CONNECTING_LAG_US = 10_000
+SLOW_CONNECTION_INTERVAL_US = 15_000
+"""Between replay connections, and between live connections while the lag exceeds MAX_CONNECTING_LAG_US."""
 DRAIN_TIMEOUT_S = 10.0
 PROCESS_BUFFER_BYTES = 768 << 20
 """The limit for unacknowledged flushes, divided among the process's gateways by their peak rates."""
@@ -79,6 +85,9 @@ class GatewayProcess:
                 raise InvalidInputError(f"the cluster has no {gateway_id=}; it was initialized for another grid")
             profile, size = profiles[gateway_id], int(buffer_sizes[row])
             self._gateways.append(SimulatedGateway(simulation, gateway_index, row, profile, self.recorder, size))
+        self._unconnected = deque(self._gateways)
+        self._awaiting_replay: deque[SimulatedGateway] = deque()
+        self._last_connection_us = self._last_yield_us = 0
         self.cpu_cores = 0.0
         """The CPU used by this process during the measured period."""
 
@@ -91,10 +100,11 @@ class GatewayProcess:
         start_cpu_s, start_s = time.process_time(), time.monotonic()
         executor = ThreadPoolExecutor(1, "generator")
         try:
-            for gateway in self._gateways:
-                gateway.client.start()
             next_index = 0
             generation = loop.run_in_executor(executor, self._generate_flush, 0)
+            while self._unconnected and get_system_time_us() < self._simulation.start_time_us:
+                self._unconnected.popleft().connect()
+                await asyncio.sleep(0.001)
             while next_index < end_index:
                 flush_index, flush = next_index, await generation
                 oldest_index = (get_system_time_us() - self._simulation.start_time_us - MAX_LAG_US) // interval_us
@@ -105,8 +115,7 @@ class GatewayProcess:
                     start_cpu_s, start_s = time.process_time(), time.monotonic()
                 if flush_index >= replay_index:
                     replay_index = math.inf
-                    for gateway in self._gateways:
-                        gateway.start_replay()
+                    self._awaiting_replay.extend(self._gateways)
                 await self._send_flush(flush_index, flush)
                 if next_index > flush_index + 1:
                     self._skip_flushes(flush_index + 1, next_index)
@@ -131,23 +140,47 @@ class GatewayProcess:
         sent_at_us = [0] * len(self._gateways)
         for phase_us, rows in self._slots:
             end_us = flush_index * interval_us + phase_us
-            # The event loop's timers have a resolution of 1 ms. Even without a delay, this lets it read responses.
-            delay_ms = math.ceil((self._simulation.start_time_us + end_us - get_system_time_us()) / 1000)
-            await asyncio.sleep(max(0, delay_ms) / 1000)
+            await self._wait_until(self._simulation.start_time_us + end_us)
             for row in rows:
                 first, last, lost_status_count, is_online, _ = flush.rows[row]
                 gateway = self._gateways[row]
                 if not is_online:
                     gateway.go_offline()
                     continue
+                if not gateway.is_online:
+                    gateway.go_online(end_us - interval_us)
+                    self._unconnected.append(gateway)
                 if lost_status_count:
                     gateway.report_gap(end_us)
                 # A copy, so that one unacknowledged batch does not retain those of all gateways.
                 body = flush.bodies[first * READING_SIZE : last * READING_SIZE].tobytes()
                 sent_at_us[row] = get_system_time_us()
-                gateway.send_flush(flush_index, body, flush.base_us[row], end_us - interval_us, end_us)
+                gateway.send_flush(flush_index, body, flush.base_us[row], end_us)
         if self.recorder is not None:
             self.recorder.add_transmissions(flush_index, sent_at_us)
+
+    async def _wait_until(self, time_us: int) -> None:
+        now_us = get_system_time_us()
+        self._open_connection(now_us, now_us - time_us)
+        if now_us < time_us or now_us - self._last_yield_us > MAX_BUSY_US:
+            # The event loop's timers have a resolution of 1 ms.
+            await asyncio.sleep(max(0, math.ceil((time_us - now_us) / 1000)) / 1000)
+            self._last_yield_us = get_system_time_us()
+
+    def _open_connection(self, now_us: int, lag_us: int) -> None:
+        """Open at most one connection.
+
+        Real gateways have a processor each. Hundreds of simultaneous TLS handshakes on this one would stop the
+        schedule and time out, so they start as fast as the schedule allows. That delay counts as reconnection time.
+        """
+        elapsed_us = now_us - self._last_connection_us
+        if self._unconnected:
+            if lag_us < MAX_CONNECTING_LAG_US or elapsed_us > SLOW_CONNECTION_INTERVAL_US:
+                self._last_connection_us = now_us
+                self._unconnected.popleft().connect()
+        elif self._awaiting_replay and elapsed_us > SLOW_CONNECTION_INTERVAL_US:
+            self._last_connection_us = now_us
+            self._awaiting_replay.popleft().start_replay()
 
     def _skip_flushes(self, start_index: int, end_index: int) -> None:
         interval_us = self._simulation.scenario.flush_interval_us
