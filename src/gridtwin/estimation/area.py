@@ -250,6 +250,14 @@ class Area:
         # An island whose last angle reading is rejected needs another reference.
         return Change.TOPOLOGY if angle_count and not angles["weight"].any() else Change.MODEL
 
+    def load_fault_kernels(self) -> None:
+        """Call, after a clean attempt, the kernels that only faulty readings need."""
+        tables, structure = self.tables, self._structure
+        breakers.find_suspects(tables, self._row_marks, True)
+        breakers.settle_tests(tables, True)
+        bad_data.reject_rows(tables, structure, MIN_SCORE_RATIO)
+        bad_data.drop_diverging_rows(tables, LIVE_TOLERANCE_SIGMAS)
+
     def describe_solution(self, tie_table: RecordArray) -> None:
         if self._has_failed:
             self.tables.rows["weight"], self.tables.rows["excess"] = 0.0, np.inf

@@ -10,7 +10,7 @@ from gridtwin.estimation.layout import ACCEPTED, DISCOUNTED, DIVERGED, REJECTED,
 from gridtwin.estimation.readings import is_current_large, is_determined, is_observed
 from gridtwin.estimation.sparse import multiply_covariance
 
-REJECTION_SIGMAS = 5.0
+REJECTION_SIGMAS = 5.5
 READMISSION_SIGMAS = 4.0
 MIN_ERROR_SIGMAS = 6.0
 """A smaller error, in the sensor's own sigma, can be a change that the sensor has not had to report yet."""

@@ -68,14 +68,17 @@ class Estimator:
 
     def prepare(self, areas: Iterable[int]) -> None:
         """Build the tables and elimination orders of `areas`, so that they can move here without delay."""
+        from gridtwin.estimation.warmup import warm_up_kernels  # It runs an Estimator itself.
+
+        warm_up_kernels()
         for area in areas:
-            self._get_area(int(area))
+            self.get_area(int(area))
 
     def adopt(self, area: int, state: State) -> None:
         """Seed the warm start and the verdicts of `area` from its last published state."""
-        self._get_area(area).adopt_state(state)
+        self.get_area(area).adopt_state(state)
 
-    def _get_area(self, index: int) -> Area:
+    def get_area(self, index: int) -> Area:
         if index not in self._areas:
             if not 0 <= index < self._boundary.area_count:
                 raise InvalidInputError(f"area={index} does not exist; expected 0 to {self._boundary.area_count - 1}")
@@ -98,7 +101,7 @@ class Estimator:
         self._update_assignment(area_worker)
         if worker_index not in self._assignment.worker_areas:
             return {}
-        areas = [self._get_area(index) for index in self._assignment.worker_areas[worker_index].tolist()]
+        areas = [self.get_area(index) for index in self._assignment.worker_areas[worker_index].tolist()]
         blocks = {area.index: area.block for area in areas}
         # These ages are one attempt old, so they count slightly too many readings as preceding the event.
         nearby_age_us = np.full(len(area_worker), NO_AGE_US)

@@ -13,8 +13,8 @@ from gridtwin.estimation.layout import (
     DISCOUNTED,
     LIVE,
     MODE_FREE,
-    MODE_SERIES,
     MODE_SHORT,
+    MODE_ZERO,
     OPEN,
     REJECTED,
     UNDETERMINED,
@@ -192,8 +192,9 @@ def classify_buses(tables: Tables) -> bool:
 @compile_inline
 def is_current_large(tables: Tables, end: RecordArray) -> bool:
     row = tables.rows[2 * end["current_element"]]
-    has_flow = end["mode"] in (MODE_SERIES, MODE_SHORT, MODE_FREE)
-    return bool(has_flow and is_usable(row) and row.measured * math.sqrt(row.reading_weight) > MIN_CURRENT_SIGMAS)
+    sigma = tables.history[2 * end["current_element"]].sensor_sigma
+    has_flow = end["mode"] != MODE_ZERO
+    return bool(has_flow and is_usable(row) and row.measured > MIN_CURRENT_SIGMAS * sigma)
 
 
 @compile_entry

@@ -80,8 +80,8 @@ def factorize_gain(tables: Tables, structure: Structure, damping: float) -> floa
     variable_count = len(column_start) - 1
     link_count = structure.element_count - tables.link_start
     position = np.empty(variable_count, np.uint32)
-    # For each variable, the largest gain entry cancelled in its pivot, relative to the pivot.
-    growth = np.empty(variable_count)
+    # For each variable, the largest gain entry cancelled in its pivot, and the inverse of that pivot.
+    scales = np.empty((variable_count, 2))
     boundary_scale = 0.0
     prescribed.fill(0.0)
     for column in range(variable_count):
@@ -92,7 +92,7 @@ def factorize_gain(tables: Tables, structure: Structure, damping: float) -> floa
         for update in range(np.uint32(update_start[column]), np.uint32(update_start[column + 1])):
             first, source = np.uint32(updates[update, 0]), np.uint32(updates[update, 1])
             b0, b1, b2, b3 = factor[first, 0], factor[first, 1], factor[first, 2], factor[first, 3]
-            scale = max(scale, growth[source] * max(b0 * b0, b2 * b2))
+            scale = max(scale, scales[source, 0] * min(scales[source, 1] * max(b0 * b0, b2 * b2), 1.0))
             for side in range(SIDE_COUNT):
                 y0, y1 = forward[source, 0, side], forward[source, 1, side]
                 forward[column, 0, side] -= b0 * y0 + b1 * y1
@@ -121,7 +121,7 @@ def factorize_gain(tables: Tables, structure: Structure, damping: float) -> floa
             minor_pivot -= multiplier * coupling
         if minor_pivot > threshold:
             minor_inverse = 1 / math.sqrt(minor_pivot)
-        growth[column] = scale * major_inverse * major_inverse
+        scales[column, 0], scales[column, 1] = scale, major_inverse * major_inverse
         if major_inverse == 0.0 or minor_inverse == 0.0:
             unknown = 2 * structure.variable_slot[column]
             for side in range(1, SIDE_COUNT):
