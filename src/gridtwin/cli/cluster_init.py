@@ -2,17 +2,12 @@
 
 from enum import StrEnum
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import Annotated, Any
 
 import typer
 
 from gridtwin.cli.options import ConfigArgument
 from gridtwin.errors import InvalidInputError
-
-if TYPE_CHECKING:
-    from gridtwin.model.system import System
-
-BUSES_PER_AREA = 128
 
 CountOption = Annotated[int | None, typer.Option(show_default="fits the grid", rich_help_panel="Node counts")]
 
@@ -26,7 +21,7 @@ def create_cluster(
     directory: Annotated[Path, typer.Argument(help="An empty or absent directory.")],
     model: Annotated[Path | None, typer.Option(help="A MATPOWER, pandapower or power-grid-model file.")] = None,
     sensors: Annotated[Path | None, typer.Option(help="The sensor CSV, unless the model contains sensors.")] = None,
-    areas: Annotated[int | None, typer.Option(min=1, show_default=f"one per {BUSES_PER_AREA} buses")] = None,
+    areas: Annotated[int | None, typer.Option(min=1, show_default="fits the grid")] = None,
     scenario: Annotated[Path | None, typer.Option(help="Take the grid and the node counts from a scenario.")] = None,
     seed: Annotated[int, typer.Option(min=0, help="The scenario's seed.")] = 1,
     hosts: Annotated[str, typer.Option(help="Comma-separated HOST or HOST@FAILURE_DOMAIN. Default: loopback.")] = "",
@@ -68,8 +63,10 @@ def create_cluster(
         system = load_scenario_system(loaded_scenario, seed)
         layout, settings = get_layout(loaded_scenario), get_cluster_settings(loaded_scenario)
     else:
+        from gridtwin.model.importers.system import import_system
+
         assert model is not None
-        system = _load_system(model, sensors, areas)
+        system = import_system(model, sensors, areas)
         bus_count = len(system.grid.buses)
         if len(host_list) > 1:
             layout = choose_multi_host_layout(bus_count, len(host_list))
@@ -108,16 +105,3 @@ def create_certificates(config_path: ConfigArgument) -> None:
     secrets_directory = Security.from_config(config).paths.directory
     create_secrets(secrets_directory, (node.host for node in config.nodes))
     typer.echo(f"Every host has a certificate in {secrets_directory / 'hosts'}")
-
-
-def _load_system(model_path: Path, sensors_path: Path | None, area_count: int | None) -> "System":
-    from gridtwin.model.assembly import build_system
-    from gridtwin.model.importers import load_model
-    from gridtwin.model.importers.telemetry_csv import read_sensors
-
-    grid, sensors, _ = load_model(model_path)
-    if sensors_path is not None:
-        sensors = read_sensors(sensors_path, grid)
-    if sensors is None:
-        raise InvalidInputError(f"model={str(model_path)!r} contains no sensors; pass --sensors")
-    return build_system(grid, sensors, area_count or max(1, len(grid.buses) // BUSES_PER_AREA))
