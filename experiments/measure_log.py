@@ -27,6 +27,7 @@ from gridtwin.log.entries import StreamKind
 from gridtwin.log.service import LogService
 from gridtwin.metadata.memory import MemoryStore
 from gridtwin.protocol.rpc import RpcPool, RpcServer
+from gridtwin.runtime.clock import ClusterClock
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 
 SECURITY = SimpleNamespace(
@@ -80,6 +81,7 @@ async def serve_node(config, node, options, start_s, results):
         node=node,
         data_directory=options.directory / node.name,
         metadata=MemoryStore(),
+        clock=ClusterClock(),
         server=RpcServer(node.rpc_address, SECURITY),
         peers=RpcPool(SECURITY),
         add_status=lambda *_: None,

@@ -15,6 +15,7 @@ from gridtwin.log.entries import StreamKind
 from gridtwin.log.service import LogService
 from gridtwin.metadata.memory import MemoryStore
 from gridtwin.protocol.rpc import RpcPool, RpcServer
+from gridtwin.runtime.clock import ClusterClock
 from gridtwin.runtime.config import Address, ClusterConfig, LogConfig, NodeConfig
 
 TIMEOUT_S = 90.0
@@ -30,8 +31,8 @@ async def wait_until(is_satisfied, timeout_s=TIMEOUT_S):
         await asyncio.sleep(0.005)
 
 
-async def retry_call(function, *arguments):
-    deadline_s = time.monotonic() + TIMEOUT_S
+async def retry_call(function, *arguments, timeout_s=TIMEOUT_S):
+    deadline_s = time.monotonic() + timeout_s
     while True:
         try:
             return await function(*arguments)
@@ -39,6 +40,12 @@ async def retry_call(function, *arguments):
             if time.monotonic() > deadline_s:
                 raise
             await asyncio.sleep(0.01)
+
+
+def flip_byte(path, offset):
+    data = bytearray(path.read_bytes())
+    data[offset] ^= 0xFF
+    path.write_bytes(data)
 
 
 class LogCluster:
@@ -154,6 +161,7 @@ class LogCluster:
             node=node,
             data_directory=self.directory / node.name,
             metadata=self.metadata,
+            clock=ClusterClock(),
             server=self._servers.get(node.name),
             peers=self._pools[node.name],
             set_ready=lambda: None,

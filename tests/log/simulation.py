@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from gridtwin.errors import UnavailableError
 from gridtwin.log.core import ReplicationCore
-from gridtwin.log.entries import READING_KINDS, StreamKind, get_stream_kind
+from gridtwin.log.entries import StreamKind, get_stream_kind
 from gridtwin.log.identity import Identity, propose_token
 from gridtwin.log.membership import Membership, NodeRecord
 from gridtwin.log.messages import LogEntries
@@ -169,7 +169,7 @@ class Simulation:
             (core := self.get_core(name))
             and core.membership == self.membership
             and core.is_storing(self.now_s)
-            and self.now_s - core.reading_completeness.complete_s < 4
+            and self.now_s - core.history_completeness.complete_s < 4
             and all(self.is_visible(name, key) for key in required)
             for name in self.membership.names
         )
@@ -324,7 +324,7 @@ class Simulation:
                 self.schedule(0.05, self._apply_notice, node, process, action.membership)
         node.has_lost_entries &= not core.is_in_standing
         self._check_completeness(node, core.live_completeness, [StreamKind.LIVE])
-        self._check_completeness(node, core.reading_completeness, READING_KINDS)
+        self._check_completeness(node, core.history_completeness, list(StreamKind))
 
     def _apply_notice(self, node, process, membership):
         if not self._defer(node, process, node.paused_until_s, self._apply_notice, node, process, membership):

@@ -15,7 +15,7 @@ from gridtwin.log.entries import StreamKind
 from gridtwin.log.identity import IdentityFile
 from gridtwin.log.membership import fetch_node_record
 from gridtwin.log.segment import BLOCK_BYTES, CorruptSegmentError
-from tests.log.harness import LogCluster, retry_call, wait_until
+from tests.log.harness import LogCluster, flip_byte, retry_call, wait_until
 
 NAMES = ("a0", "b0", "c0")
 PAYLOADS = {b"entry %02d " % index * 100 for index in range(12)}
@@ -37,14 +37,6 @@ async def wait_until_registered(cluster, name, previous=None):
 async def append_payloads(cluster, name="a0"):
     for payload in sorted(PAYLOADS):
         await cluster.append(name, payload)
-
-
-def flip_byte(path, offset):
-    with path.open("r+b") as file:
-        file.seek(offset)
-        (value,) = file.read(1)
-        file.seek(offset)
-        file.write(bytes([value ^ 0xFF]))
 
 
 def find_segment_file(cluster, name, pattern):

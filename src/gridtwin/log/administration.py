@@ -1,25 +1,32 @@
 """What an administrator can ask of the log: its placement and state, and the draining of a node."""
 
 import asyncio
+import time
+from collections.abc import Iterable
 
 import msgspec
 
 from gridtwin.errors import InvalidInputError, NotFoundError, UnavailableError
 from gridtwin.log.membership import (
+    REPLICA_COUNT,
     Membership,
     NodeRecord,
     fetch_changed_memberships,
+    fetch_membership,
+    fetch_node_record,
     fetch_node_records,
     get_initial_membership,
     update_node_record,
 )
 from gridtwin.log.reconfiguration import rank_spares
-from gridtwin.log.status import GetLogStatus, LogNodeStatus
+from gridtwin.log.status import CompactLog, GetLogStatus, LogNodeStatus
 from gridtwin.metadata.store import MetadataStore
 from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 
 STATUS_TIMEOUT_S = 2.0
+COMPACTION_REQUEST_TIMEOUT_S = 30.0
+POLL_INTERVAL_S = 0.25
 
 
 async def fetch_memberships(metadata: MetadataStore, config: ClusterConfig) -> list[Membership]:
@@ -49,6 +56,31 @@ async def collect_log_statuses(
         nodes = {name: msgspec.structs.replace(node, shard=shards.get(name)) for name, node in nodes.items()}
     statuses = await asyncio.gather(*(fetch_log_status(node, peers) for node in nodes.values()))
     return dict(zip(nodes, statuses, strict=True))
+
+
+async def compact_log(nodes: Iterable[NodeConfig], peers: RpcPool, timeout_s: float) -> int:
+    """Have `nodes` compact all readings that they store now. Returns the segments that remain at the timeout."""
+    deadline_s = time.monotonic() + timeout_s
+    clients = [peers.get(node.rpc_address) for node in nodes]
+    request = CompactLog(is_first_request=True)
+    while True:
+        counts = await asyncio.gather(*(client.call(request, int, COMPACTION_REQUEST_TIMEOUT_S) for client in clients))
+        if not any(counts) or time.monotonic() >= deadline_s:
+            return sum(counts)
+        request = CompactLog(is_first_request=False)
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def wait_until_replaced(metadata: MetadataStore, config: ClusterConfig, peers: RpcPool, name: str) -> None:
+    """Return when node `name` is in no shard, and its former shard has three members that hold all of its history."""
+    record = await fetch_node_record(metadata, name)
+    while record is not None and record.shard is not None:
+        membership, _ = await fetch_membership(metadata, config, record.shard)
+        if name not in membership.names and len(membership.members) == REPLICA_COUNT:
+            statuses = await asyncio.gather(*(fetch_log_status(member, peers) for member in membership.members))
+            if all(status.state == "serving" and status.epoch == membership.epoch for status in statuses):
+                return
+        await asyncio.sleep(POLL_INTERVAL_S)
 
 
 async def request_drain(metadata: MetadataStore, config: ClusterConfig, name: str) -> None:

@@ -75,8 +75,11 @@ class S3ObjectStore:
     """Credentials come only from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN."""
 
     def __init__(self, url: str, endpoint_url: str | None) -> None:
-        import boto3
-        from botocore.config import Config
+        try:
+            import boto3
+            from botocore.config import Config
+        except ImportError as error:
+            raise InvalidInputError(f"log.archive={url!r} needs boto3; install gridtwin[s3]") from error
 
         parts = urlsplit(url)
         if not parts.netloc:

@@ -149,6 +149,10 @@ class Catalog:
         condition = "local_bytes > 0 AND is_compactable = ? AND sealed_us < ? ORDER BY sealed_us LIMIT ?"
         return self._select(condition, is_compactable, sealed_before_us, limit)
 
+    def count_compactable_segments(self, sealed_before_us: int) -> int:
+        statement = "SELECT count(*) FROM segments WHERE local_bytes > 0 AND is_compactable = 1 AND sealed_us < ?"
+        return int(self._query(statement, sealed_before_us)[0][0])
+
     def check_integrity(self) -> None:
         """Check every page and index. It uses its own connection, so other calls do not wait for it."""
         connection = sqlite3.connect(self._path)

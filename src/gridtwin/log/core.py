@@ -21,7 +21,7 @@ from gridtwin.errors import UnavailableError
 from gridtwin.log.catch_up import CatchUpPlanner
 from gridtwin.log.completeness import CompletenessTracker
 from gridtwin.log.disk import REFUSAL_STATE, DiskState
-from gridtwin.log.entries import READING_KINDS, Entry, StreamKind, create_stream_id, get_stream_kind
+from gridtwin.log.entries import Entry, StreamKind, create_stream_id, get_stream_kind
 from gridtwin.log.membership import Membership
 from gridtwin.log.messages import LogEntries, LogEpochNotice, LogFetch, LogStatus, PeerMessage, Probe
 from gridtwin.log.state import (
@@ -61,7 +61,7 @@ class ReplicationCore:
         """The streams with an entry, here or on a peer, that is not visible here."""
         self.peers: dict[str, PeerState] = {}
         self.live_completeness = CompletenessTracker([StreamKind.LIVE])
-        self.reading_completeness = CompletenessTracker(READING_KINDS)
+        self.history_completeness = CompletenessTracker(list(StreamKind))
         self.is_in_standing = False
         """The caller sets this too, if the metadata store confirms that the disk is intact."""
         self.is_epoch_confirmed = False
@@ -135,6 +135,7 @@ class ReplicationCore:
         peer_state = max(peer_states) if kind == StreamKind.REPLAY else min(peer_states)
         if peer_state >= refusal_state:
             raise UnavailableError(f"a peer of {self.name} has disk_state={peer_state.name}", DISK_RETRY_DELAY_S)
+        self._rotate_stream(kind, now_s)
         own = self._own_streams.get(kind)
         if not self._has_queue_space(kind) or (own is not None and own.state.committed_count < own.window_start_index):
             raise UnavailableError(f"log node {self.name} has over {self.limits.window_bytes} bytes awaiting fsync")
@@ -246,7 +247,6 @@ class ReplicationCore:
             is_silent = peer.get_silence_s(now_s) > limits.contact_timeout_s
             interval_s = limits.silent_heartbeat_interval_s if is_silent else limits.heartbeat_interval_s
             peer.is_status_due |= now_s - peer.sent_s >= 0.8 * interval_s
-        self._rotate_streams(now_s)
         for stream in self.unsettled_streams.values():
             if stream.reordered and now_s - stream.progress_s > 5 * limits.fetch_timeout_s:
                 stream.reordered, stream.reordered_bytes = {}, 0
@@ -318,7 +318,7 @@ class ReplicationCore:
             stream.visible_count = visible_count
             self._actions.append(PublishEntries(stream_id, visible_count))
             self.live_completeness.handle_visible(stream)
-            self.reading_completeness.handle_visible(stream)
+            self.history_completeness.handle_visible(stream)
         if self._redundancy_counts.get(stream_id, math.inf) <= two_disk_count:
             del self._redundancy_counts[stream_id]
         if stream.reordered or visible_count < max(highest_count, stream.received_count, stream.committed_count):
@@ -331,30 +331,29 @@ class ReplicationCore:
         for stream in self.streams.values():
             stream.peer_counts.pop(peer.name, None)
         self.live_completeness.remove_witness(peer.name)
-        self.reading_completeness.remove_witness(peer.name)
+        self.history_completeness.remove_witness(peer.name)
 
     def _start_redundancy_check(self) -> None:
         for stream in self.streams.values():
             self._redundancy_counts[stream.stream_id] = max(stream.durable_count, stream.committed_count)
             self._update_stream(stream)
 
-    def _rotate_streams(self, now_s: float) -> None:
-        """Close each own stream that a storing peer cannot follow, so that the peer can acknowledge the next one."""
-        limits = self.limits
-        for kind, own in list(self._own_streams.items()):
-            interval_s, age_s = self._rotation_intervals_s[kind], now_s - own.opened_s
-            if age_s >= interval_s and any(
-                own.state.peer_counts.get(status.sender, 0) < own.window_start_index
-                for status in self.get_storing_statuses(now_s)
-            ):
-                del self._own_streams[kind]
-                # Back off, or a peer that is always too slow would cause a new stream every second.
-                is_recurring = age_s < 4 * interval_s
-                self._rotation_intervals_s[kind] = (
-                    min(2 * interval_s, limits.max_rotation_interval_s)
-                    if is_recurring
-                    else limits.min_rotation_interval_s
-                )
+    def _rotate_stream(self, kind: StreamKind, now_s: float) -> None:
+        """Close the own stream if a storing peer cannot follow it, so that the peer can acknowledge the next one."""
+        own, limits = self._own_streams.get(kind), self.limits
+        if own is None or all(own.state.peer_counts.get(name, 0) >= own.window_start_index for name in self.peers):
+            return
+        counts = [own.state.peer_counts.get(status.sender, 0) for status in self.get_storing_statuses(now_s)]
+        if not counts or min(counts) >= own.window_start_index:
+            return
+        # Back off, or a peer that is always too slow would cause a new stream every second.
+        interval_s, age_s = self._rotation_intervals_s[kind], now_s - own.opened_s
+        is_faster_peer_lost = max(counts) < own.state.committed_count
+        if age_s >= interval_s or is_faster_peer_lost:
+            del self._own_streams[kind]
+            longer_interval_s = min(2 * interval_s, limits.max_rotation_interval_s)
+            is_recurring = age_s < 4 * interval_s
+            self._rotation_intervals_s[kind] = longer_interval_s if is_recurring else limits.min_rotation_interval_s
 
     def _send_status(self, peer: PeerState, now_s: float) -> None:
         changes = []
@@ -423,7 +422,7 @@ class ReplicationCore:
             self._update_standing(now_s)
         if self.is_in_standing and status.is_in_standing and status.epoch == self.membership.epoch:
             self.live_completeness.add_witness(peer.name, echo.sent_s, self.unsettled_streams.values())
-            self.reading_completeness.add_witness(peer.name, echo.sent_s, self.unsettled_streams.values())
+            self.history_completeness.add_witness(peer.name, echo.sent_s, self.unsettled_streams.values())
 
     def _update_standing(self, now_s: float) -> None:
         statuses = self.get_current_statuses(now_s)

@@ -20,9 +20,13 @@ from gridtwin.runtime.config import LogConfig
 
 DISK_CHECK_INTERVAL_S = 0.2
 WORK_INTERVAL_S = 1.0
+REPAIR_RETRY_DELAY_S = 3.0
 SCRUB_BYTES_PER_S = 16e6
-CANDIDATE_COUNT = 24
+CANDIDATE_COUNT = 12
 """How many of the oldest segments are considered at a time for compaction or archiving."""
+SHORT_OF_SPACE_FRACTION = 0.5
+SHORT_OF_SPACE_AGE_S = 10.0
+"""On a disk that is fuller than the fraction, segments are compacted and archived at this age at the latest."""
 COMPACTION_TAKEOVER_S = 120.0
 """How long a replica waits for the responsible peer to compact a segment before it does so itself."""
 
@@ -36,6 +40,8 @@ class Maintenance:
         self._transfer = transfer
         self._config = config
         self._stored_committed_counts = {key: item.committed_count for key, item in replica.core.streams.items()}
+        self._compact_before_us = 0
+        self._is_short_of_space = False
         self._awaited_since_s: dict[tuple[int, int], float] = {}
 
     async def run(self) -> None:
@@ -53,6 +59,7 @@ class Maintenance:
         core, used_bytes = self._replica.core, self._store.get_used_bytes()
         capacity_bytes = measure_capacity(self._store.directory, used_bytes, self._config.max_data_bytes)
         state = classify_disk_usage(used_bytes, capacity_bytes)
+        self._is_short_of_space = used_bytes > SHORT_OF_SPACE_FRACTION * capacity_bytes
         if state != core.disk_state:
             report = logger.info if state == DiskState.NORMAL else logger.warning
             report("log_disk_state", state=state.name.lower(), used_bytes=used_bytes, capacity_bytes=capacity_bytes)
@@ -88,6 +95,7 @@ class Maintenance:
                 await self._transfer.repair_segment(segment)
             except UnavailableError as error:
                 logger.error("log_segment_repair_failed", segment=str(segment), error=str(error))
+                await asyncio.sleep(REPAIR_RETRY_DELAY_S)
             else:
                 logger.warning("log_segment_repaired", segment=str(segment))
                 metrics.SEGMENT_OPERATIONS.labels("repair").inc()
@@ -110,28 +118,39 @@ class Maintenance:
                     await asyncio.sleep(segment.file_bytes / SCRUB_BYTES_PER_S)
                 index = segment.end_index
 
+    async def request_compaction(self, is_first_request: bool) -> int:
+        """Have everything that is stored now compacted whatever its age, and return how many segments remain."""
+        if is_first_request or not self._compact_before_us:
+            self._replica.writer.close_idle_segments(0)
+            await self.seal_segments()
+            self._compact_before_us = time.time_ns() // 1000
+        return await asyncio.to_thread(self._store.catalog.count_compactable_segments, self._compact_before_us)
+
     async def compact_segments(self) -> None:
         """Compact the segments for which this replica is responsible, and copy the others from its peers."""
-        if self._store.codec is None or not self._config.compaction:
-            return
-        has_progressed = True
+        has_progressed = self._store.codec is not None
         while has_progressed:
             has_progressed = False
-            for segment in await self._find_candidates(True, self._config.compact_after_s):
+            before_us = self._get_due_time_us(self._config.compact_after_s) if self._config.compaction else 0
+            for segment in await self._find_candidates(True, max(before_us, self._compact_before_us)):
                 has_progressed |= await self._compact_segment(segment)
 
     async def archive_segments(self) -> None:
         store = self._store
-        if store.archive is None:
-            return
-        is_short_of_space = self._replica.core.disk_state >= DiskState.ALARM
-        age_s = min(self._config.archive_after_s, 60.0) if is_short_of_space else self._config.archive_after_s
-        segments = await self._find_candidates(False, age_s)
-        if is_short_of_space or store.codec is None or not self._config.compaction:
-            segments += await self._find_candidates(True, age_s)
-        for segment in segments:
-            await asyncio.to_thread(store.archive_segment, segment)
-            metrics.SEGMENT_OPERATIONS.labels("archive").inc()
+        while store.archive is not None:
+            before_us = self._get_due_time_us(self._config.archive_after_s)
+            segments = await self._find_candidates(False, before_us)
+            # Readings wait for their compaction, unless that is off or cannot keep up.
+            if store.codec is None or not self._config.compaction or self._replica.core.disk_state >= DiskState.ALARM:
+                segments += await self._find_candidates(True, before_us)
+            if not segments:
+                return
+            for segment in segments:
+                await asyncio.to_thread(store.archive_segment, segment)
+                metrics.SEGMENT_OPERATIONS.labels("archive").inc()
+
+    def _get_due_time_us(self, age_s: float) -> int:
+        return int((time.time() - (min(age_s, SHORT_OF_SPACE_AGE_S) if self._is_short_of_space else age_s)) * 1e6)
 
     async def _repeat(self, work: Callable[[], Awaitable[None]], interval_s: float) -> None:
         while True:
@@ -143,8 +162,7 @@ class Maintenance:
                 logger.warning("log_maintenance_failed", work=work.__name__, error=str(error))
             await asyncio.sleep(interval_s)
 
-    async def _find_candidates(self, is_compactable: bool, age_s: float) -> list[Segment]:
-        sealed_before_us = int((time.time() - age_s) * 1e6)
+    async def _find_candidates(self, is_compactable: bool, sealed_before_us: int) -> list[Segment]:
         segments = await asyncio.to_thread(
             self._store.catalog.find_local_segments, is_compactable, sealed_before_us, CANDIDATE_COUNT
         )
@@ -157,14 +175,12 @@ class Maintenance:
         ]
 
     async def _compact_segment(self, segment: Segment) -> bool:
-        key, now_s = (segment.stream_id, segment.first_index), time.monotonic()
-        if not await self._transfer.copy_compacted_segment(segment):
-            core = self._replica.core
-            names = sorted([core.name, *(status.sender for status in core.get_storing_statuses(now_s))])
-            responsible_name = names[hash(key) % len(names)]
-            is_overdue = now_s - self._awaited_since_s.setdefault(key, now_s) > COMPACTION_TAKEOVER_S
-            is_awaited = responsible_name != core.name and not is_overdue
-            if is_awaited and await self._transfer.has_same_segment(responsible_name, segment):
+        key, now_s, name = (segment.stream_id, segment.first_index), time.monotonic(), self._replica.core.name
+        matches = await self._transfer.find_matches(segment)
+        if not await self._transfer.copy_compacted_segment(matches):
+            names = sorted([name, *matches])
+            is_responsible = names[hash(key) % len(names)] == name or any(matches.values())
+            if not is_responsible and now_s - self._awaited_since_s.setdefault(key, now_s) < COMPACTION_TAKEOVER_S:
                 return False
             await self._run_codec(segment)
         self._awaited_since_s.pop(key, None)
@@ -173,12 +189,11 @@ class Maintenance:
     async def _run_codec(self, segment: Segment) -> None:
         store = self._store
         assert store.codec is not None
-        raw_path = store.get_sealed_path(segment)
         with self._transfer.create_temporary_path() as path:
             try:
-                await store.codec.compact_segment(segment, raw_path, path)
-            except CorruptSegmentError:
-                await asyncio.to_thread(store.verify_file, store.find_segment(segment.stream_id, segment.first_index))
+                await store.codec.compact_segment(segment, store.get_sealed_path(segment), path)
+            except UnavailableError:
+                await asyncio.to_thread(store.verify_file, segment)
                 raise
             except InvalidInputError as error:
                 logger.error("log_segment_not_compactable", segment=str(segment), error=str(error))

@@ -2,7 +2,9 @@
 
 import asyncio
 import sys
+from pathlib import Path
 
+from gridtwin.compaction.codec import ParquetCodec
 from gridtwin.ingest.server import IngestServer
 from gridtwin.log.replica import Replica
 from gridtwin.log.service import LogService
@@ -25,4 +27,9 @@ async def run_node(context: NodeContext) -> None:
             await ingest_server.ready.wait()
             context.set_ready()
 
-    await LogService(context, run_application).run()
+    codec = ParquetCodec(Path(context.config.model_path))
+    context.add_status("compaction", codec.get_status)
+    try:
+        await LogService(context, run_application, codec).run()
+    finally:
+        codec.close()

@@ -3,7 +3,7 @@
 import asyncio
 import random
 import time
-from collections import OrderedDict, defaultdict, deque
+from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
@@ -12,11 +12,13 @@ import structlog
 
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log import metrics
+from gridtwin.log.completeness import CompletenessTracker
 from gridtwin.log.core import ReplicationCore
 from gridtwin.log.cuts import CutTracker
 from gridtwin.log.entries import MAX_PAYLOAD_BYTES, READING_KINDS, Entry, EntryId, StreamKind, get_stream_kind
 from gridtwin.log.membership import Membership
 from gridtwin.log.messages import LogEntries, LogEpochNotice, LogFetch, LogSegmentOffer, LogStatus, PeerMessage
+from gridtwin.log.publisher import Publisher
 from gridtwin.log.segment import SegmentFormat
 from gridtwin.log.state import (
     AcknowledgeEntries,
@@ -69,8 +71,7 @@ class Replica:
         self._loop = asyncio.get_running_loop()
         self._read_executor = ThreadPoolExecutor(4, "log-reader")
         self._cuts = CutTracker(self._read_checkpoint)
-        self._listeners: list[Callable[[Entry], None]] = []
-        self._unpublished: defaultdict[int, deque[Entry]] = defaultdict(deque)
+        self._publisher = Publisher(store, self._cuts)
         self._pending: dict[int, deque[_PendingAppend]] = {}
         self._pending_bytes = dict.fromkeys(StreamKind, 0)
         self._blobs: OrderedDict[EntryId, bytes] = OrderedDict()
@@ -147,9 +148,9 @@ class Replica:
     def add_listener(self, listener: Callable[[Entry], None]) -> bytes:
         """Call `listener` with each entry of readings that becomes visible, and return the cut of the earlier ones.
 
-        Entries that are so old that a peer has compacted them join the cut without a call.
+        Entries that are copied in compacted form join the cut without a call if their readings are over a minute old.
         """
-        self._listeners.append(listener)
+        self._publisher.listeners.append(listener)
         return self.get_cut()
 
     def get_cut(self) -> bytes:
@@ -164,7 +165,7 @@ class Replica:
 
     def is_complete(self, max_age_s: float) -> bool:
         """Whether every live entry that any replica acknowledged more than `max_age_s` ago is visible here."""
-        return time.monotonic() - self.core.live_completeness.complete_s <= max_age_s
+        return self._is_complete_since(self.core.live_completeness, time.monotonic() - max_age_s)
 
     async def wait_for_cut(self, cut: bytes, timeout_s: float) -> None:
         await self._wait_until(lambda: self.contains_cut(cut), timeout_s, "does not contain the requested cut")
@@ -173,7 +174,9 @@ class Replica:
         """Return a cut that contains every live and replayed entry that was acknowledged before this call."""
         start_s = time.monotonic()
         await self._wait_until(
-            lambda: self.core.reading_completeness.complete_s >= start_s, timeout_s, "has not caught up with a peer"
+            lambda: self._is_complete_since(self.core.history_completeness, start_s),
+            timeout_s,
+            "has not caught up with a peer",
         )
         return self.get_cut()
 
@@ -196,14 +199,16 @@ class Replica:
             self._read_executor, lambda: self.store.read_entry(entry_id.stream_id, entry_id.index).payload
         )
 
-    def handle_installed(self, stream_id: int, entry_count: int) -> None:
+    def handle_installed(self, stream_id: int, entry_count: int, recent_entries: Sequence[Entry] = ()) -> None:
         """End the copying of a committed segment from a peer; `entry_count` is unchanged if it failed."""
         durable_count = self.core.streams[stream_id].durable_count
         if entry_count > durable_count and get_stream_kind(stream_id) in READING_KINDS:
-            self._publish_entries(stream_id, durable_count)
-            self._cuts.advance(stream_id, entry_count)
+            self._publisher.publish_segment(stream_id, durable_count, entry_count, recent_entries)
         self.core.handle_installed(stream_id, entry_count)
         self._execute_actions()
+
+    def _is_complete_since(self, tracker: CompletenessTracker, time_s: float) -> bool:
+        return tracker.complete_s >= time_s and not self._publisher.is_blocked
 
     async def _wait_until(self, is_satisfied: Callable[[], bool], timeout_s: float, failure: str) -> None:
         deadline_s = time.monotonic() + timeout_s
@@ -238,6 +243,7 @@ class Replica:
         now_s = time.monotonic()
         self._tick_timer = self._loop.call_later(self.core.handle_tick(now_s), self._handle_tick)
         self._execute_actions()
+        self._publisher.retry_blocked_streams(now_s)
         self._expire_appends(now_s - APPEND_TIMEOUT_S)
 
     def _handle_message(self, message: PeerMessage) -> None:
@@ -251,9 +257,7 @@ class Replica:
 
     def _handle_write_failure(self, stream_id: int) -> None:
         self.core.handle_write_failure(stream_id, time.monotonic())
-        entries = self._unpublished.get(stream_id)
-        while entries and entries[-1].index >= self.core.streams[stream_id].durable_count:
-            entries.pop()
+        self._publisher.drop_entries(stream_id, self.core.streams[stream_id].durable_count)
         self._execute_actions()
 
     def _execute_actions(self) -> None:
@@ -274,7 +278,7 @@ class Replica:
         # Listeners run last, so that peers and the disk work meanwhile.
         for stream_id, visible_count in publications:
             if get_stream_kind(stream_id) in READING_KINDS:
-                self._publish_entries(stream_id, visible_count)
+                self._publisher.publish_entries(stream_id, visible_count)
 
     def _send_message(self, peer_name: str, message: PeerMessage | LogSegmentOffer) -> None:
         channel = "log"
@@ -287,45 +291,12 @@ class Replica:
         self.writer.write_entry(entry)
         kind = entry.kind
         if kind in READING_KINDS:
-            self._unpublished[entry.stream_id].append(entry)
+            self._publisher.add_entry(entry)
         elif kind == StreamKind.BLOB and (entry_id := EntryId(entry.stream_id, entry.index)) not in self._blobs:
             self._blobs[entry_id] = entry.payload
             self._blob_bytes += len(entry.payload) + 256
             while self._blob_bytes > BLOB_CACHE_BYTES:
                 self._blob_bytes -= len(self._blobs.popitem(last=False)[1]) + 256
-
-    def _publish_entries(self, stream_id: int, visible_count: int) -> None:
-        entries = self._unpublished[stream_id]
-        start_index = self._cuts.counts.get(stream_id, 0)
-        if self._listeners or entries:
-            for index in range(start_index, visible_count):
-                if entries and entries[0].index == index:
-                    entry = entries.popleft()
-                elif not self._listeners:
-                    continue
-                else:
-                    entry = self._read_recovered_entry(stream_id, index)
-                self._cuts.advance(stream_id, index + 1)
-                self._notify_listeners(entry)
-        if visible_count > start_index:
-            self._cuts.advance(stream_id, visible_count)
-        if not entries:
-            del self._unpublished[stream_id]
-
-    def _read_recovered_entry(self, stream_id: int, index: int) -> Entry:
-        """Read an entry that was synced shortly before the restart and was not then known to be committed."""
-        try:
-            return self.store.read_entry(stream_id, index)
-        except (OSError, UnavailableError) as error:
-            # Listeners would silently miss the entry. After a restart, recovery or repair deals with the damage.
-            raise SystemExit(f"entry {index} of stream {stream_id:016x} is unreadable: {error}") from error
-
-    def _notify_listeners(self, entry: Entry) -> None:
-        for listener in self._listeners:
-            try:
-                listener(entry)
-            except Exception:
-                logger.exception("log_listener_failed", stream=f"{entry.stream_id:016x}", index=entry.index)
 
     def _acknowledge_entries(self, stream_id: int, committed_count: int) -> None:
         appends = self._pending.get(stream_id)

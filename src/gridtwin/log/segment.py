@@ -88,6 +88,14 @@ class Segment(msgspec.Struct, array_like=True):
     def suffix(self) -> str:
         return ".seg" if self.format == SegmentFormat.RAW else ".parquet"
 
+    def find_overlapping_indexes(self, start_us: int, end_us: int, end_index: int) -> list[int]:
+        """Return the entries below `end_index` whose event time bounds overlap [start_us, end_us]."""
+        return [
+            index
+            for index, location in zip(range(self.first_index, end_index), self.locations, strict=False)
+            if location.min_event_us <= end_us and location.max_event_us >= start_us
+        ]
+
     def __str__(self) -> str:
         return f"{self.stream_id:016x}-{self.first_index:010d}"
 

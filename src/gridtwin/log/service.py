@@ -20,7 +20,7 @@ from gridtwin.log.maintenance import Maintenance
 from gridtwin.log.membership import Membership
 from gridtwin.log.replica import Replica
 from gridtwin.log.state import ProtocolLimits
-from gridtwin.log.status import GetLogStatus, LogNodeStatus, describe_replica
+from gridtwin.log.status import CompactLog, GetLogStatus, LogNodeStatus, describe_replica
 from gridtwin.log.store import SegmentCodec, SegmentStore
 from gridtwin.log.transfer import SegmentTransfer
 
@@ -55,6 +55,7 @@ class LogService:
     async def run(self) -> None:
         context = self._context
         context.server.register(GetLogStatus, lambda _: self.get_status())
+        context.server.register(CompactLog, self._compact_log)
         context.server.register(PutBlob, self._put_blob)
         context.server.register(GetBlob, self._get_blob)
         context.add_status("log", lambda: msgspec.to_builtins(self.get_status()))
@@ -77,7 +78,7 @@ class LogService:
             context.node.name, membership, store, stored_counts, context.peers, self.limits
         )
         try:
-            transfer = SegmentTransfer(replica)
+            transfer = SegmentTransfer(replica, context.clock.get_time_us)
             self.maintenance = Maintenance(replica, transfer, context.config.log)
             await self.maintenance.check_disk()
             async with asyncio.TaskGroup() as group:
@@ -134,6 +135,11 @@ class LogService:
         if self.replica is None or shard not in (None, self.replica.shard):
             raise UnavailableError(f"log node {self._context.node.name} is not serving the requested shard")
         return self.replica
+
+    async def _compact_log(self, request: CompactLog) -> int:
+        if self.maintenance is None:
+            raise UnavailableError(f"log node {self._context.node.name} is not serving a shard")
+        return await self.maintenance.request_compaction(request.is_first_request)
 
     async def _put_blob(self, request: PutBlob) -> BlobRef:
         replica = self._get_replica()

@@ -5,11 +5,21 @@ import time
 
 import msgspec
 
+from gridtwin.log.membership import REPLICA_COUNT
 from gridtwin.log.replica import Replica
+
+CURRENT_AGE_S = 10.0
+"""A replica counts as caught up if it has the entries of every kind up to this age."""
 
 
 class GetLogStatus(msgspec.Struct):
     pass
+
+
+class CompactLog(msgspec.Struct):
+    """Answered with the number of segments that still await compaction."""
+
+    is_first_request: bool
 
 
 class PeerStatus(msgspec.Struct):
@@ -33,6 +43,12 @@ class LogNodeStatus(msgspec.Struct):
     disk_state: str = "normal"
     damaged_segment_count: int = 0
 
+    @property
+    def needs_attention(self) -> bool:
+        """A node that is in no shard needs none, even if it is unreachable."""
+        is_healthy = self.state == "serving" and self.disk_state == "normal" and not self.damaged_segment_count
+        return self.shard is not None and not (is_healthy and len(self.peers) == REPLICA_COUNT - 1)
+
 
 def _get_age_s(time_s: float) -> float | None:
     return round(time.monotonic() - time_s, 3) if math.isfinite(time_s) else None
@@ -52,7 +68,8 @@ def describe_replica(replica: Replica) -> LogNodeStatus:
     elif not core.is_in_standing:
         state = "recovering"
     else:
-        state = "serving" if replica.is_complete(core.limits.contact_timeout_s) else "catching_up"
+        is_current = time.monotonic() - core.history_completeness.complete_s < CURRENT_AGE_S
+        state = "serving" if is_current and replica.is_complete(core.limits.contact_timeout_s) else "catching_up"
     streams = core.streams.values()
     peers = [
         PeerStatus(

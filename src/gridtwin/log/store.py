@@ -213,16 +213,11 @@ class SegmentStore:
             keys = {(item.stream_id, item.first_index) for items in self._open_segments.values() for item in items}
         keys.update(self.catalog.find_overlapping_segments(start_us, end_us))
         for stream_id, first_index in sorted(keys):
-            entry_count = counts.get(stream_id, 0) - first_index
-            if entry_count > 0:
+            if counts.get(stream_id, 0) > first_index:
                 segment = self.find_segment(stream_id, first_index)
-                indexes = [
-                    index
-                    for index, location in enumerate(segment.locations[:entry_count], first_index)
-                    if location.min_event_us <= end_us and location.max_event_us >= start_us
-                ]
-                if indexes:
-                    yield from self.read_segment(segment, indexes, areas)
+                if indexes := segment.find_overlapping_indexes(start_us, end_us, counts[stream_id]):
+                    entries = self.read_segment(segment, indexes, areas)
+                    yield from (entry for entry in entries if entry.payload or areas is None)
 
     def read_segment(
         self, segment: Segment, indexes: Sequence[int], areas: Sequence[int] | None = None

@@ -4,8 +4,8 @@ import asyncio
 import os
 import time
 import uuid
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -13,6 +13,7 @@ import structlog
 
 from gridtwin.errors import UnavailableError
 from gridtwin.log import metrics
+from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.log.entries import Entry
 from gridtwin.log.messages import LogSegmentOffer
 from gridtwin.log.replica import Replica
@@ -23,17 +24,25 @@ CHANNEL = "log-transfer"
 CHUNK_BYTES = 2**20
 REPAIR_BYTES = 8 * 2**20
 TIMEOUT_S = 30.0
-DESCRIBE_TIMEOUT_S = 5.0
+MATCH_TIMEOUT_S = 5.0
 PAUSE_FRACTION = 1.0
 """A copy pauses for this fraction of each chunk's duration, leaving bandwidth for appends."""
 MAX_INSTALLATION_COUNT = 2
+LISTENER_HORIZON_US = 60_000_000
+"""Listeners keep no older readings, so those are not expanded for them when a compacted segment is copied."""
 
 logger = structlog.get_logger()
 
 
-class DescribeSegment(msgspec.Struct, array_like=True):
+class MatchSegment(msgspec.Struct, array_like=True):
     stream_id: int
-    index: int
+    first_index: int
+    end_index: int
+
+
+class SegmentMatch(msgspec.Struct, array_like=True):
+    is_same_range: bool
+    compacted: Segment | None = None
 
 
 class ReadSegmentFile(msgspec.Struct, array_like=True):
@@ -49,7 +58,8 @@ class ReadSegmentEntries(msgspec.Struct, array_like=True):
 
 
 class SegmentTransfer:
-    def __init__(self, replica: Replica) -> None:
+    def __init__(self, replica: Replica, get_time_us: Callable[[], int]) -> None:
+        self._get_time_us = get_time_us
         self._replica = replica
         self._store = replica.store
         self._offers: asyncio.Queue[LogSegmentOffer] = asyncio.Queue(4 * MAX_INSTALLATION_COUNT)
@@ -57,7 +67,7 @@ class SegmentTransfer:
     def register_handlers(self, server: RpcServer) -> None:
         store = self._store
         server.register(LogSegmentOffer, self._handle_offer)
-        server.register(DescribeSegment, lambda item: asyncio.to_thread(store.find_segment, item.stream_id, item.index))
+        server.register(MatchSegment, lambda request: asyncio.to_thread(self._match_segment, request))
         server.register(ReadSegmentFile, lambda request: asyncio.to_thread(self._read_chunk, request))
         server.register(
             ReadSegmentEntries,
@@ -77,25 +87,33 @@ class SegmentTransfer:
         finally:
             path.unlink(missing_ok=True)
 
-    async def has_same_segment(self, peer_name: str, segment: Segment) -> bool:
-        return await self._find_same_segment(peer_name, segment) is not None
-
-    async def copy_compacted_segment(self, segment: Segment) -> bool:
-        """Replace the sealed `segment` with a peer's compacted file of the same entries, if there is one."""
+    async def find_matches(self, segment: Segment) -> dict[str, Segment | None]:
+        """Return the peers that have a segment of the same entries, each with its compacted form if it has that."""
+        request = MatchSegment(segment.stream_id, segment.first_index, segment.end_index)
+        matches = {}
         for status in self._replica.core.get_current_statuses(time.monotonic()):
-            other = await self._find_same_segment(status.sender, segment)
-            if other is not None and other.format == SegmentFormat.COMPACTED:
+            with suppress(UnavailableError):
+                client = self._replica.get_peer_client(status.sender, CHANNEL)
+                match = await client.call(request, SegmentMatch, MATCH_TIMEOUT_S)
+                if match.is_same_range:
+                    matches[status.sender] = match.compacted
+        return matches
+
+    async def copy_compacted_segment(self, matches: Mapping[str, Segment | None]) -> bool:
+        """Replace the local segment with a compacted one among `matches`, and return whether that succeeded."""
+        for peer_name, segment in matches.items():
+            if segment is not None:
                 try:
-                    await self._copy_file(status.sender, other)
+                    await self._copy_file(peer_name, segment)
                 except UnavailableError as error:
-                    logger.info("log_segment_copy_failed", segment=str(segment), peer=status.sender, error=str(error))
+                    logger.info("log_segment_copy_failed", segment=str(segment), peer=peer_name, error=str(error))
                 else:
                     return True
         return False
 
     async def repair_segment(self, segment: Segment) -> None:
         """Replace the damaged, sealed `segment`. Each part of it may come from a different peer."""
-        if segment.format == SegmentFormat.COMPACTED and await self.copy_compacted_segment(segment):
+        if await self.copy_compacted_segment(await self.find_matches(segment)):
             return
         repaired = Segment(segment.stream_id, segment.first_index, [])
         with self.create_temporary_path() as path:
@@ -108,13 +126,11 @@ class SegmentTransfer:
                 writer.close()
             await asyncio.to_thread(self._store.install_segment, repaired, path)
 
-    async def _find_same_segment(self, peer_name: str, segment: Segment) -> Segment | None:
-        request = DescribeSegment(segment.stream_id, segment.first_index)
-        try:
-            other = await self._replica.get_peer_client(peer_name, CHANNEL).call(request, Segment, DESCRIBE_TIMEOUT_S)
-        except UnavailableError:
-            return None
-        return other if (other.first_index, other.end_index) == (segment.first_index, segment.end_index) else None
+    def _match_segment(self, request: MatchSegment) -> SegmentMatch:
+        segment = self._store.find_segment(request.stream_id, request.first_index)
+        if (segment.first_index, segment.end_index) != (request.first_index, request.end_index):
+            return SegmentMatch(False)
+        return SegmentMatch(True, segment if segment.format == SegmentFormat.COMPACTED else None)
 
     async def _fetch_entries(self, segment: Segment, start_index: int) -> list[Entry]:
         # If a range fails everywhere, each of its entries can still be intact on some replica, this one included.
@@ -145,12 +161,27 @@ class SegmentTransfer:
                 self._replica.writer.close_segment(segment.stream_id)
                 await asyncio.to_thread(self._store.seal_segments)
                 await self._copy_file(offer.sender, segment)
-                self._replica.handle_installed(segment.stream_id, segment.end_index)
             except (OSError, UnavailableError) as error:
                 logger.warning("log_segment_install_failed", segment=str(segment), peer=offer.sender, error=str(error))
                 await asyncio.sleep(1.0)
                 self._replica.core.streams[segment.stream_id].failed_source = offer.sender
                 self._replica.handle_installed(segment.stream_id, segment.first_index)
+            else:
+                entries = await self._read_recent_entries(segment)
+                self._replica.handle_installed(segment.stream_id, segment.end_index, entries)
+
+    async def _read_recent_entries(self, segment: Segment) -> list[Entry]:
+        """The segment is already in the catalog, so a failure is retried until a repair has succeeded."""
+        start_us = self._get_time_us() - LISTENER_HORIZON_US
+        indexes = segment.find_overlapping_indexes(start_us, MAX_TIME_US, segment.end_index)
+        while True:
+            try:
+                installed = await asyncio.to_thread(self._store.find_segment, segment.stream_id, segment.first_index)
+                entries = self._store.read_segment(installed, indexes)
+                return await asyncio.to_thread(list, entries) if indexes else []
+            except (OSError, UnavailableError) as error:
+                logger.warning("log_installed_segment_unreadable", segment=str(segment), error=str(error))
+                await asyncio.sleep(1.0)
 
     async def _copy_file(self, peer_name: str, segment: Segment) -> None:
         store = self._store

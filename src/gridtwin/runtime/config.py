@@ -61,8 +61,9 @@ class LogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
     scrub_interval_s: float = 3600.0
     """The pause between two passes that verify every local segment."""
     compaction: bool = True
-    compact_after_s: float = 30.0
-    """How long a sealed segment of readings stays in the raw format."""
+    """Without it, readings are compacted only by `gridtwin log compact`."""
+    compact_after_s: float = 300.0
+    """How long a sealed segment of readings stays in the raw format, which is faster to query."""
     archive: str | None = None
     """An absolute directory or s3://BUCKET/PREFIX to which old segments move; without it they stay on the replicas."""
     archive_endpoint_url: str | None = None

@@ -1,0 +1,163 @@
+"""`gridtwin log`: inspect the shards, add and drain log nodes, and compact stored readings."""
+
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, TypeVar
+
+import typer
+
+from gridtwin.cli.options import ConfigArgument
+from gridtwin.errors import UnavailableError
+
+if TYPE_CHECKING:
+    from gridtwin.log.status import LogNodeStatus
+    from gridtwin.metadata.store import MetadataStore
+    from gridtwin.protocol.rpc import RpcPool
+    from gridtwin.runtime.config import ClusterConfig
+
+Result = TypeVar("Result")
+NameArgument = Annotated[str, typer.Argument(help="The log node's name.")]
+TimeoutOption = Annotated[float, typer.Option(min=1, help="How long to wait; the work continues afterwards.")]
+
+HEADINGS = ("NODE", "SHARD", "EPOCH", "STATE", "MISSING ENTRIES", "DATA MIB", "DISK", "DAMAGED SEGMENTS", "PEERS")
+
+
+def show_status(
+    config_path: ConfigArgument,
+    as_json: Annotated[bool, typer.Option("--json", help="Print every detail as JSON.")] = False,
+) -> None:
+    """Show each log node's shard, replication lag and disk. Exits with 1 if any needs attention."""
+    import msgspec
+    from rich.console import Console
+    from rich.table import Table
+
+    from gridtwin.log.administration import collect_log_statuses
+
+    statuses = _run_operation(config_path, collect_log_statuses)
+    if as_json:
+        typer.echo(msgspec.json.encode(statuses))
+    else:
+        table = Table(*HEADINGS, box=None, pad_edge=False)
+        for name, status in statuses.items():
+            table.add_row(*_format_row(name, status))
+        Console(width=250, markup=False).print(table)
+    if any(status.needs_attention for status in statuses.values()):
+        raise typer.Exit(1)
+
+
+def add_node(
+    config_path: ConfigArgument,
+    name: NameArgument,
+    host: Annotated[str, typer.Option(help="The machine on which it will run.")] = "127.0.0.1",
+    port: Annotated[int | None, typer.Option(help="The first of its three ports. Default: unused ones.")] = None,
+    failure_domain: Annotated[str | None, typer.Option(help="Its rack or site. Default: its host.")] = None,
+) -> None:
+    """Add a spare log node to the configuration. Once it runs, it can replace a failed or drained replica."""
+    from msgspec.structs import replace
+
+    from gridtwin.cluster.placement import allocate_ports
+    from gridtwin.runtime.certificates import create_secrets
+    from gridtwin.runtime.config import ClusterConfig, NodeConfig
+    from gridtwin.runtime.config_file import load_config, resolve_config_path, save_config, validate_config
+    from gridtwin.runtime.files import read_toml
+    from gridtwin.runtime.security import is_loopback
+
+    config, path = load_config(config_path), resolve_config_path(config_path)
+    if port is None:
+        port = allocate_ports(3) if is_loopback(host) else max(node.ports.stop for node in config.nodes)
+    nodes = (*config.nodes, NodeConfig(name, "log", port, host, failure_domain=failure_domain))
+    validate_config(replace(config, nodes=nodes))
+    create_secrets(Path(config.secrets_directory), [host])
+    # The loaded configuration has absolute paths, which would not be valid on other machines.
+    save_config(replace(read_toml(path, ClusterConfig), nodes=nodes), path)
+    typer.echo(f"Added {name}. Give {host} the updated cluster directory, then run: gridtwin node {path} {name}")
+
+
+def drain_node(
+    config_path: ConfigArgument,
+    name: NameArgument,
+    cancel: Annotated[bool, typer.Option("--cancel", help="Let the node stay, or be a spare again.")] = False,
+    timeout_s: TimeoutOption = 3600.0,
+) -> None:
+    """Replace a log node with a spare while the cluster runs, and wait until the spare has all of its data."""
+    import asyncio
+
+    from gridtwin.log.administration import request_drain, set_drain_request, wait_until_replaced
+
+    async def drain(metadata: "MetadataStore", config: "ClusterConfig", peers: "RpcPool") -> None:
+        await request_drain(metadata, config, name)
+        typer.echo(f"Draining {name}")
+        try:
+            await asyncio.wait_for(wait_until_replaced(metadata, config, peers, name), timeout_s)
+        except TimeoutError:
+            raise UnavailableError(f"node {name!r} is not yet replaced after timeout_s={timeout_s:g}") from None
+
+    if cancel:
+        _run_operation(config_path, lambda metadata, *_: set_drain_request(metadata, name, False))
+        typer.echo(f"{name} is no longer marked for draining")
+    else:
+        _run_operation(config_path, drain)
+        typer.echo(f"{name} is drained; it can be stopped and its data directory deleted")
+
+
+def compact_readings(config_path: ConfigArgument, timeout_s: TimeoutOption = 3600.0) -> None:
+    """Convert all stored readings to Parquet now, instead of after log.compact_after_s."""
+    from gridtwin.log.administration import compact_log, fetch_memberships
+
+    async def compact(metadata: "MetadataStore", config: "ClusterConfig", peers: "RpcPool") -> int:
+        nodes = [node for membership in await fetch_memberships(metadata, config) for node in membership.members]
+        return await compact_log(nodes, peers, timeout_s)
+
+    if remaining_count := _run_operation(config_path, compact):
+        raise UnavailableError(f"{remaining_count} segments are not yet compacted after timeout_s={timeout_s:g}")
+    typer.echo("All stored readings are compacted")
+
+
+def _format_row(name: str, status: "LogNodeStatus") -> tuple[str, ...]:
+    shard = "" if status.shard is None else str(status.shard)
+    if not status.peers:
+        return (name, shard, "", status.state, "", "", "", "", "")
+    return (
+        name,
+        shard,
+        str(status.epoch),
+        status.state,
+        str(status.missing_entry_count),
+        f"{status.data_bytes / 2**20:.0f}",
+        status.disk_state,
+        str(status.damaged_segment_count),
+        " ".join(peer.name for peer in status.peers),
+    )
+
+
+def _run_operation(
+    config_path: Path, operation: Callable[["MetadataStore", "ClusterConfig", "RpcPool"], Awaitable[Result]]
+) -> Result:
+    import asyncio
+
+    from gridtwin.metadata.factory import create_store
+    from gridtwin.protocol.rpc import RpcPool
+    from gridtwin.runtime.config_file import load_config
+    from gridtwin.runtime.security import Security
+
+    config = load_config(config_path)
+
+    async def run_with_connections() -> Result:
+        security = Security.from_config(config)
+        metadata, peers = create_store(config, security), RpcPool(security)
+        try:
+            return await operation(metadata, config, peers)
+        finally:
+            peers.close()
+            await metadata.close()
+
+    return asyncio.run(run_with_connections())
+
+
+def register(app: typer.Typer) -> None:
+    group = typer.Typer(no_args_is_help=True, help="Inspect and administer the replicated log.")
+    group.command("status")(show_status)
+    group.command("add")(add_node)
+    group.command("drain")(drain_node)
+    group.command("compact")(compact_readings)
+    app.add_typer(group, name="log")

@@ -1,0 +1,59 @@
+"""The compactor process: `python -m gridtwin.compaction.worker MODEL_PATH [--idle-priority]`.
+
+It answers each CompactionJob on its standard input, one line of JSON, with a CompactionResult on its standard output.
+"""
+
+import contextlib
+import os
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from gridtwin.compaction.codec import CompactionJob, CompactionResult
+from gridtwin.errors import InvalidInputError
+from gridtwin.log.segment import CorruptSegmentError, drop_cached_pages, get_record_bytes, read_record
+
+
+def _lower_priority() -> None:
+    os.nice(19)
+    with contextlib.suppress(AttributeError, OSError):
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    with contextlib.suppress(AttributeError, psutil.Error, OSError):
+        psutil.Process().ionice(psutil.IOPRIO_CLASS_IDLE)
+
+
+def _read_payloads(job: CompactionJob) -> Iterator[bytes]:
+    with open(job.raw_path, "rb", buffering=0) as file:
+        offset = 0
+        for index in range(job.first_index, job.end_index):
+            entry = read_record(file.fileno(), offset, job.stream_id, index)
+            if entry is None:
+                raise CorruptSegmentError(f"entry {index} of {job.raw_path} fails its checksum")
+            offset += get_record_bytes(len(entry.payload))
+            yield entry.payload
+        drop_cached_pages(file.fileno())
+
+
+def serve_jobs(model_path: Path) -> None:
+    from gridtwin.compaction.writer import compact_payloads
+    from gridtwin.model.storage import load_system
+
+    system = load_system(model_path)
+    for line in sys.stdin.buffer:
+        job = msgspec.json.decode(line, type=CompactionJob)
+        result = CompactionResult()
+        try:
+            result.reading_count = compact_payloads(system, job.first_index, _read_payloads(job), Path(job.output_path))
+        except (CorruptSegmentError, InvalidInputError, OSError) as error:
+            result.error, result.is_permanent = str(error), isinstance(error, InvalidInputError)
+        sys.stdout.buffer.write(msgspec.json.encode(result) + b"\n")
+        sys.stdout.buffer.flush()
+
+
+if __name__ == "__main__":
+    if "--idle-priority" in sys.argv[2:]:
+        _lower_priority()
+    serve_jobs(Path(sys.argv[1]))

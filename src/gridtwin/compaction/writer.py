@@ -1,0 +1,158 @@
+"""Writes the payloads of a segment as one Parquet file, sorted by area, sensor and event time."""
+
+import os
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from gridtwin.arrays import ByteArray, Int64Array
+from gridtwin.compaction.columns import ReadingColumns
+from gridtwin.compaction.index import (
+    FORMAT_VERSION,
+    HEADER_FIELDS,
+    INDEX_RANGE_KEY,
+    VERSION_KEY,
+    Batches,
+    RowGroup,
+    encode_index,
+)
+from gridtwin.compaction.kernels import find_batches, gather_readings, hash_batches
+from gridtwin.compaction.reader import expand_payloads
+from gridtwin.errors import InvalidInputError
+from gridtwin.model.system import System
+from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE
+
+ROW_GROUP_SIZE = 65_536
+"""A row group ends with the gateway that takes it past this many readings. It is the least that a query decodes."""
+
+SCHEMA = pa.schema(
+    [
+        pa.field(name, column_type, nullable=False)
+        for name, column_type in (
+            ("area", pa.int32()),
+            ("sensor_id", pa.dictionary(pa.int32(), pa.string())),
+            ("wire_index", pa.uint16()),
+            ("event_time", pa.timestamp("us", "UTC")),
+            ("value", pa.float32()),
+            ("quality", pa.uint8()),
+            ("batch_distance", pa.int32()),
+        )
+    ]
+)
+WRITER_OPTIONS = {
+    "compression": "zstd",
+    "compression_level": 3,
+    "use_dictionary": ["area", "sensor_id", "quality", "batch_distance"],
+    "column_encoding": {
+        "wire_index": "DELTA_BINARY_PACKED",
+        "event_time": "DELTA_BINARY_PACKED",
+        "value": "BYTE_STREAM_SPLIT",
+    },
+    "write_statistics": ["area", "event_time"],
+    "store_schema": False,
+}
+
+
+class _ParsedSegment(NamedTuple):
+    data: ByteArray
+    batches: Batches
+    body_offset: Int64Array
+    verbatim_payloads: dict[int, bytes]
+    entry_hashes: dict[int, int]
+
+
+def compact_payloads(system: System, first_index: int, payloads: Iterable[bytes], path: Path) -> int:
+    """Write and sync the file, check that it reproduces `payloads`, and return its number of readings."""
+    parsed = _parse_payloads(system, first_index, payloads)
+    batches = parsed.batches
+    row_groups = []
+    with path.open("wb") as file:
+        with pq.ParquetWriter(file, SCHEMA, **WRITER_OPTIONS) as writer:
+            for gateway_starts in _divide_row_groups(batches):
+                columns = _gather_columns(parsed, gateway_starts)
+                row_count = len(columns.value)
+                writer.write_table(_create_table(system, batches, gateway_starts, columns), row_count)
+                row_groups.append(RowGroup(len(gateway_starts) - 1, columns.compute_checksum()))
+            index = encode_index(batches, row_groups, parsed.verbatim_payloads)
+            index_range = f"{file.tell()} {len(index)}"
+            file.write(index)
+            writer.add_key_value_metadata({VERSION_KEY: str(FORMAT_VERSION), INDEX_RANGE_KEY: index_range})
+        file.flush()
+        os.fsync(file.fileno())
+    verbatim_payloads, entry_hashes = parsed.verbatim_payloads, parsed.entry_hashes
+    del parsed
+    indexes = range(first_index, first_index + len(verbatim_payloads) + len(entry_hashes))
+    for entry_index, payload in zip(indexes, expand_payloads(path, indexes, None), strict=True):
+        if payload != verbatim_payloads.get(entry_index) and _hash_payload(payload) != entry_hashes.get(entry_index):
+            raise InvalidInputError(f"the compacted file does not reproduce entry index={entry_index}")
+    return int(batches.row_starts[-1])
+
+
+def _hash_payload(payload: bytes) -> int:
+    return int(hash_batches(np.frombuffer(payload, np.uint8)))
+
+
+def _parse_payloads(system: System, first_index: int, payloads: Iterable[bytes]) -> _ParsedSegment:
+    gateway_sensor_start = np.array(system.gateway_sensor_start, np.int32)
+    buffer = bytearray(HEADER_SIZE)
+    verbatim_payloads, entry_hashes = {}, {}
+    offset_parts, entry_parts = [np.zeros(0, np.int64)], [np.zeros(0, np.int64)]
+    for entry_index, payload in enumerate(payloads, first_index):
+        offsets = np.empty(len(payload) // HEADER_SIZE, np.int64)
+        count = find_batches(np.frombuffer(payload, np.uint8), gateway_sensor_start, offsets)
+        if count < 0:
+            verbatim_payloads[entry_index] = payload
+            continue
+        entry_hashes[entry_index] = _hash_payload(payload)
+        offset_parts.append(offsets[:count] + len(buffer))
+        entry_parts.append(np.full(count, entry_index))
+        buffer += payload
+    data, offsets = np.frombuffer(buffer, np.uint8), np.concatenate(offset_parts)
+    headers = np.lib.stride_tricks.sliding_window_view(data, HEADER_SIZE)[offsets].view(HEADER_DTYPE)[:, 0]
+    order = np.lexsort((headers["base_time_us"] + headers["newest_offset_us"], headers["gateway_index"]))
+    columns = {name: headers[name][order].astype(np.int64) for name in HEADER_FIELDS}
+    area = np.searchsorted(system.partition.gateway_start, columns["gateway_index"], "right") - 1
+    batches = Batches(entry_index=np.concatenate(entry_parts)[order], area=area, **columns)
+    return _ParsedSegment(data, batches, offsets[order] + HEADER_SIZE, verbatim_payloads, entry_hashes)
+
+
+def _divide_row_groups(batches: Batches) -> Iterator[Int64Array]:
+    """Yield, for each row group, its slice of `batches.gateway_starts` including the end."""
+    gateway_rows = batches.row_starts[batches.gateway_starts]
+    start = 0
+    while gateway_rows[start] < gateway_rows[-1]:
+        end = min(int(np.searchsorted(gateway_rows, gateway_rows[start] + ROW_GROUP_SIZE)), len(gateway_rows) - 1)
+        yield batches.gateway_starts[start : end + 1]
+        start = end
+
+
+def _gather_columns(parsed: _ParsedSegment, gateway_starts: Int64Array) -> ReadingColumns:
+    batches = parsed.batches
+    rows = batches.row_starts[gateway_starts] - batches.row_starts[gateway_starts[0]]
+    columns = ReadingColumns.allocate(rows[-1])
+    for position in range(len(rows) - 1):
+        selected = slice(gateway_starts[position], gateway_starts[position + 1])
+        gather_readings(
+            parsed.data,
+            parsed.body_offset[selected],
+            batches.reading_count[selected],
+            batches.base_time_us[selected],
+            batches.newest_time_us[selected],
+            *columns.select_rows(rows[position], rows[position + 1]),
+        )
+    return columns
+
+
+def _create_table(system: System, batches: Batches, gateway_starts: Int64Array, columns: ReadingColumns) -> pa.Table:
+    first_batches, row_counts = gateway_starts[:-1], np.diff(batches.row_starts[gateway_starts])
+    sensor_start = system.gateway_sensor_start[batches.gateway_index[first_batches]]
+    sensor_index = np.repeat(sensor_start, row_counts) + columns.wire_index
+    is_first = np.diff(sensor_index, prepend=-1) != 0
+    names = pa.array(system.sensors.id[sensor_index[is_first]].tolist(), pa.string())
+    sensor_id = pa.DictionaryArray.from_arrays(np.cumsum(is_first, dtype=np.int32) - 1, names)
+    area = np.repeat(batches.area[first_batches].astype(np.int32), row_counts)
+    return pa.Table.from_arrays([area, sensor_id, *columns], schema=SCHEMA)

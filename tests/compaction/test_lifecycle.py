@@ -1,0 +1,210 @@
+"""Compaction, copying, repair and archiving among running replicas: no cut ever changes its answer."""
+
+import asyncio
+import json
+import shutil
+import subprocess
+import time
+
+import pytest
+
+from gridtwin.cluster.placement import allocate_ports
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.log.administration import compact_log
+from gridtwin.log.archive import open_object_store
+from gridtwin.log.catalog import MAX_TIME_US
+from gridtwin.log.entries import StreamKind
+from gridtwin.protocol.rpc import RpcPool
+from gridtwin.runtime.launcher import bind_to_parent
+from tests.compaction.support import ThreadCodec, create_payloads, decode_batches
+from tests.log.harness import SECURITY, TIMEOUT_S, LogCluster, flip_byte, retry_call, wait_until
+
+NAMES = ("a0", "b0", "c0")
+OLD_START_US = 1_000_000_000_000_000
+
+
+@pytest.fixture(scope="module")
+def codec(small_system):
+    from gridtwin.compaction.warmup import warm_up_kernels
+
+    warm_up_kernels()
+    return ThreadCodec(small_system)
+
+
+async def read_batches(cluster, name, cut):
+    await cluster[name].wait_for_cut(cut, TIMEOUT_S)
+    entries = await asyncio.to_thread(list, cluster[name].scan_entries(0, MAX_TIME_US, cut))
+    return {(entry.stream_id, entry.index): decode_batches(entry.payload) for entry in entries}
+
+
+async def append_readings(cluster, system, names=NAMES, start_us=OLD_START_US):
+    """Return the answers of several cuts, most of which end inside a segment."""
+    answers = {}
+    for index, (payload, min_us, max_us) in enumerate(create_payloads(system, 24, start_us=start_us)):
+        kind = StreamKind.REPLAY if index % 4 == 0 else StreamKind.LIVE
+        await cluster.append(names[index % 2], payload, min_us, kind, max_us)
+        if index % 5 == 3:
+            cut = await cluster[names[0]].wait_until_complete(TIMEOUT_S)
+            answers[cut] = await read_batches(cluster, names[0], cut)
+    await cluster.wait_until_replicated(*names)
+    return answers
+
+
+async def check_answers(cluster, answers, names=NAMES):
+    for name in names:
+        for cut, expected in answers.items():
+            assert await retry_call(read_batches, cluster, name, cut) == expected
+
+
+async def compact_all(cluster, names=NAMES):
+    peers = RpcPool(SECURITY)
+    assert await compact_log(map(cluster.config.get_node, names), peers, TIMEOUT_S) == 0
+    peers.close()
+    await wait_until(lambda: not any(list_files(cluster, name, "[lr]*/*/*.seg") for name in names))
+
+
+def list_files(cluster, name, pattern="*/*/*"):
+    return sorted((cluster.get_shard_directory(name) / "sealed").glob(pattern))
+
+
+async def test_answers_survive_compaction_a_restart_corruption_and_the_loss_of_a_disk(small_system, codec, tmp_path):
+    async with LogCluster(tmp_path, codec=codec, segment_bytes=12_000) as cluster:
+        answers = await append_readings(cluster, small_system)
+        codec.compacted_segments.clear()
+        await compact_all(cluster)
+        file_counts = [len(list_files(cluster, name, "*/*/*.parquet")) for name in NAMES]
+        assert len(codec.compacted_segments) < sum(file_counts), "no replica copied a peer's file"
+        await check_answers(cluster, answers)
+
+        await cluster.stop(*NAMES)
+        flip_byte(list_files(cluster, "b0", "live/*/*")[0], -20)
+        await cluster.start(*NAMES)
+        await cluster.services["b0"].maintenance.scrub_segments()
+        await wait_until(lambda: not cluster["b0"].store.damaged_segments)
+        await cluster.stop("a0")
+        cluster.wipe("a0")
+        await cluster.start("a0")
+        await check_answers(cluster, answers)
+        assert list_files(cluster, "a0", "*/*/*.parquet")
+
+
+async def test_a_returning_replica_gets_recent_readings_that_were_compacted_meanwhile(small_system, codec, tmp_path):
+    async with LogCluster(tmp_path, codec=codec, segment_bytes=12_000) as cluster:
+        await append_readings(cluster, small_system)
+        await cluster.stop("c0")
+        answers = await append_readings(cluster, small_system, NAMES[:2], time.time_ns() // 1000 + 10**9)
+        recent = {(entry.stream_id, entry.index) for entry in cluster.delivered["a0"] if entry.max_event_us > 1.5e15}
+        await compact_all(cluster, NAMES[:2])
+        await cluster.start("c0")
+        await check_answers(cluster, answers)
+        assert len(recent) >= 24
+        assert recent <= {(entry.stream_id, entry.index) for entry in cluster.delivered["c0"]}
+
+
+async def check_archiving(system, codec, directory, **settings):
+    async with LogCluster(directory, codec=codec, compact_after_s=0, archive_after_s=0, **settings) as cluster:
+        answers = await append_readings(cluster, system)
+        ref = await retry_call(cluster.blobs.put, b"result")
+        await cluster.wait_until_replicated(*NAMES)
+        await cluster.seal(*NAMES)
+        await wait_until(lambda: not any(cluster[name].store.get_used_bytes() for name in NAMES))
+        await wait_until(lambda: not any(list_files(cluster, name) for name in NAMES))
+        await cluster.stop(*NAMES)
+        cluster.wipe("a0")
+        await cluster.start(*NAMES)
+        await cluster.wait_until_replicated(*NAMES)
+        await check_answers(cluster, answers)
+        assert await retry_call(cluster.blobs.get, ref) == b"result"
+    return answers
+
+
+async def test_reads_go_through_a_directory_archive_and_fail_without_it(small_system, codec, tmp_path):
+    archive = tmp_path / "archive"
+    answers = await check_archiving(small_system, codec, tmp_path, archive=str(archive))
+    assert list(archive.glob("shard-0/live/*.parquet"))
+    archive.rename(tmp_path / "unmounted")
+    async with LogCluster(tmp_path, codec=codec, archive=str(archive)) as cluster:
+        with pytest.raises(UnavailableError, match="has no object"):
+            await read_batches(cluster, "b0", list(answers)[-1])
+        (tmp_path / "unmounted").rename(archive)
+        await check_answers(cluster, answers)
+
+
+async def test_nothing_is_dropped_while_the_archive_fails(small_system, codec, tmp_path):
+    (tmp_path / "archive").write_text("a file, not a directory")
+    async with LogCluster(tmp_path, archive=str(tmp_path / "archive"), archive_after_s=0) as cluster:
+        answers = await append_readings(cluster, small_system)
+        await cluster.seal(*NAMES)
+        with pytest.raises(UnavailableError, match="archive"):
+            await cluster.services["a0"].maintenance.archive_segments()
+        await check_answers(cluster, answers)
+
+
+@pytest.mark.parametrize(("location", "cause"), [("archive", "absolute"), ("s3://", "no bucket"), ("s3://b", "AWS_")])
+def test_an_invalid_archive_is_refused(location, cause, monkeypatch):
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID", raising=False)
+    with pytest.raises(InvalidInputError, match=cause):
+        open_object_store(location, "http://127.0.0.1:1")
+
+
+@pytest.fixture
+def s3_endpoint_url(tmp_path, monkeypatch):
+    """A SeaweedFS server on loopback with the bucket `readings`."""
+    if shutil.which("weed") is None:
+        pytest.skip("SeaweedFS (weed) is not on PATH")
+    import boto3
+    from botocore.config import Config
+    from botocore.exceptions import BotoCoreError, ClientError
+
+    for name, value in [
+        ("ACCESS_KEY_ID", "test"),
+        ("SECRET_ACCESS_KEY", "test-secret"),
+        ("DEFAULT_REGION", "us-east-1"),
+    ]:
+        monkeypatch.setenv(f"AWS_{name}", value)
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    directory = tmp_path / "seaweedfs"
+    directory.mkdir()
+    identity = {
+        "name": "test",
+        "credentials": [{"accessKey": "test", "secretKey": "test-secret"}],
+        "actions": ["Admin"],
+    }
+    (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
+    port = allocate_ports(8)
+    port_names = [
+        f"{service}.port{suffix}" for service in ("s3", "master", "volume", "filer") for suffix in ("", ".grpc")
+    ]
+    command = [
+        *("weed", "server", "-s3", "-ip=127.0.0.1", f"-dir={directory}", f"-s3.config={directory / 's3.json'}"),
+        *("-master.telemetry=false", "-master.volumeSizeLimitMB=16", "-volume.max=32", "-volume.minFreeSpace=0"),
+        "-s3.port.iceberg=0",
+        *(f"-{name}={port + index}" for index, name in enumerate(port_names)),
+    ]
+    url = f"http://127.0.0.1:{port}"
+    with (
+        (directory / "log").open("wb") as log,
+        subprocess.Popen(bind_to_parent(command), cwd=directory, stdout=log, stderr=log) as process,
+    ):
+        try:
+            client = boto3.session.Session().client("s3", endpoint_url=url, config=Config(retries={"max_attempts": 0}))
+            deadline_s = time.monotonic() + 2 * TIMEOUT_S
+            while True:
+                try:
+                    if not client.list_buckets()["Buckets"]:
+                        client.create_bucket(Bucket="readings")
+                    client.put_object(Bucket="readings", Key="probe", Body=bytes(100_000))
+                    break
+                except (BotoCoreError, ClientError):
+                    assert process.poll() is None, (directory / "log").read_text()
+                    assert time.monotonic() < deadline_s, (directory / "log").read_text()
+                    time.sleep(0.2)
+            yield url
+        finally:
+            process.kill()
+
+
+async def test_reads_go_through_an_s3_archive(small_system, codec, tmp_path, s3_endpoint_url):
+    await check_archiving(
+        small_system, codec, tmp_path, archive="s3://readings/grid", archive_endpoint_url=s3_endpoint_url
+    )
