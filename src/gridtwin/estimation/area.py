@@ -40,6 +40,7 @@ from gridtwin.model.tables import compute_group_starts
 MAX_STRUCTURE_COUNT = 8
 LIVE_TOLERANCE_SIGMAS = 0.2
 """The largest linearization error of a converged warm step."""
+DISTORTION_SIGMAS = 20.0
 EXACT_TOLERANCE_SIGMAS = 0.03
 """The largest converged step after a flat start."""
 
@@ -50,6 +51,8 @@ class Change(IntEnum):
     NONE = 0
     MODEL = 1
     TOPOLOGY = 2
+    LINEARIZATION = 3
+    """Like MODEL, after a step so inexact that it may have distorted other areas' residuals."""
 
 
 def _get_read_only(array: RecordArray) -> RecordArray:
@@ -175,6 +178,9 @@ class Area:
     def restart_from_estimate(self, tie_table: RecordArray) -> None:
         """Prepare for new topology decisions in the middle of an attempt."""
         self.tables.point[:] = self.tables.estimate_point
+        breakers.assign_modes(self.tables, False)
+        islands.repair_start(self.tables, False)
+        self.tables.estimate_point[:] = self.tables.point
         self._describe_components(False)
         ties.describe_tie_ends(self.tables, not self._has_failed, False, tie_table)
 
@@ -201,11 +207,11 @@ class Area:
             self.block.information[:] = 0.0
             self._has_failed = True
 
-    def review_solution(self, remaining_round_count: int, is_exact: bool) -> Change:
+    def review_solution(self, remaining_round_count: int, is_exact: bool, is_settled: bool) -> Change:
         """Complete the solve from the block's result, test it, and return what the next round must redo.
 
         In the last rounds the area gives up step by step: first optional refinements, then the readings that do not
-        converge, then all of its values.
+        converge, then all of its values. Until the whole grid `is_settled`, it rejects nothing before that.
         """
         tables, structure = self.tables, self._structure
         if self._has_failed:
@@ -226,7 +232,11 @@ class Area:
             self._has_failed = True
             return Change.MODEL
         change = Change.NONE if is_converged else Change.MODEL
-        if score > 0 and fraction == 1 and error < 0.2 * score and remaining_round_count > 1:
+        if fraction < 1 or error > DISTORTION_SIGMAS:
+            change = Change.LINEARIZATION
+        if score > 0 and is_refining and not is_settled:
+            change = max(change, Change.MODEL)
+        elif score > 0 and fraction == 1 and error < 0.2 * score and remaining_round_count > 1:
             if remaining_round_count > 4 and breakers.find_suspects(tables, self._row_marks, False):
                 return Change.TOPOLOGY
             change = self._reject_readings()

@@ -114,17 +114,19 @@ class Estimator:
         is_exact = bool(self._summaries["is_cold"].mean() > 0.5)
         round_limit = COLD_ROUND_LIMIT if self._summaries["is_cold"].any() else WARM_ROUND_LIMIT
         is_changed: BoolArray = np.ones(len(area_worker), np.bool_)
+        is_settled = not self._summaries["is_cold"].any()
         for round_index in range(round_limit):
             for area in areas:
                 if is_changed[area.index]:
                     area.condense_model(self._base)
             await self._solver.solve(blocks, is_changed, attempt, 2 * round_index)
-            changes = [area.review_solution(round_limit - 1 - round_index, is_exact) for area in areas]
+            changes = [area.review_solution(round_limit - 1 - round_index, is_exact, is_settled) for area in areas]
             for area in areas:
                 area.describe_solution(self._tie_table)
             await self._exchange_summaries(attempt, areas, changes, 2 * round_index + 1)
             self.round_count = round_index + 1
             is_changed = self._summaries["change"] != Change.NONE
+            is_settled = not (self._summaries["change"] == Change.LINEARIZATION).any()
             if not is_changed.any():
                 break
             if (self._summaries["change"] == Change.TOPOLOGY).any():

@@ -18,14 +18,14 @@ from gridtwin.estimation.layout import (
     UNDETERMINED,
     Tables,
 )
-from gridtwin.estimation.physics import wrap_angle
+from gridtwin.estimation.physics import compute_voltage_ratio, wrap_angle
 from gridtwin.estimation.readings import is_usable
 from gridtwin.model.frame import NO_AGE_US
 
 MIN_ROTATION_RAD = 0.05
 """A smaller misalignment is left to the solve, in which a rotation is exactly linear."""
-MAX_WARM_ANGLE_RAD = 0.7
-MAX_WARM_FLOW_PU = 100.0
+AGREEMENT_RAD = 1e-5
+MAX_WARM_MAGNITUDE_PU = 0.2
 SIMULTANEOUS_US = 1_000
 NO_RANK = np.iinfo(np.int64).max
 
@@ -101,43 +101,58 @@ def summarize_components(tables: Tables, components: RecordArray) -> int:
     return count
 
 
+@compile_helper
+def _predict_far_voltage(tables: Tables, index: int) -> tuple[float, float]:
+    end, flow = tables.ends[index], tables.point[len(tables.buses) + index]
+    angle, magnitude = tables.point[end.bus, 0], tables.point[end.bus, 1]
+    ratio = compute_voltage_ratio(end.drop_slope, end.drop_offset, magnitude, flow)
+    return angle + cmath.phase(ratio), magnitude * abs(ratio)
+
+
 @compile_allocating
 def repair_start(tables: Tables, is_flat: bool) -> None:
     """Make the point plausible along a spanning forest of the closed branches, phase shifts included.
 
-    A branch keeps its voltage difference unless that is implausible, as after a resynchronization, or `is_flat`.
+    Buses whose voltages already agree with the flows between them keep their differences. Across any other branch,
+    as after a resynchronization, the far side is rotated to agree with the branch's flow.
     """
-    buses, ends, point = tables.buses, tables.ends, tables.point
-    rotation = np.full(tables.own_count, np.nan)
-    queue = np.empty(tables.own_count, np.int32)
-    head = tail = 0
+    buses, ends, point, own_count = tables.buses, tables.ends, tables.point, tables.own_count
     if is_flat:
         point.fill(0.0)
         point[: len(buses), 1] = 1.0
-    for root in range(tables.own_count):
-        if math.isnan(rotation[root]):
-            rotation[root], queue[tail] = 0.0, root
-            tail += 1
-        while head < tail:
-            bus = queue[head]
-            head += 1
+    rotation = np.full(own_count, np.nan)
+    # A double-ended queue of ends to cross: those that agree are added at the front, and the others at the back.
+    queue = np.empty(2 * len(ends) + 2, np.int32)
+    for root in range(own_count):
+        if not math.isnan(rotation[root]):
+            continue
+        rotation[root], bus = 0.0, root
+        head = tail = len(ends) + 1
+        while bus >= 0:
             for position in range(buses[bus].incident_start, buses[bus].incident_stop):
-                end = ends[tables.incident_ends[position]]
-                far = end.far_bus
-                if (
-                    end.mode not in (MODE_SERIES, MODE_SHORT)
-                    or far >= tables.own_count
-                    or not math.isnan(rotation[far])
-                ):
+                index = tables.incident_ends[position]
+                end = ends[index]
+                if end.mode not in (MODE_SERIES, MODE_SHORT) or end.far_bus >= own_count:
                     continue
-                angle, magnitude = point[bus, 0] + cmath.phase(end.drop_offset), point[bus, 1] * abs(end.drop_offset)
-                difference = wrap_angle(point[far, 0] + rotation[bus] - angle)
-                limit = min(MAX_WARM_ANGLE_RAD, MAX_WARM_FLOW_PU * abs(end.drop_slope) + 1e-3)
-                if is_flat or math.hypot(difference, point[far, 1] - magnitude) > limit:
-                    difference, point[far, 1] = 0.0, 1.0 if is_flat else min(max(magnitude, 0.9), 1.1)
-                rotation[far], queue[tail] = angle + difference - point[far, 0], far
-                point[far, 0] = angle + difference
-                tail += 1
+                angle, _ = _predict_far_voltage(tables, np.int64(index))
+                if abs(wrap_angle(point[end.far_bus, 0] + rotation[bus] - angle)) < AGREEMENT_RAD:
+                    head -= 1
+                    queue[head] = index
+                else:
+                    queue[tail] = index
+                    tail += 1
+            bus = -1
+            while bus < 0 and head < tail:
+                index, end = queue[head], ends[queue[head]]
+                head += 1
+                if math.isnan(rotation[end.far_bus]):
+                    bus = np.int64(end.far_bus)
+                    angle, magnitude = _predict_far_voltage(tables, np.int64(index))
+                    difference = wrap_angle(point[bus, 0] + rotation[end.bus] - angle)
+                    angle += difference if abs(difference) < AGREEMENT_RAD else 0.0
+                    rotation[bus], point[bus, 0] = angle - point[bus, 0], angle
+                    if not is_flat and abs(point[bus, 1] - magnitude) > MAX_WARM_MAGNITUDE_PU:
+                        point[bus, 1] = min(max(magnitude, 0.9), 1.1)
 
 
 @compile_helper
