@@ -94,7 +94,7 @@ class Catalog:
         with self._begin() as connection:
             connection.executemany(
                 "INSERT INTO streams (stream_id, committed_count) VALUES (?, ?)"
-                " ON CONFLICT DO UPDATE SET committed_count = excluded.committed_count",
+                " ON CONFLICT DO UPDATE SET committed_count = max(committed_count, excluded.committed_count)",
                 counts.items(),
             )
 
@@ -117,11 +117,14 @@ class Catalog:
                 (*key, *columns, xxh3_64_digest(body), body),
             )
             growth_bytes: int = segment.local_bytes - old_bytes
+            # Only committed entries are compacted or archived.
+            committed_count = 0 if segment.file_checksum is None else segment.end_index
             connection.execute(
-                "INSERT INTO streams (stream_id, sealed_count, local_bytes) VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET"
+                "INSERT INTO streams VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET"
                 " sealed_count = max(sealed_count, excluded.sealed_count),"
+                " committed_count = max(committed_count, excluded.committed_count),"
                 " local_bytes = local_bytes + excluded.local_bytes",
-                (segment.stream_id, segment.end_index, growth_bytes),
+                (segment.stream_id, segment.end_index, committed_count, growth_bytes),
             )
         return growth_bytes
 
