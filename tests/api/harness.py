@@ -180,9 +180,13 @@ class ApiCluster:
         if version % KEYFRAME_INTERVAL == 1:
             self._keyframes, keyframe_bytes = zip(*(codec.encode_keyframe(state, 100) for state in states), strict=True)
         items = [PartArea(codec.encode_delta(self._keyframes[a], states[a]), a not in frameless_areas) for a in areas]
-        blob = self.log.add(Part(items, list(keyframe_bytes)))
-        self._keyframe_blob = blob if keyframe_bytes else self._keyframe_blob
-        part = PartRef(areas, blob, self._keyframe_blob, (b"",), (0,) * len(areas))
+        return await self.commit(Part(items, list(keyframe_bytes)), age_s)
+
+    async def commit(self, content, age_s=0.0):
+        version = self.manifest.version + 1 if self.manifest else 1
+        blob = self.log.add(content)
+        self._keyframe_blob = blob if content.keyframes else self._keyframe_blob
+        part = PartRef(tuple(range(len(content.areas))), blob, self._keyframe_blob, (b"",), (0,) * len(content.areas))
         ancestors = create_ancestors(self.manifest, self.log.add(self.manifest)) if self.manifest else ()
         now_us = time.time_ns() // 1000
         self.manifest = Manifest(

@@ -84,8 +84,8 @@ async def test_keyframe_is_sent_once_per_connection(cluster):
     has_keyframes = []
     for _ in range(KEYFRAME_INTERVAL + 1):
         version = await cluster.publish()
-        _, (entry,) = decode_update(await socket.receive_bytes(timeout=TIMEOUT_S))
-        has_keyframes.append(len(entry.keyframe) > 0)
+        _, keyframes, _ = decode_update(await socket.receive_bytes(timeout=TIMEOUT_S))
+        has_keyframes.append(0 in keyframes)
         await socket.send_json({"type": "acknowledge", "request_id": version, "version": version})
     assert has_keyframes == [True, *[False] * (KEYFRAME_INTERVAL - 1), True]
 
@@ -101,9 +101,9 @@ async def test_client_that_stops_reading_is_sent_a_bounded_number_of_updates_and
             await receive_version(subscription, newest := await cluster.publish())
     await wait_until(lambda: cluster.services[0].feed.snapshot.manifest.version == newest)
     await socket.send_json({"type": "acknowledge", "request_id": 1, "version": MAX_UNACKNOWLEDGED_UPDATES})
-    header, entries = decode_update(await socket.receive_bytes(timeout=TIMEOUT_S))
+    header, keyframes, _ = decode_update(await socket.receive_bytes(timeout=TIMEOUT_S))
     assert header.version == newest
-    assert [len(entry.keyframe) > 0 for entry in entries] == [True] * AREA_COUNT
+    assert len(keyframes) == AREA_COUNT
 
 
 async def test_new_subscription_on_a_lagging_node_starts_at_the_head(cluster):
@@ -181,7 +181,7 @@ async def test_claim_expires_on_the_clients_clock_and_breaker_evidence_ages(clus
     await cluster.publish(edit_states=edit_states)
     stored = await cluster.create_client().get_update([0])
     claim = operator_update.CurrencyClaim(requested_at_s=client_clock[0], age_at_request_s=0.05)
-    update = operator_update.Update(stored.version, stored.as_of_us, claim, stored.encoded_areas)
+    update = operator_update.Update(stored.version, stored.as_of_us, claim, stored.keyframes, stored.deltas)
     assert (update.get_current_breakers(0)["label"] == Label.OBSERVED).all()
 
     client_clock[0] += 0.2

@@ -14,7 +14,7 @@ import structlog
 from aiohttp import hdrs, web
 from prometheus_client import Counter, Histogram
 
-from gridtwin.api.limits import BODY_TIMEOUT_S, MAX_BODY_BYTES, RateLimitedError, RateLimiter
+from gridtwin.api.limits import BODY_TIMEOUT_S, MAX_AUDITED_BODY_BYTES, MAX_BODY_BYTES, RateLimitedError, RateLimiter
 from gridtwin.api.routing import Call, Route, RouteTable
 from gridtwin.api.services import Services
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
@@ -94,7 +94,7 @@ async def _execute_audited(route: Route, call: Call, data: bytes) -> web.StreamR
         role=call.principal.role,
         method=route.method,
         path=call.request.raw_path.encode(errors="replace").decode(),
-        body=data.decode(errors="replace"),
+        body=data[:MAX_AUDITED_BODY_BYTES].decode(errors="replace"),
     )
     await call.services.audit.append(record)
     response = await _execute(route, call, data)

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from gridtwin.errors import UnavailableError
 
 MAX_BODY_BYTES = 64 * 1024
+MAX_AUDITED_BODY_BYTES = 8 * 1024
 MAX_REQUEST_LINE_BYTES = 32 * 1024
 BODY_TIMEOUT_S = 10.0
 MAX_SOCKETS = 2048

@@ -42,11 +42,11 @@ class OperatorClient(TelemetryClient):
         """Return the latest or a stored version as NumPy arrays, exactly as a subscription delivers it."""
         requested_at_s = read_monotonic_clock_s()
         response = await self.request("GET", "/v1/encoded-state", {"areas": areas, "version": version})
-        header, entries = decode_update(response.body)
+        header, keyframes, deltas = decode_update(response.body)
         self._record_version(header.version)
         claim = CurrencyClaim(requested_at_s, header.age_us / 1e6, frozenset(header.stale_areas))
-        encoded_areas = {area: (EncodedKeyframe(bytes(keyframe)), delta) for area, keyframe, delta in entries}
-        return Update(header.version, header.as_of_us, claim, encoded_areas)
+        encoded_keyframes = {area: EncodedKeyframe(data) for area, data in keyframes.items()}
+        return Update(header.version, header.as_of_us, claim, encoded_keyframes, deltas)
 
     async def get_state(self, areas: Sequence[int] | None = None, *, version: int | None = None) -> dict[str, Any]:
         """Return the latest or a stored version as the API's JSON. The latest has `stale`, `stale_areas`, `age_s`."""

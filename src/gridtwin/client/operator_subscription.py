@@ -62,19 +62,17 @@ class _Connection:
         await self._send(Acknowledge(self._create_request_id(), self._received_version))
 
     def decode(self, message: bytes) -> Update:
-        header, entries = decode_update(message)
+        header, keyframes, deltas = decode_update(message)
         self._received_version = header.version
-        encoded_areas = {}
-        for area, keyframe, delta in entries:
-            if keyframe:
-                self._keyframes[area] = EncodedKeyframe(bytes(keyframe))
-            elif area not in self._keyframes:
-                raise InvalidInputError(f"version={header.version} has no keyframe for area={area}")
-            encoded_areas[area] = (self._keyframes[area], delta)
-        # A request that was evicted is older than the claim's lifetime, or as good as: treat it as expired.
+        if keyframes:
+            # Earlier updates keep the previous dictionary.
+            self._keyframes = self._keyframes | {area: EncodedKeyframe(data) for area, data in keyframes.items()}
+        if not deltas.keys() <= self._keyframes.keys():
+            raise InvalidInputError(f"version={header.version} lacks the keyframe of an area")
+        # A request that was evicted counts as expired.
         requested_at_s = self._request_times_s.get(header.request_id, read_monotonic_clock_s() - MAX_PENDING_REQUESTS)
         claim = CurrencyClaim(requested_at_s, header.age_us / 1e6, frozenset(header.stale_areas))
-        return Update(header.version, header.as_of_us, claim, encoded_areas)
+        return Update(header.version, header.as_of_us, claim, self._keyframes, deltas)
 
     def _create_request_id(self) -> int:
         self._request_id += 1

@@ -59,22 +59,27 @@ class Update:
         version: int,
         as_of_us: int,
         claim: CurrencyClaim,
-        encoded_areas: Mapping[int, tuple[EncodedKeyframe, bytes | memoryview]],
+        keyframes: Mapping[int, EncodedKeyframe],
+        deltas: Mapping[int, bytes],
     ) -> None:
         self.version = version
         self.as_of_us = as_of_us
         self.claim = claim
-        self.areas = list(encoded_areas)
-        self.encoded_areas = encoded_areas
+        self.areas = list(deltas)
+        self.keyframes = keyframes
+        self.deltas = deltas
         self._states: dict[int, State] = {}
+
+    @property
+    def encoded_areas(self) -> dict[int, tuple[EncodedKeyframe, bytes]]:
+        return {area: (self.keyframes[area], delta) for area, delta in self.deltas.items()}
 
     def get_state(self, area: int) -> State:
         """Return the area's values and labels as published, which hold at `as_of_us`."""
         if area not in self._states:
-            if area not in self.encoded_areas:
+            if area not in self.deltas:
                 raise NotFoundError(f"area={area} is not subscribed")
-            keyframe, delta = self.encoded_areas[area]
-            self._states[area] = codec.decode_state(keyframe.decoded, bytes(delta))
+            self._states[area] = codec.decode_state(self.keyframes[area].decoded, self.deltas[area])
         return self._states[area]
 
     def get_current_breakers(self, area: int) -> RecordArray:

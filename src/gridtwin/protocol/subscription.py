@@ -88,23 +88,27 @@ def encode_update(header: UpdateHeader, entries: Iterable[AreaEntry]) -> bytes:
     return b"".join(parts)
 
 
-def decode_update(message: bytes) -> tuple[UpdateHeader, list[AreaEntry]]:
-    """Split `message` without copying; the entries are views of it."""
-    view = memoryview(message)
-    entries = []
+def decode_update(message: bytes) -> tuple[UpdateHeader, dict[int, bytes], dict[int, bytes]]:
+    """Return the header, the keyframes that `message` carries, and its deltas, both by area.
+
+    The result has no container or view per area, since those would make the client's garbage collector run a full
+    collection every second (journal/subscriptions.md).
+    """
+    keyframes, deltas = {}, {}
     try:
-        offset = _LENGTH.size + _LENGTH.unpack_from(view)[0]
-        header = _header_decoder.decode(view[_LENGTH.size : offset])
+        offset = _LENGTH.size + _LENGTH.unpack_from(message)[0]
+        header = _header_decoder.decode(message[_LENGTH.size : offset])
         if header.format_version != FORMAT_VERSION:
             raise InvalidInputError(f"update has format_version={header.format_version}; expected {FORMAT_VERSION}")
-        while offset < len(view):
-            area, keyframe_length, delta_length = _ENTRY.unpack_from(view, offset)
-            keyframe_start = offset + _ENTRY.size
-            delta_start = keyframe_start + keyframe_length
+        while offset < len(message):
+            area, keyframe_length, delta_length = _ENTRY.unpack_from(message, offset)
+            delta_start = offset + _ENTRY.size + keyframe_length
             offset = delta_start + delta_length
-            entries.append(AreaEntry(area, view[keyframe_start:delta_start], view[delta_start:offset]))
+            deltas[area] = message[delta_start:offset]
+            if keyframe_length:
+                keyframes[area] = message[delta_start - keyframe_length : delta_start]
     except (struct.error, msgspec.DecodeError) as error:
-        raise InvalidInputError(f"update of {len(view)} bytes is malformed: {error}") from error
-    if offset != len(view):
-        raise InvalidInputError(f"update has {len(view)} bytes; its entries need {offset}")
-    return header, entries
+        raise InvalidInputError(f"update of {len(message)} bytes is malformed: {error}") from error
+    if offset != len(message):
+        raise InvalidInputError(f"update has {len(message)} bytes; its entries need {offset}")
+    return header, keyframes, deltas
