@@ -219,3 +219,29 @@ async def test_mutated_streams_crash_nothing_and_store_only_valid_entries(shard)
     assert np.isfinite(shard.read_values("p1")).all()
     assert set(shard.read_values("cb-change")) <= {0, 1, 2, 3}
     assert len(shard.build_view().frames) == 2
+
+
+async def test_tls_carries_large_batches_and_survives_a_client_without_tls(tmp_path):
+    async with start_shard(tmp_path, tls="always") as shard:
+        plain = await shard.connect(has_greeting=False)
+        plain.writer.write(create_message(1))
+        await plain.reader.read()
+        client = shard.create_client(flush_interval_s=None)
+        client.start()
+        now_us = get_system_time_us()
+        (batch,) = create_batches(get_wire_index("p1"), now_us - np.arange(MAX_READING_COUNT), 1.0)
+        client.submit_encoded(batch.body, batch.base_time_us, 0)
+        await client.drain()
+        assert len(shard.read_values("p1")) == MAX_READING_COUNT
+
+
+async def test_the_client_refuses_a_certificate_of_another_authority(tmp_path):
+    async with (
+        start_shard(tmp_path / "first", tls="always") as first,
+        start_shard(tmp_path / "second", "always") as second,
+    ):
+        client = first.create_client(addresses=second.addresses)
+        client.start()
+        await wait_until(lambda: client.connection_error is not None)
+        assert "CERTIFICATE_VERIFY_FAILED" in str(client.connection_error)
+        assert not client.is_connected

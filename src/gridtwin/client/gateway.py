@@ -22,7 +22,7 @@ from gridtwin.runtime.profile import ConnectionProfile
 
 __all__ = ["BacklogSource", "GatewayClient"]
 
-TICK_INTERVAL_S = 0.025
+TICK_INTERVAL_S = 0.04
 MAX_UNFLUSHED_READING_COUNT = 50_000
 
 logger = structlog.get_logger()
@@ -38,6 +38,7 @@ class _Ticker:
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self.deliveries: set[Delivery] = set()
         self._loop = loop
+        self._tick_time_s = time.monotonic()
         loop.call_later(TICK_INTERVAL_S, self._handle_tick)
 
     def _handle_tick(self) -> None:
@@ -46,8 +47,9 @@ class _Ticker:
             return
         self._loop.call_later(TICK_INTERVAL_S, self._handle_tick)
         now_s = time.monotonic()
+        lag_s, self._tick_time_s = max(0.0, now_s - self._tick_time_s - TICK_INTERVAL_S), now_s
         for delivery in tuple(self.deliveries):
-            delivery.handle_tick(now_s)
+            delivery.handle_tick(now_s, lag_s)
 
 
 _tickers: dict[asyncio.AbstractEventLoop, _Ticker] = {}
@@ -130,6 +132,11 @@ class GatewayClient:
     @property
     def is_connected(self) -> bool:
         return self._delivery.live.link.connection is not None
+
+    @property
+    def connection_error(self) -> GridtwinError | None:
+        """Why the last connection or attempt failed; None once a connection succeeds."""
+        return self._delivery.live.link.error
 
     @property
     def unacknowledged_count(self) -> int:
@@ -326,7 +333,7 @@ class GatewayClient:
     async def _wait_until(self, is_done: Callable[[], bool], timeout_s: float | None, failure: str) -> None:
         start_s = time.monotonic()
         while not is_done():
-            error = self._delivery.live.link.error
+            error = self.connection_error
             if error is not None and not isinstance(error, UnavailableError):
                 raise error
             if timeout_s is not None and time.monotonic() - start_s > timeout_s:

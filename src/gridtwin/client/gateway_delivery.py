@@ -75,6 +75,7 @@ class _Channel:
         self.in_flight: dict[int, _Item] = {}
         self.in_flight_bytes = 0
         self.retry_time_s = 0.0
+        self.lag_s = 0.0
         self._batch_id = 0
 
     def create_hello(self) -> wire.Hello:
@@ -82,7 +83,7 @@ class _Channel:
 
     def get_response_wait_s(self, now_s: float) -> float:
         for item in self.in_flight.values():
-            return now_s - max(item.sent_s, self.retry_time_s)
+            return now_s - max(item.sent_s, self.retry_time_s) - 2 * self.lag_s
         return 0.0
 
     def can_send(self, now_s: float) -> bool:
@@ -279,12 +280,15 @@ class Delivery:
     def submit_replay(self, batch: Batch) -> None:
         self.replay.enqueue_item(self.create_item(batch, time.monotonic()))
 
-    def handle_tick(self, now_s: float) -> None:
+    def handle_tick(self, now_s: float, lag_s: float) -> None:
+        """`lag_s` is how late this process ran the tick; responses may have waited in its sockets meanwhile."""
         live, replay = self.live, self.replay
+        live.lag_s = lag_s
         if live.queue:
             live.send_queued(now_s)
         if live.link.is_open:
-            live.link.handle_tick(now_s)
+            if live.in_flight or not live.link.is_settled:
+                live.link.handle_tick(now_s)
             if replay.source is not None or replay.queue or replay.link.is_open:
                 replay.handle_tick(now_s)
         if self._unspooled and self._spool_task is None and now_s >= self._next_spool_s:

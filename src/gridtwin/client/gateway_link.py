@@ -12,13 +12,16 @@ import structlog
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError, create_error
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.gateway import MessageType
+from gridtwin.protocol.gateway_tls import TlsLayer
 from gridtwin.runtime.config import Address
 
 HANDSHAKE_TIMEOUT_S = 10.0
-ATTEMPT_STAGGER_S = 0.25
+ATTEMPT_STAGGER_S = 0.5
 """A handshake that takes longer is joined by one with the next replica. It continues, so no work is discarded."""
 MAX_RECONNECT_DELAY_S = 2.0
 MAX_TIMEOUT_FACTOR = 16.0
+TIMEOUT_DECAY = 0.997
+"""For each tick without a timeout."""
 
 SslContextSource = Callable[[Address], ssl.SSLContext | None]
 
@@ -109,6 +112,8 @@ class Link:
         self.owner = owner
         self.connection: _Connection | None = None
         self.is_open = False
+        self.is_settled = False
+        """While this holds and no response is outstanding, the link needs no ticks."""
         self.error: GridtwinError | None = None
         """Why the last connection or attempt failed, until a connection succeeds."""
         self.addresses = list(addresses)
@@ -116,7 +121,7 @@ class Link:
         random.shuffle(self.addresses)
         self._initial_addresses = tuple(addresses)
         self._get_ssl_context = get_ssl_context
-        self._min_timeout_s = self._timeout_s = timeout_s
+        self._min_timeout_s = self._timeout_s = timeout_s * random.uniform(1.0, 1.25)
         self._address: Address | None = None
         self._attempts: dict[Address, asyncio.Task[None]] = {}
         self._attempt_count = 0
@@ -137,14 +142,16 @@ class Link:
 
     def request_switch(self) -> None:
         """Move to another replica as soon as one answers."""
-        self._must_switch = True
+        self._must_switch, self.is_settled = True, False
 
     def handle_tick(self, now_s: float) -> None:
-        if self._needs_connection(now_s):
+        needs_connection = self._needs_connection(now_s)
+        self.is_settled = not needs_connection and self._timeout_s == self._min_timeout_s
+        if needs_connection:
             if now_s >= self._next_attempt_s:
                 self._start_attempt(now_s)
         elif self._timeout_s > self._min_timeout_s:
-            self._timeout_s = max(self._min_timeout_s, self._timeout_s * 0.99)
+            self._timeout_s = max(self._min_timeout_s, self._timeout_s * TIMEOUT_DECAY)
 
     def handle_loss(self, error: GridtwinError) -> None:
         self.error = error
@@ -155,7 +162,7 @@ class Link:
         return self.connection is None or self._must_switch or self.owner.get_response_wait_s(now_s) > self._timeout_s
 
     def _drop_connection(self) -> None:
-        connection, self.connection, self._address = self.connection, None, None
+        connection, self.connection, self._address, self.is_settled = self.connection, None, None, False
         if connection is not None:
             connection.transport.abort()
             self.owner.handle_disconnection()
@@ -174,7 +181,7 @@ class Link:
         address = candidates[0]
         self.addresses.remove(address)
         self.addresses.append(address)
-        self._next_attempt_s = now_s + _get_backoff_s(ATTEMPT_STAGGER_S, self._attempt_count)
+        self._next_attempt_s = now_s + _get_backoff_s(ATTEMPT_STAGGER_S, 2 * len(self._attempts))
         self._attempt_count += 1
         self._attempts[address] = asyncio.create_task(self._run_attempt(address))
 
@@ -183,9 +190,9 @@ class Link:
         greeting: wire.Welcome | wire.Redirect | GridtwinError
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-                await asyncio.get_running_loop().create_connection(
-                    lambda: connection, address.host, address.port, ssl=self._get_ssl_context(address)
-                )
+                ssl_context = self._get_ssl_context(address)
+                protocol = connection if ssl_context is None else TlsLayer(connection, ssl_context, address.host)
+                await asyncio.get_running_loop().create_connection(lambda: protocol, address.host, address.port)
                 greeting = await connection.greeting
         except OSError as error:
             greeting = UnavailableError(f"log node {address} is unreachable: {error!r}", 0.0)
@@ -197,7 +204,11 @@ class Link:
         self._attempts.pop(address, None)
         now_s = time.monotonic()
         if isinstance(greeting, wire.Welcome) and not connection.transport.is_closing():
-            if self._needs_connection(now_s):
+            is_needed = self._needs_connection(now_s)
+            if self.connection is not None:
+                # If every replica is slow, handshakes and retransmissions prolong that, so each makes the next rarer.
+                self._timeout_s = min(2 * self._timeout_s, MAX_TIMEOUT_FACTOR * self._min_timeout_s)
+            if is_needed:
                 self._adopt_connection(connection, address, greeting, now_s)
                 return
             self._attempt_count = 0
@@ -209,9 +220,6 @@ class Link:
         _abort_connection(connection)
 
     def _adopt_connection(self, connection: _Connection, address: Address, welcome: wire.Welcome, now_s: float) -> None:
-        if self.connection is not None:
-            # If every replica is slow, switching only adds retransmissions, so each switch makes the next less likely.
-            self._timeout_s = min(2 * self._timeout_s, MAX_TIMEOUT_FACTOR * self._min_timeout_s)
         self._cancel_attempts()
         self._drop_connection()
         self.connection, self._address, self.error = connection, address, None

@@ -16,6 +16,9 @@ HEAVY_PENDING_BYTES = 16 << 20
 MAX_PENDING_BYTES = 24 << 20
 MAX_REPLAY_PENDING_BYTES = 8 << 20
 USAGE_DECAY_S = 1.0
+SLOW_ROUND_S = 0.05
+MAX_SLOW_DURATION_S = 1.0
+"""After rounds of reading have been slow for this long, the CPU is the limit and heavy gateways are refused too."""
 
 MIN_REPLAY_RATE = 100_000.0
 """Replay rates are in readings per second and per log node."""
@@ -118,6 +121,7 @@ class Admission(Generic[Waiter]):
         self._spare_credit = float(MIN_CREDIT)
         self._control_elapsed_s = 0.0
         self._has_demand = False
+        self._slow_duration_s = 0.0
 
     def admit_batches(
         self, results: RecordArray, live_pending_bytes: int, replay_pending_bytes: int
@@ -127,10 +131,17 @@ class Admission(Generic[Waiter]):
         Returns the count of accepted live batches without an invalid reading, and the reading count and the lowest
         and highest event time of all accepted live batches.
         """
+        if self._slow_duration_s > MAX_SLOW_DURATION_S:
+            live_pending_bytes = max(live_pending_bytes, HEAVY_PENDING_BYTES)
         self._spare_credit, live_count, reading_count, min_time_us, max_time_us = _admit_batches(
             results, self.gateways, self._mean_usage_bytes, live_pending_bytes, replay_pending_bytes, self._spare_credit
         )
         return live_count, reading_count, min_time_us, max_time_us
+
+    def record_round(self, duration_s: float) -> None:
+        """Record how long it took to read every socket once. One pause of the process is no overload."""
+        is_slow = duration_s > SLOW_ROUND_S
+        self._slow_duration_s = self._slow_duration_s + min(duration_s, MAX_SLOW_DURATION_S / 4) if is_slow else 0.0
 
     def is_heavy(self, gateway: int) -> bool:
         return bool(self.gateways["usage_bytes"][gateway] > self._mean_usage_bytes)
@@ -138,7 +149,7 @@ class Admission(Generic[Waiter]):
     def advance_time(self, elapsed_s: float) -> None:
         self._has_demand |= bool(self.waiters) or self._spare_credit <= 0
         rate = self.replay_rate.readings_per_s
-        self._spare_credit = min(self._spare_credit + rate * elapsed_s, max(MIN_CREDIT, 0.05 * rate))
+        self._spare_credit = min(self._spare_credit + rate * elapsed_s, max(MIN_CREDIT, 0.08 * rate))
         self._control_elapsed_s += elapsed_s
         if self._control_elapsed_s < CONTROL_INTERVAL_S:
             return

@@ -53,34 +53,25 @@ class _Responses(NamedTuple):
 
 
 class GroupCollector:
-    """Collects batches for `interval_s` after the first, or until MAX_GROUP_BYTES."""
+    """Collects batches until `commit_group` is called, or until MAX_GROUP_BYTES."""
 
-    def __init__(self, committer: "Committer", interval_s: float) -> None:
+    def __init__(self, committer: "Committer") -> None:
         self._committer = committer
-        self._interval_s = interval_s
         self._connections: list[GatewayConnection] = []
         self._messages: list[bytes] = []
         self._size = 0
-        self._scheduled_s = 0.0
-        self._timer: asyncio.TimerHandle | None = None
 
     def add_batch(self, connection: GatewayConnection, message: bytes) -> None:
         self._connections.append(connection)
         self._messages.append(message)
         self._size += len(message)
         if self._size >= MAX_GROUP_BYTES:
-            self.commit_group()
-        elif self._timer is None:
-            self._scheduled_s = time.monotonic() + self._interval_s
-            self._timer = asyncio.get_running_loop().call_later(self._interval_s, self.commit_group)
+            self.commit_group(time.monotonic())
 
-    def commit_group(self) -> None:
-        if self._timer is not None:
-            self._timer.cancel()
-        scheduled_s = time.monotonic() if self._timer is None else min(self._scheduled_s, time.monotonic())
+    def commit_group(self, scheduled_s: float) -> None:
         connections, messages = self._connections, self._messages
-        self._connections, self._messages, self._size, self._timer = [], [], 0, None
         if messages:
+            self._connections, self._messages, self._size = [], [], 0
             self._committer.commit_batches(connections, messages, scheduled_s)
 
 
@@ -196,8 +187,11 @@ class Committer:
         else:
             self.replayed_reading_count += reading_count
         self._acknowledged_readings[kind].inc(reading_count)
-        for connection, offset in zip(connections, offsets, strict=True):
-            connection.write(acknowledgements[offset : offset + _ACKNOWLEDGEMENT_SIZE])
+        start = 0  # Consecutive acknowledgements for one connection share a write.
+        for connection, successor, offset in zip(connections, [*connections[1:], None], offsets, strict=True):
+            if connection is not successor:
+                connection.write(acknowledgements[start : offset + _ACKNOWLEDGEMENT_SIZE])
+                start = offset + _ACKNOWLEDGEMENT_SIZE
 
 
 def _refuse_batch(
@@ -219,5 +213,5 @@ def _divide_entries(results: RecordArray) -> Iterator[tuple[StreamKind, Int64Arr
         offset = int(ends[start - 1]) if start else 0
         min_end, max_end = np.searchsorted(ends, (offset + MIN_REPLAY_ENTRY_BYTES, offset + MAX_REPLAY_ENTRY_BYTES)) + 1
         end = int(min(max(np.searchsorted(times_us, times_us[start] + REPLAY_ENTRY_SPAN_US), min_end), max_end))
-        yield StreamKind.REPLAY, rows[start:end]
+        yield StreamKind.REPLAY, np.sort(rows[start:end])
         start = end

@@ -1,7 +1,6 @@
 """The gateway port of a log node."""
 
 import asyncio
-import socket
 import time
 from collections import defaultdict
 
@@ -12,8 +11,9 @@ from gridtwin.errors import AuthenticationError, InvalidInputError, NotFoundErro
 from gridtwin.ingest import metrics
 from gridtwin.ingest.admission import Admission
 from gridtwin.ingest.commit import Committer, GroupCollector
-from gridtwin.ingest.connection import HELLO_TIMEOUT_S, BatchHandler, GatewayConnection
+from gridtwin.ingest.connection import BatchHandler, GatewayConnection
 from gridtwin.ingest.messages import ConnectedGateway, ConnectionsRequest, OverrideRequest
+from gridtwin.ingest.polling import SocketPoller
 from gridtwin.ingest.warmup import warm_up_kernels
 from gridtwin.log.client import ShardClient
 from gridtwin.log.entries import StreamKind
@@ -21,16 +21,16 @@ from gridtwin.log.replica import Replica
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.system import System
 from gridtwin.protocol import gateway as wire
+from gridtwin.protocol.gateway_tls import TlsLayer
 from gridtwin.runtime.context import NodeContext
 from gridtwin.telemetry.layout import get_gateway_areas
 from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, encode_override, validate_override
 
 MAX_CONNECTIONS_PER_GATEWAY = 8
 """One more closes the gateway's oldest connection."""
-REPLAY_COMMIT_INTERVAL_S = 0.04
-CREDIT_INTERVAL_S = 0.02
+REPLAY_INTERVAL_S = 0.035
+"""Between group commits of the replay connections, and between grants of credit."""
 REPORT_INTERVAL_S = 1.0
-KEEPALIVE_IDLE_S = 15
 
 
 class IngestServer:
@@ -48,10 +48,7 @@ class IngestServer:
         self._sensor_table_hashes: dict[int, str] = {}
         self._admission: Admission[GatewayConnection] = Admission(len(self._gateway_indices))
         self._committer = Committer(system, replica, self._admission, context.clock.get_time_us)
-        self._collectors = {
-            "live": GroupCollector(self._committer, context.config.ingest.group_commit_ms / 1000),
-            "replay": GroupCollector(self._committer, REPLAY_COMMIT_INTERVAL_S),
-        }
+        self._collectors = {channel: GroupCollector(self._committer) for channel in ("live", "replay")}
         self._replay_readings_per_s = 0.0
         warm_up_kernels()
 
@@ -63,26 +60,17 @@ class IngestServer:
         context.server.register(ConnectionsRequest, self._list_connections)
         context.server.register(OverrideRequest, self._append_override)
         context.add_status("ingest", self._get_status)
-        listener = await asyncio.get_running_loop().create_server(
-            lambda: GatewayConnection(self, self._connections),
-            address.host,
-            address.port,
-            ssl=ssl_context,
-            ssl_handshake_timeout=HELLO_TIMEOUT_S if ssl_context else None,
-            backlog=4096,
-        )
-        for listening_socket in listener.sockets:  # Accepted sockets inherit the options.
-            listening_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-            if hasattr(socket, "TCP_KEEPIDLE"):
-                listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_IDLE_S)
-                listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2)
+
+        def create_protocol() -> asyncio.Protocol:
+            connection = GatewayConnection(self, self._connections)
+            return connection if ssl_context is None else TlsLayer(connection, ssl_context)
+
+        poller = SocketPoller(address, create_protocol)
         self.ready.set()
         try:
-            await self._grant_credits_forever()
+            await self._commit_forever(poller)
         finally:
-            listener.close()
-            for connection in list(self._connections):
-                connection.abort()
+            poller.close()
 
     def handle_hello(self, connection: GatewayConnection, hello: wire.Hello) -> BatchHandler | None:
         principal = self._context.security.credentials.authenticate(hello.credential)
@@ -132,21 +120,30 @@ class IngestServer:
         if request is not None and request[0] is connection:
             del self._admission.waiters[connection.gateway_index]
 
-    async def _grant_credits_forever(self) -> None:
-        previous_s = report_s = time.monotonic()
+    async def _commit_forever(self, poller: SocketPoller) -> None:
+        interval_s = self._context.config.ingest.group_commit_ms / 1000
+        scheduled_s = replay_s = report_s = time.monotonic()
         reported_count = 0
         while True:
-            await asyncio.sleep(CREDIT_INTERVAL_S)
+            scheduled_s = max(scheduled_s + interval_s, time.monotonic())
+            await poller.read_sockets(scheduled_s)
+            self._collectors["live"].commit_group(scheduled_s)
             now_s = time.monotonic()
-            self._admission.advance_time(now_s - previous_s)
-            previous_s = now_s
-            for connection, credit in self._admission.grant_credits(self._replica.get_pending_bytes(StreamKind.REPLAY)):
-                connection.send_control(wire.Credit(credit))
+            self._admission.record_round(now_s - scheduled_s)
+            if now_s - replay_s >= REPLAY_INTERVAL_S:
+                self._collectors["replay"].commit_group(now_s)
+                self._grant_credits(now_s - replay_s)
+                replay_s = now_s
             if now_s - report_s >= REPORT_INTERVAL_S:
                 rate = (self._committer.replayed_reading_count - reported_count) / (now_s - report_s)
                 self._replay_readings_per_s += 0.5 * (rate - self._replay_readings_per_s)
                 report_s, reported_count = now_s, self._committer.replayed_reading_count
                 self._report_periodically()
+
+    def _grant_credits(self, elapsed_s: float) -> None:
+        self._admission.advance_time(elapsed_s)
+        for connection, credit in self._admission.grant_credits(self._replica.get_pending_bytes(StreamKind.REPLAY)):
+            connection.send_control(wire.Credit(credit))
 
     def _report_periodically(self) -> None:
         keepalive = wire.encode_control(wire.Credit(0))

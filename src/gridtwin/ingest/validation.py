@@ -5,7 +5,7 @@ from enum import IntEnum
 import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, IndexArray, RecordArray
-from gridtwin.jit import compile_kernel
+from gridtwin.jit import compile_leaf_kernel
 from gridtwin.model.sensors import Position, Quality, SensorKind
 from gridtwin.model.system import System
 from gridtwin.protocol.batch import (
@@ -59,7 +59,7 @@ _MAX_POSITION = float(max(Position))
 _MAX_INDEXED_CLAIM_DISTANCE_US = 4 * MAX_OFFSET_US
 
 
-@compile_kernel
+@compile_leaf_kernel
 def _validate_readings(
     readings: RecordArray, is_breaker: BoolArray, is_on_change: BoolArray, max_offset_us: int
 ) -> tuple[int, int, int, int, bool]:
@@ -94,7 +94,7 @@ def _validate_readings(
     return count, low_us, high_us, newest_us, has_lost_report
 
 
-@compile_kernel
+@compile_leaf_kernel
 def _has_marked_reading(readings: RecordArray) -> bool:
     flags = 0
     for index in range(len(readings)):
@@ -102,7 +102,7 @@ def _has_marked_reading(readings: RecordArray) -> bool:
     return flags & _FUTURE != 0
 
 
-@compile_kernel
+@compile_leaf_kernel
 def validate_batches(
     payload: ByteArray,
     gateway_index: IndexArray,

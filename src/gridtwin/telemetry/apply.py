@@ -7,10 +7,9 @@ import numpy as np
 from numba.typed import List
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, RecordArray
-from gridtwin.jit import compile_kernel
+from gridtwin.jit import compile_kernel, compile_leaf_kernel
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality
 from gridtwin.protocol.batch import HAS_FUTURE_READINGS, HEADER_DTYPE, HEADER_SIZE, READING_DTYPE, READING_SIZE
-from gridtwin.telemetry.compilation import compile_leaf_kernel
 from gridtwin.telemetry.layout import BUCKET_COUNT, BUCKET_SHIFT, CONFLICT_BIT, INTERVAL_COUNT, TableArrays
 
 PENDING_DTYPE = np.dtype(

@@ -1,9 +1,9 @@
 """Derives each breaker's evidence from its sensors' reports and from the intervals that their gateways reported."""
 
 from gridtwin.arrays import BoolArray, IndexArray, Int64Array, RecordArray
+from gridtwin.jit import compile_leaf_kernel
 from gridtwin.model.frame import NO_AGE_US, Evidence
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position
-from gridtwin.telemetry.compilation import compile_leaf_kernel
 from gridtwin.telemetry.layout import BUCKET_COUNT, BUCKET_SHIFT, CONFLICT_BIT, TableArrays
 
 CHATTER_CHANGE_COUNT = 6

@@ -13,12 +13,12 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from gridtwin.arrays import BoolArray, IndexArray, Int64Array, RecordArray
+from gridtwin.jit import compile_leaf_kernel
 from gridtwin.model.frame import NO_AGE_US, QuantityFlag, RejectionReason
 from gridtwin.model.sensors import MAX_READING_AGE_US, Quality
-from gridtwin.telemetry.compilation import compile_leaf_kernel
 from gridtwin.telemetry.layout import CONFLICT_BIT, TableLayout
 
-AGREEMENT_SIGMAS = 4.0
+AGREEMENT_SIGMAS = 6.0
 """Two estimates of one value agree within this many standard deviations of their difference."""
 ZERO_WEIGHT_AGE_US = 2 * MAX_READING_AGE_US
 VOTE_WINDOW_US = 1_000_000
@@ -29,6 +29,8 @@ NOISE_PERIOD_COUNT = 32
 """Noise is estimated for each gateway and each period of 2^NOISE_PERIOD_SHIFT microseconds of event time."""
 MAX_NOISE_SIGMAS = 12.0
 """A quantity with a larger residual has a faulty sensor or has changed, and says nothing about noise."""
+MAX_NOISE_SQUARE = 32.0
+"""The most that one residual adds to a scatter."""
 MIN_NOISE_SAMPLE_COUNT = 8
 
 CANDIDATE_DTYPE = np.dtype(
@@ -205,7 +207,7 @@ def fuse_quantities(
             row["flags"] = not chi_square <= AGREEMENT_SIGMAS**2
             if (count > 1) & (chi_square < MAX_NOISE_SIGMAS**2):
                 scatter = arrays.gateway_scatter[arrays.quantity_gateway[quantity]]
-                scatter["square_sum"] += min(square_sum - weighted_sum * shift, 2.0 * AGREEMENT_SIGMAS**2 + count)
+                scatter["square_sum"] += min(square_sum - weighted_sum * shift, MAX_NOISE_SQUARE + count)
                 scatter["count"] += count - 1
         for gateway in range(gateway_start[area], gateway_start[area + 1]):
             scatter = arrays.gateway_scatter[gateway]
@@ -266,7 +268,7 @@ def estimate_noise(arrays: VotingArrays, review_count: int, as_of_us: int, quant
             max_square = max(max_square, candidate["value"])
         for index in range(count if max_square < MAX_NOISE_SIGMAS**2 else 0):
             scatter = _get_period_scatter(arrays.period_scatter, arrays.sensor_gateway, candidates[index])
-            scatter["square_sum"] += min(candidates[index]["value"], 2.0 * AGREEMENT_SIGMAS**2)
+            scatter["square_sum"] += min(candidates[index]["value"], MAX_NOISE_SQUARE)
             scatter["count"] += 1.0
 
 

@@ -1,0 +1,204 @@
+"""Gateway sockets that are read together once per group commit, outside the event loop's own polling.
+
+A batch is of no use before its group commit, so waking for each costs CPU and gains nothing. A round is also cut into
+slices, so that no amount of input delays frame requests and replication. See journal/gateway-port.md.
+"""
+
+import asyncio
+import select
+import socket
+import time
+from collections.abc import Callable
+from typing import Any
+
+import structlog
+
+from gridtwin.runtime.config import Address
+
+READ_SIZE = 1 << 19
+BULK_READ_SIZE = 1 << 17
+"""After a read of this size the sender may be waiting for its window, so the next poll comes early."""
+BULK_POLL_INTERVAL_S = 0.002
+SLICE_S = 0.002
+MAX_WRITE_BUFFER_BYTES = 1 << 16
+LISTEN_BACKLOG = 4096
+ACCEPT_BATCH_SIZE = 64
+KEEPALIVE_IDLE_S = 15
+
+logger = structlog.get_logger()
+
+
+class PolledTransport(asyncio.Transport):
+    """The part of asyncio's transport contract that a gateway connection and its TLS layer use."""
+
+    def __init__(self, poller: "SocketPoller", connection: socket.socket, protocol: asyncio.Protocol) -> None:
+        super().__init__()
+        self.receive_into = connection.recv_into
+        self.protocol = protocol
+        self.is_reading_enabled = True
+        self._poller = poller
+        self._socket = connection
+        self._unsent = bytearray()
+        self._is_writing_paused = False
+        self._is_closing = False
+        self._is_closed = False
+
+    def write(self, data: Any) -> None:
+        if not self._unsent and not self._is_closing:
+            try:
+                size = self._socket.send(data)
+            except BlockingIOError:
+                size = 0
+            except OSError as error:
+                self.finish(error)
+                return
+            if size == len(data):
+                return
+            data = data[size:]
+        if not self._is_closing:
+            self._unsent += data
+            self._update_state()
+
+    def send_unsent(self) -> None:
+        try:
+            del self._unsent[: self._socket.send(self._unsent)]
+        except BlockingIOError:
+            return
+        except OSError as error:
+            self.finish(error)
+        self._update_state()
+
+    def pause_reading(self) -> None:
+        self.is_reading_enabled = False
+        self._update_state()
+
+    def resume_reading(self) -> None:
+        self.is_reading_enabled = not self._is_closing
+        self._update_state()
+
+    def is_closing(self) -> bool:
+        return self._is_closing
+
+    def close(self) -> None:
+        self._is_closing = True
+        self.pause_reading()
+
+    def abort(self) -> None:
+        self.finish(None)
+
+    def finish(self, error: Exception | None) -> None:
+        if not self._is_closed:
+            self._is_closed = self._is_closing = True
+            self.is_reading_enabled = False
+            self._poller.remove_socket(self._socket)
+            asyncio.get_running_loop().call_soon(self.protocol.connection_lost, error)
+
+    def _update_state(self) -> None:
+        if self._is_closing and not self._unsent:
+            self.finish(None)
+        if self._is_closed:
+            return
+        events = (select.POLLIN if self.is_reading_enabled else 0) | (select.POLLOUT if self._unsent else 0)
+        self._poller.selector.modify(self._socket, events)
+        if self._is_writing_paused != (len(self._unsent) > MAX_WRITE_BUFFER_BYTES):
+            self._is_writing_paused = not self._is_writing_paused
+            if self._is_writing_paused:
+                self.protocol.pause_writing()
+            else:
+                self.protocol.resume_writing()
+
+
+class SocketPoller:
+    def __init__(self, address: Address, create_protocol: Callable[[], asyncio.Protocol]) -> None:
+        # Both have the same interface and event numbers, but the cost of poll grows with the idle sockets.
+        self.selector: Any = select.epoll() if hasattr(select, "epoll") else select.poll()
+        self._create_protocol = create_protocol
+        self._transports: dict[int, PolledTransport] = {}
+        self._is_bulk = False
+        self._buffer = memoryview(bytearray(READ_SIZE))
+        family, *_, socket_address = socket.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)[0]
+        self._listener = socket.create_server(socket_address, family=family, backlog=LISTEN_BACKLOG)
+        self._listener.setblocking(False)
+        self.selector.register(self._listener, select.POLLIN)
+
+    async def read_sockets(self, until_s: float) -> None:
+        """Read what has arrived at the monotonic time `until_s`, and also earlier while large batches arrive."""
+        while True:
+            remaining_s = max(0.0, until_s - time.monotonic())
+            is_early = self._is_bulk and remaining_s > 2 * BULK_POLL_INTERVAL_S
+            await asyncio.sleep(BULK_POLL_INTERVAL_S if is_early else remaining_s)
+            self._is_bulk = await self._read_ready_sockets()
+            if not is_early:
+                return
+
+    def remove_socket(self, connection: socket.socket) -> None:
+        del self._transports[connection.fileno()]
+        self.selector.unregister(connection)
+        connection.close()
+
+    def close(self) -> None:
+        for transport in list(self._transports.values()):
+            transport.abort()
+        self._listener.close()
+        if hasattr(self.selector, "close"):
+            self.selector.close()
+
+    async def _read_ready_sockets(self) -> bool:
+        transports, buffer, get_time_s = self._transports, self._buffer, time.monotonic
+        slice_end_s = get_time_s() + SLICE_S
+        is_bulk = can_accept = False
+        for descriptor, events in self.selector.poll(0):
+            transport = transports.get(descriptor)
+            if transport is None:
+                can_accept |= descriptor == self._listener.fileno()
+                continue
+            if events & select.POLLOUT:
+                transport.send_unsent()
+            if not transport.is_reading_enabled:
+                if events & (select.POLLERR | select.POLLHUP):
+                    transport.abort()
+                continue
+            try:
+                size = transport.receive_into(buffer)
+                if size:
+                    transport.protocol.data_received(buffer[:size].tobytes())
+                    is_bulk |= size >= BULK_READ_SIZE
+                else:
+                    transport.close()
+            except BlockingIOError:
+                continue
+            except Exception as error:
+                if not isinstance(error, OSError):
+                    logger.exception("gateway_connection_failed")
+                transport.finish(error)
+            if get_time_s() > slice_end_s:
+                await asyncio.sleep(0)
+                slice_end_s = get_time_s() + SLICE_S
+        if can_accept:  # Last, so that no descriptor of this round is reused within it.
+            self._accept_connections()
+        return is_bulk
+
+    def _accept_connections(self) -> None:
+        for _ in range(ACCEPT_BATCH_SIZE):
+            try:
+                connection, _ = self._listener.accept()
+            except OSError:  # None is waiting, or no descriptor is free; the next round tries again.
+                return
+            connection.setblocking(False)
+            transport = self._transports[connection.fileno()] = PolledTransport(
+                self, connection, self._create_protocol()
+            )
+            self.selector.register(connection, select.POLLIN)
+            transport.protocol.connection_made(transport)
+            try:
+                _configure_socket(connection)
+            except OSError as error:
+                transport.finish(error)
+
+
+def _configure_socket(connection: socket.socket) -> None:
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    if hasattr(socket, "TCP_KEEPIDLE"):
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_IDLE_S)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2)

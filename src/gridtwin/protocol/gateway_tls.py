@@ -1,0 +1,167 @@
+"""TLS for gateway connections, as a layer between a plain transport and a protocol.
+
+The event loop's own TLS runs handshakes on the loop, where a few hundred reconnections stall it for a second. Here
+they run in threads, since OpenSSL releases the GIL. See journal/gateway-port.md.
+"""
+
+import asyncio
+import os
+import ssl
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, cast
+
+MAX_RECORD_SIZE = 16_384
+MAX_HANDSHAKE_BYTES = 1 << 20
+
+_handshake_executor = ThreadPoolExecutor(min(4, os.cpu_count() or 1), "tls-handshake")
+
+
+class _ThreadBuffer(threading.local):
+    def __init__(self) -> None:
+        self.view = memoryview(bytearray(32 * MAX_RECORD_SIZE))
+
+
+_buffer = _ThreadBuffer()
+
+
+class TlsLayer(asyncio.Protocol, asyncio.Transport):
+    """Is the protocol of a TCP transport, and the transport of `protocol`.
+
+    `protocol.connection_made` is called at once, and what it writes is sent after the handshake. A TLS error reaches
+    it through `connection_lost`. Closing sends no TLS alert: every gateway message carries its own size.
+    """
+
+    def __init__(self, protocol: asyncio.Protocol, context: ssl.SSLContext, server_hostname: str | None = None) -> None:
+        """With `server_hostname` this is the client."""
+        asyncio.Transport.__init__(self)
+        self._protocol = protocol
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._session = context.wrap_bio(self._incoming, self._outgoing, server_hostname is None, server_hostname)
+        self._is_established = False
+        self._is_step_running = False
+        self._is_aborted = False
+        self._early_input: list[bytes] = []
+        self._early_output: list[bytes] = []
+        self._handshake_bytes = 0
+        self._error: Exception | None = None
+        self._view = _buffer.view
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._protocol.connection_made(self)
+        if not self._session.server_side:
+            self._start_step()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._is_aborted = True
+        self._protocol.connection_lost(self._error or exc)
+
+    def pause_writing(self) -> None:
+        self._protocol.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._protocol.resume_writing()
+
+    def data_received(self, data: bytes) -> None:
+        if not self._is_established:
+            self._receive_handshake(data)
+            return
+        incoming, view = self._incoming, self._view
+        read: Any = self._session.read  # With a buffer it returns a size, which its annotation omits.
+        incoming.write(data)
+        size = 0
+        try:
+            while incoming.pending:
+                record_size = read(MAX_RECORD_SIZE, view[size:] if size else view)
+                if not record_size:  # The peer has sent its closing alert.
+                    self._transport.close()
+                    break
+                size += record_size
+                if size > len(view) - MAX_RECORD_SIZE:
+                    self._protocol.data_received(view[:size].tobytes())
+                    size = 0
+        except ssl.SSLWantReadError:
+            pass
+        except ssl.SSLError as error:
+            self._fail(error)
+            return
+        if size:
+            self._protocol.data_received(view[:size].tobytes())
+
+    def write(self, data: Any) -> None:
+        if not self._is_established:
+            self._early_output.append(data)
+        elif data:
+            try:
+                self._session.write(data)
+            except ssl.SSLError as error:
+                self._fail(error)
+            else:
+                self._transport.write(self._outgoing.read())
+
+    def pause_reading(self) -> None:
+        self._transport.pause_reading()
+
+    def resume_reading(self) -> None:
+        self._transport.resume_reading()
+
+    def is_closing(self) -> bool:
+        # uvloop closes the transport of a cancelled `create_connection` without marking it as closing.
+        return self._is_aborted or self._transport.is_closing()
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def abort(self) -> None:
+        self._is_aborted = True
+        self._transport.abort()
+
+    def _fail(self, error: Exception) -> None:
+        self._error = error
+        self.abort()
+
+    def _receive_handshake(self, data: bytes) -> None:
+        self._early_input.append(data)
+        self._handshake_bytes += len(data)
+        if self._handshake_bytes > MAX_HANDSHAKE_BYTES:
+            self._fail(ConnectionError(f"the TLS handshake exceeds {MAX_HANDSHAKE_BYTES} bytes"))
+        elif not self._is_step_running:
+            self._start_step()
+
+    def _take_early_input(self) -> bytes:
+        data = b"".join(self._early_input)
+        self._early_input.clear()
+        return data
+
+    def _start_step(self) -> None:
+        """Only the step's thread touches the session and its buffers until `_finish_step`."""
+        self._is_step_running = True
+        self._incoming.write(self._take_early_input())
+        future = asyncio.get_running_loop().run_in_executor(_handshake_executor, self._run_step)
+        future.add_done_callback(self._finish_step)
+
+    def _run_step(self) -> bool:
+        if self._is_aborted:
+            return False
+        try:
+            self._session.do_handshake()
+        except ssl.SSLWantReadError:
+            return False
+        return True
+
+    def _finish_step(self, future: asyncio.Future[bool]) -> None:
+        self._is_step_running = False
+        error = future.exception()
+        if self.is_closing():
+            return
+        self._transport.write(self._outgoing.read())
+        if error is not None:
+            self._fail(cast(Exception, error))
+        elif future.result():
+            self._is_established = True
+            self.write(b"".join(self._early_output))
+            self._early_output.clear()
+            self.data_received(self._take_early_input())
+        elif self._early_input:
+            self._start_step()
