@@ -7,11 +7,12 @@ from gridtwin.client.operator_subscription import Subscription
 from gridtwin.client.operator_telemetry import TelemetryClient
 from gridtwin.client.operator_transport import Parameters
 from gridtwin.client.operator_update import CurrencyClaim, EncodedKeyframe, Update, read_monotonic_clock_s
+from gridtwin.client.operator_what_if import WhatIfClient
 from gridtwin.protocol import operator as wire
 from gridtwin.protocol.subscription import STALE_AFTER_S, decode_update
 
 
-class OperatorClient(TelemetryClient):
+class OperatorClient(TelemetryClient, WhatIfClient):
     """Reads versions from whichever API node answers, and never returns a lower one as the latest.
 
     async with OperatorClient("clients/viewer.toml") as client, client.subscribe(areas=[0, 1]) as updates:

@@ -13,6 +13,7 @@ from scipy.sparse import csc_matrix, diags_array
 from scipy.sparse.linalg import splu
 
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
+from gridtwin.model.chord import MIN_NODE_COUNT, ChordSolver
 from gridtwin.model.graph import find_components, find_group_maxima
 from gridtwin.model.grid import Branches, BranchKind, Grid
 from gridtwin.model.tables import compute_group_starts, invert_permutation
@@ -72,12 +73,15 @@ def solve_power_flow(
     is_generator_in_service: BoolArray | None = None,
     initial_voltage: ComplexArray | None = None,
     distribute_slack: bool = True,
+    allow_cold_start: bool = True,
+    chord: ChordSolver | None = None,
 ) -> PowerFlow:
     """Solve each island separately. An argument that is None takes the grid's column.
 
     An island is energized if it has a slack bus or a voltage-regulating generator in service. Its angle reference is
     its slack bus at the model's angle, or else its lowest bus ID at 0. With `distribute_slack`, its regulating
-    generators share the imbalance in proportion to `max_p_mw`; otherwise one bus takes all of it.
+    generators share the imbalance in proportion to `max_p_mw`; otherwise one bus takes all of it. A series of
+    similar power flows is faster if they share a `chord`.
     """
     buses, branches, generators = grid.buses, grid.branches, grid.generators
     bus_count, generator_bus = len(buses), generators.bus_index
@@ -89,7 +93,7 @@ def solve_power_flow(
     is_regulating = is_in_service & ~np.isnan(generators.voltage_setpoint_pu)
     generation_mw = _get_default(generator_p_mw, generators.p_mw) * is_in_service
     generation_mva = generation_mw + 1j * generators.q_mvar * (is_in_service & ~is_regulating)
-    scheduled_mva = _sum_by_index(generator_bus, generation_mva, bus_count)
+    scheduled_mva = sum_by_index(generator_bus, generation_mva, bus_count)
     scheduled_mva -= _get_default(load_p_mw, buses.load_p_mw) + 1j * _get_default(load_q_mvar, buses.load_q_mvar)
 
     capacity_mw = np.clip(generators.max_p_mw, 1e-3, 1e5) * is_regulating
@@ -106,8 +110,10 @@ def solve_power_flow(
     start = np.empty(node_count, np.complex128)
     stored = buses.voltage_pu * np.exp(1j * np.deg2rad(buses.angle_deg))
     start[bus_node] = np.nan_to_num(_get_default(initial_voltage, stored))
-    power = _sum_by_index(bus_node, scheduled_mva, node_count) / grid.base_mva
-    node_voltage = _solve_islands(branches, network, power, setpoint, slack_node, slack_weight, start)
+    power = sum_by_index(bus_node, scheduled_mva, node_count) / grid.base_mva
+    node_voltage = _solve_islands(
+        branches, network, power, setpoint, slack_node, slack_weight, start, allow_cold_start, chord
+    )
     voltage = _rotate_to_references(grid, node_voltage[bus_node], bus_island)
     node_voltage[bus_node] = voltage
 
@@ -139,7 +145,7 @@ def _get_default(value: _Value | None, default: _Value) -> _Value:
     return default if value is None else value
 
 
-def _sum_by_index(index: IndexArray, values: NDArray[Any], count: int) -> ComplexArray:
+def sum_by_index(index: IndexArray, values: NDArray[Any], count: int) -> ComplexArray:
     return np.asarray(np.bincount(index, values.real, count) + 1j * np.bincount(index, values.imag, count))
 
 
@@ -171,7 +177,7 @@ def _build_network(grid: Grid, is_from_closed: BoolArray, is_to_closed: BoolArra
     for block, is_end_closed, other_end in ((0, is_from_closed, y_tt), (3, is_to_closed, y_ff)):
         rows = np.flatnonzero(is_end_closed & ~is_closed & ~is_coupler)
         blocks[block, rows] -= y_ft[rows] * y_tf[rows] / other_end[rows]
-    shunt = _sum_by_index(bus_node, buses.shunt_conductance_pu + 1j * buses.shunt_susceptance_pu, node_count)
+    shunt = sum_by_index(bus_node, buses.shunt_conductance_pu + 1j * buses.shunt_susceptance_pu, node_count)
     from_node, to_node = bus_node[from_bus], bus_node[to_bus]
     admittance = _assemble_matrix(from_node, to_node, blocks, shunt)
     island_start = compute_group_starts(island, island_count)
@@ -186,6 +192,8 @@ def _solve_islands(
     slack_node: IndexArray,
     slack_weight: FloatArray,
     start: ComplexArray,
+    allow_cold_start: bool,
+    chord: ChordSolver | None,
 ) -> ComplexArray:
     """Return node voltages. An island is solved from `start` or, failing that, from a DC power flow."""
     island_weight = np.bincount(network.node_island, slack_weight)
@@ -202,8 +210,16 @@ def _solve_islands(
             continue
         problem = (network.admittance[nodes, nodes], power[nodes], setpoint[nodes], slack_share[nodes])
         reference = int(slack_node[island] - first_node)
-        solution = _run_newton(*problem, reference, warm_start[nodes], False) if start[nodes].all() else None
-        if solution is None:
+        solution = None
+        if chord is not None and nodes.stop - first_node >= MIN_NODE_COUNT and start[nodes].all():
+            node_bus = np.empty(len(power), np.int32)
+            node_bus[network.bus_node[::-1]] = np.arange(len(network.bus_node))[::-1]
+            solution = chord.solve_island(*problem, warm_start[nodes], node_bus[nodes])
+            if solution is not None and np.abs(solution).min() <= _MIN_VOLTAGE_PU:
+                solution = None
+        if solution is None and start[nodes].all():
+            solution = _run_newton(*problem, reference, warm_start[nodes], False)
+        if solution is None and allow_cold_start:
             if cold_start is None:
                 cold_start = magnitude * np.exp(1j * _solve_dc_angles(branches, network, power.real, slack_share))
             solution = _run_newton(*problem, reference, cold_start[nodes], True)
@@ -270,7 +286,7 @@ def _compute_flows(
             np.abs(voltage) ** 2 * (buses.shunt_conductance_pu - 1j * buses.shunt_susceptance_pu) * grid.base_mva
         )
         surplus = np.nan_to_num(injection_mva) - shunt_mva
-        surplus -= _sum_by_index(from_bus, from_mva, len(buses)) + _sum_by_index(to_bus, to_mva, len(buses))
+        surplus -= sum_by_index(from_bus, from_mva, len(buses)) + sum_by_index(to_bus, to_mva, len(buses))
         coupled, ends = np.unique(np.concatenate([from_bus[couplers], to_bus[couplers]]), return_inverse=True)
         first, second = ends.reshape(2, -1)
         parts = np.column_stack([surplus.real[coupled], surplus.imag[coupled]])

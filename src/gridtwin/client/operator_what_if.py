@@ -1,0 +1,44 @@
+"""The part of `OperatorClient` that concerns what-if jobs."""
+
+from collections.abc import Callable, Sequence
+from urllib.parse import quote
+
+import msgspec
+
+from gridtwin.client.operator_transport import OperatorTransport
+from gridtwin.protocol.what_if import Action, Mode, WhatIfJob, WhatIfRequest
+
+WAIT_S = 1.0
+
+
+class WhatIfClient(OperatorTransport):
+    async def submit_what_if(
+        self, actions: Sequence[Action], *, version: int | None = None, mode: Mode = "ac"
+    ) -> WhatIfJob:
+        """Start a job on `version`, by default the latest. Requires the operator role."""
+        response = await self.request("POST", "/v1/what-ifs", body=WhatIfRequest(list(actions), version, mode))
+        return msgspec.json.decode(response.body, type=WhatIfJob)
+
+    async def get_what_if(self, job_id: str, *, wait_s: float = 0.0) -> WhatIfJob:
+        return await self.get_typed(_get_path(job_id), {"wait_s": wait_s}, WhatIfJob)
+
+    async def cancel_what_if(self, job_id: str) -> WhatIfJob:
+        return msgspec.json.decode((await self.request("DELETE", _get_path(job_id))).body, type=WhatIfJob)
+
+    async def wait_for_what_if(
+        self, job: WhatIfJob, report_progress: Callable[[WhatIfJob], None] = lambda job: None
+    ) -> WhatIfJob:
+        while job.status in ("queued", "running"):
+            report_progress(job)
+            job = await self.get_what_if(job.id, wait_s=WAIT_S)
+        return job
+
+    async def run_what_if(
+        self, actions: Sequence[Action], *, version: int | None = None, mode: Mode = "ac"
+    ) -> WhatIfJob:
+        """Submit a job and return it once it is done, failed or cancelled."""
+        return await self.wait_for_what_if(await self.submit_what_if(actions, version=version, mode=mode))
+
+
+def _get_path(job_id: str) -> str:
+    return f"/v1/what-ifs/{quote(job_id, safe='')}"

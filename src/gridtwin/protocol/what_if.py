@@ -1,0 +1,135 @@
+"""What-if requests and results, as the API spells them."""
+
+import hashlib
+from typing import Annotated, Literal
+
+import msgspec
+
+FORMAT_VERSION = 1
+MAX_ACTION_COUNT = 500
+
+Mode = Literal["ac", "dc"]
+JobStatus = Literal["queued", "running", "done", "failed", "cancelled"]
+Cause = Literal["actions", "overload", "under_voltage"]
+
+
+class Action(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`id` is a breaker's, branch's or generator's ID, or a substation's name or row number."""
+
+    type: Literal["open_breaker", "close_breaker", "lose_branch", "lose_generator", "lose_substation"]
+    id: int | Annotated[str, msgspec.Meta(max_length=256)]
+
+
+class WhatIfRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    actions: Annotated[list[Action], msgspec.Meta(max_length=MAX_ACTION_COUNT)]
+    version: int | None = None
+    """By default the latest. Name it to make a retried request run on the same version."""
+    mode: Mode = "ac"
+
+    def compute_id(self) -> str:
+        return hashlib.sha256(msgspec.json.encode(self)).hexdigest()[:32]
+
+
+class Step(msgspec.Struct):
+    """One event, and the rebalancing and load shedding that it forces."""
+
+    time_s: float
+    cause: Cause
+    opened_branch_ids: list[int]
+    lost_bus_ids: list[int]
+    lost_mw: float
+    """Load that was de-energized or shed in this step."""
+    shed_mw: dict[str, float]
+    """The shed part, by cause: generation_deficit, under_voltage or voltage_collapse."""
+
+
+class LimitViolation(msgspec.Struct):
+    kind: Literal["overload", "under_voltage", "over_voltage"]
+    element_id: int
+    value: float
+    """Percent of the rating, or per unit of voltage."""
+    label: Literal["observed", "inferred", "simulated"]
+
+
+class FlowChange(msgspec.Struct):
+    branch_id: int
+    base_p_from_mw: float | None
+    base_label: Literal["observed", "inferred", "unknown"]
+    p_from_mw: float
+    label: Literal["simulated"]
+
+
+class Island(msgspec.Struct):
+    lowest_bus_id: int
+    bus_count: int
+    load_mw: float
+
+
+class AssumedBreaker(msgspec.Struct):
+    id: str
+    position: Literal["open", "closed"]
+    source: Literal["last_report", "model"]
+    is_relevant: bool
+
+
+class AssumedInjection(msgspec.Struct):
+    bus_id: int
+    p_injection_mw: float
+    q_injection_mvar: float
+    is_relevant: bool
+
+
+class Variant(msgspec.Struct):
+    description: str
+    lost_mw: float | None
+    """None if this variant's base case has no solution."""
+    trip_count: int
+
+
+class OutcomeRange(msgspec.Struct):
+    min_lost_mw: float
+    max_lost_mw: float
+    variants: list[Variant]
+
+
+class WhatIfResult(msgspec.Struct, kw_only=True):
+    """Every number is simulated unless its own label says otherwise. With `cannot_answer` there are no numbers."""
+
+    format_version: int
+    version: int
+    as_of: str
+    mode: Mode
+    label: Literal["simulated"]
+    base_state_sha256: str
+    cannot_answer: str | None = None
+    steps: list[Step] = []
+    lost_mw: float | None = None
+    lost_bus_count: int | None = None
+    island_count: int | None = None
+    islands: list[Island] = []
+    violations: list[LimitViolation] = []
+    """Those that the version did not have already."""
+    existing_violations: list[LimitViolation] = []
+    flow_changes: list[FlowChange] = []
+    base_mismatch_mw: float | None = None
+    """The largest difference between the base power flow and a flow that the version published."""
+    assumptions: list[str] = []
+    assumed_breakers: list[AssumedBreaker] = []
+    assumed_injections: list[AssumedInjection] = []
+    outcome_range: OutcomeRange | None = None
+    warnings: list[str] = []
+
+
+class WhatIfJob(msgspec.Struct, kw_only=True):
+    id: str
+    link: str
+    status: JobStatus
+    version: int
+    as_of: str
+    mode: Mode
+    actions: list[Action]
+    step_count: int = 0
+    error: str | None = None
+    warnings: list[str] = []
+    """About the present, such as switching since the version; unlike `result`, these can change."""
+    result: WhatIfResult | None = None

@@ -1,0 +1,68 @@
+"""Translates a request's actions to rows of the model."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gridtwin.errors import InvalidInputError, NotFoundError
+from gridtwin.model.system import System
+from gridtwin.protocol.what_if import Action
+
+
+@dataclass
+class Outage:
+    end_positions: dict[tuple[int, int], bool] = field(default_factory=dict)
+    """Whether each (branch index, side) is closed afterwards."""
+    generator_indices: list[int] = field(default_factory=list)
+    bus_indices: list[int] = field(default_factory=list)
+
+
+class ActionResolver:
+    def __init__(self, system: System) -> None:
+        self._system = system
+        self.breaker_ids = system.sensors.id[system.breakers.sensor_index]
+
+    def resolve_actions(self, actions: Sequence[Action]) -> Outage:
+        grid, breakers = self._system.grid, self._system.breakers
+        outage = Outage()
+        for action in actions:
+            ends: list[tuple[int, int]] = []
+            if action.type in ("open_breaker", "close_breaker"):
+                row = _find_row(self.breaker_ids, action)
+                ends = [(int(breakers.branch_index[row]), int(breakers.side[row]))]
+            elif action.type == "lose_branch":
+                row = _find_row(grid.branches.id, action)
+                ends = [(row, 0), (row, 1)]
+            elif action.type == "lose_generator":
+                outage.generator_indices.append(_find_row(grid.generators.id, action))
+            else:
+                names = grid.substations.name
+                row = _find_row(np.arange(len(names)) if isinstance(action.id, int) else names, action)
+                is_lost = grid.buses.substation_index == row
+                outage.bus_indices += np.flatnonzero(is_lost).tolist()
+                rows = np.flatnonzero(is_lost[grid.branches.from_bus_index] | is_lost[grid.branches.to_bus_index])
+                ends = [(branch, side) for branch in rows.tolist() for side in (0, 1)]
+            is_closed = action.type == "close_breaker"
+            for end in ends:
+                if outage.end_positions.setdefault(end, is_closed) != is_closed:
+                    raise InvalidInputError(f"{action.type} id={action.id!r} contradicts an earlier action")
+        return outage
+
+
+def _find_row(ids: NDArray[Any], action: Action) -> int:
+    text = str(action.id)
+    if ids.dtype.kind == "S":
+        rows = np.flatnonzero(ids == text.encode(errors="replace"))
+    else:
+        rows = np.flatnonzero(ids == int(text)) if text.removeprefix("-").isdecimal() else np.zeros(0, np.intp)
+    element = action.type.partition("_")[2]
+    if len(rows) == 0:
+        raise NotFoundError(f"{element} id={action.id!r} does not exist")
+    if len(rows) > 1:
+        raise InvalidInputError(
+            f"{element} id={action.id!r} is ambiguous; expected one of the rows {rows[:9].tolist()}"
+        )
+    return int(rows[0])

@@ -1,0 +1,163 @@
+"""Turns one version's state into the inputs of a power flow, and records what had to be assumed."""
+
+import copy
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, ComplexArray, FloatArray
+from gridtwin.model.chord import ChordSolver
+from gridtwin.model.graph import find_components
+from gridtwin.model.grid import Generators, Grid
+from gridtwin.model.power_flow import sum_by_index
+from gridtwin.model.sensors import Position
+from gridtwin.model.state import Label, State
+from gridtwin.model.system import System
+from gridtwin.model.tables import concatenate_tables
+
+EXTERNAL_GRID_CAPACITY_MW = 1e5
+
+
+@dataclass
+class Case:
+    """The mutable inputs of a power flow. A negative load is generation that is not controlled."""
+
+    grid: Grid
+    is_closed: BoolArray
+    """Shape (2, branch_count): the from and to ends."""
+    load_mva: ComplexArray
+    generators: Generators
+    voltage_pu: ComplexArray
+    """The start of the next power flow."""
+    chord: ChordSolver
+
+    def copy(self) -> "Case":
+        generators = copy.deepcopy(self.generators)
+        return Case(
+            self.grid, self.is_closed.copy(), self.load_mva.copy(), generators, self.voltage_pu.copy(), self.chord
+        )
+
+
+@dataclass(frozen=True)
+class Assumptions:
+    is_breaker_assumed: BoolArray
+    is_breaker_reported: BoolArray
+    """Where the last report, however old, supplies the assumed position."""
+    is_injection_assumed: BoolArray
+    """Also true at a de-energized bus, whose load after restoration is not known."""
+    injection_mva: ComplexArray
+
+
+def get_published_flows(state: State) -> ComplexArray:
+    """Return the flows at the from and to ends, shape (2, branch_count); NaN where unknown."""
+    value = state.branches["value"]
+    return np.stack([value[:, 0] + 1j * value[:, 1], value[:, 2] + 1j * value[:, 3]])
+
+
+def build_case(system: System, state: State) -> tuple[Case, Assumptions]:
+    grid, breakers = system.grid, system.breakers
+    buses, bus_count = grid.buses, len(grid.buses)
+    is_closed = np.stack([grid.branches.is_from_closed, grid.branches.is_to_closed])
+    is_assumed = state.breakers["label"] == Label.UNKNOWN
+    position = np.where(is_assumed, state.breakers["last_report_position"], state.breakers["position"])
+    has_position = np.isin(position, (Position.OPEN, Position.CLOSED))
+    is_closed[breakers.side[has_position], breakers.branch_index[has_position]] = (
+        position[has_position] == Position.CLOSED
+    )
+
+    generators = _add_external_grids(grid)
+    bus = generators.bus_index
+    is_dead = (state.energized["label"] != Label.UNKNOWN) & (state.energized["value"] == 0)
+    is_running = generators.is_in_service & ~is_dead[bus]
+    scheduled_load = buses.load_p_mw + 1j * buses.load_q_mvar
+    scheduled = sum_by_index(bus, (generators.p_mw + 1j * generators.q_mvar) * is_running, bus_count) - scheduled_load
+    value = state.buses["value"]
+    published = np.where(is_dead[:, None], np.nan, value[:, 2:4])
+    published[buses.is_zero_injection] = 0
+    is_unknown = np.isnan(published)
+    parts = np.where(is_unknown, np.column_stack([scheduled.real, scheduled.imag]), published)
+    injection = _balance_unknown_regions(grid, state, is_closed, parts, is_unknown & ~is_dead[:, None])
+
+    # Only the net injection is estimated. A generator bus is given its scheduled load, and generation is the rest.
+    capacity_mw = np.clip(generators.max_p_mw, 1e-3, EXTERNAL_GRID_CAPACITY_MW) * is_running
+    bus_capacity_mw = np.bincount(bus, capacity_mw, bus_count)
+    share = capacity_mw / np.where(bus_capacity_mw > 0, bus_capacity_mw, 1)[bus]
+    generation = np.where(bus_capacity_mw > 0, injection + scheduled_load, 0)
+    p_mw = generation.real[bus] * share
+    magnitude = np.where(value[:, 0] > 0, value[:, 0], np.nan)
+    setpoint = generators.voltage_setpoint_pu
+    generators = replace(
+        generators,
+        p_mw=p_mw,
+        q_mvar=generation.imag[bus] * share,
+        min_p_mw=np.minimum(np.maximum(generators.min_p_mw, -EXTERNAL_GRID_CAPACITY_MW), p_mw),
+        max_p_mw=np.maximum(capacity_mw, p_mw),
+        voltage_setpoint_pu=np.where(np.isnan(setpoint + magnitude[bus]), setpoint, magnitude[bus]),
+        is_in_service=is_running,
+    )
+    # Every source is a generator from here on, so that losing one de-energizes what it supplied.
+    grid = replace(grid, buses=replace(buses, is_slack=np.zeros(bus_count, np.bool_)))
+    case = Case(
+        grid,
+        is_closed,
+        generation - injection,
+        generators,
+        _guess_voltages(grid, is_closed, state),
+        ChordSolver(bus_count),
+    )
+    return case, Assumptions(is_assumed, is_assumed & has_position, is_unknown[:, 0] | is_unknown[:, 1], injection)
+
+
+def _add_external_grids(grid: Grid) -> Generators:
+    """Append an unlimited generator at each slack bus that has no regulating one."""
+    generators = grid.generators
+    is_external = grid.buses.is_slack.copy()
+    is_external[generators.bus_index[generators.is_in_service & ~np.isnan(generators.voltage_setpoint_pu)]] = False
+    bus = np.flatnonzero(is_external).astype(np.int32)
+    zero, limit = np.zeros(len(bus)), np.full(len(bus), EXTERNAL_GRID_CAPACITY_MW)
+    setpoint = np.where(grid.buses.voltage_pu[bus] > 0, grid.buses.voltage_pu[bus], 1.0)
+    ids, is_in_service = np.full(len(bus), -1), np.ones(len(bus), np.bool_)
+    external = Generators(ids, bus, zero, zero, -limit, limit, -limit, limit, setpoint, is_in_service)
+    return concatenate_tables([generators, external])
+
+
+def _balance_unknown_regions(
+    grid: Grid, state: State, is_closed: BoolArray, injection: FloatArray, is_unknown: BoolArray
+) -> ComplexArray:
+    """Adjust assumed injections (columns P and Q) so that each region of unknown flows draws its published total.
+
+    An error in the schedule then stays inside its region. Losses within the region are neglected.
+    """
+    ends = np.stack([grid.branches.from_bus_index, grid.branches.to_bus_index])
+    flows = get_published_flows(state)
+    is_inner = np.isnan(flows).any(axis=0) & is_closed.all(axis=0)
+    region_count, region = find_components(len(injection), ends[0, is_inner], ends[1, is_inner])
+    outflow = sum_by_index(ends.ravel(), np.nan_to_num(np.where(is_inner, 0, flows)).ravel(), len(injection))
+    shunt = (grid.buses.shunt_conductance_pu - 1j * grid.buses.shunt_susceptance_pu) * grid.base_mva
+    outflow += np.nan_to_num(state.buses["value"][:, 0], nan=1.0) ** 2 * shunt
+    is_enclosed = np.bincount(region[ends[:, is_closed.all(axis=0) & ~is_inner].ravel()], minlength=region_count) > 0
+    # Reactive losses and line charging are too large to neglect, so Q is balanced only at single buses.
+    is_single = np.bincount(region) == 1
+    for column, (total, is_balanced) in enumerate(((outflow.real, is_enclosed), (outflow.imag, is_single))):
+        weight = (np.abs(injection[:, column]) + 1e-6) * is_unknown[:, column]
+        deficit = np.bincount(region, total - injection[:, column]) * is_balanced
+        injection[:, column] += weight * (deficit / np.maximum(np.bincount(region, weight), 1e-12))[region]
+    return np.asarray(injection[:, 0] + 1j * injection[:, 1])
+
+
+def _guess_voltages(grid: Grid, is_closed: BoolArray, state: State) -> ComplexArray:
+    """Return the published voltages. An unknown one is the model's, rotated as its nearest known neighbour is."""
+    value = state.buses["value"]
+    stored = np.where(grid.buses.voltage_pu > 0, grid.buses.voltage_pu, 1) * np.exp(
+        1j * np.deg2rad(grid.buses.angle_deg)
+    )
+    ratio = np.where(value[:, 0] > 0, value[:, 0], np.nan) * np.exp(1j * np.deg2rad(value[:, 1])) / stored
+    ends = np.stack([grid.branches.from_bus_index, grid.branches.to_bus_index])[:, is_closed.all(axis=0)]
+    source, target = np.concatenate([ends, ends[::-1]], axis=1)
+    while True:
+        is_pending = np.isnan(ratio[target])
+        source, target = source[is_pending], target[is_pending]
+        is_ready = ~np.isnan(ratio[source])
+        if not is_ready.any():
+            return np.asarray(stored * np.nan_to_num(ratio, nan=1.0))
+        ratio[target[is_ready]] = ratio[source[is_ready]]

@@ -1,0 +1,77 @@
+"""An API node's side of what-if jobs. It keeps no state: asking about a job that no worker has submits it again."""
+
+import asyncio
+from functools import partial
+from typing import Any
+
+import msgspec
+import zstandard
+
+from gridtwin.errors import NotFoundError, UnavailableError
+from gridtwin.protocol.rpc import RpcClient, call_hedged
+from gridtwin.protocol.what_if import WhatIfRequest
+from gridtwin.runtime.context import NodeContext
+from gridtwin.versions.answers import AnswerStore
+from gridtwin.whatif.messages import (
+    CancelWhatIf,
+    GetWhatIfProgress,
+    ListSwitchedBreakers,
+    SubmitWhatIf,
+    WhatIfProgress,
+    get_request_key,
+    get_result_key,
+)
+
+WORKER_TIMEOUT_S = 1.0
+_PRECEDENCE = ("done", "running", "queued", "failed", "cancelled")
+
+
+class WhatIfDispatcher:
+    def __init__(self, context: NodeContext, answers: AnswerStore) -> None:
+        self._answers = answers
+        self._workers = [context.peers.get(node.rpc_address) for node in context.config.get_nodes("whatif")]
+
+    async def submit_job(self, request: WhatIfRequest, owner: str) -> WhatIfProgress:
+        """Validate, queue and store `request`, whose version is set. A cancelled or failed job runs again."""
+        progress = await self.find_progress(request, owner, restart=True)
+        await self.store_request(request)
+        return progress
+
+    async def store_request(self, request: WhatIfRequest) -> None:
+        await self._answers.put_answer(get_request_key(request.compute_id()), msgspec.json.encode(request))
+
+    async def read_request(self, job_id: str) -> WhatIfRequest:
+        data = await self._answers.get_answer(get_request_key(job_id))
+        if data is None:
+            raise NotFoundError(f"what-if id={job_id!r} does not exist")
+        return msgspec.json.decode(data, type=WhatIfRequest)
+
+    async def read_result(self, job_id: str) -> bytes | None:
+        """Return the stored JSON of a WhatIfResult."""
+        data = await self._answers.get_answer(get_result_key(job_id))
+        return None if data is None else zstandard.decompress(data)
+
+    async def find_progress(self, request: WhatIfRequest, owner: str, *, restart: bool = False) -> WhatIfProgress:
+        replies = await self._ask_workers(GetWhatIfProgress(request.compute_id()))
+        for status in _PRECEDENCE[:3] if restart else _PRECEDENCE:
+            for _, progress in replies:
+                if progress.status == status:
+                    return progress
+        worker, _ = min(replies, key=lambda reply: reply[1].open_job_count)
+        return await worker.call(SubmitWhatIf(request, owner), WhatIfProgress, WORKER_TIMEOUT_S)
+
+    async def cancel_job(self, job_id: str) -> None:
+        await self._ask_workers(CancelWhatIf(job_id))
+
+    async def list_switched_breakers(self, version: int) -> list[str]:
+        request = ListSwitchedBreakers(version)
+        attempts = [partial(worker.call, request, list[str], WORKER_TIMEOUT_S) for worker in self._workers]
+        return (await call_hedged(attempts, WORKER_TIMEOUT_S / 4))[1]
+
+    async def _ask_workers(self, message: msgspec.Struct) -> list[tuple[RpcClient, WhatIfProgress]]:
+        calls = (worker.call(message, WhatIfProgress, WORKER_TIMEOUT_S) for worker in self._workers)
+        outcomes: list[Any] = await asyncio.gather(*calls, return_exceptions=True)
+        replies = [reply for reply in zip(self._workers, outcomes, strict=True) if isinstance(reply[1], WhatIfProgress)]
+        if not replies:
+            raise UnavailableError(f"none of the {len(self._workers)} what-if workers answers", 0.5)
+        return replies

@@ -1,0 +1,42 @@
+"""RPC messages between API nodes and what-if workers, and the keys of stored jobs."""
+
+import msgspec
+
+from gridtwin.protocol.what_if import JobStatus, WhatIfRequest
+
+
+class SubmitWhatIf(msgspec.Struct):
+    """Idempotent. `request.version` is set."""
+
+    request: WhatIfRequest
+    owner: str
+
+
+class GetWhatIfProgress(msgspec.Struct):
+    job_id: str
+
+
+class CancelWhatIf(msgspec.Struct):
+    job_id: str
+
+
+class WhatIfProgress(msgspec.Struct):
+    status: JobStatus | None
+    """None if this worker does not know the job."""
+    open_job_count: int
+    step_count: int = 0
+    error: str | None = None
+
+
+class ListSwitchedBreakers(msgspec.Struct):
+    """Answered with the IDs of the breakers whose known position differs between `version` and the latest."""
+
+    version: int
+
+
+def get_request_key(job_id: str) -> str:
+    return f"what-if/request/{job_id}"
+
+
+def get_result_key(job_id: str) -> str:
+    return f"what-if/result/{job_id}"

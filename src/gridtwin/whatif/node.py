@@ -1,0 +1,160 @@
+"""The what-if worker role. A job is defined by its stored request, so any worker can run it again."""
+
+import asyncio
+import time
+from collections import OrderedDict
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+import structlog
+import zstandard
+from prometheus_client import Histogram
+
+from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.log.blobs import BlobStore
+from gridtwin.log.client import ShardClient
+from gridtwin.model.sensors import MAX_READING_AGE_US
+from gridtwin.model.state import State, concatenate_states
+from gridtwin.protocol.what_if import JobStatus, WhatIfRequest
+from gridtwin.runtime.context import NodeContext
+from gridtwin.versions.answers import AnswerStore
+from gridtwin.versions.manifest import Manifest
+from gridtwin.versions.reader import VersionReader
+from gridtwin.versions.warmup import warm_up_kernels
+from gridtwin.whatif.actions import ActionResolver, Outage
+from gridtwin.whatif.messages import (
+    CancelWhatIf,
+    GetWhatIfProgress,
+    ListSwitchedBreakers,
+    SubmitWhatIf,
+    WhatIfProgress,
+    get_result_key,
+)
+from gridtwin.whatif.queue import FairQueue
+from gridtwin.whatif.study import run_study
+
+MAX_REMEMBERED_JOB_COUNT = 4096
+JOB_SECONDS = Histogram("gridtwin_what_if_seconds", "Time that a worker spent on one what-if")
+
+logger = structlog.get_logger()
+
+
+class _CancelledJobError(Exception):
+    pass
+
+
+@dataclass
+class _Job:
+    id: str
+    request: WhatIfRequest | None = None
+    outage: Outage | None = None
+    status: JobStatus = "queued"
+    step_count: int = 0
+    error: str | None = None
+
+    def report_step(self) -> None:
+        if self.status == "cancelled":
+            raise _CancelledJobError
+        self.step_count += 1
+
+
+class WhatIfWorker:
+    def __init__(self, context: NodeContext, reader: VersionReader, answers: AnswerStore) -> None:
+        self._system = context.system
+        self._reader = reader
+        self._answers = answers
+        self._resolver = ActionResolver(context.system)
+        self._jobs: OrderedDict[str, _Job] = OrderedDict()
+        self._queue = FairQueue[_Job]()
+        self._queued_count = asyncio.Semaphore(0)
+        self._is_running = False
+        context.server.register(SubmitWhatIf, self._submit_job)
+        context.server.register(GetWhatIfProgress, lambda request: self._get_progress(request.job_id))
+        context.server.register(CancelWhatIf, self._cancel_job)
+        context.server.register(ListSwitchedBreakers, self._list_switched_breakers)
+        context.add_status("what_if", lambda: {"queued_job_count": len(self._queue)})
+
+    async def run(self) -> None:
+        while True:
+            await self._queued_count.acquire()
+            job = self._queue.take_job()
+            if job.status == "cancelled":
+                continue
+            job.status, self._is_running, started_at_s = "running", True, time.monotonic()
+            try:
+                await self._run_job(job)
+                job.status = "done"
+            except _CancelledJobError:
+                pass
+            except UnavailableError:
+                # The next request for the job's status submits it again.
+                self._jobs.pop(job.id, None)
+            except Exception as error:
+                logger.exception("what_if_failed", job_id=job.id)
+                job.status, job.error = "failed", str(error) if isinstance(error, GridtwinError) else repr(error)
+            self._is_running = False
+            JOB_SECONDS.observe(time.monotonic() - started_at_s)
+
+    async def _run_job(self, job: _Job) -> None:
+        request, outage = job.request, job.outage
+        assert request is not None
+        assert request.version is not None
+        assert outage is not None
+        manifest = await self._reader.get_manifest(request.version)
+        state = await self._read_state(manifest)
+        result = await asyncio.to_thread(
+            run_study, self._system, state, manifest.version, manifest.as_of_us, outage, request.mode, job.report_step
+        )
+        if (lag_us := manifest.committed_at_us - manifest.as_of_us) > MAX_READING_AGE_US:
+            result.warnings.append(
+                f"The version was stale: it was published {lag_us / 1e6:.1f} s after its as-of time."
+            )
+        records = await self._reader.read_areas(manifest, range(self._system.partition.area_count))
+        if stale_areas := [record.area for record in records if not record.has_frame]:
+            result.warnings.append(f"The version was stale in areas {stale_areas}, which had no telemetry.")
+        await self._answers.put_answer(get_result_key(job.id), zstandard.compress(msgspec.json.encode(result), 1))
+
+    async def _read_state(self, manifest: Manifest) -> State:
+        return concatenate_states(await self._reader.read_states(manifest, range(self._system.partition.area_count)))
+
+    def _submit_job(self, message: SubmitWhatIf) -> WhatIfProgress:
+        job_id = message.request.compute_id()
+        if job_id not in self._jobs or self._jobs[job_id].status in ("cancelled", "failed"):
+            job = _Job(job_id, message.request, self._resolver.resolve_actions(message.request.actions))
+            self._queue.add_job(message.owner, job)
+            self._queued_count.release()
+            self._remember_job(job)
+        return self._get_progress(job_id)
+
+    def _cancel_job(self, message: CancelWhatIf) -> WhatIfProgress:
+        job = self._jobs.get(message.job_id) or _Job(message.job_id)
+        if job.status in ("queued", "running"):
+            job.status = "cancelled"
+            self._remember_job(job)
+        return self._get_progress(job.id)
+
+    def _remember_job(self, job: _Job) -> None:
+        self._jobs[job.id] = job
+        if len(self._jobs) > MAX_REMEMBERED_JOB_COUNT:
+            self._jobs.popitem(last=False)
+
+    def _get_progress(self, job_id: str) -> WhatIfProgress:
+        open_job_count = len(self._queue) + self._is_running
+        if (job := self._jobs.get(job_id)) is None:
+            return WhatIfProgress(None, open_job_count)
+        return WhatIfProgress(job.status, open_job_count, job.step_count, job.error)
+
+    async def _list_switched_breakers(self, message: ListSwitchedBreakers) -> list[str]:
+        manifests = await self._reader.get_manifest(message.version), await self._reader.get_head()
+        before, after = [(await self._read_state(manifest)).breakers["position"] for manifest in manifests]
+        rows = np.flatnonzero((before != after) & (before != 0) & (after != 0))
+        return [breaker_id.decode() for breaker_id in self._resolver.breaker_ids[rows]]
+
+
+async def run_node(context: NodeContext) -> None:
+    warm_up_kernels()
+    blob_store = BlobStore(ShardClient(context))
+    worker = WhatIfWorker(context, VersionReader(context, blob_store), AnswerStore(context.metadata, blob_store))
+    context.set_ready()
+    await worker.run()

@@ -1,0 +1,234 @@
+"""One what-if on one state: the cascade, its variants for unknown inputs, and the result."""
+
+import hashlib
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from gridtwin.arrays import BoolArray, FloatArray
+from gridtwin.model.grid import Grid
+from gridtwin.model.state import Label, State
+from gridtwin.model.system import System
+from gridtwin.model.times import format_time
+from gridtwin.protocol import what_if as wire
+from gridtwin.whatif.actions import Outage
+from gridtwin.whatif.cascade import MAX_STEP_COUNT, BaseCase, Outcome, run_cascade, solve_base_case
+from gridtwin.whatif.case import Assumptions, Case, build_case, get_published_flows
+from gridtwin.whatif.equilibrium import expand_neighbourhood, get_branch_ends
+
+LOAD_UNCERTAINTY = 0.25
+MAX_FLOW_CHANGE_COUNT = 1000
+MIN_FLOW_CHANGE_MW = 0.05
+_LABEL_NAMES: dict[int, Any] = {label.value: label.name.lower() for label in Label}
+
+
+def hash_state(state: State) -> str:
+    """Return the SHA-256 of the bus and branch values (row-major float64, unknown as 0), their labels, and the
+    breaker positions."""
+    digest = hashlib.sha256()
+    for table in (state.buses, state.branches):
+        digest.update(np.nan_to_num(table["value"]).astype("<f8").tobytes() + table["label"].tobytes())
+    digest.update(state.breakers["position"].tobytes())
+    return digest.hexdigest()
+
+
+def run_study(
+    system: System,
+    state: State,
+    version: int,
+    as_of_us: int,
+    outage: Outage,
+    mode: wire.Mode,
+    report_step: Callable[[], None] = lambda: None,
+) -> wire.WhatIfResult:
+    result = wire.WhatIfResult(
+        format_version=wire.FORMAT_VERSION,
+        version=version,
+        as_of=format_time(as_of_us),
+        mode=mode,
+        label="simulated",
+        base_state_sha256=hash_state(state),
+    )
+    case, assumed = build_case(system, state)
+    published_mva = get_published_flows(state)
+    base = solve_base_case(case, mode, published_mva)
+    is_target = _find_targets(case, outage)
+    if (obstacle := _find_obstacle(state, base, is_target)) is not None:
+        return msgspec.structs.replace(result, cannot_answer=obstacle)
+    outcome = run_cascade(base, outage, mode, report_step)
+    _describe_outcome(result, state, base, outcome)
+
+    ends, breakers = get_branch_ends(case), system.breakers
+    is_near = expand_neighbourhood(case, outcome.is_affected | is_target, 1)
+    is_supplied = base.solution.is_energized | outcome.solution.is_energized
+    is_load_relevant = assumed.is_injection_assumed & is_near & is_supplied
+    is_breaker_relevant = assumed.is_breaker_assumed & is_near[ends[:, breakers.branch_index]].any(axis=0)
+    _describe_assumptions(result, system, case, assumed, is_supplied, is_load_relevant, is_breaker_relevant)
+
+    variants = []
+    for description, variant_case in _create_variants(system, base, outcome, is_load_relevant, is_breaker_relevant):
+        variant_base = solve_base_case(variant_case, mode, published_mva)
+        if np.isnan(variant_base.solution.voltage_pu[is_near]).any():
+            variants.append(wire.Variant(description, None, 0))
+        else:
+            variant = run_cascade(variant_base, outage, mode, report_step)
+            variants.append(wire.Variant(description, variant.lost_mw, len(variant.steps) - 1))
+    if variants:
+        losses_mw = [outcome.lost_mw, *(item.lost_mw for item in variants if item.lost_mw is not None)]
+        result.outcome_range = wire.OutcomeRange(min(losses_mw), max(losses_mw), variants)
+        result.warnings.append(
+            f"The outcome depends on {is_load_relevant.sum()} unknown injections and {is_breaker_relevant.sum()} "
+            f"unknown breakers. The range covers {len(variants)} variants of them, and is not a bound."
+        )
+    return result
+
+
+def _find_targets(case: Case, outage: Outage) -> BoolArray:
+    is_target = np.zeros(len(case.load_mva), np.bool_)
+    is_target[get_branch_ends(case)[:, [branch for branch, _ in outage.end_positions]]] = True
+    is_target[case.generators.bus_index[outage.generator_indices]] = True
+    is_target[outage.bus_indices] = True
+    return is_target
+
+
+def _find_obstacle(state: State, base: BaseCase, is_target: BoolArray) -> str | None:
+    """Return why the islands that the actions touch (all, without actions) cannot be simulated."""
+    solution, bus_ids = base.solution, base.case.grid.buses.id
+    is_involved = np.isin(solution.island_index, solution.island_index[is_target]) | ~is_target.any()
+    is_known = state.energized["label"] != Label.UNKNOWN
+    if not (state.buses["label"][is_involved, 0] != Label.UNKNOWN).any():
+        return "The version has no voltage in the islands that the actions touch."
+    if (is_failed := is_involved & np.isnan(solution.voltage_pu)).any():
+        return f"The base power flow has no solution in the island of bus {bus_ids[is_failed].min()}."
+    if (is_sourceless := is_involved & is_known & (state.energized["value"] == 1) & ~solution.is_energized).any():
+        return f"Bus {bus_ids[is_sourceless].min()} is energized, but no modelled generator is connected to it."
+    return None
+
+
+def _create_variants(
+    system: System, base: BaseCase, outcome: Outcome, is_load_relevant: BoolArray, is_breaker_relevant: BoolArray
+) -> Iterator[tuple[str, Case]]:
+    """Yield a lighter and a heavier case. Each changes both the unknown loads and the unknown breakers."""
+    if not (is_load_relevant.any() or is_breaker_relevant.any()):
+        return
+    breakers = system.breakers
+    sides, branches = breakers.side[is_breaker_relevant], breakers.branch_index[is_breaker_relevant]
+    is_closed = base.case.is_closed[sides, branches]
+    for sign in (-1, 1):
+        case, changes = base.case.copy(), []
+        if is_load_relevant.any():
+            case.load_mva[is_load_relevant] *= 1 + sign * LOAD_UNCERTAINTY
+            changes.append(f"unknown loads {sign * LOAD_UNCERTAINTY:+.0%}")
+        if sign < 0 and not is_closed.all():
+            case.is_closed[sides, branches] = True
+            changes.append("every unknown breaker closed")
+        elif sign > 0 and is_closed.any():
+            pickup_mva = np.abs(outcome.solution.flow_mva[0]) - np.abs(base.solution.flow_mva[0])
+            row = int(np.argmax(np.where(is_closed, np.nan_to_num(pickup_mva[branches]), -np.inf)))
+            case.is_closed[sides[row], branches[row]] = False
+            breaker_id = system.sensors.id[breakers.sensor_index[is_breaker_relevant][row]].decode()
+            changes.append(f"breaker {breaker_id} open")
+        if changes:
+            yield ", ".join(changes), case
+
+
+def _list_violations(
+    grid: Grid, loading_percent: FloatArray, voltage_pu: FloatArray, state: State | None
+) -> list[wire.LimitViolation]:
+    """List the violations, worst first in each kind, with the labels of `state` or else as simulated."""
+    buses = grid.buses
+    kinds: list[Any] = [
+        ("overload", grid.branches.id, loading_percent, loading_percent - 100),
+        ("under_voltage", buses.id, voltage_pu, (buses.min_voltage_pu - voltage_pu) * (voltage_pu > 0)),
+        ("over_voltage", buses.id, voltage_pu, voltage_pu - buses.max_voltage_pu),
+    ]
+    violations = []
+    for kind, ids, value, excess in kinds:
+        rows = np.flatnonzero(excess > 0)
+        for row in rows[np.argsort(-excess[rows], kind="stable")]:
+            label: Any = "simulated"
+            if state is not None:
+                label = _LABEL_NAMES[(state.branches[row, 4] if kind == "overload" else state.buses[row, 0])["label"]]
+            violations.append(wire.LimitViolation(kind, int(ids[row]), round(float(value[row]), 4), label))
+    return violations
+
+
+def _describe_outcome(result: wire.WhatIfResult, state: State, base: BaseCase, outcome: Outcome) -> None:
+    grid, solution = base.case.grid, outcome.solution
+    flow_mva = base.get_flows(outcome.case, solution)
+    result.steps, result.lost_mw = outcome.steps, outcome.lost_mw
+    result.lost_bus_count = int((base.solution.is_energized & ~solution.is_energized).sum())
+    rows = np.flatnonzero(solution.is_energized)
+    rows = rows[np.argsort(grid.buses.id[rows])]
+    islands, first_rows, bus_counts = np.unique(solution.island_index[rows], return_index=True, return_counts=True)
+    load_mw = np.bincount(solution.island_index, np.maximum(outcome.case.load_mva.real, 0))[islands].round(3)
+    columns = (grid.buses.id[rows[first_rows]].tolist(), bus_counts.tolist(), load_mw.tolist())
+    result.islands = [wire.Island(*island) for island in zip(*columns, strict=True)]
+    result.island_count = len(islands)
+
+    result.existing_violations = _list_violations(
+        grid, state.branches["value"][:, 4], state.buses["value"][:, 0], state
+    )
+    magnitude = np.abs(solution.voltage_pu) * (1 if result.mode == "ac" else np.nan)
+    final = _list_violations(grid, 100 * np.abs(flow_mva).max(axis=0) / grid.branches.rating_mva, magnitude, None)
+    existing = {(item.kind, item.element_id): item.value for item in result.existing_violations}
+    result.violations = [
+        item for item in final if not np.isclose(item.value, existing.get((item.kind, item.element_id), 0), rtol=0.005)
+    ]
+
+    change_mw = np.nan_to_num(np.abs(flow_mva[0].real - base.get_flows(base.case, base.solution)[0].real))
+    rows = np.argsort(-change_mw, kind="stable")[: min(MAX_FLOW_CHANGE_COUNT, (change_mw > MIN_FLOW_CHANGE_MW).sum())]
+    for row in rows:
+        item = state.branches[row, 0]
+        base_mw = None if item["label"] == Label.UNKNOWN else float(item["value"])
+        p_mw = round(float(flow_mva[0, row].real), 3)
+        result.flow_changes.append(
+            wire.FlowChange(int(grid.branches.id[row]), base_mw, _LABEL_NAMES[item["label"]], p_mw, "simulated")
+        )
+    result.base_mismatch_mw = round(float(np.abs(base.offset_mva.real).max(initial=0)), 3)
+    if result.mode == "dc":
+        result.warnings.append("DC approximation: voltages and changes in reactive power are not simulated.")
+    if not outcome.is_complete:
+        result.warnings.append(f"The cascade had not ended after {MAX_STEP_COUNT} steps; the loss is a lower bound.")
+
+
+def _describe_assumptions(
+    result: wire.WhatIfResult,
+    system: System,
+    case: Case,
+    assumed: Assumptions,
+    is_supplied: BoolArray,
+    is_load_relevant: BoolArray,
+    is_breaker_relevant: BoolArray,
+) -> None:
+    breakers = system.breakers
+    result.assumed_breakers = [
+        wire.AssumedBreaker(
+            system.sensors.id[breakers.sensor_index[row]].decode(),
+            "closed" if case.is_closed[breakers.side[row], breakers.branch_index[row]] else "open",
+            "last_report" if assumed.is_breaker_reported[row] else "model",
+            bool(is_breaker_relevant[row]),
+        )
+        for row in np.flatnonzero(assumed.is_breaker_assumed)
+    ]
+    rows = np.flatnonzero(assumed.is_injection_assumed & is_supplied)
+    injection = assumed.injection_mva[rows].round(3)
+    columns = (system.grid.buses.id[rows], injection.real, injection.imag, is_load_relevant[rows])
+    result.assumed_injections = [
+        wire.AssumedInjection(*item) for item in zip(*(column.tolist() for column in columns), strict=True)
+    ]
+    if result.assumed_breakers:
+        result.assumptions.append(
+            f"{len(result.assumed_breakers)} unknown breakers are in their last reported position, or else the "
+            f"model's; {is_breaker_relevant.sum()} are near the change."
+        )
+    if result.assumed_injections:
+        result.assumptions.append(
+            f"{len(rows)} unknown injections follow the model's schedule, scaled to the published flows into their "
+            f"region; {is_load_relevant.sum()} are near the change."
+        )
+    result.assumptions.append(
+        "Generators have the model's availability and limits, and the load at a generator's bus is the model's."
+    )
