@@ -101,6 +101,8 @@ async def test_backlog_is_accounted_for_also_from_noncompliant_gateways():
     backlog = {"reading_count": 100_000, "span_s": 600, "start_s": 0.5, "disconnect_s": 0.3}
     simulation, (record,) = await run_processes(sink, delay_s=1, backlog=backlog, gateway_faults=faults)
     assert_digests_match(sink, simulation, record)
+    backlog_span_us = record.backlog.offered_count.shape[1] * record.backlog.interval_us
+    assert np.all(record.backlog.start_us + backlog_span_us <= record.live.start_us)
     summary = record.summary
     assert summary.backlog_reading_count == record.backlog.acknowledged_count.sum() > 0
     assert summary.backlog_reading_count + summary.backlog_remaining_count == 100_000

@@ -12,8 +12,6 @@ def warm_up_traffic(traffic: Traffic) -> None:
     interval_us = traffic.schedule.flush_interval_us
     flushes, readings = traffic.generate_flushes(gateways, 0)
     encode_flushes(flushes, readings, np.zeros(1, np.int64))
-    DigestBuilder(np.zeros(1, np.int64), -interval_us, interval_us, interval_us).add_offered(
-        flushes, readings, gateways
-    )
+    DigestBuilder(np.zeros(1, np.int64), -interval_us, interval_us, 3).add_offered(flushes, readings, gateways)
     if len(traffic.backlog_window_starts_us):
         traffic.generate_backlog_window(int(traffic.backlog_counts.argmax()), len(traffic.backlog_window_starts_us) - 1)

@@ -73,14 +73,14 @@ def add_digests(
 
 
 class DigestBuilder:
-    """Accumulates the digests of some gateways' readings, whose offsets lie in [first_us, last_us]."""
+    """Accumulates the digests of some gateways' readings, in consecutive intervals from the offset `start_us`."""
 
-    def __init__(self, epoch_us: Int64Array, first_us: int, last_us: int, interval_us: int) -> None:
+    def __init__(self, epoch_us: Int64Array, start_us: int, interval_us: int, interval_count: int) -> None:
         """`epoch_us` is what each gateway's clock shows at the start of the run."""
         self._epoch_us = epoch_us
-        self._start_us = (epoch_us + first_us) // interval_us * interval_us
+        self._start_us = epoch_us + start_us
         self._interval_us = interval_us
-        shape = (len(epoch_us), (last_us - first_us) // interval_us + 2, 2)
+        shape = (len(epoch_us), interval_count, 2)
         self._offered = np.zeros(shape, np.uint64)
         self._unacknowledged = np.zeros(shape, np.uint64)
 

@@ -35,7 +35,7 @@ class DigestTable:
     """
 
     start_us: Int64Array
-    """Shape (gateway_count,); multiples of `interval_us`."""
+    """Shape (gateway_count,). The backlog's intervals end before the live ones begin."""
     interval_us: int
     offered_count: Int64Array
     offered_checksum: RecordArray

@@ -7,7 +7,7 @@ from gridtwin.protocol.batch import MAX_READING_COUNT
 from gridtwin.simulator.encoding import DigestBuilder, describe_flush
 from gridtwin.simulator.record import FLUSH_RECORD_DTYPE, GatewayRecord, GatewaySummary
 from gridtwin.simulator.simulation import Simulation
-from gridtwin.simulator.tables import LIVE_START_US
+from gridtwin.simulator.traffic import BACKLOG_END_US
 
 LIVE_DIGEST_INTERVAL_US = 1_000_000
 BACKLOG_DIGEST_INTERVAL_US = 60_000_000
@@ -30,9 +30,11 @@ class Recorder:
         self._partial_counts: dict[tuple[int, int], int] = {}
         epoch_us = simulation.start_time_us + simulation.clock_offset_us[gateways]
         self._epoch_us = epoch_us
-        self._live = DigestBuilder(epoch_us, -scenario.flush_interval_us, scenario.length_us, LIVE_DIGEST_INTERVAL_US)
-        backlog_start_us = int(simulation.traffic.backlog_window_starts_us.min(initial=LIVE_START_US))
-        self._backlog = DigestBuilder(epoch_us, backlog_start_us, LIVE_START_US, BACKLOG_DIGEST_INTERVAL_US)
+        live_count = scenario.length_us // LIVE_DIGEST_INTERVAL_US + 2
+        self._live = DigestBuilder(epoch_us, -LIVE_DIGEST_INTERVAL_US, LIVE_DIGEST_INTERVAL_US, live_count)
+        backlog_count = -(-scenario.backlog.span_s * 1_000_000 // BACKLOG_DIGEST_INTERVAL_US) if scenario.backlog else 1
+        backlog_start_us = BACKLOG_END_US - backlog_count * BACKLOG_DIGEST_INTERVAL_US
+        self._backlog = DigestBuilder(epoch_us, backlog_start_us, BACKLOG_DIGEST_INTERVAL_US, backlog_count)
         self._pending_backlog: set[tuple[int, BacklogToken]] = set()
         self._rejected_backlog: set[tuple[int, BacklogToken]] = set()
         self._backlog_reading_count = 0

@@ -15,6 +15,7 @@ MIN_BURST_INTENSITY = 0.8
 """The share of a burst's readings that is impaired, unless the scenario's overall fraction is higher."""
 MIN_ONLINE_SHARE = 0.8
 """Online gateways make up for the traffic of offline ones, as long as their own share is at least this."""
+BACKLOG_END_US = LIVE_START_US - 1
 BACKLOG_WINDOW_US = 10_000_000
 MIN_MEAN_WINDOW_READING_COUNT = 2000
 NO_TIME_US = np.iinfo(np.int64).min
@@ -158,7 +159,7 @@ def _plan_backlog(scenario: Scenario, tables: RunTables, sensor_counts: Int64Arr
         backlog.reading_count // (len(sensor_counts) * MIN_MEAN_WINDOW_READING_COUNT), 1, available_count
     )
     windows = np.arange(window_count) * available_count // window_count
-    starts_us = LIVE_START_US - 1 - (available_count - windows) * BACKLOG_WINDOW_US
+    starts_us = BACKLOG_END_US - (available_count - windows) * BACKLOG_WINDOW_US
     weight = np.cumsum(tables.gateways["traffic_rank"] ** -float(backlog.zipf_exponent) * (sensor_counts > 0))
     counts = np.diff(np.round(weight / weight[-1] * backlog.reading_count).astype(np.int64), prepend=0)
     return starts_us, np.minimum(counts, window_count * (BACKLOG_WINDOW_US // 4))
