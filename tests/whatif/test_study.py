@@ -140,7 +140,7 @@ def test_base_case_reproduces_the_version_and_unknown_regions_elsewhere_do_not_m
 
 
 def create_pandapower_network(grid, state):
-    """Build the grid in pandapower as impedance elements, with the slack shared equally by the generators."""
+    """Build the grid in pandapower with the version's dispatch and voltage setpoints."""
     from pandapower.converter.pypower import from_ppc
 
     buses, branches, generators = grid.buses, grid.branches, grid.generators
@@ -156,7 +156,7 @@ def create_pandapower_network(grid, state):
     for index, row in enumerate(generators.bus_index):
         voltage_pu, _, injection_mw, _ = state.buses["value"][row]
         p_mw = injection_mw + buses.load_p_mw[row]
-        pandapower.create_gen(network, row, p_mw, voltage_pu, slack=index == 0, slack_weight=1.0)
+        pandapower.create_gen(network, row, p_mw, voltage_pu, slack=index == 0)
     return network
 
 
@@ -175,7 +175,10 @@ def test_single_outages_match_pandapower(name):
         if result.island_count > 1 or result.lost_mw:
             continue
         network.line["in_service"] = network.line.index != elements[index]
-        pandapower.runpp(network, distributed_slack=True, numba=False, trafo_model="pi", max_iteration=30)
+        # The generators have equal capacities, so they share the change in losses equally.
+        for _ in range(4):
+            pandapower.runpp(network, numba=False, trafo_model="pi", max_iteration=30)
+            network.gen["p_mw"] += (network.res_gen.p_mw[0] - network.gen.p_mw[0]) / len(network.gen)
         expected_mw = dict(zip(system.grid.branches.id[lines], network.res_line.p_from_mw[elements], strict=True))
         changes = [item for item in result.flow_changes if item.branch_id in expected_mw]
         assert len(changes) > 5

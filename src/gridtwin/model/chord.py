@@ -80,7 +80,8 @@ class ChordSolver:
     def _factorize(
         self, admittance: csc_matrix, voltage: ComplexArray, is_free: BoolArray, node_bus: IndexArray
     ) -> bool:
-        # With D = diag(V) conj(Y diag(V)) and S = V conj(Y V): dS/dangle = j (diag(S) - D), dS/d|V| = (diag(S) + D) / |V|.
+        # With D = diag(V) conj(Y diag(V)) and S = V conj(Y V):
+        # dS/dangle = j (diag(S) - D), dS/d|V| = (diag(S) + D) / |V|.
         products = diags_array(voltage) @ (admittance @ diags_array(voltage)).conj()
         injection = diags_array(voltage * np.conj(admittance @ voltage))
         by_angle, by_magnitude = 1j * (injection - products), (injection + products) @ diags_array(1 / np.abs(voltage))
