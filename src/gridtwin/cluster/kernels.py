@@ -21,7 +21,7 @@ from gridtwin.runtime.process import (
     get_kernel_cache_directory,
 )
 
-PROGRESS_INTERVAL_S = 5.0
+PROGRESS_INTERVAL_S = 10.0
 
 ProgressCallback = Callable[[str], None]
 
@@ -57,7 +57,7 @@ def _compute_fingerprint() -> str:
 
 def _run_warmups(report_progress: ProgressCallback) -> bool:
     packages = sorted(path.parent.name for path in PACKAGE_DIRECTORY.glob("*/warmup.py"))
-    report_progress("Compiling numerical kernels (only after an installation or upgrade)")
+    report_progress("Compiling numerical kernels (about a minute, only after an installation or upgrade)")
     start_time_s = report_time_s = time.monotonic()
     has_succeeded = True
     processes: list[subprocess.Popen[str]] = []

@@ -5,6 +5,7 @@ import contextlib
 import fcntl
 import math
 import shutil
+import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
@@ -23,7 +24,7 @@ from gridtwin.cluster.supervisor import MAX_STARTUP_CRASH_COUNT, READY_TIMEOUT_S
 from gridtwin.errors import GridtwinError, InvalidInputError, NotFoundError, UnavailableError
 from gridtwin.model.state import Label
 from gridtwin.runtime.config import EstimationConfig, LogConfig
-from gridtwin.runtime.launcher import get_module_command
+from gridtwin.runtime.launcher import bind_to_parent, get_module_command
 from gridtwin.runtime.process import get_core_count, get_temporary_directory
 from gridtwin.runtime.profile import load_profile
 from gridtwin.simulator.preparation import load_scenario_system
@@ -63,13 +64,12 @@ def run_demo(duration_s: float | None, bus_count: int | None, report_progress: P
             estimation=EstimationConfig(version_interval_ms=VERSION_INTERVAL_MS),
         )
         supervisor = Supervisor(config_path, report_progress=report_progress)
-        command = get_module_command(
-            "gridtwin", "simulate", scenario_path, "--config", config_path, "--seed", SEED, "--repeat"
-        )
-        supervisor.processes.add(GATEWAYS_NAME, command, supervisor.get_log_path(GATEWAYS_NAME))
-        with supervisor:
-            supervisor.processes.start([GATEWAYS_NAME])
+        command = get_module_command("gridtwin", "simulate", scenario_path, "--seed", SEED)
+        gateway_command = [*command, "--config", str(config_path), "--repeat"]
+        supervisor.processes.add(GATEWAYS_NAME, gateway_command, supervisor.get_log_path(GATEWAYS_NAME))
+        with _run_in_background([*command, "--prepare"]), supervisor:
             supervisor.wait_until_ready()
+            supervisor.processes.start([GATEWAYS_NAME])
             asyncio.run(_Monitor(supervisor, report_progress).run(duration_s, budget_bytes))
             supervisor.processes.stop([GATEWAYS_NAME])
     report_progress("The demo has stopped, and its data is deleted")
@@ -122,6 +122,16 @@ def _create_directory() -> Iterator[Path]:
             yield directory
 
 
+@contextlib.contextmanager
+def _run_in_background(command: list[str]) -> Iterator[None]:
+    """Fill the simulator's cache while the kernels compile. After a failure the gateways retry and report it."""
+    with subprocess.Popen(bind_to_parent(command), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
 def _measure_directory(directory: Path) -> int:
     used_bytes = 0
     for path in directory.rglob("*"):
@@ -157,7 +167,7 @@ class _Monitor:
                     return
 
     async def _wait_for_readings(self, client: OperatorClient) -> None:
-        self._report_progress("Solving the simulated grid's power flows and connecting its gateways")
+        self._report_progress("Connecting the simulated gateways")
         start_time_s = report_time_s = time.monotonic()
         while True:
             has_values, description = await _describe_latest_version(client)
