@@ -30,7 +30,7 @@ def load_model(path: str | os.PathLike[str]) -> tuple[Grid, Sensors | None, Read
 
 
 def read_model(path: Path) -> Model:
-    """Read and validate a model. Its content, not its extension, selects the format."""
+    """Read and validate a model in any supported format."""
     if path.is_dir() or path.name == MANIFEST_NAME:
         system = load_system(path if path.is_dir() else path.parent)
         return Model(system.grid, system.sensors)
@@ -39,7 +39,8 @@ def read_model(path: Path) -> Model:
         # Validation reports the non-finite values that extreme inputs produce.
         with np.errstate(all="ignore"):
             text = decode_text(content)
-            model = _parse_json(text) if text.lstrip().startswith("{") else Model(parse_matpower(text))
+            is_json = path.suffix.lower() == ".json" or text.lstrip().startswith("{")
+            model = _parse_json(text) if is_json else Model(parse_matpower(text))
         validate_grid(model.grid)
         if model.sensors is not None:
             validate_sensors(model.grid, model.sensors)
@@ -53,6 +54,8 @@ def _parse_json(text: str) -> Model:
         document = json.loads(text)
     except (ValueError, RecursionError) as error:
         raise InvalidInputError(f"invalid JSON: {error}") from error
+    if not isinstance(document, dict):
+        raise InvalidInputError(f"the JSON document is a {type(document).__name__}; expected an object")
     if document.get("_class") == "pandapowerNet" or "bus" in document:
         return parse_pandapower(document)
     if "data" in document or "node" in document:

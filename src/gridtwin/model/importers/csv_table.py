@@ -50,7 +50,7 @@ class CsvTable:
         if not is_valid.all():
             index = int(np.argmin(is_valid))
             value = self._columns[name][index].as_py() if name in self._columns else ""
-            raise InvalidInputError(f"{self._describe_row(index)}: {name}={format_value(value)}; expected {expected}")
+            raise InvalidInputError(f"{self._describe_row(index, name)}: {name}={format_value(value)}; expected {expected}")
 
     def get_texts(self, name: str) -> TextArray:
         self._require_values(name)
@@ -114,15 +114,16 @@ class CsvTable:
         try:
             return parse_time(text, name)
         except InvalidInputError as error:
-            raise InvalidInputError(f"{self._describe_row(index)}: {error}") from error
+            raise InvalidInputError(f"{self._describe_row(index, name)}: {error}") from error
 
     def _require_values(self, name: str) -> None:
         is_printable = pc.match_substring_regex(self._columns[name], r"^[^\x00-\x1f]+$")
         self.require(_to_mask(is_printable), name, "a value without control characters")
 
-    def _describe_row(self, index: int) -> str:
+    def _describe_row(self, index: int, name: str) -> str:
         key_name, keys = next(iter(self._columns.items()))
-        return f"row {self._header_row_number + 1 + self._rows[index]}, {key_name} {format_value(keys[index].as_py())}"
+        key = "" if name == key_name else f", {key_name} {format_value(keys[index].as_py())}"
+        return f"row {self._header_row_number + 1 + self._rows[index]}{key}"
 
 
 def _find_header(text: str, required: Sequence[str]) -> tuple[int, int, str, list[str]]:

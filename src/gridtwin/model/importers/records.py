@@ -78,7 +78,7 @@ class Records:
 
 def create_records(name: str, ids: Sequence[Any], columns: Mapping[str, Sequence[Any]]) -> Records:
     for row, value in enumerate(ids):
-        if type(value) is not int or abs(value) >= MAX_ID:
+        if type(value) not in (int, float) or not abs(value) < MAX_ID or value % 1:
             raise InvalidInputError(f"{name} row {row + 1}: id={format_value(value)}; expected an integer below 2**48")
     element_id = np.array(ids, np.int64)
     require_unique(name, element_id)
