@@ -29,10 +29,12 @@ class SinkConnection(asyncio.Protocol):
 
 
 class Sink:
-    def __init__(self, keeps_batches=True, credit=700, rejected_gateway_id=None):
+    def __init__(self, keeps_batches=True, credit=700, rejected_gateway_id=None, refuses_first_batch=False):
         self.batches = []
         self.keeps_batches = keeps_batches
         self.credit = credit
+        self.refuses_first_batch = refuses_first_batch
+        self.refused_gateway_ids = set()
         self.rejected_gateway_id = rejected_gateway_id
 
     async def start_server(self, ssl_context=None):
@@ -43,6 +45,9 @@ class Sink:
         batch_id = batch.HEADER.unpack_from(message)[3]
         if hello.gateway_id == self.rejected_gateway_id:
             return wire.encode_control(wire.Rejection(batch_id, "rejected by the test", is_whole_batch=True))
+        if self.refuses_first_batch and hello.gateway_id not in self.refused_gateway_ids:
+            self.refused_gateway_ids.add(hello.gateway_id)
+            return wire.encode_control(wire.Refusal(batch_id, "overloaded", 500))
         if self.keeps_batches:
             self.batches.append((hello, batch.decode_batch(message)))
         message_type = wire.MessageType.ACKNOWLEDGEMENT

@@ -108,6 +108,17 @@ async def test_backlog_is_accounted_for_also_from_noncompliant_gateways():
     assert summary.backlog_reading_count + summary.backlog_remaining_count == 100_000
 
 
+async def test_refusals_and_discarded_flushes_are_recorded(monkeypatch):
+    monkeypatch.setattr(runner, "PROCESS_BUFFER_BYTES", 0)
+    monkeypatch.setattr(runner, "MIN_GATEWAY_BUFFER_BYTES", 1000)
+    sink, faults = Sink(refuses_first_batch=True), [{"kind": "ignores_retry_delay", "count": 5}]
+    simulation, (record,) = await run_processes(sink, delay_s=-10, gateway_faults=faults)
+    assert_digests_match(sink, simulation, record)
+    summary = record.summary
+    assert summary.retry_count == np.count_nonzero(record.flushes["refused_at_us"]) > 0
+    assert 0 < summary.discarded_reading_count == summary.offered_reading_count - summary.acknowledged_reading_count
+
+
 async def test_split_flush_counts_once():
     grid = {"bus_count": 60, "sensor_count": 900, "gateway_count": 1, "area_count": 1}
     _, (record,) = await run_processes(Sink(False), duration_s=0.3, grid=grid, traffic={"readings_per_s": 1_500_000})
