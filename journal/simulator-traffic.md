@@ -39,12 +39,12 @@ and there are 60,000 per second. Storm traffic against a server that only acknow
 
 | Design | Processes | Cores | Schedule lag, p99, per process |
 |---|---|---|---|
-| One kernel call per 2 ms slot, on the event loop; 4 server processes | 6 | 5.9 | 3 s; 15 to 52% of flushes skipped |
+| One kernel call per 2 ms slot, on the event loop; 4 server processes | 6 | 5.9 | 3 s; 13 to 46% of flushes skipped |
 | The same; 8 server processes, 12 s | 8 | 6.2 | 5 to 258 ms |
 | One kernel call per interval, one interval ahead, in a thread; 45 s, machine load 20 | 8 | 7.2 | 30 to 60 ms |
 
-In the second design a process that held a busy gateway inside the front fell behind for as long as it stayed there.
-The thread removes that from the event loop. Gateways are also dealt to processes by their Zipf rank, and the storm
+In the second design half of the processes fell behind, probably while a busy gateway of theirs was inside the front.
+The thread takes that work off the event loop. Gateways are also dealt to processes by their Zipf rank, and the storm
 uses ten processes, since eight are too close to one core each.
 
 ## Connection storms
