@@ -10,6 +10,7 @@ import json
 import multiprocessing
 import os
 import random
+import resource
 import shutil
 import signal
 import sys
@@ -56,19 +57,27 @@ async def generate_load(replica, options, start_s, results):
 
         replica.append(kind, data, int(sent_s * 1e6), int(sent_s * 1e6)).add_done_callback(record)
 
+    def occupy_loop():
+        end_s = time.monotonic() + options.busy_fraction * options.commit_ms / 1e4
+        while time.monotonic() < end_s:
+            pass
+
     replica.add_listener(lambda entry: samples["visible"].append(time.monotonic() - entry.min_event_us / 1e6))
     await asyncio.sleep(start_s - time.monotonic())
-    cpu_start = os.times()
+    usage_start = resource.getrusage(resource.RUSAGE_SELF)
     due_s = start_s + random.random() * options.commit_ms / 1e3
     while due_s < start_s + options.duration_s:
         await asyncio.sleep(max(0, due_s - time.monotonic()))
         due_s = max(due_s + options.commit_ms / 1e3, time.monotonic() - 0.1)
         append("live_ack", StreamKind.LIVE, payload)
+        for slot in range(10 if options.busy_fraction else 0):
+            asyncio.get_running_loop().call_later(slot * options.commit_ms / 1e4, occupy_loop)
         if random.random() < BLOBS_PER_S * options.commit_ms / 1e3 / node_count:
             append("blob_ack", StreamKind.BLOB, blob)
         samples["complete_age"].append(time.monotonic() - replica.core.live_completeness.complete_s)
-    cpu_end = os.times()
-    cores = [(cpu_end[index] - cpu_start[index]) / options.duration_s for index in (0, 1)]
+    usage_end = resource.getrusage(resource.RUSAGE_SELF)
+    names = ("ru_utime", "ru_stime", "ru_nvcsw")
+    cores = [(getattr(usage_end, name) - getattr(usage_start, name)) / options.duration_s for name in names]
     results.put((replica.core.name, samples, cores, len(refusals), psutil.Process().memory_info().rss))
     await asyncio.Event().wait()
 
@@ -102,6 +111,7 @@ def main():
     parser.add_argument("--commit-ms", type=float, default=10)
     parser.add_argument("--duration-s", type=float, default=10)
     parser.add_argument("--switch-interval-ms", type=float, default=0.5)
+    parser.add_argument("--busy-fraction", type=float, default=0, help="share of each event loop taken by other work")
     parser.add_argument("--fault", choices=["kill", "pause"], help="hits the first node, whose samples are left out")
     options = parser.parse_args()
     options.directory.mkdir(parents=True)
@@ -127,7 +137,9 @@ def main():
         shutil.rmtree(options.directory)
     summary = {"max_resident_mib": max(report[4] for report in reports) >> 20, "load_average": os.getloadavg()[0]}
     reports = [report for report in reports if not options.fault or report[0] != nodes[0].name]
-    summary["user_and_system_cores"] = np.sum([report[2] for report in reports], axis=0).round(2).tolist()
+    summary["user_cores_system_cores_switches_per_s"] = (
+        np.sum([report[2] for report in reports], axis=0).round(2).tolist()
+    )
     summary["refusal_count"] = sum(report[3] for report in reports)
     for name in reports[0][1]:
         values_ms = 1e3 * np.concatenate([report[1][name] for report in reports])

@@ -38,7 +38,8 @@ class GetBlob(msgspec.Struct, array_like=True):
 class BlobStore:
     def __init__(self, shard_client: ShardClient) -> None:
         self._client = shard_client
-        self._shard = 0
+        self._shards = random.sample(range(shard_client.shard_count), shard_client.shard_count)
+        """In order of preference. Only the first MAX_PUT_SHARD_COUNT are used, and have open connections."""
         self._rotation_due_s = 0.0
         self._put_latency_s = 0.0
 
@@ -47,13 +48,12 @@ class BlobStore:
         if len(data) > MAX_PAYLOAD_BYTES:
             raise InvalidInputError(f"blob has {len(data)} bytes; expected at most {MAX_PAYLOAD_BYTES}")
         client, start_s = self._client, time.monotonic()
+        shards = self._shards[:MAX_PUT_SHARD_COUNT]
         if start_s >= self._rotation_due_s:
-            # One connection at a time stays warm, and the disks still fill evenly.
-            self._shard = random.randrange(client.shard_count)
+            # The disks fill evenly, and a shard is a standby for a while before it is preferred.
+            self._shards.append(self._shards.pop(0))
             self._rotation_due_s = start_s + SHARD_ROTATION_INTERVAL_S
         # Other shards come before other replicas of the first, which share its slow or missing members.
-        other_shards = random.sample(range(client.shard_count), min(client.shard_count, MAX_PUT_SHARD_COUNT))
-        shards = list(dict.fromkeys([self._shard, *other_shards]))[:MAX_PUT_SHARD_COUNT]
         ranked = [
             (rank, shard, member)
             for shard in shards
@@ -66,13 +66,20 @@ class BlobStore:
             for _, _, member in ranked
         ]
         hedge_delay_s = max(MIN_HEDGE_DELAY_S, 3 * self._put_latency_s) + len(data) / HEDGE_BYTES_PER_S
-        position, ref = await call_hedged(attempts, hedge_delay_s)
+        try:
+            position, ref = await call_hedged(attempts, hedge_delay_s)
+        except UnavailableError:
+            self._rotation_due_s = 0.0
+            raise
         for _, shard, member in ranked[:position]:
             members = client.order_members(shard, PUT_CHANNEL)
             if members[0] == member:
                 client.prefer_member(shard, PUT_CHANNEL, members[1])
-        _, self._shard, member = ranked[position]
-        client.prefer_member(self._shard, PUT_CHANNEL, member)
+        _, shard, member = ranked[position]
+        client.prefer_member(shard, PUT_CHANNEL, member)
+        if position > 0:
+            self._shards.remove(shard)
+            self._shards.insert(0, shard)
         # Under overload the delay grows with the latency, so that hedging does not multiply the load.
         self._put_latency_s += 0.05 * (min(time.monotonic() - start_s, 0.2) - self._put_latency_s)
         return ref

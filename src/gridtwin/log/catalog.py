@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 import msgspec
 from xxhash import xxh3_64_digest
 
-from gridtwin.errors import GridtwinError
+from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log.entries import READING_KINDS, get_stream_kind
 from gridtwin.log.segment import CorruptSegmentError, Segment, SegmentFormat
 
@@ -64,7 +64,7 @@ class StreamRow(NamedTuple):
 
 
 class Catalog:
-    """Thread-safe. A failure of the disk is raised as OSError."""
+    """Thread-safe. A failure of the disk is raised as UnavailableError."""
 
     def __init__(self, path: Path) -> None:
         self.is_corrupt = False
@@ -178,7 +178,7 @@ class Catalog:
         except sqlite3.Error as error:
             if getattr(error, "sqlite_errorcode", 0) & 0xFF in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB):
                 raise self.report_corruption(error) from error
-            raise OSError(f"catalog {self._path} failed: {error}") from error
+            raise UnavailableError(f"catalog {self._path} failed: {error}") from error
 
     @contextmanager
     def _begin(self) -> Iterator[sqlite3.Connection]:

@@ -22,6 +22,11 @@ Response = TypeVar("Response")
 HEDGE_FRACTION = 0.1
 """By default the next replica is asked after this fraction of the timeout."""
 MEMBERSHIP_REFRESH_INTERVAL_S = 2.0
+STANDBY_INTERVAL_S = 5.0
+
+
+class LogPing(msgspec.Struct):
+    """Keeps a connection to a standby replica open, so that a hedged request does not wait for a handshake."""
 
 
 class ShardClient:
@@ -31,6 +36,7 @@ class ShardClient:
         self._memberships = [get_initial_membership(context.config, shard) for shard in range(self.shard_count)]
         self._name_hash = zlib.crc32(context.node.name.encode())
         self._preferred_names: dict[tuple[int, str], str] = {}
+        self._ping_due_s: dict[tuple[int, str], float] = {}
         self._refresh_task: asyncio.Task[None] | None = None
         self._refresh_due_s = 0.0
 
@@ -84,6 +90,10 @@ class ShardClient:
     def order_members(self, shard: int, channel: str) -> list[NodeConfig]:
         """Return the replicas of `shard` with the preferred one first. Different nodes start with different ones."""
         members = self.get_members(shard)
+        if time.monotonic() >= self._ping_due_s.get((shard, channel), 0.0):
+            self._ping_due_s[shard, channel] = time.monotonic() + STANDBY_INTERVAL_S
+            for member in members:
+                self._context.peers.get(member.rpc_address, channel).notify(LogPing())
         names = [member.name for member in members]
         preferred_name = self._preferred_names.get((shard, channel))
         first = names.index(preferred_name) if preferred_name in names else (self._name_hash + shard) % len(members)

@@ -218,6 +218,9 @@ class Replica:
             await asyncio.sleep(POLL_INTERVAL_S)
 
     def _read_checkpoint(self, entry_id: EntryId) -> bytes:
+        stream = self.core.streams.get(entry_id.stream_id)
+        if stream is None or stream.durable_count <= entry_id.index:
+            raise UnavailableError(f"log node {self.core.name} does not have checkpoint {entry_id}")
         return self.store.read_entry(entry_id.stream_id, entry_id.index).payload
 
     async def _write_checkpoints(self) -> None:

@@ -13,6 +13,7 @@ from gridtwin.errors import UnavailableError
 from gridtwin.log.archive import Archive, open_object_store
 from gridtwin.log.blobs import BlobRef, GetBlob, PutBlob
 from gridtwin.log.catalog import CorruptCatalogError
+from gridtwin.log.client import LogPing
 from gridtwin.log.coordinator import Coordinator
 from gridtwin.log.entries import EntryId, StreamKind
 from gridtwin.log.identity import IdentityFile
@@ -56,6 +57,7 @@ class LogService:
         context = self._context
         context.server.register(GetLogStatus, lambda _: self.get_status())
         context.server.register(CompactLog, self._compact_log)
+        context.server.register(LogPing, lambda _: None)
         context.server.register(PutBlob, self._put_blob)
         context.server.register(GetBlob, self._get_blob)
         context.add_status("log", lambda: msgspec.to_builtins(self.get_status()))

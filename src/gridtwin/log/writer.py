@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from queue import SimpleQueue
+from typing import TypeAlias
 
 import structlog
 
@@ -19,6 +20,7 @@ from gridtwin.log.store import SegmentStore
 THREAD_COUNTS = {StreamKind.LIVE: 4, StreamKind.REPLAY: 2, StreamKind.BLOB: 4, StreamKind.CHECKPOINT: 1}
 
 logger = structlog.get_logger()
+_Mailbox: TypeAlias = SimpleQueue[list[Entry] | None]
 
 
 @dataclass(slots=True)
@@ -43,14 +45,18 @@ class DiskWriter:
         self._handle_failure = handle_failure
         self._loop = asyncio.get_running_loop()
         self._streams: dict[int, _StreamQueue] = {}
-        self._jobs: dict[StreamKind, SimpleQueue[list[Entry] | None]] = {kind: SimpleQueue() for kind in StreamKind}
         self._is_closed = False
-        self._threads = [
-            threading.Thread(target=self._run_thread, args=(self._jobs[kind],), name="log-writer", daemon=True)
-            for kind, count in THREAD_COUNTS.items()
-            for _ in range(count)
-        ]
-        for thread in self._threads:
+        self._waiting_writes: dict[StreamKind, deque[list[Entry]]] = {kind: deque() for kind in StreamKind}
+        # Each thread has its own mailbox: a shared queue would wake two threads for each write.
+        self._idle_mailboxes: dict[StreamKind, list[_Mailbox]] = {
+            kind: [SimpleQueue() for _ in range(count)] for kind, count in THREAD_COUNTS.items()
+        }
+        self._threads = {
+            mailbox: threading.Thread(target=self._run_thread, args=(mailbox,), name="log-writer", daemon=True)
+            for mailboxes in self._idle_mailboxes.values()
+            for mailbox in mailboxes
+        }
+        for thread in self._threads.values():
             thread.start()
 
     def write_entry(self, entry: Entry) -> None:
@@ -75,10 +81,8 @@ class DiskWriter:
     def close(self) -> None:
         """Drop the queued entries and wait for the writes in progress."""
         self._is_closed = True
-        for kind, count in THREAD_COUNTS.items():
-            for _ in range(count):
-                self._jobs[kind].put(None)
-        for thread in self._threads:
+        for mailbox, thread in self._threads.items():
+            mailbox.put(None)
             thread.join()
 
     def _start_write(self, queue: _StreamQueue) -> None:
@@ -90,21 +94,28 @@ class DiskWriter:
                 break
             entries.append(queue.entries.popleft())
         queue.is_writing, queue.written_s = True, math.inf
-        self._jobs[entries[0].kind].put(entries)
+        if mailboxes := self._idle_mailboxes[entries[0].kind]:
+            mailboxes.pop().put(entries)
+        else:
+            self._waiting_writes[entries[0].kind].append(entries)
 
-    def _run_thread(self, jobs: SimpleQueue[list[Entry] | None]) -> None:
-        while (entries := jobs.get()) is not None:
+    def _run_thread(self, mailbox: _Mailbox) -> None:
+        while (entries := mailbox.get()) is not None:
             failure = None
             try:
                 self._store.write_entries(entries)
             except Exception as error:
                 failure = error
-            self._loop.call_soon_threadsafe(self._finish_write, entries, failure)
+            self._loop.call_soon_threadsafe(self._finish_write, mailbox, entries, failure)
             del entries
 
-    def _finish_write(self, entries: list[Entry], failure: Exception | None) -> None:
+    def _finish_write(self, mailbox: _Mailbox, entries: list[Entry], failure: Exception | None) -> None:
         if self._is_closed:
             return
+        if waiting_writes := self._waiting_writes[entries[0].kind]:
+            mailbox.put(waiting_writes.popleft())
+        else:
+            self._idle_mailboxes[entries[0].kind].append(mailbox)
         stream_id = entries[0].stream_id
         queue = self._streams[stream_id]
         queue.is_writing, queue.written_s = False, time.monotonic()
