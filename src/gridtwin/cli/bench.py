@@ -59,8 +59,8 @@ def publish_report(report: dict[str, Any], output: Path | None) -> None:
     for key in HEADLINE_KEYS:
         if (value := report.get(key)) is not None:
             typer.echo(f"{key:<30}{' '.join(value) if isinstance(value, list) else value}")
-    for violation in report["violations"]:
-        typer.echo(violation)
+    for line in (*report["notes"], *report["violations"]):
+        typer.echo(line)
     if report["violation_count"]:
         raise typer.Exit(1)
 
@@ -73,6 +73,9 @@ def run_bench(
         list[str] | None, typer.Option("--set", metavar="KEY=VALUE", help="Change a scenario value; repeatable.")
     ] = None,
     skip_accuracy: SkipAccuracy = False,
+    skip_compaction: Annotated[
+        bool, typer.Option("--skip-compaction", help="Do not compact after the run; stored bytes become null.")
+    ] = False,
     read_back_fraction: Annotated[
         float, typer.Option(min=0.0, max=1.0, help="The share of gateways whose readings are read back.")
     ] = 1.0,
@@ -147,6 +150,7 @@ def run_bench(
             seed,
             arguments,
             config_path=config,
+            skips_compaction=skip_compaction,
             data_directory=data_directory,
             record_directory=record,
             report_progress=report_progress,

@@ -42,6 +42,7 @@ from gridtwin.verification.resources import (
     UsageLog,
     add_node_details,
     get_sample_times_us,
+    measure_compaction,
     sample_processes,
 )
 from gridtwin.verification.summary import Findings, Participant
@@ -107,7 +108,7 @@ class Benchmark:
         self.output_directory.mkdir()
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
 
-    def run(self, config_path: Path | None) -> Report:
+    def run(self, config_path: Path | None, skips_compaction: bool) -> Report:
         """Use the running cluster of `config_path`, or start one."""
         prepare_run(self._scenario, self._seed, self._report_progress)
         system = load_scenario_system(self._scenario, self._seed)
@@ -129,6 +130,9 @@ class Benchmark:
             servers = self._record_servers(simulation, supervisor) if supervisor else None
             self._wait_until(simulation.end_us)
             self._report_progress("Reading back and checking")
+            self._wait_for_participants(excluded_name=Participant("inspector").name)
+            if supervisor and servers and not skips_compaction:
+                asyncio.run(measure_compaction(supervisor.config, supervisor.security, servers.findings))
             self._wait_for_participants()
             if supervisor and servers:
                 servers.findings.add_sum("node_crash_count", sum(supervisor.processes.get_crash_counts().values()))
@@ -205,22 +209,22 @@ class Benchmark:
         asyncio.run(_fetch_node_details(supervisor.config_path, findings))
         return log.build_record(findings)
 
-    def _have_participants_finished(self) -> bool:
+    def _have_participants_finished(self, excluded_name: str = "") -> bool:
         for name, process in self._processes.items():
             if process.poll():
                 log_tail = (self.output_directory / f"{name}.log").read_text(errors="replace")[-LOG_TAIL_LENGTH:]
                 self._report_progress(log_tail)
                 raise GridtwinError(f"participant {name} failed with exit code {process.returncode}")
-        return all(process.returncode == 0 for process in self._processes.values())
+        return all(process.returncode == 0 for name, process in self._processes.items() if name != excluded_name)
 
     def _wait_until(self, time_us: int) -> None:
         while (remaining_s := (time_us - read_time_us()) / 1e6) > 0:
             self._have_participants_finished()
             time.sleep(min(remaining_s, 0.25))
 
-    def _wait_for_participants(self) -> None:
+    def _wait_for_participants(self, excluded_name: str = "") -> None:
         deadline_s = time.monotonic() + CHECK_TIMEOUT_S
-        while not self._have_participants_finished():
+        while not self._have_participants_finished(excluded_name):
             if time.monotonic() > deadline_s:
                 names = [name for name, process in self._processes.items() if process.returncode is None]
                 raise GridtwinError(f"participants {names} had not finished {CHECK_TIMEOUT_S:g} s after the run")
@@ -238,6 +242,7 @@ def run_benchmark(
     arguments: Sequence[str],
     *,
     config_path: Path | None,
+    skips_compaction: bool,
     data_directory: Path | None,
     record_directory: Path | None,
     report_progress: ProgressCallback,
@@ -250,7 +255,7 @@ def run_benchmark(
     with tempfile.TemporaryDirectory(prefix="gridtwin-bench-", dir=data_directory) as directory:
         benchmark = Benchmark(scenario, seed, arguments, Path(directory), report_progress)
         try:
-            return benchmark.run(config_path)
+            return benchmark.run(config_path, skips_compaction)
         finally:
             if record_directory is not None:
                 shutil.copytree(benchmark.output_directory, record_directory, dirs_exist_ok=True)

@@ -7,6 +7,7 @@ from gridtwin.client.operator import OperatorClient
 from gridtwin.errors import UnavailableError
 from gridtwin.model.times import parse_time
 from gridtwin.protocol.operator import VersionStatus
+from gridtwin.simulator.simulation import Simulation
 
 OFFSET_SAMPLE_COUNT = 8
 
@@ -32,3 +33,9 @@ async def measure_clock_offset_ms(client: OperatorClient) -> float | None:
         cluster_time_us = parse_time(status.as_of) + status.age_s * 1e6
         samples.append((received_at_us - sent_at_us, (sent_at_us + received_at_us) / 2 - cluster_time_us))
     return round(min(samples)[1] / 1000, 1) if samples else None
+
+
+def get_request_times_us(simulation: Simulation, requests_per_s: float) -> list[int]:
+    """Return evenly spaced times from the start of the query load to the end of the run."""
+    start_us = simulation.start_time_us + simulation.scenario.get_offset_us(simulation.scenario.clients.load_start_s)
+    return list(range(start_us, simulation.end_us, round(1e6 / requests_per_s))) if requests_per_s else []

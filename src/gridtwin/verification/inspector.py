@@ -15,7 +15,7 @@ from gridtwin.verification.check_state import Observable, StateChecker, count_kn
 from gridtwin.verification.check_subscribers import CERTAINLY_CURRENT_US, STALE_AFTER_US, format_offset
 from gridtwin.verification.records import InspectorRecord, StateSample
 from gridtwin.verification.subscriber import SubscriberRecorder
-from gridtwin.verification.summary import Findings
+from gridtwin.verification.summary import MAX_EXAMPLE_COUNT, Findings
 
 RANDOM_SAMPLE_COUNT = 5
 MAX_FAULT_SAMPLE_COUNT = 3
@@ -56,6 +56,7 @@ class Inspector:
         self._last_report_time_us = np.zeros(len(self._system.breakers), np.int64)
         self._planned_samples = plan_samples(simulation)
         self._samples: list[StateSample] = []
+        self._violating_samples: list[StateSample] = []
 
     async def record(self, client: OperatorClient) -> InspectorRecord:
         subscriber = await self._recorder.record(client, self._inspect)
@@ -67,15 +68,20 @@ class Inspector:
             int((self._was_flagged & self._is_good).sum()),
             self._flagged_at_us,
             self._samples,
+            self._violating_samples,
         )
 
     def _inspect(self, update: Update, received_at_us: int) -> None:
         stale_areas = update.get_stale_areas()
         state = concatenate_states([update.get_state(area) for area in range(self._system.partition.area_count)])
         context = f"version={update.version} ({format_offset(self._simulation, update.as_of_us)})"
+        violation_count = sum(self._findings.violation_counts.values())
         self._checker.check(state, self._get_observable(update.as_of_us, received_at_us), context)
         self._check_report_times(state)
         self._check_stale_areas(state, stale_areas, update.as_of_us, received_at_us)
+        has_violation = sum(self._findings.violation_counts.values()) > violation_count
+        if has_violation and len(self._violating_samples) < MAX_EXAMPLE_COUNT:
+            self._violating_samples.append(StateSample(update.version, update.as_of_us, received_at_us, state))
         self._known_counts.append(count_known_values(self._system, state))
         self._record_rejections(state, update.as_of_us, received_at_us)
 

@@ -16,6 +16,7 @@ from gridtwin.verification.check_documents import check_csv_export, check_state_
 from gridtwin.verification.clock import read_time_us, sleep_until
 from gridtwin.verification.records import POLL_DTYPE, ProberRecord
 from gridtwin.verification.summary import Findings
+from gridtwin.verification.what_ifs import WhatIfLoad
 
 POLL_INTERVAL_S = 0.1
 POLL_TIMEOUT_S = 60.0
@@ -32,12 +33,19 @@ class Prober:
     async def record(self) -> ProberRecord:
         simulation, clients = self._simulation, self._simulation.scenario.clients
         await sleep_until(simulation.start_time_us)
+        loads = [WhatIfLoad(simulation, self._client, self._findings)] * bool(
+            clients.what_ifs_per_s or clients.what_if_burst_count
+        )
         async with asyncio.TaskGroup() as group:
+            for load in loads:
+                group.create_task(load.run())
             tasks = [group.create_task(self._poll(index)) for index in range(len(self._client.urls))]
             tasks += [group.create_task(self._stop_reading(index)) for index in range(clients.stalled_count)]
             await sleep_until(simulation.end_us)
             for task in tasks:
                 task.cancel()
+        for load in loads:
+            await load.check()
         if self._polls:
             await self._check_exports(self._polls[len(self._polls) // 2][2])
         return ProberRecord(np.array(self._polls, POLL_DTYPE), self._findings)

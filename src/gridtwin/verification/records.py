@@ -75,6 +75,8 @@ class InspectorRecord(msgspec.Struct):
     flagged_at_us: Int64Array
     """Per corruption: when a version that lists its sensor was first received; 0 if never."""
     samples: list[StateSample]
+    violating_samples: list[StateSample] = []
+    """The first versions that failed a live check, for diagnosis."""
 
 
 class StoredDigests(msgspec.Struct):

@@ -42,7 +42,6 @@ RATIOS = {
     "acknowledged_within_1_s_fraction": ("promptly_acknowledged_reading_count", "sent_reading_count"),
     "received_version_fraction": ("received_version_count", "subscribed_version_count"),
     "stored_bytes_per_reading": ("compacted_bytes", "compacted_reading_count"),
-    "log_bytes_per_reading": ("log_bytes", "log_reading_count"),
     "late_reading_error_ratio": ("revised_error_ratio_sum", "revised_error_ratio_count"),
 }
 PERCENTILES = {
@@ -133,7 +132,7 @@ def build_report(simulation: Simulation, findings: Findings) -> Report:
         "is_schedule_held": not figures.pop("missed_schedule_count"),
     }
     report |= {name: get_percentile_ms(histograms.get(key), percent) for name, (key, percent) in PERCENTILES.items()}
-    for name in ("what_if", "history", "whole_grid_history"):
+    for name in ("what_if", "what_if_burst", "history", "whole_grid_history"):
         percentile_ms = get_percentile_ms(histograms.get(name), 95)
         report[f"{name}_p95_s"] = None if percentile_ms is None else percentile_ms / 1000
     for name, (numerator, denominator) in RATIOS.items():
@@ -156,6 +155,7 @@ def build_report(simulation: Simulation, findings: Findings) -> Report:
     report |= dict(sorted(figures.items()))
     checked = [promise for promise in get_args(Promise) if promise in findings.violation_counts]
     report["missed_targets"] = _find_missed_targets(simulation, report)
+    report["notes"] = findings.notes
     report["checked_promises"] = checked
     report["violation_count"] = sum(findings.violation_counts.values())
     report["violations"] = [

@@ -8,8 +8,12 @@ import numpy as np
 import psutil
 
 from gridtwin.client.operator import OperatorClient
-from gridtwin.errors import UnavailableError
-from gridtwin.runtime.config import NodeConfig
+from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.log.administration import compact_log
+from gridtwin.protocol.rpc import RpcPool
+from gridtwin.runtime.config import ClusterConfig, NodeConfig
+from gridtwin.runtime.security import Security
+from gridtwin.runtime.status import collect_statuses
 from gridtwin.simulator.simulation import Simulation
 from gridtwin.verification.clock import read_time_us, sleep_until
 from gridtwin.verification.records import USAGE_DTYPE, ServerRecord
@@ -17,6 +21,7 @@ from gridtwin.verification.summary import Findings
 
 LOCAL_INTERVAL_US = 1_000_000
 REMOTE_INTERVAL_US = 5_000_000
+COMPACTION_TIME_S = 10.0
 
 
 def get_sample_times_us(simulation: Simulation, interval_us: int) -> list[int]:
@@ -73,6 +78,21 @@ def add_node_details(nodes: Sequence[Mapping[str, Any]], findings: Findings) -> 
         findings.add_maximum(f"stage_{stage}_p99_ms", tail_ms)
     for status in sequencers:
         findings.add_sum("abandoned_attempt_count", sum(status.get("abandoned_attempts", {}).values()))
+
+
+async def measure_compaction(config: ClusterConfig, security: Security, findings: Findings) -> None:
+    """Have the log nodes compact for a limited time, and measure the size of what they have compacted."""
+    peers = RpcPool(security)
+    try:
+        await compact_log(config.get_nodes("log"), peers, COMPACTION_TIME_S)
+        for status in await collect_statuses(config, peers):
+            details = status.process.details.get("compaction", {}) if status.process else {}
+            for name in ("compacted_bytes", "compacted_reading_count"):
+                findings.add_sum(name, details.get(name, 0))
+    except GridtwinError as error:
+        findings.add_note(f"compaction failed: {error}")
+    finally:
+        peers.close()
 
 
 async def record_remote_servers(simulation: Simulation, client: OperatorClient) -> ServerRecord:

@@ -22,6 +22,8 @@ class Findings(msgspec.Struct):
     violation_counts: dict[Promise, int] = {}
     """A promise has an entry, possibly 0, if and only if it was checked."""
     examples: dict[Promise, list[str]] = {}
+    notes: list[str] = []
+    """Failed requests that violate no promise."""
     sums: dict[str, float] = {}
     maxima: dict[str, float] = {}
     histograms: dict[str, Int64Array] = {}
@@ -33,6 +35,9 @@ class Findings(msgspec.Struct):
     def add_violation(self, promise: Promise, evidence: str, count: int = 1) -> None:
         self.violation_counts[promise] = self.violation_counts.get(promise, 0) + int(count)
         self._add_examples(promise, [evidence[:MAX_EXAMPLE_LENGTH]])
+
+    def add_note(self, note: str) -> None:
+        self.notes = list(dict.fromkeys([*self.notes, note[:MAX_EXAMPLE_LENGTH]]))[: 2 * MAX_EXAMPLE_COUNT]
 
     def add_sum(self, name: str, value: float | np.number) -> None:
         self.sums[name] = self.sums.get(name, 0.0) + float(value)
@@ -48,6 +53,8 @@ class Findings(msgspec.Struct):
         for promise, count in other.violation_counts.items():
             self.violation_counts[promise] = self.violation_counts.get(promise, 0) + count
             self._add_examples(promise, other.examples.get(promise, []))
+        for note in other.notes:
+            self.add_note(note)
         for name, value in other.sums.items():
             self.add_sum(name, value)
         for name, value in other.maxima.items():
