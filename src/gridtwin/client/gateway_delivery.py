@@ -19,6 +19,7 @@ from gridtwin.runtime.config import Address
 
 LIVE_TIMEOUT_S = 0.2
 REPLAY_TIMEOUT_S = 5.0
+SLOW_NODE_FACTOR = 5.0
 SPOOL_DELAY_S = 1.0
 MAX_LIVE_AGE_S = 3.0
 """A batch that has waited longer than this moves to the replay channel."""
@@ -77,13 +78,16 @@ class _Channel:
         self.retry_time_s = 0.0
         self.lag_s = 0.0
         self._batch_id = 0
+        self._response_time_s = 0.0
 
     def create_hello(self) -> wire.Hello:
         return self.delivery.callbacks.create_hello(self.name)
 
     def get_response_wait_s(self, now_s: float) -> float:
         for item in self.in_flight.values():
-            return now_s - max(item.sent_s, self.retry_time_s) - 2 * self.lag_s
+            wait_s = now_s - max(item.sent_s, self.retry_time_s) - 2 * self.lag_s
+            # A node that still answers is only slow, as its peers may be too, and gets a longer timeout.
+            return min(wait_s, max(now_s - self._response_time_s - 2 * self.lag_s, wait_s / SLOW_NODE_FACTOR))
         return 0.0
 
     def can_send(self, now_s: float) -> bool:
@@ -120,6 +124,7 @@ class _Channel:
         self.queue.append(item)
 
     def handle_acknowledgement(self, batch_id: int) -> None:
+        self._response_time_s = time.monotonic()
         item = self.in_flight.pop(batch_id, None)
         if item is not None and (batch := item.batch) is not None:
             self.in_flight_bytes -= HEADER_SIZE + len(batch.body)

@@ -16,8 +16,8 @@ from gridtwin.protocol.gateway_tls import TlsLayer
 from gridtwin.runtime.config import Address
 
 HANDSHAKE_TIMEOUT_S = 10.0
-ATTEMPT_STAGGER_S = 0.5
-"""A handshake that takes longer is joined by one with the next replica. It continues, so no work is discarded."""
+ATTEMPT_STAGGER_S = 2.5
+"""A handshake that takes longer is joined by one with the next replica. In a reconnection storm all are slow."""
 MAX_RECONNECT_DELAY_S = 2.0
 MAX_TIMEOUT_FACTOR = 16.0
 TIMEOUT_DECAY = 0.997
@@ -32,7 +32,7 @@ class LinkOwner(Protocol):
     def create_hello(self) -> wire.Hello: ...
 
     def handle_connection(self, welcome: wire.Welcome) -> None:
-        """A new connection is in use; no response to what was sent earlier will arrive."""
+        """Another connection is in use; responses to what was sent earlier are ignored."""
 
     def handle_disconnection(self) -> None: ...
 
@@ -45,7 +45,9 @@ class LinkOwner(Protocol):
 
 
 class _Connection(asyncio.Protocol):
-    def __init__(self, link: "Link") -> None:
+    def __init__(self, link: "Link", address: Address) -> None:
+        self.address = address
+        self.is_responsive = True
         self.transport: asyncio.Transport
         self.greeting: asyncio.Future[wire.Welcome | wire.Redirect | GridtwinError]
         self.greeting = asyncio.get_running_loop().create_future()
@@ -65,6 +67,7 @@ class _Connection(asyncio.Protocol):
             if size == len(data) and message_type == _ACKNOWLEDGEMENT and self._link.connection is self:
                 self._link.owner.handle_acknowledgement(batch_id)
                 return
+        self.is_responsive = True
         try:
             for message in self._splitter.split_messages(data):
                 self._handle_message(message)
@@ -96,15 +99,18 @@ class _Connection(asyncio.Protocol):
         if not self.greeting.done():
             self.greeting.set_result(error)
         self.transport.abort()
-        if self._link.connection is self:
-            self._link.handle_loss(error)
+        self._link.handle_loss(self, error)
 
 
 _ACKNOWLEDGEMENT = int(MessageType.ACKNOWLEDGEMENT)
 
 
 class Link:
-    """The owner calls `handle_tick` every few milliseconds while the link is open."""
+    """The owner calls `handle_tick` every few milliseconds while the link is open.
+
+    When every replica is slow, TLS handshakes prolong that. So a link keeps the connections that it leaves, cancels an
+    attempt that is no longer needed, and doubles its timeout with each switch.
+    """
 
     def __init__(
         self, owner: LinkOwner, addresses: Sequence[Address], get_ssl_context: SslContextSource, timeout_s: float
@@ -116,16 +122,16 @@ class Link:
         """While this holds and no response is outstanding, the link needs no ticks."""
         self.error: GridtwinError | None = None
         """Why the last connection or attempt failed, until a connection succeeds."""
-        self.addresses = list(addresses)
+        self.addresses = random.sample(addresses, len(addresses))
         """The next attempt uses the first address."""
-        random.shuffle(self.addresses)
         self._initial_addresses = tuple(addresses)
         self._get_ssl_context = get_ssl_context
         self._min_timeout_s = self._timeout_s = timeout_s * random.uniform(1.0, 1.25)
-        self._address: Address | None = None
+        self._standbys: dict[Address, _Connection] = {}
         self._attempts: dict[Address, asyncio.Task[None]] = {}
         self._attempt_count = 0
         self._next_attempt_s = 0.0
+        self._switch_time_s = float("-inf")
         self._must_switch = False
 
     def open(self, delay_s: float = 0.0) -> None:
@@ -138,62 +144,86 @@ class Link:
     def close(self) -> None:
         self.is_open = False
         self._cancel_attempts()
-        self._drop_connection()
+        self._leave_connection()
+        while self._standbys:
+            self._standbys.popitem()[1].transport.abort()
 
     def request_switch(self) -> None:
         """Move to another replica as soon as one answers."""
         self._must_switch, self.is_settled = True, False
 
     def handle_tick(self, now_s: float) -> None:
-        needs_connection = self._needs_connection(now_s)
-        self.is_settled = not needs_connection and self._timeout_s == self._min_timeout_s
-        if needs_connection:
+        if self.connection is None or self._must_switch or self.owner.get_response_wait_s(now_s) > self._timeout_s:
+            self.is_settled = False
             if now_s >= self._next_attempt_s:
-                self._start_attempt(now_s)
-        elif self._timeout_s > self._min_timeout_s:
+                self._switch_replica(now_s)
+            return
+        if self._attempts:
+            self._cancel_attempts()
+            self._lengthen_timeout()
+            self._attempt_count, self._next_attempt_s = 0, now_s
+        if not self.is_settled:
             self._timeout_s = max(self._min_timeout_s, self._timeout_s * TIMEOUT_DECAY)
+            self.is_settled = self._timeout_s == self._min_timeout_s
 
-    def handle_loss(self, error: GridtwinError) -> None:
-        self.error = error
-        self._drop_connection()
-        self.handle_tick(time.monotonic())
+    def handle_loss(self, connection: _Connection, error: GridtwinError) -> None:
+        is_in_use = connection is self.connection
+        if is_in_use:
+            self.error = error
+            self._leave_connection()
+        if self._standbys.get(connection.address) is connection:
+            del self._standbys[connection.address]
+        if is_in_use:
+            self.handle_tick(time.monotonic())
 
-    def _needs_connection(self, now_s: float) -> bool:
-        return self.connection is None or self._must_switch or self.owner.get_response_wait_s(now_s) > self._timeout_s
+    def _lengthen_timeout(self) -> None:
+        self._timeout_s = min(2 * self._timeout_s, MAX_TIMEOUT_FACTOR * self._min_timeout_s)
 
-    def _drop_connection(self) -> None:
-        connection, self.connection, self._address, self.is_settled = self.connection, None, None, False
+    def _leave_connection(self) -> None:
+        connection, self.connection, self.is_settled = self.connection, None, False
         if connection is not None:
-            connection.transport.abort()
+            connection.is_responsive = self._must_switch  # A node that refuses batches is not silent.
+            self._standbys[connection.address] = connection
             self.owner.handle_disconnection()
 
     def _cancel_attempts(self) -> None:
-        for task in self._attempts.values():
-            task.cancel()
-        self._attempts.clear()
+        while self._attempts:
+            self._attempts.popitem()[1].cancel()
 
-    def _start_attempt(self, now_s: float) -> None:
-        candidates = [address for address in self.addresses if address not in self._attempts]
-        if self._attempt_count < len(self.addresses) - 1:
-            candidates = [address for address in candidates if address != self._address]
-        if not candidates:
-            return
-        address = candidates[0]
-        self.addresses.remove(address)
-        self.addresses.append(address)
-        self._next_attempt_s = now_s + _get_backoff_s(ATTEMPT_STAGGER_S, 2 * len(self._attempts))
+    def _switch_replica(self, now_s: float) -> None:
+        """Prefer a standby that has answered since it was left, then a replica without a connection."""
+        responsive = [standby for standby in self._standbys.values() if standby.is_responsive]
+        used = {*self._attempts, *self._standbys, self.connection and self.connection.address}
+        unused = [address for address in self.addresses if address not in used]
+        # After a refusal or a failed standby the third replica may be the only one that works.
+        can_attempt = bool(unused) and self._attempt_count < len(self.addresses)
+        if responsive and not (can_attempt and now_s - self._switch_time_s < ATTEMPT_STAGGER_S):
+            self._adopt_connection(self._standbys.pop(responsive[0].address), now_s)
+        elif can_attempt or (unused and not self._standbys):
+            self._start_attempt(unused[0], now_s)
+        elif self._standbys and not self._attempts:
+            # A silent standby can be a connection that the other side has forgotten.
+            address = next(iter(self._standbys))
+            self._standbys.pop(address).transport.abort()
+            self._start_attempt(address, now_s)
+
+    def _start_attempt(self, address: Address, now_s: float) -> None:
+        if address in self.addresses:
+            self.addresses.remove(address)
+            self.addresses.append(address)
+        self._next_attempt_s = now_s + ATTEMPT_STAGGER_S * random.uniform(1.0, 1.5)
         self._attempt_count += 1
         self._attempts[address] = asyncio.create_task(self._run_attempt(address))
 
     async def _run_attempt(self, address: Address) -> None:
-        connection = _Connection(self)
+        connection = _Connection(self, address)
         greeting: wire.Welcome | wire.Redirect | GridtwinError
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
                 ssl_context = self._get_ssl_context(address)
                 protocol = connection if ssl_context is None else TlsLayer(connection, ssl_context, address.host)
                 await asyncio.get_running_loop().create_connection(lambda: protocol, address.host, address.port)
-                greeting = await connection.greeting
+                greeting = await asyncio.shield(connection.greeting)
         except OSError as error:
             greeting = UnavailableError(f"log node {address} is unreachable: {error!r}", 0.0)
         except GridtwinError as error:
@@ -204,40 +234,36 @@ class Link:
         self._attempts.pop(address, None)
         now_s = time.monotonic()
         if isinstance(greeting, wire.Welcome) and not connection.transport.is_closing():
-            is_needed = self._needs_connection(now_s)
-            if self.connection is not None:
-                # If every replica is slow, handshakes and retransmissions prolong that, so each makes the next rarer.
-                self._timeout_s = min(2 * self._timeout_s, MAX_TIMEOUT_FACTOR * self._min_timeout_s)
-            if is_needed:
-                self._adopt_connection(connection, address, greeting, now_s)
-                return
-            self._attempt_count = 0
-        elif isinstance(greeting, wire.Redirect) and greeting.replicas:
+            if greeting.replicas and set(greeting.replicas) != set(self.addresses):
+                self.addresses = random.sample(greeting.replicas, len(greeting.replicas))
+            self._adopt_connection(connection, now_s)
+            return
+        _abort_connection(connection)
+        self._next_attempt_s = now_s + _get_backoff_s(0.01, self._attempt_count)
+        if isinstance(greeting, wire.Redirect) and greeting.replicas:
             self.addresses = random.sample(greeting.replicas, len(greeting.replicas))
-            self._next_attempt_s = now_s + _get_backoff_s(0.01, self._attempt_count)
         elif isinstance(greeting, GridtwinError):
             self._record_failure(greeting, now_s)
-        _abort_connection(connection)
 
-    def _adopt_connection(self, connection: _Connection, address: Address, welcome: wire.Welcome, now_s: float) -> None:
+    def _adopt_connection(self, connection: _Connection, now_s: float) -> None:
+        if self.connection is not None:
+            self._lengthen_timeout()
+            self._switch_time_s = now_s
         self._cancel_attempts()
-        self._drop_connection()
-        self.connection, self._address, self.error = connection, address, None
+        self._leave_connection()
+        self.connection, self.error = connection, None
         self._must_switch, self._attempt_count = False, 0
         self._next_attempt_s = now_s + _get_backoff_s(0.1, 0)
-        if welcome.replicas and set(welcome.replicas) != set(self.addresses):
-            self.addresses = random.sample(welcome.replicas, len(welcome.replicas))
-        self.owner.handle_connection(welcome)
+        self.owner.handle_connection(cast(wire.Welcome, connection.greeting.result()))
 
     def _record_failure(self, error: GridtwinError, now_s: float) -> None:
         if isinstance(error, UnavailableError):
-            delay_s = max(error.retry_after_s, _get_backoff_s(0.01, self._attempt_count))
+            self._next_attempt_s = max(self._next_attempt_s, now_s + error.retry_after_s)
         else:
-            delay_s = _get_backoff_s(MAX_RECONNECT_DELAY_S, 0)
+            self._next_attempt_s = now_s + _get_backoff_s(MAX_RECONNECT_DELAY_S, 0)
             if str(error) != str(self.error):
                 logger.error("gateway_connection_refused", error=str(error))
         self.error = error
-        self._next_attempt_s = now_s + delay_s
         if self._attempt_count > 2 * len(self.addresses):
             self.addresses += [address for address in self._initial_addresses if address not in self.addresses]
 
