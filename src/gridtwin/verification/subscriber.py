@@ -42,8 +42,8 @@ def get_client_areas(scenario: Scenario, area_count: int, client_index: int) -> 
 
 
 def compute_area_digests(update: Update, areas: Iterable[int]) -> RecordArray:
-    encoded = map(update.encoded_areas.__getitem__, areas)
-    digests = [xxhash.xxh3_64_intdigest(delta, xxhash.xxh3_64_intdigest(keyframe.data)) for keyframe, delta in encoded]
+    compute_hash = xxhash.xxh3_64_intdigest
+    digests = [compute_hash(update.deltas[area], compute_hash(update.keyframes[area].data)) for area in areas]
     return np.array(digests, np.uint64).astype(np.uint32)
 
 
