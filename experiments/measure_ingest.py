@@ -152,7 +152,7 @@ def main():
             process.kill()
         supervisor.stop()
         for name in names:
-            print(*[line[:300] for line in supervisor.get_log_path(name).open() if '"error"' in line][:1], end="")
+            print(*[line[:300] for line in supervisor.get_log_path(name).open() if "exception" in line and "SSL" not in line][:1], end="")
         shutil.rmtree(arguments.directory)
 
 
