@@ -50,3 +50,16 @@ explanation, and wiping the data in place would repeat version numbers (P6). The
 
 On a graceful stop the metadata node closed its database while its RPC listener still ran. The resulting internal errors
 crashed a log node and the sequencer. SIGKILL had never shown this. Every node now closes its listener before it cancels its role.
+
+## Measured on a busy shared machine (single runs)
+
+- Cold `gridtwin demo` from a read-only installation on 2 cores: 79 s to the link, of which 49 s compile kernels. The
+  estimator's kernels compile serially and take the same time on 32 cores.
+- A package without a `warmup` module shows why it matters: before the estimator had one, workers reported ready and then
+  compiled during their first attempts, and subscribers saw gaps of 4 and 9 s.
+- The demo at 2,000 buses wrote 3.5 MB/s with a 10 ms group commit and 2.0 MB/s with 50 ms, and each log node went
+  from 0.39 to 0.21 cores.
+- Rolling restart of 12 nodes (etcd, TLS, four host names on one machine) under the smoke scenario's traffic: the
+  longest gap between versions at a subscriber was 0.42 s, at the leading sequencer's restart. An earlier run, in which workers were still
+  compiling at first, had 1.33 s at an etcd member's restart; its cause was not found.
+- `gridtwin cluster init` for 855 hosts and the cached 38,000-bus model: 4.2 s.

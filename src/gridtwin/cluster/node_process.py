@@ -45,6 +45,7 @@ ROLE_MODULES: dict[Role, str] = {
 BACKGROUND_ROLES = ("history", "whatif")
 PUBLIC_ROLES = ("log", "api")
 STORE_ROLES = ("metadata", "etcd")
+CHILDLESS_ROLES = ("worker", "sequencer", "metadata")
 BACKGROUND_NICENESS = 15
 SHUTDOWN_TIMEOUT_S = 4.0
 GC_THRESHOLDS = (20_000, 20, 50)
@@ -60,14 +61,9 @@ class _StatusReporter:
         self._start_time_s = time.monotonic()
         self.instance_id = secrets.token_hex(8)
 
-    def get_status(self, request: GetNodeStatus) -> ProcessStatus:
-        cpu_time_s, resident_bytes = 0.0, 0
-        # Listing children scans every process of the machine, so only the roles that start children do it.
-        has_children = self._context.node.role in ("etcd", "api", *BACKGROUND_ROLES)
-        for process in (self._process, *(self._process.children(recursive=True) if has_children else ())):
-            with contextlib.suppress(psutil.Error):
-                cpu_time_s += sum(process.cpu_times()[:4])
-                resident_bytes += process.memory_info().rss
+    async def get_status(self, request: GetNodeStatus) -> ProcessStatus:
+        # Listing children scans every process of the machine, which must not delay the event loop.
+        cpu_time_s, resident_bytes = await asyncio.to_thread(self._measure_usage)
         return ProcessStatus(
             pid=os.getpid(),
             instance_id=self.instance_id,
@@ -78,6 +74,15 @@ class _StatusReporter:
             clock_error_ms=self._context.clock.get_local_error_us() / 1000,
             details={name: msgspec.to_builtins(get()) for name, get in self._context.status_providers.items()},
         )
+
+    def _measure_usage(self) -> tuple[float, int]:
+        cpu_time_s, resident_bytes = 0.0, 0
+        has_children = self._context.node.role not in CHILDLESS_ROLES
+        for process in (self._process, *(self._process.children(recursive=True) if has_children else ())):
+            with contextlib.suppress(psutil.Error):
+                cpu_time_s += sum(process.cpu_times()[:4])
+                resident_bytes += process.memory_info().rss
+        return cpu_time_s, resident_bytes
 
 
 def _create_context(config: ClusterConfig, node: NodeConfig) -> NodeContext:

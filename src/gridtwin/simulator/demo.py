@@ -23,7 +23,7 @@ from gridtwin.cluster.layout import choose_layout
 from gridtwin.cluster.supervisor import MAX_STARTUP_CRASH_COUNT, READY_TIMEOUT_S, Supervisor
 from gridtwin.errors import GridtwinError, InvalidInputError, NotFoundError, UnavailableError
 from gridtwin.model.state import Label
-from gridtwin.runtime.config import EstimationConfig, LogConfig
+from gridtwin.runtime.config import EstimationConfig, IngestConfig, LogConfig
 from gridtwin.runtime.launcher import bind_to_parent, get_module_command
 from gridtwin.runtime.process import get_core_count, get_temporary_directory
 from gridtwin.runtime.profile import load_profile
@@ -35,6 +35,9 @@ GATEWAYS_NAME = "gateways"
 REPORT_INTERVAL_S = 10.0
 REQUEST_TIMEOUT_S = 3.0
 VERSION_INTERVAL_MS = 200.0
+GROUP_COMMIT_MS = 50.0
+"""Each commit occupies at least one disk block, which at the demo's rate outweighs the readings."""
+AS_OF_LAG_MS = 170.0
 MAX_DATA_BYTES = 8 << 30
 MIN_DATA_BYTES = 128 << 20
 MAX_FREE_SPACE_FRACTION = 0.25
@@ -61,7 +64,8 @@ def run_demo(duration_s: float | None, bus_count: int | None, report_progress: P
             layout,
             # A log node counts only its own data, and the demo stops well before it would refuse readings.
             log=LogConfig(max_data_bytes=budget_bytes * 2 // 3 // layout.shard_count, segment_bytes=4 << 20),
-            estimation=EstimationConfig(version_interval_ms=VERSION_INTERVAL_MS),
+            ingest=IngestConfig(group_commit_ms=GROUP_COMMIT_MS),
+            estimation=EstimationConfig(version_interval_ms=VERSION_INTERVAL_MS, as_of_lag_ms=AS_OF_LAG_MS),
         )
         supervisor = Supervisor(config_path, report_progress=report_progress)
         command = get_module_command("gridtwin", "simulate", scenario_path, "--seed", SEED)
