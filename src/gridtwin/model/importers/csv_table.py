@@ -50,7 +50,9 @@ class CsvTable:
         if not is_valid.all():
             index = int(np.argmin(is_valid))
             value = self._columns[name][index].as_py() if name in self._columns else ""
-            raise InvalidInputError(f"{self._describe_row(index, name)}: {name}={format_value(value)}; expected {expected}")
+            raise InvalidInputError(
+                f"{self._describe_row(index, name)}: {name}={format_value(value)}; expected {expected}"
+            )
 
     def get_texts(self, name: str) -> TextArray:
         self._require_values(name)
