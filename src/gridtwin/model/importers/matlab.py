@@ -31,13 +31,14 @@ _COLUMN_NAMES = (
 _FUNCTIONS = {"sqrt": np.sqrt, "sin": np.sin, "cos": np.cos, "tan": np.tan, "acos": np.arccos}
 _OPERATORS = {ast.Add: np.add, ast.Sub: np.subtract, ast.Mult: np.multiply, ast.Div: np.divide, ast.Pow: np.power}
 
-_STRING = r"'(?:[^'\n]++|'')*+'"
+# Groups are atomic instead of possessive, because Python 3.11.2 matches possessive groups incorrectly.
+_STRING = r"'(?>(?:[^'\n]++|'')*)'"
 _BLOCK_COMMENT = re.compile(r"^[ \t]*+%\{[ \t]*+\n.*?(?:^[ \t]*+%\}[ \t]*+$|\Z)", re.MULTILINE | re.DOTALL)
 # The first group is text that is kept. A continuation becomes a form feed, which counts as a line in messages.
-_COMMENT = re.compile(rf"((?:[^'%#.]++|\.(?!\.\.)|{_STRING})++)|[%#][^\n]*+|(\.\.\.[^\n]*+\n)")
+_COMMENT = re.compile(rf"((?:[^'%#.]++|\.(?!\.\.)){{1,1000}}|{_STRING})|[%#][^\n]*+|(\.\.\.[^\n]*+\n)")
 _SEPARATOR = re.compile(r"[\s;,]*+")
 _LITERAL = re.compile(
-    rf"mpc\.([\w.]++)\s*+=\s*+(?:\[([^\]]*+)\]|\{{((?:[^'}}]++|{_STRING})*+)\}}|{_STRING})(?=[ \t]*+(?:[;,\n]|\Z))"
+    rf"mpc\.([\w.]++)\s*+=\s*+(?:\[([^\]]*+)\]|\{{((?>(?:[^'}}]++|{_STRING})*))\}}|{_STRING})(?=[ \t]*+(?:[;,\n]|\Z))"
 )
 _IGNORED = re.compile(r"function\b[^\n]*+|\[[\w\s,~]*+\]\s*+=\s*+idx_\w++|(?:define_constants|end(?:function)?)\b")
 _CONDITIONAL = re.compile(r"if[ \t]++(\w++)[ \t]*+\n(.*?)\bend\b", re.DOTALL)
