@@ -82,15 +82,15 @@ def check_staleness(
     simulation: Simulation,
     name: str,
     time_us: Int64Array,
-    as_of_us: Int64Array,
+    updates: RecordArray,
     is_stale: RecordArray,
     findings: Findings,
 ) -> None:
-    """P7. Readings are offered until the end of the run, so an as-of time 5 s ago is 5 s behind them."""
+    """P7, for the `updates` shown at `time_us`. Readings are offered until the end of the run."""
     findings.mark_checked("P7")
-    age_us = np.minimum(time_us, simulation.end_us) - as_of_us
+    age_us = np.minimum(time_us, simulation.end_us) - updates["as_of_us"]
     is_hidden = ~is_stale & (age_us > STALE_AFTER_US + CLOCK_TOLERANCE_US)
-    is_future = as_of_us > time_us + MAX_FUTURE_US
+    is_future = updates["as_of_us"] > updates["received_at_us"] + MAX_FUTURE_US
     for is_violation, description in ((is_hidden, "as current"), (is_future, "from the future")):
         if is_violation.any():
             index = int(is_violation.argmax())
@@ -151,8 +151,8 @@ def check_wrong_breakers(simulation: Simulation, record: SubscriberRecord, findi
 def check_subscriber(simulation: Simulation, record: SubscriberRecord, findings: Findings) -> None:
     check_version_order(record, findings)
     displays = record.displays[record.displays["update_index"] >= 0]
-    as_of_us = record.updates["as_of_us"][displays["update_index"]]
-    check_staleness(simulation, record.name, displays["time_us"], as_of_us, displays["is_stale"], findings)
+    updates = record.updates[displays["update_index"]]
+    check_staleness(simulation, record.name, displays["time_us"], updates, displays["is_stale"], findings)
     check_wrong_breakers(simulation, record, findings)
 
 

@@ -47,7 +47,7 @@ def summarize_record(simulation: Simulation, record: Record, skips_accuracy: boo
         polls = record.prober.polls
         findings.merge(record.prober.findings)
         check_polls(simulation, polls, polls, findings)
-        check_staleness(simulation, "an HTTP poll", polls["sent_at_us"], polls["as_of_us"], polls["is_stale"], findings)
+        check_staleness(simulation, "an HTTP poll", polls["sent_at_us"], polls, polls["is_stale"], findings)
     if record.servers is not None:
         check_servers(simulation, record.servers, findings)
     else:
