@@ -8,7 +8,7 @@ import numpy as np
 
 from gridtwin.arrays import FloatArray, RecordArray
 from gridtwin.errors import InvalidInputError
-from gridtwin.estimation import bad_data, breakers, islands, labels, layout, physics, readings, sparse, ties
+from gridtwin.estimation import bad_data, breakers, islands, labels, lag, layout, physics, readings, sparse, ties
 from gridtwin.estimation.boundary import Boundary, BoundaryBlock
 from gridtwin.estimation.layout import Structure
 from gridtwin.estimation.rejections import SensorIndex, list_rejections
@@ -40,6 +40,8 @@ from gridtwin.model.tables import compute_group_starts
 MAX_STRUCTURE_COUNT = 8
 LIVE_TOLERANCE_SIGMAS = 0.2
 """The largest linearization error of a converged warm step."""
+URGENT_SIGMAS = 12.0
+"""A smaller normalized residual does not delay a live version: its reading is rejected from the next one on."""
 DISTORTION_SIGMAS = 20.0
 EXACT_TOLERANCE_SIGMAS = 0.03
 """The largest converged step after a flat start."""
@@ -81,7 +83,10 @@ class Area:
         self._row_marks = np.zeros(len(self.tables.rows), np.bool_)
         self._rejections = np.zeros(0, REJECTION_DTYPE)
         self._is_cold = self._needs_screening = True
-        self._has_frame = self._has_failed = False
+        self._has_frame = self._has_failed = self._has_contradicted = False
+        self._steps = np.array([[NO_AGE_US, 0.0]] * 2)
+        self._loaded_at_us = self._published_at_us = 0
+        self._history_s = 0.0
         self._frame: Frame
         self._structure: Structure
 
@@ -151,19 +156,19 @@ class Area:
     ) -> None:
         """Start an attempt: screen the readings if anything changed, and describe the area to its neighbours."""
         tables = self.tables
-        self._has_frame, self._has_failed = frame is not None, False
+        self._has_frame, self._has_failed, self._has_contradicted = frame is not None, False, False
         self._frame = frame = self._normalize_frame(frame)
         tables.point[:] = tables.estimate_point
         is_needed, self.switching_age_us = readings.load_reports(tables, frame.breakers)
-        times_us = as_of_us, min(self.switching_age_us, neighbour_switching_age_us)
+        elapsed_us = -1 if self._is_cold else min(max(as_of_us - self._loaded_at_us, 0), NO_AGE_US)
+        self._loaded_at_us = as_of_us
+        times_us = as_of_us, min(self.switching_age_us, neighbour_switching_age_us), elapsed_us
         is_needed |= readings.load_quantities(
-            tables, self._quantity_map, frame.quantities, frame.gateway_age_us, times_us
+            tables, self._quantity_map, frame.quantities, frame.gateway_age_us, times_us, self._steps
         )
         is_needed |= readings.classify_buses(tables)
         is_needed |= breakers.start_tests(tables, False)
         is_estimated = False
-        if self._is_cold:
-            tables.branches["has_lost_flow"] = True
         if is_needed or self._needs_screening:
             is_estimated = self._screening.run(self._is_cold)
         # Screening is repeated unless the attempt completes.
@@ -234,16 +239,21 @@ class Area:
         change = Change.NONE if is_converged else Change.MODEL
         if fraction < 1 or error > DISTORTION_SIGMAS:
             change = Change.LINEARIZATION
+        if 0 < score < URGENT_SIGMAS and not is_exact:
+            if is_converged:
+                bad_data.defer_rejection(tables, self._row_marks)
+            score = 0.0
         if score > 0 and is_refining and not is_settled:
             change = max(change, Change.MODEL)
         elif score > 0 and fraction == 1 and error < 0.2 * score and remaining_round_count > 1:
             if remaining_round_count > 4 and breakers.find_suspects(tables, self._row_marks, False):
+                self._has_contradicted = True
                 return Change.TOPOLOGY
             change = self._reject_readings()
         elif not is_converged and remaining_round_count in (3, 5):
             bad_data.drop_diverging_rows(tables, LIVE_TOLERANCE_SIGMAS)
         elif is_converged and remaining_round_count > 3:
-            if breakers.release_contradictions(tables):
+            if breakers.release_contradictions(tables) and self._has_contradicted:
                 return Change.TOPOLOGY
             is_changed = bad_data.readmit_rows(tables, is_exact and is_refining)
             is_changed |= bad_data.corroborate_currents(tables, is_exact and is_refining)
@@ -266,6 +276,7 @@ class Area:
         breakers.find_suspects(tables, self._row_marks, True)
         breakers.settle_tests(tables, True)
         bad_data.reject_rows(tables, structure, MIN_SCORE_RATIO)
+        bad_data.defer_rejection(tables, self._row_marks)
         bad_data.drop_diverging_rows(tables, LIVE_TOLERANCE_SIGMAS)
 
     def describe_solution(self, tie_table: RecordArray) -> None:
@@ -293,6 +304,10 @@ class Area:
         buses = np.zeros((tables.own_count, len(BUS_COLUMNS)), ANALOG_DTYPE)
         energized = np.zeros(tables.own_count, ENERGIZED_DTYPE)
         branches = np.zeros((self._branch_count, len(BRANCH_COLUMNS)), ANALOG_DTYPE)
+        interval_s = (as_of_us - self._published_at_us) / 1e6
+        is_continued = 0 <= interval_s < lag.VOLATILITY_TIME_S
+        self._published_at_us, self._history_s = as_of_us, self._history_s + interval_s if is_continued else 0.0
+        lag.update_lag_variances(tables, interval_s if is_continued else 0.0, self._history_s)
         labels.find_critical_rows(tables, self._structure, self._row_marks)
         labels.label_buses(tables, self._row_marks, self._base_mva, buses, energized)
         labels.label_branches(tables, self._row_marks, tie_table, self._base_mva, branches)

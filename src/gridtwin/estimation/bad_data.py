@@ -7,15 +7,15 @@ import numpy as np
 from gridtwin.arrays import BoolArray
 from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper
 from gridtwin.estimation.layout import ACCEPTED, DISCOUNTED, DIVERGED, REJECTED, Structure, Tables
-from gridtwin.estimation.readings import is_current_large, is_determined, is_observed
+from gridtwin.estimation.readings import is_current_large, is_determined, is_observed, is_test_powerful, is_usable
 from gridtwin.estimation.sparse import multiply_covariance
 
 REJECTION_SIGMAS = 5.5
 READMISSION_SIGMAS = 4.0
-MIN_ERROR_SIGMAS = 6.0
-"""A smaller error, in the sensor's own sigma, can be a change that the sensor has not had to report yet."""
 PARAMETER_TOLERANCE = 0.03
 """An error below this fraction of the apparent power can come from a line parameter."""
+PREDICTION_DRIFT_PER_S = 12.0
+"""The other readings are not current either: their prediction can be off by this many sigmas per second of age."""
 MIN_REDUNDANCY = 1e-3
 """A reading is critical if its residual shows less than this fraction of its error."""
 AMBIGUITY_MARGIN = 4.0
@@ -26,7 +26,9 @@ MAX_REJECTIONS_PER_PASS = 24
 
 @compile_helper
 def _get_error_tolerance(tables: Tables, index: int) -> float:
-    tolerance = MIN_ERROR_SIGMAS * tables.history[index].sensor_sigma
+    row = tables.rows[index]
+    prediction_sigma = math.sqrt(row.variance / max(1 - row.weight * row.variance, MIN_REDUNDANCY))
+    tolerance = tables.history[index].tolerance + PREDICTION_DRIFT_PER_S * tables.reading_age_s[0] * prediction_sigma
     if index < 2 * tables.injection_start:
         return float(tolerance)
     apparent = math.hypot(tables.estimates[index], tables.estimates[index ^ 1])
@@ -120,6 +122,20 @@ def reject_rows(tables: Tables, structure: Structure, min_score_ratio: float) ->
 
 
 @compile_entry
+def defer_rejection(tables: Tables, is_suspicious: BoolArray) -> None:
+    """Reject the most suspicious reading from the next solve on, and leave this solve's results as they are."""
+    best, best_score = -1, 0.0
+    for index in range(2 * tables.link_start):
+        if is_suspicious[index] and is_usable(tables.rows[index]) and _compute_score(tables, index) > best_score:
+            best, best_score = index, _compute_score(tables, index)
+    if best >= 0:
+        row = tables.rows[best]
+        weight = row.weight
+        _reject_row(tables, best, abs(row.residual) / (1 - weight * row.variance), True)
+        row.weight = weight
+
+
+@compile_entry
 def readmit_rows(tables: Tables, is_exact: bool) -> bool:
     """Accept excluded readings that the estimate corroborates. Return whether that justifies another solve."""
     rows, history = tables.rows, tables.history
@@ -128,14 +144,16 @@ def readmit_rows(tables: Tables, is_exact: bool) -> bool:
         row = rows[index]
         if row.verdict in (ACCEPTED, DIVERGED) or row.reading_weight == 0 or history[index].gross_error == math.inf:
             continue
+        if row.weight > 0:
+            continue
         variance = 1 / row.reading_weight
         spread = variance + row.variance + row.excess
         # A first rejection in this attempt may be the echo of an error that has since been removed elsewhere.
-        is_checked = spread < max(4 * variance, (history[index].gross_error / 8) ** 2) or row.rejection_count == 1
+        is_checked = is_test_powerful(row, history[index]) or row.rejection_count == 1
         limit = max(READMISSION_SIGMAS * math.sqrt(spread), 0.7 * _get_error_tolerance(tables, index))
         if is_checked and abs(row.residual) < limit and row.rejection_count < 4:
             row.verdict = ACCEPTED
-            is_changed |= is_exact or spread > 4 * variance
+            is_changed |= is_exact or spread > 100 * variance
     return is_changed
 
 
@@ -149,11 +167,10 @@ def corroborate_currents(tables: Tables, is_exact: bool) -> bool:
             continue
         row, past = rows[2 * end.current_element], tables.history[2 * end.current_element]
         p, q = rows[2 * (tables.flow_start + index)], rows[2 * (tables.flow_start + index) + 1]
-        if past.is_corroborated and row.weight > 0 and not (is_determined(p) and is_determined(q)):
+        is_checked = is_determined(p) and is_determined(q) and row.weight * row.variance < 1 - MIN_REDUNDANCY
+        if past.is_corroborated and row.weight > 0 and not is_checked:
             past.is_corroborated, is_changed = False, True
-        elif past.is_corroborated and row.weight * row.variance > 1 - MIN_REDUNDANCY:
-            past.is_corroborated, is_changed = False, True
-        elif row.weight == 0 and not past.is_corroborated and is_determined(p) and is_determined(q):
+        elif row.weight == 0 and not past.is_corroborated and is_checked:
             is_directed = tables.estimates[2 * end.current_element] ** 2 > 4 * (p.variance + q.variance)
             past.is_corroborated = is_directed and row.variance * row.reading_weight < 100
             is_changed |= is_exact and past.is_corroborated
@@ -176,7 +193,9 @@ def measure_step(tables: Tables) -> tuple[float, float, float]:
         misfit = row.measured - estimates[index]
         if not math.isfinite(misfit):
             return math.inf, math.inf, math.inf
-        error = max(error, (misfit - row.residual) ** 2 * weight * (0.04 if index >= 2 * tables.current_start else 1.0))
+        error = max(
+            error, (misfit - row.residual) ** 2 * weight * (0.005 if index >= 2 * tables.current_start else 1.0)
+        )
         change = max(change, (estimates[index] - values[index]) ** 2 * weight)
         residual = max(residual, misfit**2 * weight)
     return math.sqrt(error), math.sqrt(change), math.sqrt(residual)

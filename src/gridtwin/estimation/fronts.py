@@ -1,4 +1,4 @@
-"""Dense elimination at one node of the merge tree. The first unknowns of a front are eliminated; the rest are passed on."""
+"""Dense elimination at one node of the merge tree: of its front, the leading unknowns are eliminated."""
 
 import math
 from typing import NamedTuple

@@ -65,14 +65,18 @@ def _write_value(target: RecordArray, value: float, sigma: float, label: int, re
     target["label"], target["reason"] = label, reason
 
 
-@compile_helper
-def _write_row(target: RecordArray, row: RecordArray, value: float, scale: float, unknown_reason: int) -> None:
+@compile_inline
+def _write_row(
+    target: RecordArray, tables: Tables, index: int, value: float, scale: float, unknown_reason: int
+) -> None:
+    row = tables.rows[index]
+    variance = row["variance"] + tables.trends[index].lag_variance
     has_reading = row["reading_weight"] > 0
     if is_observed(row):
-        _write_value(target, value * scale, math.sqrt(row["variance"]) * scale, _OBSERVED, _MEASURED)
+        _write_value(target, value * scale, math.sqrt(variance) * scale, _OBSERVED, _MEASURED)
     elif is_determined(row):
         reason = _SENSOR_REJECTED if has_reading and row["verdict"] == layout.REJECTED else _DETERMINED
-        _write_value(target, value * scale, math.sqrt(row["variance"] + row["excess"]) * scale, _INFERRED, reason)
+        _write_value(target, value * scale, math.sqrt(variance + row["excess"]) * scale, _INFERRED, reason)
     elif has_reading and row["verdict"] in (layout.REJECTED, layout.DIVERGED):
         _write_value(
             target, 0.0, 0.0, _UNKNOWN, _SENSOR_REJECTED if row["verdict"] == layout.REJECTED else _NOT_CONVERGED
@@ -81,7 +85,7 @@ def _write_row(target: RecordArray, row: RecordArray, value: float, scale: float
         _write_value(target, 0.0, 0.0, _UNKNOWN, unknown_reason)
 
 
-@compile_helper
+@compile_inline
 def _write_zero(target: RecordArray, row: RecordArray, reason: int) -> None:
     """Write a value that is exactly zero; it is observed if a reading agrees."""
     is_confirmed = row["reading_weight"] > 0 and row["measured"] ** 2 * row["reading_weight"] < 25
@@ -112,7 +116,7 @@ def label_buses(
             else:
                 value = wrap_angle(estimates[row_index]) if column == 1 else estimates[row_index]
                 scale = base_mva if column >= 2 else (180 / math.pi if column == 1 else 1.0)
-                _write_row(target, rows[row_index], value, scale, _UNOBSERVABLE)
+                _write_row(target, tables, row_index, value, scale, _UNOBSERVABLE)
                 target.flags = _CRITICAL if is_critical[row_index] and target.label != _UNKNOWN else 0
         state = energized[index]
         if bus.energization == LIVE:
@@ -162,7 +166,7 @@ def label_branches(
                     )
                 else:
                     reason = _TOPOLOGY_UNKNOWN if end.mode in (MODE_FREE, MODE_REMOTE) else _UNOBSERVABLE
-                    _write_row(target, rows[row_index], tables.estimates[row_index], base_mva, reason)
+                    _write_row(target, tables, row_index, tables.estimates[row_index], base_mva, reason)
                     target.flags = _CRITICAL if is_critical[row_index] and target.label != _UNKNOWN else 0
                 flags = 0 if end.is_own else np.int64(tie_table[end.tie_slot].flags) >> part
                 if flags & layout.TIE_P_OBSERVED:

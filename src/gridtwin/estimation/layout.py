@@ -144,13 +144,23 @@ HISTORY_DTYPE = np.dtype(
         ("verdict_time_us", "i8"),
         ("gross_error", "f4"),  # The estimated error when the row was rejected.
         ("sensor_sigma", "f4"),
+        ("tolerance", "f4"),  # A smaller error is no reason for rejection.
         ("gateway", "i4"),
         ("is_corroborated", "?"),  # For a current: other readings determine the flow's direction.
     ],
     align=True,
 )
 
-QUANTITY_MAP_DTYPE = np.dtype([("scale", "f8"), ("row", "i4"), ("gateway", "i4")], align=True)
+QUANTITY_MAP_DTYPE = np.dtype([("scale", "f8"), ("row", "i4"), ("gateway", "i4"), ("is_constrained", "?")], align=True)
+
+TREND_DTYPE = np.dtype(
+    [
+        ("previous", "f4"),  # The previous estimate; NaN if it was undetermined.
+        ("deviation", "f4"),  # Of the estimate from its moving average.
+        ("volatility", "f4"),  # The moving average of the squared deviation, less the share of noise.
+        ("lag_variance", "f4"),
+    ]
+)
 
 TIE_END_DTYPE = np.dtype(
     [
@@ -232,6 +242,9 @@ class Tables(NamedTuple):
     flow_source: ByteArray
     rows: RecordArray
     history: RecordArray
+    trends: RecordArray
+    reading_age_s: FloatArray
+    """Shape (1,): the mean age of the readings."""
     point: FloatArray
     """Shape (bus_count + end_count, 2): the linearization point of bus voltages, then of end flows."""
     estimate_point: FloatArray

@@ -115,7 +115,7 @@ def evaluate_rows(tables: Tables, structure: Structure, is_linearizing: bool) ->
         values[2 * element] = wrap_angle(point[end.far_bus, 0] - point[end.bus, 0] - cmath.phase(ratio))
         values[2 * element + 1] = point[end.far_bus, 1] - magnitude * gain
         if is_linearizing:
-            # d(ratio) / ratio has the relative change of the gain as real part, and that of the phase as imaginary part.
+            # d(ratio) / ratio = d(gain) / gain + j d(phase).
             inverse = ratio.conjugate() * (1 / (gain * gain))
             by_magnitude, by_first = drop * inverse * (-2 / magnitude), slope * inverse
             entry, far = start[element], magnitude * gain

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from gridtwin.arrays import RecordArray
+from gridtwin.arrays import FloatArray, RecordArray
 from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_inline
 from gridtwin.estimation.layout import (
     ACCEPTED,
@@ -29,7 +29,15 @@ SILENT_GATEWAY_AGE_US = 20_000
 """A gateway that has not reported this close to the as-of time may hold back a change."""
 RETRY_INTERVAL_US = 1_000_000
 """A rejected reading that no other reading can check is tried again this often."""
-INNOVATION_SIGMAS = 7.0
+INNOVATION_SIGMAS = 10.0
+"""A reading this far from the previous estimate, in its sensor's sigma, is a step or an error."""
+MIN_ERROR_SIGMAS = 6.0
+DRIFT_SIGMAS_PER_S = 4.0
+"""Sensors report only large changes at once, so a good reading's error can grow with its age at this rate."""
+MAX_DRIFT_AGE_S = 1.5
+ANGLE_DRIFT_RATE = 10.0
+"""The variance that an angle reading gains per second, in its sensor's variance: every load change moves all angles."""
+STEP_MEMORY_US = 1_000_000
 SIGNIFICANT_SIGMAS = 6.0
 MIN_CURRENT_SIGMAS = 4.0
 """A smaller current magnitude is not a differentiable function of the flow within its noise."""
@@ -62,6 +70,13 @@ def is_significant(row: RecordArray) -> bool:
     return bool(is_usable(row) and row["measured"] ** 2 * row["reading_weight"] > SIGNIFICANT_SIGMAS**2)
 
 
+@compile_inline
+def is_test_powerful(row: RecordArray, past: RecordArray) -> bool:
+    """Return whether the estimate of an excluded row is exact enough to show the error for which it was excluded."""
+    spread = row["variance"] + row["excess"]
+    return bool(spread < max(3 / row["reading_weight"], (past["gross_error"] / 8) ** 2))
+
+
 @compile_entry
 def load_reports(tables: Tables, breakers: RecordArray) -> tuple[bool, int]:
     """Return whether a breaker's report changed, and the age of the area's latest switching event."""
@@ -81,67 +96,99 @@ def load_reports(tables: Tables, breakers: RecordArray) -> tuple[bool, int]:
     return is_changed, switching_age_us
 
 
+@compile_inline
+def _carry_verdict(row: RecordArray, past: RecordArray, innovation: float, as_of_us: int) -> bool:
+    """Retest an excluded reading against the previous estimate. Return whether it needs a new bad-data test."""
+    if past["gross_error"] == math.inf:
+        row["verdict"], past["gross_error"] = ACCEPTED, 0.0
+    elif row["verdict"] == DISCOUNTED:
+        if as_of_us - row["age_us"] > past["verdict_time_us"]:
+            row["verdict"] = ACCEPTED
+    else:
+        spread = 1 / row["reading_weight"] + row["variance"] + row["excess"]
+        is_checked = row["verdict"] == REJECTED and is_test_powerful(row, past)
+        if is_checked and innovation**2 < 9 * spread:
+            row["verdict"] = ACCEPTED
+        elif not is_checked and abs(as_of_us - past["verdict_time_us"]) > RETRY_INTERVAL_US:
+            row["verdict"], past["verdict_time_us"] = ACCEPTED, as_of_us
+            return True
+    return False
+
+
 @compile_entry
 def load_quantities(
     tables: Tables,
     quantity_map: RecordArray,
     quantities: RecordArray,
     gateway_age_us: RecordArray,
-    times_us: tuple[int, int],
+    times_us: tuple[int, int, int],
+    steps: FloatArray,
 ) -> bool:
-    """Load the readings and carry verdicts over. Return whether any reading surprises the previous estimate.
+    """Load the readings and carry verdicts over. Return whether any reading is surprising.
 
-    `times_us` is the as-of time and the age of the latest nearby switching event.
+    Args:
+        times_us: The as-of time, the age of the latest nearby switching event, and the age of the previous estimate
+            (negative without one).
+        steps: Shape (2, 2), updated here: the age in microseconds and the size of the latest step in P and in Q.
     """
     rows, history, estimates, ends = tables.rows, tables.history, tables.estimates, tables.ends
-    as_of_us, switching_age_us = times_us
+    as_of_us, switching_age_us, estimate_age_us = times_us
     is_surprising = has_lost_reading = False
+    age_sum_s = reading_count = 0.0
+    for part in range(2):
+        steps[part, 0] += max(estimate_age_us, 0)
     for index in range(len(quantity_map)):
         quantity, target = quantities[index], quantity_map[index]
-        row, past, element = rows[target.row], history[target.row], target.row // 2
+        row, past, element, part = rows[target.row], history[target.row], target.row >> 1, target.row & 1
         value, variance = quantity.value * target.scale, quantity.variance * target.scale**2
-        is_injection = tables.injection_start <= element < tables.flow_start
-        is_constraint = is_injection and tables.buses[element - tables.injection_start].zero_injection_weight > 0
+        is_voltage = element < tables.injection_start
+        is_angle, is_injection = is_voltage and part == 0, not is_voltage and element < tables.flow_start
         row.rejection_count = 0
-        if is_constraint or not (math.isfinite(value) and 0 < variance < math.inf):
+        if target.is_constrained or not (math.isfinite(value) and 0 < variance < math.inf):
             has_lost_reading |= row.reading_weight > 0
             row.reading_weight, row.verdict = 0.0, ACCEPTED
             continue
+        age_us, oldest_age_us = np.int64(quantity.newest_age_us), np.int64(quantity.oldest_age_us)
+        age_s = 0.5e-6 * (age_us + oldest_age_us)
+        age_sum_s, reading_count = age_sum_s + age_s, reading_count + 1
+        # Quantities are sorted by kind, so all of this frame's steps are known before the first flow.
+        if is_angle and estimate_age_us >= 0:
+            variance += ANGLE_DRIFT_RATE * age_s * past.sensor_sigma**2
+        elif element >= tables.flow_start and oldest_age_us > steps[part, 0] and 4 * past.sensor_sigma > steps[part, 1]:
+            stale_share = min((oldest_age_us - steps[part, 0]) / (oldest_age_us - age_us + 1), 1.0)
+            variance += (stale_share * steps[part, 1]) ** 2
+        past.tolerance = past.sensor_sigma * (
+            MIN_ERROR_SIGMAS + DRIFT_SIGMAS_PER_S * min(1e-6 * oldest_age_us, MAX_DRIFT_AGE_S)
+        )
+        was_present = row.reading_weight > 0
         row.measured, row.reading_weight = value, min(1 / variance, MAX_WEIGHT)
-        row.age_us, row.sensor_count = quantity.newest_age_us, quantity.sensor_count
-        is_silent = gateway_age_us[target.gateway] > SILENT_GATEWAY_AGE_US
-        row.is_stale = is_silent or row.age_us > switching_age_us
-        is_voltage = element < tables.injection_start
-        is_angle = is_voltage and target.row % 2 == 0
-        if abs(value) > MAX_READING_PU or (
-            is_voltage and not is_angle and not MIN_VOLTAGE_PU < value < MAX_MAGNITUDE_PU
-        ):
+        row.age_us, row.sensor_count = age_us, quantity.sensor_count
+        row.is_stale = gateway_age_us[target.gateway] > SILENT_GATEWAY_AGE_US or age_us > switching_age_us
+        is_magnitude_implausible = is_voltage and part == 1 and not MIN_VOLTAGE_PU < value < MAX_MAGNITUDE_PU
+        if is_magnitude_implausible or abs(value) > MAX_READING_PU:
             row.verdict, past.gross_error = REJECTED, math.inf
             continue
         innovation = wrap_angle(value - estimates[target.row]) if is_angle else value - estimates[target.row]
-        event_time_us = as_of_us - row.age_us
         if row.verdict == ACCEPTED:
-            past.verdict_time_us = event_time_us
-        elif past.gross_error == math.inf or (row.verdict == DISCOUNTED and event_time_us > past.verdict_time_us):
-            row.verdict, past.verdict_time_us, past.gross_error = ACCEPTED, event_time_us, 0.0
-        elif row.verdict != DISCOUNTED:
-            spread = variance + row.variance + row.excess
-            is_checked = spread < max(4 * variance, (past.gross_error / 8) ** 2)
-            if is_checked and row.verdict == REJECTED and innovation**2 < 9 * spread:
-                row.verdict = ACCEPTED
-            elif (not is_checked or row.verdict != REJECTED) and abs(
-                as_of_us - past.verdict_time_us
-            ) > RETRY_INTERVAL_US:
-                row.verdict, past.verdict_time_us, is_surprising = ACCEPTED, as_of_us, True
-        if row.verdict == ACCEPTED and not is_angle and element < tables.current_start:
-            is_surprising |= innovation**2 > INNOVATION_SIGMAS**2 * variance
+            past.verdict_time_us = as_of_us - age_us
+        else:
+            is_surprising |= _carry_verdict(row, past, innovation, as_of_us)
+        limit = INNOVATION_SIGMAS**2 * max(past.sensor_sigma**2, quantity.variance * target.scale**2)
+        if innovation**2 > limit and row.verdict == ACCEPTED and not is_angle and element < tables.current_start:
+            is_surprising = True
+            if is_injection and was_present and age_us <= estimate_age_us:
+                size = min(abs(innovation), steps[part, 1] if steps[part, 0] < STEP_MEMORY_US else math.inf)
+                steps[part, 0], steps[part, 1] = min(oldest_age_us, estimate_age_us), size
 
     for index in range(len(ends)):
         end, branch, first_row = ends[index], tables.branches[index // 2], 2 * (tables.flow_start + index)
-        if rows[first_row].reading_weight > 0:
-            was_loaded = estimates[first_row] ** 2 * rows[first_row].reading_weight > SIGNIFICANT_SIGMAS**2
-            branch.has_lost_flow = not is_significant(rows[first_row]) and (branch.has_lost_flow or was_loaded)
-        branch.was_contradicted = branch.is_contradicted
+        if index % 2 == 0:
+            branch.was_contradicted, branch.has_lost_flow = branch.is_contradicted, estimate_age_us < 0
+        if (
+            is_usable(rows[first_row])
+            and abs(estimates[first_row]) > INNOVATION_SIGMAS * history[first_row].sensor_sigma
+        ):
+            branch.has_lost_flow |= not is_significant(rows[first_row])
         if end.current_element >= 0 and (has_lost_reading or is_surprising):
             history[2 * end.current_element].is_corroborated = False
         change_age_us = min(end.change_age_us, ends[index ^ 1].change_age_us)
@@ -149,6 +196,7 @@ def load_quantities(
             for row_index in (first_row, first_row + 1, 2 * np.int64(end.current_element)):
                 if row_index >= 0 and is_usable(rows[row_index]) and rows[row_index].age_us > change_age_us:
                     rows[row_index].verdict, history[row_index].gross_error = DISCOUNTED, 0.0
+    tables.reading_age_s[0] = min(age_sum_s / max(reading_count, 1.0), MAX_DRIFT_AGE_S)
     return is_surprising
 
 

@@ -170,7 +170,7 @@ def substitute_backward(structure: Structure) -> None:
 
 @compile_allocating
 def compute_variances(tables: Tables, structure: Structure) -> None:
-    """Complete `covariance` on the factor's pattern (Takahashi), from its boundary block, and set each row's variance."""
+    """Complete `covariance` on the factor's pattern (Takahashi), from its boundary block; set each row's variance."""
     factor, covariance = structure.factor, structure.covariance
     column_start, block_row = structure.column_start, structure.block_row
     unit = np.empty((len(column_start), 4))
@@ -309,7 +309,7 @@ def multiply_covariance(structure: Structure, row_factors: FloatArray, product: 
 
 @compile_entry
 def export_boundary(structure: Structure, offsets: FloatArray, scale: float, information: FloatArray) -> bool:
-    """Write `BoundaryBlock.information`, given the point's `offsets` from the shared base. Return whether it is finite."""
+    """Write `BoundaryBlock.information`, given the point's `offsets` from the shared base. Return if it is finite."""
     factor, forward, column_start = structure.factor, structure.forward, structure.column_start
     first, count = structure.interior_count, len(offsets)
     size = 2 * count

@@ -145,6 +145,9 @@ class TableBuilder:
         quantity_map["scale"] = np.array([1, np.pi / 180, *[1 / grid.base_mva] * 5])[kind]
         quantity_map["scale"][is_current] *= np.sqrt(3) * grid.buses.base_kv[first_bus + home_bus[is_current]]
 
+        is_injection = (kind >= SensorKind.P_INJECTION_MW) & ~on_branch
+        quantity_map["is_constrained"] = is_injection & grid.buses.is_zero_injection[first_bus + home_bus]
+
         sensors, sensor_quantity = self.get_analog_sensors(area)
         quantity_map["gateway"][sensor_quantity] = system.sensors.gateway_index[sensors] - partition.gateway_start[area]
         sigma = np.full(len(kind), np.inf)
@@ -173,7 +176,14 @@ class TableBuilder:
             *(own_count, injection_start, flow_start, current_start, link_start),
             *(boundary.voltage_pivot, float(flow_sigma**-2)),
             *(buses, ends, branches, incident_ends, np.zeros(len(ends), np.uint8)),
-            *(np.zeros(row_count, layout.ROW_DTYPE), history, point, point.copy()),
+            *(
+                np.zeros(row_count, layout.ROW_DTYPE),
+                history,
+                np.zeros(row_count, layout.TREND_DTYPE),
+                np.zeros(1),
+                point,
+                point.copy(),
+            ),
             *(np.zeros(row_count), np.zeros(row_count)),
         )
         boundary_buses = find_buses(boundary.bus_index[boundary.get_variables(area)]).astype(np.int32)

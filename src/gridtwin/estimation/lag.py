@@ -1,0 +1,55 @@
+"""The error that comes from readings being older than the as-of time, while the grid keeps changing.
+
+A change that moves each sensor by less than its reporting threshold reaches the estimate only as the sensors report
+periodically. That error is common to redundant sensors, so the WLS variance does not contain it. An estimate that
+follows its true value with a delay T is wrong by T times its rate of change, which is measured here from successive
+estimates. On a steady grid, or with fresh readings, the term vanishes. See journal/sigma-calibration.md.
+"""
+
+import math
+
+from gridtwin.estimation.compilation import compile_entry
+from gridtwin.estimation.layout import Tables
+from gridtwin.estimation.physics import wrap_angle
+from gridtwin.estimation.readings import is_determined
+
+AVERAGE_TIME_S = 0.5
+VOLATILITY_TIME_S = 5.0
+VOLATILITY_GAIN_PER_S = 4.0
+DEVIATION_GAIN_PER_S = 1.5
+REPORTED_CHANGE_SIGMAS = 3.0
+"""Sensors report a larger change at once, so it leaves no lag."""
+MAX_ANGLE_CHANGE_RAD = 0.01
+
+
+@compile_entry
+def update_lag_variances(tables: Tables, interval_s: float, history_s: float) -> None:
+    """Add the current estimate to each row's trend, and set its `lag_variance`.
+
+    `interval_s` is the time since the previous estimate, and `history_s` the time since the first one, 0 at first.
+    """
+    rows, trends, history, estimates = tables.rows, tables.trends, tables.history, tables.estimates
+    age_s = tables.reading_age_s[0]
+    decay = math.exp(-interval_s / AVERAGE_TIME_S)
+    rate = -math.expm1(-interval_s / VOLATILITY_TIME_S) / max(-math.expm1(-history_s / VOLATILITY_TIME_S), 1e-9)
+    # Noise alone gives a squared deviation of about this share of the variance.
+    noise_share = AVERAGE_TIME_S / (AVERAGE_TIME_S + age_s) + 0.15
+    for index in range(2 * tables.current_start):
+        row, trend = rows[index], trends[index]
+        change = estimates[index] - trend.previous
+        trend.previous = estimates[index] if is_determined(row) else math.nan
+        sigma = history[index].sensor_sigma
+        if index >= 2 * tables.flow_start:
+            sigma = max(sigma, history[2 * tables.flow_start + ((index - 2 * tables.flow_start) ^ 2)].sensor_sigma)
+        limit = max((REPORTED_CHANGE_SIGMAS * sigma) ** 2, 100 * row.variance if sigma == 0 else 0.0)
+        if index < 2 * tables.injection_start and index % 2 == 0:
+            change, limit = wrap_angle(change) if math.isfinite(change) else change, MAX_ANGLE_CHANGE_RAD**2
+        deviation = trend.deviation + change if change**2 <= limit and is_determined(row) else 0.0
+        if history_s == 0:
+            deviation = trend.volatility = 0.0
+        trend.deviation = deviation * decay
+        trend.volatility += rate * (deviation**2 - noise_share * row.variance - trend.volatility)
+        recent = max(deviation**2 - 4 * noise_share * row.variance, 0.0)
+        trend.lag_variance = age_s * (
+            VOLATILITY_GAIN_PER_S * max(trend.volatility, 0.0) + DEVIATION_GAIN_PER_S * recent
+        )
