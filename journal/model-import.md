@@ -23,3 +23,10 @@ cases. `gridtwin estimate` instead iterates the conversion with the estimated vo
 1.4M sensors take 1.7 s and their readings 1.5 s on a busy machine. Of 218 respelled copies of five sample files, none
 crashed a reader. One ID in decomposed Unicode stayed a different ID, by design, and whole-number IDs such as `1.0` were
 refused, which was fixed. 6,196 random mutations raised only errors that name the input.
+
+**A possessive regular expression group** with a lookahead passed every test on Python 3.11.7 and failed to remove
+MATLAB's `...` on 3.11.2. The patterns now use atomic groups.
+
+**One gateway for a large grid** makes the grid one area. The plan was to split such a gateway, which would have changed
+what "reported up to" means. It proved unnecessary: as one area, ACTIVSg25k took 2.7 CPU seconds and ACTIVSg70k 10 s and
+1.8 GiB, from reading the files to the labelled state.
