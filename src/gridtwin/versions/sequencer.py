@@ -37,6 +37,8 @@ MIN_ATTEMPT_TIMEOUT_S = 0.55
 INITIAL_DURATION_S = 0.3
 """The assumed duration of an attempt until this sequencer has measured one."""
 MAX_OPEN_ATTEMPTS = 3
+FAILURE_BACKOFF_S = 0.25
+"""Between generations once several in a row have committed nothing, as when the whole log is down."""
 STALL_TIMEOUT_S = 0.2
 """A leader that hears no worker, or cannot commit, for this long stops its heartbeats and so yields to a standby."""
 
@@ -135,10 +137,11 @@ class Sequencer:
     async def _lead(self) -> None:
         logger.info("sequencer_term_started", term=self._writer.head.term)
         self._is_leader = True
-        generation = 0
+        generation = failure_count = 0
         while workers := self._select_workers():
             generation += 1
             self._attempts.clear()
+            revision = self._writer.revision
             starter = asyncio.create_task(self._start_attempts(generation, workers))
             try:
                 await self._commit_attempts(workers)
@@ -146,6 +149,9 @@ class Sequencer:
                 starter.cancel()
             # Workers also fail the attempts of a leader that has been replaced without noticing.
             await self._writer.confirm_term()
+            failure_count = failure_count + 1 if self._writer.revision == revision else 0
+            if failure_count > 2:
+                await asyncio.sleep(FAILURE_BACKOFF_S)
         raise UnavailableError("no worker is live")
 
     def _select_workers(self) -> list[str]:
