@@ -8,7 +8,7 @@ import numpy as np
 
 from gridtwin.arrays import FloatArray, RecordArray
 from gridtwin.errors import InvalidInputError
-from gridtwin.estimation import bad_data, breakers, islands, labels, lag, layout, physics, readings, sparse, ties
+from gridtwin.estimation import bad_data, breakers, islands, labels, lag, layout, physics, readings, sparse, steps, ties
 from gridtwin.estimation.boundary import Boundary, BoundaryBlock
 from gridtwin.estimation.layout import Structure
 from gridtwin.estimation.rejections import SensorIndex, list_rejections
@@ -59,15 +59,18 @@ class Change(IntEnum):
 
 def _get_read_only(array: RecordArray) -> RecordArray:
     """Return the array in the one layout for which kernels are compiled."""
-    view = np.require(array, requirements="CA").view() if not array.flags.carray else array.view()
+    view = array.view() if array.flags.c_contiguous and array.flags.aligned else array.copy()
     view.flags.writeable = False
     return view
 
 
 class Area:
-    def __init__(self, system: System, boundary: Boundary, builder: TableBuilder, area: int) -> None:
+    def __init__(
+        self, system: System, boundary: Boundary, builder: TableBuilder, area: int, rejects_bad_data: bool
+    ) -> None:
         partition = system.partition
         self.index = area
+        self._rejects_bad_data = rejects_bad_data
         self.tables, self._quantity_map, self._boundary_buses = builder.create_tables(area)
         self.block = BoundaryBlock(boundary.get_variables(area))
         self.components = np.zeros(0, layout.COMPONENT_DTYPE)
@@ -84,7 +87,6 @@ class Area:
         self._rejections = np.zeros(0, REJECTION_DTYPE)
         self._is_cold = self._needs_screening = True
         self._has_frame = self._has_failed = self._has_contradicted = False
-        self._steps = np.array([[NO_AGE_US, 0.0]] * 2)
         self._loaded_at_us = self._published_at_us = 0
         self._history_s = 0.0
         self._frame: Frame
@@ -164,13 +166,14 @@ class Area:
         self._loaded_at_us = as_of_us
         times_us = as_of_us, min(self.switching_age_us, neighbour_switching_age_us), elapsed_us
         is_needed |= readings.load_quantities(
-            tables, self._quantity_map, frame.quantities, frame.gateway_age_us, times_us, self._steps
+            tables, self._quantity_map, frame.quantities, frame.gateway_age_us, times_us
         )
+        steps.discount_hidden_steps(tables, tie_table, max(elapsed_us, 0))
         is_needed |= readings.classify_buses(tables)
         is_needed |= breakers.start_tests(tables, False)
         is_estimated = False
         if is_needed or self._needs_screening:
-            is_estimated = self._screening.run(self._is_cold)
+            is_estimated = self._screening.run(self._is_cold, self._rejects_bad_data)
         # Screening is repeated unless the attempt completes.
         self._needs_screening = True
         self._describe_components(True)
@@ -194,15 +197,16 @@ class Area:
     ) -> None:
         tables = self.tables
         ties.apply_islands(tables, island_table, self.components, tie_table, slot_accepted)
+        steps.discount_hidden_steps(tables, tie_table, -1)
         breakers.assign_modes(tables, False)
         self._structure = self._get_structure(False)
         ties.place_ghosts(tables, self._boundary_buses, self.block.variables, base)
 
-    def condense_model(self, base: FloatArray) -> None:
+    def condense_model(self, base: FloatArray, is_exact: bool) -> None:
         """Linearize at the point, and write the block's information."""
         tables, structure = self.tables, self._structure
         ties.compute_offsets(tables.point, self._boundary_buses, self.block.variables, base, self._offsets)
-        readings.set_weights(tables, structure, False)
+        readings.set_weights(tables, structure, False, is_exact)
         physics.evaluate_rows(tables, structure, True)
         if self._has_failed:
             tables.rows["weight"] = 0.0
@@ -232,7 +236,7 @@ class Area:
         breakers.retest_free_branches(tables, structure)
         is_refining = remaining_round_count > 6
         is_converged = fraction == 1 and error < (LIVE_TOLERANCE_SIGMAS if is_refining else 2 * LIVE_TOLERANCE_SIGMAS)
-        score = bad_data.find_suspicious_rows(tables, self._row_marks)
+        score = bad_data.find_suspicious_rows(tables, self._row_marks) if self._rejects_bad_data else 0.0
         if error == np.inf or (remaining_round_count <= 1 and not is_converged):
             self._has_failed = True
             return Change.MODEL

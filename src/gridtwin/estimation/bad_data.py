@@ -5,7 +5,12 @@ import math
 import numpy as np
 
 from gridtwin.arrays import BoolArray
-from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper
+from gridtwin.estimation.compilation import (
+    compile_allocating,
+    compile_entry,
+    compile_helper,
+    widen_integer,
+)
 from gridtwin.estimation.layout import ACCEPTED, DISCOUNTED, DIVERGED, REJECTED, Structure, Tables
 from gridtwin.estimation.readings import is_current_large, is_determined, is_observed, is_test_powerful, is_usable
 from gridtwin.estimation.sparse import multiply_covariance
@@ -16,6 +21,8 @@ PARAMETER_TOLERANCE = 0.03
 """An error below this fraction of the apparent power can come from a line parameter."""
 PREDICTION_DRIFT_PER_S = 12.0
 """The other readings are not current either: their prediction can be off by this many sigmas per second of age."""
+MAX_DEVIATION_PU = 0.2
+"""A voltage reading is not rejected in favour of a less plausible value that is further than this from 1 per unit."""
 MIN_REDUNDANCY = 1e-3
 """A reading is critical if its residual shows less than this fraction of its error."""
 AMBIGUITY_MARGIN = 4.0
@@ -41,6 +48,11 @@ def _compute_score(tables: Tables, index: int) -> float:
     row = tables.rows[index]
     redundancy = 1 - row.weight * row.variance
     if redundancy < (MIN_REDUNDANCY if row.reading_weight > 0 else 1e-5):
+        return 0.0
+    is_magnitude = index < 2 * tables.injection_start and index % 2 == 1
+    if is_magnitude and abs(row.measured - row.residual / redundancy - 1) > max(
+        abs(row.measured - 1), MAX_DEVIATION_PU
+    ):
         return 0.0
     score = row.residual**2 * row.weight / redundancy
     is_large = score > REJECTION_SIGMAS**2 and abs(row.residual) > redundancy * _get_error_tolerance(tables, index)
@@ -163,16 +175,23 @@ def corroborate_currents(tables: Tables, is_exact: bool) -> bool:
     rows, is_changed = tables.rows, False
     for index in range(len(tables.ends)):
         end = tables.ends[index]
-        if end.current_element < 0 or not is_current_large(tables, end):
+        if end.current_element < 0 or not is_usable(tables.rows[2 * end.current_element]):
             continue
         row, past = rows[2 * end.current_element], tables.history[2 * end.current_element]
         p, q = rows[2 * (tables.flow_start + index)], rows[2 * (tables.flow_start + index) + 1]
         is_checked = is_determined(p) and is_determined(q) and row.weight * row.variance < 1 - MIN_REDUNDANCY
+        error = abs(row.measured - tables.estimates[2 * end.current_element])
+        if row.weight == 0 and is_checked and tables.buses[end.bus].is_solved and not row.is_stale:
+            spread = math.sqrt(1 / row.reading_weight + p.variance + q.variance)
+            if error > _get_error_tolerance(tables, 2 * end.current_element) + REJECTION_SIGMAS * spread:
+                _reject_row(tables, 2 * end.current_element, error, True)
+        if not is_current_large(tables, end):
+            continue
         if past.is_corroborated and row.weight > 0 and not is_checked:
             past.is_corroborated, is_changed = False, True
         elif row.weight == 0 and not past.is_corroborated and is_checked:
-            is_directed = tables.estimates[2 * end.current_element] ** 2 > 4 * (p.variance + q.variance)
-            past.is_corroborated = is_directed and row.variance * row.reading_weight < 100
+            is_directed = tables.estimates[2 * end.current_element] ** 2 > p.variance + q.variance
+            past.is_corroborated = is_directed and row.variance * row.reading_weight < 0.5 / MIN_REDUNDANCY
             is_changed |= is_exact and past.is_corroborated
     return is_changed
 
@@ -210,7 +229,7 @@ def drop_diverging_rows(tables: Tables, tolerance: float) -> int:
     for index in range(tables.own_count):
         home[tables.injection_start + index] = index
     for index in range(len(ends)):
-        for element in (np.int32(tables.flow_start + index), ends[index].current_element):
+        for element in (tables.flow_start + index, widen_integer(ends[index].current_element)):
             if element >= 0 and ends[index].is_own:
                 home[element] = ends[index].bus
     for index in range(2 * tables.link_start):

@@ -8,7 +8,7 @@ import numpy as np
 from numba import types
 from numba.extending import get_cython_function_address
 
-from gridtwin.estimation.compilation import compile_helper, compile_inline
+from gridtwin.estimation.compilation import compile_helper, compile_inline, widen_integer
 
 
 def _bind_routine(name: str, argument_count: int) -> types.ExternalFunction:
@@ -32,17 +32,17 @@ MAX_DIMENSION = len(_INTEGERS) - 1
 
 @compile_inline
 def _get_letter(letter: int) -> int:
-    return int(np.int64(_LETTERS.ctypes.data)) + letter
+    return (widen_integer(_LETTERS.ctypes.data)) + letter
 
 
 @compile_inline
 def _get_integer(value: int) -> int:
-    return int(np.int64(_INTEGERS.ctypes.data)) + 4 * value
+    return (widen_integer(_INTEGERS.ctypes.data)) + 4 * value
 
 
 @compile_inline
 def _get_factor(value: int) -> int:
-    return int(np.int64(_FACTORS.ctypes.data)) + 8 * (value + 1)
+    return (widen_integer(_FACTORS.ctypes.data)) + 8 * (value + 1)
 
 
 Matrix = tuple[int, int]

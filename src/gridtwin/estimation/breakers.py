@@ -3,10 +3,8 @@
 import math
 from typing import TypeAlias
 
-import numpy as np
-
 from gridtwin.arrays import RecordArray
-from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline
+from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline, widen_integer
 from gridtwin.estimation.layout import (
     ALL_HYPOTHESES,
     BOTH_CLOSED,
@@ -93,7 +91,7 @@ def select_hypotheses(ends: RecordArray, index: int, accepted: int) -> int:
     """Return the `accepted` hypotheses about branch `index` that contradict the fewest reports."""
     first, second = ends[2 * index], ends[2 * index + 1]
     if accepted == ALL_HYPOTHESES and first.report != UNREPORTED and second.report != UNREPORTED:
-        return 1 << ((first.report == CLOSED) + 2 * (second.report == CLOSED))
+        return 1 << (int(first.report == CLOSED) + 2 * int(second.report == CLOSED))
     selected, least_cost = 0, 3
     for hypothesis in range(4):
         cost = 0 if accepted >> hypothesis & 1 else 4
@@ -132,7 +130,7 @@ def get_measured_flow(tables: Tables, index: int) -> Flow:
         q.measured if is_usable(q) else 0.0,
         1.0 / p.reading_weight if is_usable(p) else math.inf,
         1.0 / q.reading_weight if is_usable(q) else math.inf,
-        np.int64(tables.buses[end.bus].reading if end.is_own else UNDETERMINED),
+        widen_integer(tables.buses[end.bus].reading if end.is_own else UNDETERMINED),
     )
 
 
@@ -147,7 +145,7 @@ def get_estimated_flow(tables: Tables, index: int) -> Flow:
         tables.estimates[first_row + 1],
         p.variance if is_observed(p) else (p.variance + p.excess if is_determined(p) else math.inf),
         q.variance if is_observed(q) else (q.variance + q.excess if is_determined(q) else math.inf),
-        np.int64(tables.buses[end.bus].reading),
+        widen_integer(tables.buses[end.bus].reading),
     )
 
 

@@ -2,11 +2,13 @@
 
 import hashlib
 import re
+from collections.abc import Callable
 from functools import cache
 from pathlib import Path
-from typing import cast
+from typing import Any, cast
 
 import numba
+import numpy as np
 
 from gridtwin.jit import Function
 
@@ -46,3 +48,9 @@ def compile_helper(function: Function) -> Function:
 def compile_inline(function: Function) -> Function:
     """Like `compile_helper`, for a short function in an inner loop."""
     return cast(Function, numba.extending.register_jitable(error_model="numpy", _nrt=False, forceinline=True)(function))
+
+
+widen_integer = cast(Callable[[Any], int], np.int64)
+"""Gives a table's integer the one type for which helpers are compiled."""
+make_unsigned = cast(Callable[[Any], int], np.uint32)
+"""An unsigned index spares the check for a negative one."""

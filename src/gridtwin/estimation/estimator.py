@@ -50,7 +50,9 @@ class Estimator:
     the same tie positions, islands and set of changed areas. The attempt ends when no area requests another round.
     """
 
-    def __init__(self, system: System, scheme: str = "merge_tree") -> None:
+    def __init__(self, system: System, scheme: str = "merge_tree", *, rejects_bad_data: bool = True) -> None:
+        """Without `rejects_bad_data`, the result is the plain WLS estimate of all plausible readings."""
+        self._rejects_bad_data = rejects_bad_data
         self.system = system
         self.round_count = 0
         """The number of rounds that the latest attempt took."""
@@ -82,7 +84,7 @@ class Estimator:
         if index not in self._areas:
             if not 0 <= index < self._boundary.area_count:
                 raise InvalidInputError(f"area={index} does not exist; expected 0 to {self._boundary.area_count - 1}")
-            self._areas[index] = Area(self.system, self._boundary, self._builder, index)
+            self._areas[index] = Area(self.system, self._boundary, self._builder, index, self._rejects_bad_data)
         return self._areas[index]
 
     async def estimate(
@@ -118,7 +120,7 @@ class Estimator:
         for round_index in range(round_limit):
             for area in areas:
                 if is_changed[area.index]:
-                    area.condense_model(self._base)
+                    area.condense_model(self._base, is_exact)
             await self._solver.solve(blocks, is_changed, attempt, 2 * round_index)
             changes = [area.review_solution(round_limit - 1 - round_index, is_exact, is_settled) for area in areas]
             for area in areas:

@@ -3,12 +3,16 @@
 import math
 from typing import NamedTuple
 
-import numpy as np
-
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray
 from gridtwin.estimation import blas
 from gridtwin.estimation.blas import LEFT, NORMAL, RIGHT, TRANSPOSED, Matrix
-from gridtwin.estimation.compilation import compile_allocating, compile_helper, compile_inline
+from gridtwin.estimation.compilation import (
+    compile_allocating,
+    compile_helper,
+    compile_inline,
+    make_unsigned,
+    widen_integer,
+)
 from gridtwin.estimation.layout import SIDE_COUNT
 from gridtwin.estimation.sparse import ROUNDING_RATIO, compute_probe
 
@@ -31,7 +35,7 @@ class Front(NamedTuple):
 
 @compile_inline
 def _locate(array: FloatArray, row: int, column: int) -> Matrix:
-    return int(np.int64(array.ctypes.data)) + 8 * (row * array.shape[1] + column), array.shape[1]
+    return (widen_integer(array.ctypes.data)) + 8 * (row * array.shape[1] + column), array.shape[1]
 
 
 @compile_helper
@@ -43,7 +47,7 @@ def _add_child(information: FloatArray, positions: IndexArray, matrix: FloatArra
             forward[side, positions[row]] += information[side * count + row]
         target, source, columns = matrix[positions[row]], information[cursor : cursor + count - row], positions[row:]
         for offset in range(len(source)):
-            target[np.uint32(columns[offset])] += source[offset]
+            target[make_unsigned(columns[offset])] += source[offset]
         cursor += count - row
 
 
@@ -139,7 +143,7 @@ def _extract_child(
     for row in range(count if is_updated else 0):
         source, target, columns = covariance[positions[row]], result[cursor : cursor + count - row], positions[row:]
         for offset in range(len(target)):
-            target[offset] = source[np.uint32(columns[offset])]
+            target[offset] = source[make_unsigned(columns[offset])]
         cursor += count - row
     return is_updated
 

@@ -6,7 +6,12 @@ import math
 import numpy as np
 
 from gridtwin.arrays import FloatArray, IndexArray, RecordArray
-from gridtwin.estimation.compilation import compile_allocating, compile_helper, compile_inline
+from gridtwin.estimation.compilation import (
+    compile_allocating,
+    compile_helper,
+    compile_inline,
+    widen_integer,
+)
 from gridtwin.estimation.layout import (
     BOTH_CLOSED,
     CLOSED,
@@ -60,9 +65,9 @@ def summarize_components(tables: Tables, components: RecordArray) -> int:
     for index in range(len(tables.branches)):
         branch, end = tables.branches[index], ends[2 * index]
         if not branch.is_tie and may_be_closed(branch.modelled):
-            _join_sets(possible, np.int64(end.bus), np.int64(end.far_bus))
+            _join_sets(possible, widen_integer(end.bus), widen_integer(end.far_bus))
             if branch.modelled == BOTH_CLOSED:
-                _join_sets(closed, np.int64(end.bus), np.int64(end.far_bus))
+                _join_sets(closed, widen_integer(end.bus), widen_integer(end.far_bus))
     count = 0
     for index in range(tables.own_count):
         bus, root = buses[index], _find_root(closed, index)
@@ -134,7 +139,7 @@ def repair_start(tables: Tables, is_flat: bool) -> None:
                 end = ends[index]
                 if end.mode not in (MODE_SERIES, MODE_SHORT) or end.far_bus >= own_count:
                     continue
-                angle, _ = _predict_far_voltage(tables, np.int64(index))
+                angle, _ = _predict_far_voltage(tables, widen_integer(index))
                 if abs(wrap_angle(point[end.far_bus, 0] + rotation[bus] - angle)) < AGREEMENT_RAD:
                     head -= 1
                     queue[head] = index
@@ -146,8 +151,8 @@ def repair_start(tables: Tables, is_flat: bool) -> None:
                 index, end = queue[head], ends[queue[head]]
                 head += 1
                 if math.isnan(rotation[end.far_bus]):
-                    bus = np.int64(end.far_bus)
-                    angle, magnitude = _predict_far_voltage(tables, np.int64(index))
+                    bus = widen_integer(end.far_bus)
+                    angle, magnitude = _predict_far_voltage(tables, widen_integer(index))
                     difference = wrap_angle(point[bus, 0] + rotation[end.bus] - angle)
                     angle += difference if abs(difference) < AGREEMENT_RAD else 0.0
                     rotation[bus], point[bus, 0] = angle - point[bus, 0], angle
@@ -184,9 +189,9 @@ def resolve_islands(
     closed, possible = np.arange(count, dtype=np.int32), np.arange(count, dtype=np.int32)
     size, offset = np.ones(count, np.int32), np.zeros(count)
     for index in range(count):
-        _join_sets(possible, index, np.int64(components[index].group))
+        _join_sets(possible, index, widen_integer(components[index].group))
     for tie in range(len(tie_gaps)):
-        first, second = np.int64(tie_components[tie, 0]), np.int64(tie_components[tie, 1])
+        first, second = widen_integer(tie_components[tie, 0]), widen_integer(tie_components[tie, 1])
         if may_be_closed(tie_modelled[tie]):
             _join_sets(possible, first, second)
         (first, first_rotation), (second, second_rotation) = (

@@ -8,7 +8,13 @@ from gridtwin.arrays import BoolArray, RecordArray
 from gridtwin.estimation import layout
 from gridtwin.estimation.bad_data import MIN_REDUNDANCY
 from gridtwin.estimation.breakers import select_hypotheses
-from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper, compile_inline
+from gridtwin.estimation.compilation import (
+    compile_allocating,
+    compile_entry,
+    compile_helper,
+    compile_inline,
+    widen_integer,
+)
 from gridtwin.estimation.layout import (
     CLOSED,
     DEAD,
@@ -138,6 +144,18 @@ def _write_far_flow(target: RecordArray, record: RecordArray, part: int, base_mv
     )
 
 
+@compile_helper
+def _is_withheld(tables: Tables, index: int) -> bool:
+    """Return whether a free flow could disagree, by its noise, with a published position or with the neighbour."""
+    end, branch = tables.ends[index], tables.branches[index // 2]
+    if end.mode not in (MODE_FREE, MODE_REMOTE):
+        return False
+    is_open = branch.published != 0 and branch.published & (TO_CLOSED if index % 2 else FROM_CLOSED) == 0
+    is_disconnected = branch.published != 0 and branch.published & layout.BOTH_CLOSED == 0
+    may_disagree = branch.is_tie and not is_disconnected and (not end.is_own or branch.published == layout.BOTH_CLOSED)
+    return bool(is_open or may_disagree)
+
+
 @compile_entry
 def label_branches(
     tables: Tables, is_critical: BoolArray, tie_table: RecordArray, base_mva: float, values: RecordArray
@@ -156,6 +174,9 @@ def label_branches(
                 target, row_index = values[index, 2 * side + part], 2 * (tables.flow_start + 2 * index + side) + part
                 if end.mode == MODE_ZERO or (is_open and end.open_term == 0):
                     _write_zero(target, rows[row_index], _BREAKER_OPEN)
+                elif _is_withheld(tables, 2 * index + side):
+                    _write_value(target, 0.0, 0.0, _UNKNOWN, _TOPOLOGY_UNKNOWN)
+                    continue
                 elif is_far:
                     _write_far_flow(target, tie_table[end.tie_slot], part, base_mva)
                 elif bus.energization == DEAD:
@@ -168,7 +189,7 @@ def label_branches(
                     reason = _TOPOLOGY_UNKNOWN if end.mode in (MODE_FREE, MODE_REMOTE) else _UNOBSERVABLE
                     _write_row(target, tables, row_index, tables.estimates[row_index], base_mva, reason)
                     target.flags = _CRITICAL if is_critical[row_index] and target.label != _UNKNOWN else 0
-                flags = 0 if end.is_own else np.int64(tie_table[end.tie_slot].flags) >> part
+                flags = 0 if end.is_own else widen_integer(tie_table[end.tie_slot].flags) >> part
                 if flags & layout.TIE_P_OBSERVED:
                     if target.label == _UNKNOWN:
                         _write_far_flow(target, tie_table[end.tie_slot], part, base_mva)
@@ -205,7 +226,7 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
         if not end.is_own:
             continue
         retained = branch.retained if far_end.is_own else branch.retained & tie_table[far_end.tie_slot].accepted
-        published = branch.published = select_hypotheses(ends, index // 2, np.int64(retained))
+        published = branch.published = select_hypotheses(ends, index // 2, widen_integer(retained))
         if end.breaker < 0:
             continue
         target, report = breakers[end.breaker], evidence[end.breaker]

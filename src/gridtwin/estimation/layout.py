@@ -63,6 +63,8 @@ BUS_DTYPE = np.dtype(
         ("incident_start", "i4"),
         ("incident_stop", "i4"),
         ("component", "i4"),
+        ("step_size", "f4"),  # Of a step in the injection that this frame shows first; otherwise 0.
+        ("step_age_us", "i4"),
         ("is_slack", "?"),
         ("is_source", "?"),
         ("reading", "u1"),  # The energization that the bus's own readings indicate.
@@ -95,6 +97,9 @@ END_DTYPE = np.dtype(
         ("drop_offset", "c16"),
         ("breaker", "i4"),  # The row in the frame; -1 without one.
         ("change_age_us", "i4"),  # Since the breaker last operated.
+        ("step_size", "f4"),  # Of the latest step in an injection nearby; 0 without one.
+        ("step_age_us", "i4"),
+        ("is_step_new", "?"),
         ("tie_slot", "i4"),  # The row in the table of all tie ends; -1 inside an area.
     ],
     align=True,
@@ -144,6 +149,8 @@ HISTORY_DTYPE = np.dtype(
         ("verdict_time_us", "i8"),
         ("gross_error", "f4"),  # The estimated error when the row was rejected.
         ("sensor_sigma", "f4"),
+        ("variance", "f4"),  # Of the fused reading.
+        ("oldest_age_us", "i4"),
         ("tolerance", "f4"),  # A smaller error is no reason for rejection.
         ("gateway", "i4"),
         ("is_corroborated", "?"),  # For a current: other readings determine the flow's direction.
@@ -174,6 +181,8 @@ TIE_END_DTYPE = np.dtype(
         ("age_us", "<i4"),  # Of the readings behind the flow.
         ("change_age_us", "<i4"),
         ("component", "<i4"),
+        ("step_size", "<f4"),  # Of a new step that the tie may carry; otherwise 0.
+        ("step_age_us", "<i4"),
         ("report", "u1"),
         ("reading", "u1"),
         ("flags", "u1"),

@@ -6,7 +6,12 @@ import math
 import numpy as np
 
 from gridtwin.arrays import FloatArray
-from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper, compile_inline
+from gridtwin.estimation.compilation import (
+    compile_allocating,
+    compile_entry,
+    compile_helper,
+    compile_inline,
+)
 from gridtwin.estimation.layout import MODE_FREE, MODE_SERIES, MODE_SHORT, MODE_SHUNT, Structure, Tables
 
 MIN_MAGNITUDE_PU = 0.2

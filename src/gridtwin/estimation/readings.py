@@ -4,8 +4,13 @@ import math
 
 import numpy as np
 
-from gridtwin.arrays import FloatArray, RecordArray
-from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_inline
+from gridtwin.arrays import RecordArray
+from gridtwin.estimation.compilation import (
+    compile_allocating,
+    compile_entry,
+    compile_inline,
+    widen_integer,
+)
 from gridtwin.estimation.layout import (
     ACCEPTED,
     CLOSED,
@@ -37,10 +42,10 @@ DRIFT_SIGMAS_PER_S = 4.0
 MAX_DRIFT_AGE_S = 1.5
 ANGLE_DRIFT_RATE = 10.0
 """The variance that an angle reading gains per second, in its sensor's variance: every load change moves all angles."""
-STEP_MEMORY_US = 1_000_000
 SIGNIFICANT_SIGMAS = 6.0
 MIN_CURRENT_SIGMAS = 4.0
 """A smaller current magnitude is not a differentiable function of the flow within its noise."""
+LINEAR_CURRENT_SIGMAS = 12.0
 DEAD_VOLTAGE_PU = 0.1
 MIN_VOLTAGE_PU = 0.3
 MAX_READING_PU = 1e7
@@ -122,21 +127,17 @@ def load_quantities(
     quantities: RecordArray,
     gateway_age_us: RecordArray,
     times_us: tuple[int, int, int],
-    steps: FloatArray,
 ) -> bool:
     """Load the readings and carry verdicts over. Return whether any reading is surprising.
 
     Args:
         times_us: The as-of time, the age of the latest nearby switching event, and the age of the previous estimate
             (negative without one).
-        steps: Shape (2, 2), updated here: the age in microseconds and the size of the latest step in P and in Q.
     """
     rows, history, estimates, ends = tables.rows, tables.history, tables.estimates, tables.ends
     as_of_us, switching_age_us, estimate_age_us = times_us
     is_surprising = has_lost_reading = False
     age_sum_s = reading_count = 0.0
-    for part in range(2):
-        steps[part, 0] += max(estimate_age_us, 0)
     for index in range(len(quantity_map)):
         quantity, target = quantities[index], quantity_map[index]
         row, past, element, part = rows[target.row], history[target.row], target.row >> 1, target.row & 1
@@ -148,15 +149,12 @@ def load_quantities(
             has_lost_reading |= row.reading_weight > 0
             row.reading_weight, row.verdict = 0.0, ACCEPTED
             continue
-        age_us, oldest_age_us = np.int64(quantity.newest_age_us), np.int64(quantity.oldest_age_us)
+        age_us, oldest_age_us = widen_integer(quantity.newest_age_us), widen_integer(quantity.oldest_age_us)
         age_s = 0.5e-6 * (age_us + oldest_age_us)
         age_sum_s, reading_count = age_sum_s + age_s, reading_count + 1
-        # Quantities are sorted by kind, so all of this frame's steps are known before the first flow.
         if is_angle and estimate_age_us >= 0:
             variance += ANGLE_DRIFT_RATE * age_s * past.sensor_sigma**2
-        elif element >= tables.flow_start and oldest_age_us > steps[part, 0] and 4 * past.sensor_sigma > steps[part, 1]:
-            stale_share = min((oldest_age_us - steps[part, 0]) / (oldest_age_us - age_us + 1), 1.0)
-            variance += (stale_share * steps[part, 1]) ** 2
+        past.variance, past.oldest_age_us = variance, oldest_age_us
         past.tolerance = past.sensor_sigma * (
             MIN_ERROR_SIGMAS + DRIFT_SIGMAS_PER_S * min(1e-6 * oldest_age_us, MAX_DRIFT_AGE_S)
         )
@@ -176,9 +174,9 @@ def load_quantities(
         limit = INNOVATION_SIGMAS**2 * max(past.sensor_sigma**2, quantity.variance * target.scale**2)
         if innovation**2 > limit and row.verdict == ACCEPTED and not is_angle and element < tables.current_start:
             is_surprising = True
-            if is_injection and was_present and age_us <= estimate_age_us:
-                size = min(abs(innovation), steps[part, 1] if steps[part, 0] < STEP_MEMORY_US else math.inf)
-                steps[part, 0], steps[part, 1] = min(oldest_age_us, estimate_age_us), size
+            if is_injection and part == 0 and was_present and age_us <= estimate_age_us:
+                bus = tables.buses[element - tables.injection_start]
+                bus.step_size, bus.step_age_us = abs(innovation), min(oldest_age_us, estimate_age_us)
 
     for index in range(len(ends)):
         end, branch, first_row = ends[index], tables.branches[index // 2], 2 * (tables.flow_start + index)
@@ -193,7 +191,7 @@ def load_quantities(
             history[2 * end.current_element].is_corroborated = False
         change_age_us = min(end.change_age_us, ends[index ^ 1].change_age_us)
         if change_age_us < NO_AGE_US:
-            for row_index in (first_row, first_row + 1, 2 * np.int64(end.current_element)):
+            for row_index in (first_row, first_row + 1, 2 * widen_integer(end.current_element)):
                 if row_index >= 0 and is_usable(rows[row_index]) and rows[row_index].age_us > change_age_us:
                     rows[row_index].verdict, history[row_index].gross_error = DISCOUNTED, 0.0
     tables.reading_age_s[0] = min(age_sum_s / max(reading_count, 1.0), MAX_DRIFT_AGE_S)
@@ -246,7 +244,7 @@ def is_current_large(tables: Tables, end: RecordArray) -> bool:
 
 
 @compile_entry
-def set_weights(tables: Tables, structure: Structure, is_isolated: bool) -> None:
+def set_weights(tables: Tables, structure: Structure, is_isolated: bool, is_exact: bool) -> None:
     """Set every row's weight. An isolated solve uses neither angles nor currents.
 
     A current magnitude has two solutions, so it only refines a flow that other readings determine.
@@ -281,7 +279,10 @@ def set_weights(tables: Tables, structure: Structure, is_isolated: bool) -> None
             far_row = 2 * (tables.flow_start + (index ^ 1))
             is_paired |= end.mode != MODE_FREE and is_usable(rows[far_row]) and is_usable(rows[far_row + 1])
             flow = point[len(buses) + index]
-            is_differentiable = (flow[0] ** 2 + flow[1] ** 2) * row.reading_weight > 1
+            # A live estimate has no time for the extra iterations that a current close to zero causes.
+            spread = 1 / row.reading_weight + rows[first_row].variance + rows[first_row + 1].variance
+            smallest = min(flow[0] ** 2 + flow[1] ** 2, row.measured**2)
+            is_differentiable = smallest > (1e-12 if is_exact else LINEAR_CURRENT_SIGMAS**2 * spread)
             if is_differentiable and (is_paired or tables.history[2 * end.current_element].is_corroborated):
                 row.weight = row.reading_weight
     for element in range(tables.link_start, structure.element_count):

@@ -7,7 +7,7 @@ import numpy as np
 
 from gridtwin.arrays import IndexArray, RecordArray
 from gridtwin.estimation.bad_data import READMISSION_SIGMAS
-from gridtwin.estimation.compilation import compile_allocating, compile_helper
+from gridtwin.estimation.compilation import compile_allocating, compile_helper, widen_integer
 from gridtwin.estimation.layout import DEAD, DISPUTED, REJECTED, Tables
 from gridtwin.estimation.physics import wrap_angle
 from gridtwin.estimation.readings import is_determined
@@ -75,7 +75,7 @@ def list_rejections(
             continue
         if row_index < 2 * tables.own_count and tables.buses[row_index // 2].energization in (DEAD, DISPUTED):
             continue
-        reason = _classify_reading(tables, np.int64(row_index), row.measured) if is_determined(row) else _RESIDUAL
+        reason = _classify_reading(tables, widen_integer(row_index), row.measured) if is_determined(row) else _RESIDUAL
         for position in range(index.quantity_start[quantity], index.quantity_start[quantity + 1]):
             reasons[index.quantity_sensors[position]] = reason or _RESIDUAL
     for item in excluded:
@@ -89,7 +89,7 @@ def list_rejections(
             row = tables.rows[target.row]
             is_checked = is_determined(row) and row.variance < 9 * tables.history[target.row].sensor_sigma ** 2
             if is_checked:
-                reason = _classify_reading(tables, np.int64(target.row), item.value * target.scale)
+                reason = _classify_reading(tables, widen_integer(target.row), item.value * target.scale)
                 is_specific = item.reason == _DISPUTED or reason != _RESIDUAL
                 reasons[sensor] = reason if is_specific else _OUTVOTED
     for breaker in range(len(breakers)):

@@ -32,7 +32,7 @@ class Screening:
         self._is_suspicious = np.zeros(len(tables.rows), np.bool_)
         self._structure: Structure
 
-    def run(self, is_flat: bool) -> bool:
+    def run(self, is_flat: bool, rejects_bad_data: bool) -> bool:
         """Settle the area's breakers and readings. Return whether its rows then hold variances."""
         tables = self._tables
         breakers.start_tests(tables, True)
@@ -41,7 +41,7 @@ class Screening:
             return False
         has_searched = False
         for _ in range(MAX_LEVEL_COUNT):
-            if self._analyze() > 0:
+            if self._analyze() > 0 and rejects_bad_data:
                 if not has_searched and breakers.find_suspects(tables, self._is_suspicious, True):
                     has_searched = True
                     self._apply_topology(False)
@@ -58,7 +58,7 @@ class Screening:
         breakers.assign_modes(tables, True)
         if self._get_structure() is not self._structure:
             self._apply_topology(False)
-            if self._analyze() > 0:
+            if self._analyze() > 0 and rejects_bad_data:
                 self._remove_bad_data()
         return True
 
@@ -81,7 +81,7 @@ class Screening:
     def _fit(self) -> float:
         """Iterate to the area's own optimum, and return the largest residual in sigmas."""
         tables, structure = self._tables, self._structure
-        readings.set_weights(tables, structure, True)
+        readings.set_weights(tables, structure, True, False)
         residual = np.inf
         for _ in range(MAX_ITERATION_COUNT):
             self._solve(DAMPING)

@@ -10,7 +10,12 @@ import math
 import numpy as np
 
 from gridtwin.arrays import FloatArray
-from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper
+from gridtwin.estimation.compilation import (
+    compile_allocating,
+    compile_entry,
+    compile_helper,
+    make_unsigned,
+)
 from gridtwin.estimation.layout import SIDE_COUNT, Structure, Tables
 
 ROUNDING_RATIO = 1e-13
@@ -48,12 +53,16 @@ def assemble_gain(tables: Tables, structure: Structure) -> None:
             continue
         r0 = w0 * (rows[2 * element].measured - values[2 * element])
         r1 = w1 * (rows[2 * element + 1].measured - values[2 * element + 1])
-        for entry in range(np.uint32(entry_start[element]), np.uint32(entry_start[element + 1])):
-            variable = np.uint32(entry_variable[entry])
+        for entry in range(make_unsigned(entry_start[element]), make_unsigned(entry_start[element + 1])):
+            variable = make_unsigned(entry_variable[entry])
             forward[variable, 0, 0] += jacobian[entry, 0] * r0 + jacobian[entry, 2] * r1
             forward[variable, 1, 0] += jacobian[entry, 1] * r0 + jacobian[entry, 3] * r1
-        for pair in range(np.uint32(pair_start[element]), np.uint32(pair_start[element + 1])):
-            left, right, block = np.uint32(pairs[pair, 0]), np.uint32(pairs[pair, 1]), np.uint32(pairs[pair, 2])
+        for pair in range(make_unsigned(pair_start[element]), make_unsigned(pair_start[element + 1])):
+            left, right, block = (
+                make_unsigned(pairs[pair, 0]),
+                make_unsigned(pairs[pair, 1]),
+                make_unsigned(pairs[pair, 2]),
+            )
             a0, a1, a2, a3 = (
                 w0 * jacobian[left, 0],
                 w0 * jacobian[left, 1],
@@ -85,20 +94,20 @@ def factorize_gain(tables: Tables, structure: Structure, damping: float) -> floa
     boundary_scale = 0.0
     prescribed.fill(0.0)
     for column in range(variable_count):
-        diagonal, stop = np.uint32(column_start[column]), np.uint32(column_start[column + 1])
+        diagonal, stop = make_unsigned(column_start[column]), make_unsigned(column_start[column + 1])
         for block in range(diagonal, stop):
-            position[np.uint32(block_row[block])] = block
+            position[make_unsigned(block_row[block])] = block
         scale = max(factor[diagonal, 0], factor[diagonal, 3])
-        for update in range(np.uint32(update_start[column]), np.uint32(update_start[column + 1])):
-            first, source = np.uint32(updates[update, 0]), np.uint32(updates[update, 1])
+        for update in range(make_unsigned(update_start[column]), make_unsigned(update_start[column + 1])):
+            first, source = make_unsigned(updates[update, 0]), make_unsigned(updates[update, 1])
             b0, b1, b2, b3 = factor[first, 0], factor[first, 1], factor[first, 2], factor[first, 3]
             scale = max(scale, scales[source, 0] * min(scales[source, 1] * max(b0 * b0, b2 * b2), 1.0))
             for side in range(SIDE_COUNT):
                 y0, y1 = forward[source, 0, side], forward[source, 1, side]
                 forward[column, 0, side] -= b0 * y0 + b1 * y1
                 forward[column, 1, side] -= b2 * y0 + b3 * y1
-            for block in range(first, np.uint32(column_start[source + np.uint32(1)])):
-                target = position[np.uint32(block_row[block])]
+            for block in range(first, make_unsigned(column_start[source + make_unsigned(1)])):
+                target = position[make_unsigned(block_row[block])]
                 a0, a1, a2, a3 = factor[block, 0], factor[block, 1], factor[block, 2], factor[block, 3]
                 factor[target, 0] -= a0 * b0 + a1 * b1
                 factor[target, 1] -= a0 * b2 + a1 * b3
@@ -139,7 +148,7 @@ def factorize_gain(tables: Tables, structure: Structure, damping: float) -> floa
         for side in range(SIDE_COUNT):
             y0, y1 = forward[column, 0, side], forward[column, 1, side]
             forward[column, 0, side], forward[column, 1, side] = t0 * y0 + t1 * y1, t2 * y0 + t3 * y1
-        for block in range(diagonal + np.uint32(1), stop):
+        for block in range(diagonal + make_unsigned(1), stop):
             a0, a1, a2, a3 = factor[block, 0], factor[block, 1], factor[block, 2], factor[block, 3]
             factor[block, 0], factor[block, 1] = a0 * t0 + a1 * t1, a0 * t2 + a1 * t3
             factor[block, 2], factor[block, 3] = a2 * t0 + a3 * t1, a2 * t2 + a3 * t3
@@ -152,11 +161,11 @@ def substitute_backward(structure: Structure) -> None:
     factor, forward, solution = structure.factor, structure.forward, structure.solution
     column_start, block_row, prescribed = structure.column_start, structure.block_row, structure.prescribed
     for column in range(structure.interior_count - 1, -1, -1):
-        diagonal = np.uint32(column_start[column])
+        diagonal = make_unsigned(column_start[column])
         for side in range(SIDE_COUNT):
             y0, y1 = forward[column, 0, side], forward[column, 1, side]
-            for block in range(diagonal + np.uint32(1), np.uint32(column_start[column + 1])):
-                row = np.uint32(block_row[block])
+            for block in range(diagonal + make_unsigned(1), make_unsigned(column_start[column + 1])):
+                row = make_unsigned(block_row[block])
                 x0, x1 = solution[row, 0, side], solution[row, 1, side]
                 y0 -= factor[block, 0] * x0 + factor[block, 2] * x1
                 y1 -= factor[block, 1] * x0 + factor[block, 3] * x1
@@ -174,9 +183,9 @@ def compute_variances(tables: Tables, structure: Structure) -> None:
     factor, covariance = structure.factor, structure.covariance
     column_start, block_row = structure.column_start, structure.block_row
     unit = np.empty((len(column_start), 4))
-    one = np.uint32(1)
+    one = make_unsigned(1)
     for column in range(structure.interior_count - 1, -1, -1):
-        diagonal, stop = np.uint32(column_start[column]), np.uint32(column_start[column + 1])
+        diagonal, stop = make_unsigned(column_start[column]), make_unsigned(column_start[column + 1])
         t0, t1, t2, t3 = factor[diagonal, 0], factor[diagonal, 1], factor[diagonal, 2], factor[diagonal, 3]
         for block in range(diagonal + one, stop):
             a0, a1, a2, a3 = factor[block, 0], factor[block, 1], factor[block, 2], factor[block, 3]
@@ -186,20 +195,20 @@ def compute_variances(tables: Tables, structure: Structure) -> None:
             covariance[block, 0] = covariance[block, 1] = covariance[block, 2] = covariance[block, 3] = 0.0
         d0, d1, d3 = t0 * t0 + t2 * t2, t0 * t1 + t2 * t3, t1 * t1 + t3 * t3
         for block in range(diagonal + one, stop):
-            row, offset = np.uint32(block_row[block]), block - diagonal
+            row, offset = make_unsigned(block_row[block]), block - diagonal
             u0, u1, u2, u3 = unit[offset, 0], unit[offset, 1], unit[offset, 2], unit[offset, 3]
-            source = row_diagonal = np.uint32(column_start[row])
+            source = row_diagonal = make_unsigned(column_start[row])
             z0, z1, z3 = covariance[source, 0], covariance[source, 1], covariance[source, 3]
             s0, s1 = covariance[block, 0] - z0 * u0 - z1 * u2, covariance[block, 1] - z0 * u1 - z1 * u3
             s2, s3 = covariance[block, 2] - z1 * u0 - z3 * u2, covariance[block, 3] - z1 * u1 - z3 * u3
             is_dense = row >= structure.interior_count
             for other in range(block + one, stop):
                 if is_dense:
-                    source = np.uint32(row_diagonal + np.uint32(block_row[other]) - row)
+                    source = make_unsigned(row_diagonal + make_unsigned(block_row[other]) - row)
                 else:
-                    source = np.uint32(source + one)
+                    source = make_unsigned(source + one)
                     while block_row[source] != block_row[other]:
-                        source = np.uint32(source + one)
+                        source = make_unsigned(source + one)
                 z0, z1, z2, z3 = (
                     covariance[source, 0],
                     covariance[source, 1],
@@ -227,8 +236,12 @@ def compute_variances(tables: Tables, structure: Structure) -> None:
     entry_variable = structure.entry_variable
     for element in range(structure.element_count):
         first = second = 0.0
-        for pair in range(np.uint32(pair_start[element]), np.uint32(pair_start[element + 1])):
-            left, right, block = np.uint32(pairs[pair, 0]), np.uint32(pairs[pair, 1]), np.uint32(pairs[pair, 2])
+        for pair in range(make_unsigned(pair_start[element]), make_unsigned(pair_start[element + 1])):
+            left, right, block = (
+                make_unsigned(pairs[pair, 0]),
+                make_unsigned(pairs[pair, 1]),
+                make_unsigned(pairs[pair, 2]),
+            )
             count = 1.0 if entry_variable[left] == entry_variable[right] else 2.0
             z0, z1, z2, z3 = covariance[block, 0], covariance[block, 1], covariance[block, 2], covariance[block, 3]
             b0, b1, b2, b3 = jacobian[right, 0], jacobian[right, 1], jacobian[right, 2], jacobian[right, 3]
@@ -244,8 +257,8 @@ def project_solution(tables: Tables, structure: Structure) -> None:
     entry_start, entry_variable = structure.entry_start, structure.entry_variable
     for element in range(structure.element_count):
         step0 = step1 = first0 = first1 = second0 = second1 = 0.0
-        for entry in range(np.uint32(entry_start[element]), np.uint32(entry_start[element + 1])):
-            variable = np.uint32(entry_variable[entry])
+        for entry in range(make_unsigned(entry_start[element]), make_unsigned(entry_start[element + 1])):
+            variable = make_unsigned(entry_variable[entry])
             j0, j1, j2, j3 = jacobian[entry, 0], jacobian[entry, 1], jacobian[entry, 2], jacobian[entry, 3]
             step0 += j0 * solution[variable, 0, 0] + j1 * solution[variable, 1, 0]
             step1 += j2 * solution[variable, 0, 0] + j3 * solution[variable, 1, 0]
@@ -292,16 +305,16 @@ def multiply_covariance(structure: Structure, row_factors: FloatArray, product: 
                 vector[block_row[block], 1] -= factor[block, 2] * y0 + factor[block, 3] * y1
     for column in range(interior_count - 1, -1, -1):
         diagonal, y0, y1 = column_start[column], vector[column, 0], vector[column, 1]
-        for block in range(np.uint32(diagonal + 1), np.uint32(column_start[column + 1])):
-            x0, x1 = result[np.uint32(block_row[block]), 0], result[np.uint32(block_row[block]), 1]
+        for block in range(make_unsigned(diagonal + 1), make_unsigned(column_start[column + 1])):
+            x0, x1 = result[make_unsigned(block_row[block]), 0], result[make_unsigned(block_row[block]), 1]
             y0 -= factor[block, 0] * x0 + factor[block, 2] * x1
             y1 -= factor[block, 1] * x0 + factor[block, 3] * x1
         result[column, 0] = factor[diagonal, 0] * y0 + factor[diagonal, 2] * y1
         result[column, 1] = factor[diagonal, 1] * y0 + factor[diagonal, 3] * y1
     for element in range(structure.element_count):
         f0 = f1 = 0.0
-        for entry in range(np.uint32(entry_start[element]), np.uint32(entry_start[element + 1])):
-            x0, x1 = result[np.uint32(entry_variable[entry]), 0], result[np.uint32(entry_variable[entry]), 1]
+        for entry in range(make_unsigned(entry_start[element]), make_unsigned(entry_start[element + 1])):
+            x0, x1 = result[make_unsigned(entry_variable[entry]), 0], result[make_unsigned(entry_variable[entry]), 1]
             f0 += jacobian[entry, 0] * x0 + jacobian[entry, 1] * x1
             f1 += jacobian[entry, 2] * x0 + jacobian[entry, 3] * x1
         product[2 * element], product[2 * element + 1] = f0, f1

@@ -5,7 +5,7 @@ import heapq
 import numpy as np
 
 from gridtwin.arrays import IndexArray
-from gridtwin.estimation.compilation import compile_allocating, compile_helper
+from gridtwin.estimation.compilation import compile_allocating, compile_helper, widen_integer
 from gridtwin.estimation.layout import FLOW_NONE, FLOW_OWN, SIDE_COUNT, Structure, Tables
 
 
@@ -109,7 +109,7 @@ def _list_entries(tables: Tables, bus_order: IndexArray) -> tuple[IndexArray, In
             entry += 1
             variables[entry] = second[tables.incident_ends[position]]
     for end in range(end_count):
-        for element in (np.int32(tables.flow_start + end), ends[end].current_element):
+        for element in (tables.flow_start + end, widen_integer(ends[end].current_element)):
             if element >= 0:
                 variables[start[element]] = slot_variable[ends[end].bus]
                 variables[start[element] + 1] = second[end]

@@ -13,8 +13,8 @@ from gridtwin.model.system import System
 SHORT_IMPEDANCE_PU = 2e-4
 MIN_IMPEDANCE_PU = 1e-6
 """A tie is always in admittance form, with at least this impedance."""
-MIN_VOLTAGE_SIGMA = 1e-7
-"""No constraint is tighter than this in terms of voltage: gain entries stay below 1e14 and rounding errors below 1."""
+MIN_VOLTAGE_SIGMA = 3e-8
+"""No constraint is tighter than this in terms of voltage: gain entries stay near 1e15 and rounding errors below 1."""
 MAX_CONSTRAINT_SIGMA_PU = 1e-4
 CONSTRAINT_SIGMA_RATIO = 0.02
 """The sigma of a zero injection, relative to that of the most accurate power sensor nearby."""
@@ -106,7 +106,7 @@ class TableBuilder:
         def find_ends(index: RecordArray, side: RecordArray) -> RecordArray:
             return np.asarray(2 * branch_order[np.searchsorted(branch_index[branch_order], index)] + side)
 
-        ends, branches = self._create_branches(branch_index, ~is_own.all(axis=1))
+        ends, branches = self._create_branches(branch_index, ~(is_own[:, 0] & is_own[:, 1]))
         ends["bus"] = find_buses(end_bus)
         ends["far_bus"] = ends["bus"][:, ::-1]
         ends["is_own"] = is_own
@@ -173,18 +173,26 @@ class TableBuilder:
         point[: len(buses), 1] = 1.0
         flow_sigma = max(1000 * typical_sigma, 3 * sigma[is_power].max(initial=0.0))
         tables = Tables(
-            *(own_count, injection_start, flow_start, current_start, link_start),
-            *(boundary.voltage_pivot, float(flow_sigma**-2)),
-            *(buses, ends, branches, incident_ends, np.zeros(len(ends), np.uint8)),
-            *(
-                np.zeros(row_count, layout.ROW_DTYPE),
-                history,
-                np.zeros(row_count, layout.TREND_DTYPE),
-                np.zeros(1),
-                point,
-                point.copy(),
-            ),
-            *(np.zeros(row_count), np.zeros(row_count)),
+            own_count=own_count,
+            injection_start=injection_start,
+            flow_start=flow_start,
+            current_start=current_start,
+            link_start=link_start,
+            voltage_pivot=boundary.voltage_pivot,
+            flow_pivot=float(flow_sigma**-2),
+            buses=buses,
+            ends=ends,
+            branches=branches,
+            incident_ends=incident_ends,
+            flow_source=np.zeros(len(ends), np.uint8),
+            rows=np.zeros(row_count, layout.ROW_DTYPE),
+            history=history,
+            trends=np.zeros(row_count, layout.TREND_DTYPE),
+            reading_age_s=np.zeros(1),
+            point=point,
+            estimate_point=point.copy(),
+            values=np.zeros(row_count),
+            estimates=np.zeros(row_count),
         )
         boundary_buses = find_buses(boundary.bus_index[boundary.get_variables(area)]).astype(np.int32)
         return tables, quantity_map, boundary_buses

@@ -15,7 +15,12 @@ from gridtwin.estimation.breakers import (
     is_unreported,
     select_hypotheses,
 )
-from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper
+from gridtwin.estimation.compilation import (
+    compile_allocating,
+    compile_entry,
+    compile_helper,
+    widen_integer,
+)
 from gridtwin.estimation.layout import (
     ALL_HYPOTHESES,
     BOTH_CLOSED,
@@ -69,6 +74,7 @@ def describe_tie_ends(tables: Tables, is_estimated: bool, is_global: bool, tie_t
         record.far_angle = point[end.bus, 0] + cmath.phase(ratio)
         record.age_us, record.change_age_us = get_evidence_age(tables, index), end.change_age_us
         record.component, record.report = tables.buses[end.bus].component, end.report
+        record.step_size, record.step_age_us = end.step_size if end.is_step_new else 0.0, end.step_age_us
         record.accepted = branch.retained if is_global else ALL_HYPOTHESES
         record.flags = TIE_CONTRADICTED if branch.is_contradicted else 0
         for part in range(2):
@@ -82,7 +88,7 @@ def get_recorded_flow(record: RecordArray, change_age_us: int) -> Flow:
     """Return a tie end's flow, which is undetermined if it rests on readings from before a breaker operated."""
     penalty = math.inf if record["age_us"] > change_age_us else 0.0
     p_variance, q_variance = record["p_variance"] + penalty, record["q_variance"] + penalty
-    return np.float64(record["p"]), np.float64(record["q"]), p_variance, q_variance, np.int64(record["reading"])
+    return np.float64(record["p"]), np.float64(record["q"]), p_variance, q_variance, widen_integer(record["reading"])
 
 
 @compile_allocating
