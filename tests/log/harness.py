@@ -98,9 +98,8 @@ class LogCluster:
             service.limits = dataclasses.replace(service.limits, **self._limits)
             self.services[name] = service
             self._tasks[name] = asyncio.create_task(service.run())
-        await wait_until(
-            lambda: all(self[name] or self._shards[name] is None or self._tasks[name].done() for name in names)
-        )
+        await asyncio.sleep(0)
+        await wait_until(lambda: all(self.services[name].get_status().state != "starting" for name in names))
 
     async def stop(self, *names):
         """Stop nodes abruptly: queued writes are dropped and open segments stay unsealed."""
