@@ -1,0 +1,65 @@
+# Compaction that can be inverted
+
+## Problem
+
+A raw reading takes 10 to 12 bytes, and the target is 6, in a format that other tools can open. No answer may change for
+any cut, and a cut can end in the middle of a segment.
+
+## What to keep
+
+| Option | Verdict |
+|---|---|
+| One copy of each reading, with its stream offset | Refuted: copies lie at A:100 and B:50, and a version's cut includes only the discarded one |
+| One copy, with the first version that contained any | Correct, but compaction then needs every manifest and all streams of a time range, and history needs a second reader |
+| Every copy, with its batch; rebuild the entries on reading | Chosen. Duplicates cost their full size, about 7% in the storm scenario. |
+
+Because entries are rebuilt, frames, raw reads, catch-up and repair have one code path, a segment is compacted on its own,
+and the result is verified against the original before the raw file is deleted.
+
+A reading's batch is stored as the distance from the gateway's first batch that is not older than it. That costs 0.06 bytes
+in the storm and nothing on a normal day. Batch headers go in a compressed block between the last row group and the footer,
+which Parquet readers skip.
+
+## Encodings
+
+Bytes per reading for one 64 MiB segment of simulated traffic, sorted by sensor and time, from
+`experiments/measure_compaction.py`:
+
+| | Storm | Normal day | Backlog |
+|---|---|---|---|
+| Raw, without padding | 10.21 | 11.81 | 10.03 |
+| **Delta times, byte-plane values, zstd 3** | **4.22** | **4.87** | **3.36** |
+| with zstd 1 | 4.28 | 4.95 | 3.39 |
+| with zstd 9 (10 to 40% more CPU) | 4.13 | 4.60 | 3.22 |
+| with byte-plane times | 4.75 | 5.50 | 4.09 |
+| with plain values | 4.80 | 5.55 | 4.03 |
+
+Values take 2.8 to 2.9 bytes, which is their noise. The `sensor_id` column is only for outside readers and costs 0.11.
+
+The simulator's timestamps are regular, and that flatters these figures. With 0.4 ms of random jitter the normal day takes
+**6.10** bytes, and 6.44 with times that are random within a flush. Each block of deltas contains a jump back to the next
+sensor's first reading, which widens all its values to about 25 bits; byte planes do no better (6.12 and 6.42). A column of
+per-sensor differences might, but outside readers would then have no timestamps. Small segments of a small grid also
+exceed 6 bytes, since footers and batch headers dominate.
+
+The prototype measured 4.0 and 5.4 bytes for the same encoding, 6.7 and 8.5 for Parquet's default dictionaries, and 3.4 and
+3.7 for blosc2, which pandas and DuckDB cannot open.
+
+## Speed
+
+On a busy shared machine, a storm segment of 6.6M readings takes 2.1 s of CPU to compact and verify, so keeping up with the
+storm needs about 6 cores. It takes 0.36 s to expand in full, and 14 ms for three areas. Expansion first took 0.63 s; it
+created a Numba view for each reading, and called `searchsorted`. Both were replaced together.
+
+That is still much slower than reading a raw segment, so compaction waits 5 minutes by default, which keeps the most
+queried history raw. On a disk that is half full it waits 10 s.
+
+Parquet's page checksums cover neither page headers nor the footer, and the rebuilding kernel does not check indexes.
+So each row group has a checksum of its decoded columns instead; the tests flip bits throughout a file.
+
+## Index
+
+Segments are indexed in SQLite by the bit length of their time span and their start, so an overlap query is one range
+scan for each length, and one week-long entry does not slow the others. With 100, 10,000 and 100,000 segments, opening the
+store took 2 to 3 ms and a lookup 0.5 to 0.7 ms. A restart also reads the unsealed files: 1.8 s for the worst case of nine
+full ones. Segments are limited in bytes, not only in time: a 60 s block of the storm would hold 1.2 billion readings.
