@@ -46,6 +46,6 @@ and last report of each position. Minima and maxima commute.
 
 I guessed that reference counting and then branch mispredictions dominated, and both guesses were wrong: applying
 readings did not get measurably faster. With warm caches the selection takes 2.6 ns per scan and the update 9 ns per
-reading, but in the real access pattern the total is about 28 ns. The rest is cache misses, since a quiet gateway
-touches one slot per cache line every 100 ms. One-pass fusion did gain (0.10 to 0.065 cores), which paid for the noise
+reading, but in the real access pattern the total is about 28 ns. The rest is probably cache misses: a quiet
+gateway's batch has a dozen readings, and a chain of five dependent loads. One-pass fusion did gain (0.10 to 0.065 cores), which paid for the noise
 estimation.

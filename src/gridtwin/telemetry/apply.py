@@ -95,15 +95,19 @@ def _apply_batch(table: TableArrays, payload: ByteArray, offset: int, after_us: 
     base_us = header["base_time_us"]
     # The as-of time never decreases, so an analog reading that has expired can never be used.
     is_recent = base_us + header["newest_offset_us"] >= until_us - MAX_READING_AGE_US
-    low_us, high_us = after_us - base_us, until_us - base_us
+    if until_us < base_us:
+        return
+    low_us, width_us = after_us + 1 - base_us, np.uint64(until_us - after_us - 1)
 
     # Each loop selects rows for the next without a branch, because none of the conditions is predictable.
     count = _ZERO
     for index in range(np.uint64(len(readings))):
         stamp = readings[index]["stamp"]
         rows[count] = index
-        is_due = (stamp >> 8 > low_us) & (stamp >> 8 <= high_us) & (stamp & _FUTURE == 0)
-        count += np.uint64(is_due & (is_recent | is_breaker[readings[index]["wire_index"]]))
+        is_due = (np.uint64((stamp >> 8) - low_us) <= width_us) & (stamp & _FUTURE == 0)
+        if not is_recent:
+            is_due &= is_breaker[readings[index]["wire_index"]]
+        count += np.uint64(is_due)
     status_count = _ZERO
     for index in range(count):
         reading = readings[rows[index]]
