@@ -1,18 +1,31 @@
 """One area's part of an attempt, from its frame to its labelled state."""
 
 from collections import OrderedDict
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from enum import IntEnum
 
 import numpy as np
 
 from gridtwin.arrays import FloatArray, RecordArray
 from gridtwin.errors import InvalidInputError
-from gridtwin.estimation import bad_data, breakers, islands, labels, lag, layout, physics, readings, sparse, steps, ties
+from gridtwin.estimation import (
+    bad_data,
+    breakers,
+    convergence,
+    islands,
+    labels,
+    lag,
+    layout,
+    physics,
+    readings,
+    sparse,
+    steps,
+    ties,
+)
 from gridtwin.estimation.boundary import Boundary, BoundaryBlock
 from gridtwin.estimation.layout import Structure
 from gridtwin.estimation.rejections import SensorIndex, list_rejections
-from gridtwin.estimation.screening import MIN_SCORE_RATIO, Screening
+from gridtwin.estimation.screening import MIN_SCORE_RATIO, Budget, Screening
 from gridtwin.estimation.structure import create_structure, order_buses
 from gridtwin.estimation.tables import TableBuilder
 from gridtwin.model.frame import (
@@ -42,6 +55,8 @@ LIVE_TOLERANCE_SIGMAS = 0.2
 """The largest linearization error of a converged warm step."""
 URGENT_SIGMAS = 12.0
 """A smaller normalized residual does not delay a live version: its reading is rejected from the next one on."""
+UNSETTLED_ROUND_COUNT = 4
+"""In this many last rounds, an area no longer waits for the others to converge."""
 DISTORTION_SIGMAS = 20.0
 EXACT_TOLERANCE_SIGMAS = 0.03
 """The largest converged step after a flat start."""
@@ -55,6 +70,18 @@ class Change(IntEnum):
     TOPOLOGY = 2
     LINEARIZATION = 3
     """Like MODEL, after a step so inexact that it may have distorted other areas' residuals."""
+
+
+@dataclass(frozen=True)
+class Round:
+    index: int
+    remaining_count: int
+    is_live: bool
+    """The attempt has few rounds, and leaves to the next attempt what can wait."""
+    is_exact: bool
+    """The attempt iterates from a flat start until the step is negligible."""
+    is_settled: bool
+    """No area's previous step was inexact enough to distort residuals elsewhere."""
 
 
 def _get_read_only(array: RecordArray) -> RecordArray:
@@ -87,6 +114,7 @@ class Area:
         self._rejections = np.zeros(0, REJECTION_DTYPE)
         self._is_cold = self._needs_screening = True
         self._has_frame = self._has_failed = self._has_contradicted = False
+        self._is_unsettled = self._has_suspicious_rows = self._needs_retest = False
         self._loaded_at_us = self._published_at_us = 0
         self._history_s = 0.0
         self._frame: Frame
@@ -154,7 +182,12 @@ class Area:
         return Frame(*map(_get_read_only, (frame.quantities, frame.breakers, frame.excluded, frame.gateway_age_us)))
 
     def load_frame(
-        self, frame: Frame | None, as_of_us: int, neighbour_switching_age_us: int, tie_table: RecordArray
+        self,
+        frame: Frame | None,
+        as_of_us: int,
+        neighbour_switching_age_us: int,
+        tie_table: RecordArray,
+        budget: Budget,
     ) -> None:
         """Start an attempt: screen the readings if anything changed, and describe the area to its neighbours."""
         tables = self.tables
@@ -173,7 +206,7 @@ class Area:
         is_needed |= breakers.start_tests(tables, False)
         is_estimated = False
         if is_needed or self._needs_screening:
-            is_estimated = self._screening.run(self._is_cold, self._rejects_bad_data)
+            is_estimated = self._screening.run(self._is_cold, self._rejects_bad_data, budget)
         # Screening is repeated unless the attempt completes.
         self._needs_screening = True
         self._describe_components(True)
@@ -216,12 +249,8 @@ class Area:
             self.block.information[:] = 0.0
             self._has_failed = True
 
-    def review_solution(self, remaining_round_count: int, is_exact: bool, is_settled: bool) -> Change:
-        """Complete the solve from the block's result, test it, and return what the next round must redo.
-
-        In the last rounds the area gives up step by step: first optional refinements, then the readings that do not
-        converge, then all of its values. Until the whole grid `is_settled`, it rejects nothing before that.
-        """
+    def review_solution(self, current: Round) -> Change:
+        """Complete the solve from the block's result, test it, and return what the next round must redo."""
         tables, structure = self.tables, self._structure
         if self._has_failed:
             return Change.NONE
@@ -230,42 +259,56 @@ class Area:
         if self.block.has_new_covariance:
             sparse.compute_variances(tables, structure)
         sparse.project_solution(tables, structure)
-        fraction = physics.take_step(tables, structure)
+        # The last step is never shortened: all areas must publish the same boundary voltages.
+        fraction = physics.take_step(tables, structure, current.remaining_count > 0)
         physics.evaluate_rows(tables, structure, False)
-        error, step, _ = bad_data.measure_step(tables)
-        breakers.retest_free_branches(tables, structure)
-        is_refining = remaining_round_count > 6
-        is_converged = fraction == 1 and error < (LIVE_TOLERANCE_SIGMAS if is_refining else 2 * LIVE_TOLERANCE_SIGMAS)
-        score = bad_data.find_suspicious_rows(tables, self._row_marks) if self._rejects_bad_data else 0.0
-        if error == np.inf or (remaining_round_count <= 1 and not is_converged):
+        error, step, _ = convergence.measure_step(tables)
+        if error == np.inf:
             self._has_failed = True
             return Change.MODEL
-        change = Change.NONE if is_converged else Change.MODEL
-        if fraction < 1 or error > DISTORTION_SIGMAS:
-            change = Change.LINEARIZATION
-        if 0 < score < URGENT_SIGMAS and not is_exact:
+        breakers.retest_free_branches(tables, structure)
+        score = bad_data.find_suspicious_rows(tables, self._row_marks) if self._rejects_bad_data else 0.0
+        is_converged = fraction == 1 and error < LIVE_TOLERANCE_SIGMAS
+        if 0 < score < URGENT_SIGMAS and current.is_live:
             if is_converged:
                 bad_data.defer_rejection(tables, self._row_marks)
             score = 0.0
-        if score > 0 and is_refining and not is_settled:
-            change = max(change, Change.MODEL)
-        elif score > 0 and fraction == 1 and error < 0.2 * score and remaining_round_count > 1:
-            if remaining_round_count > 4 and breakers.find_suspects(tables, self._row_marks, False):
-                self._has_contradicted = True
-                return Change.TOPOLOGY
-            change = self._reject_readings()
-        elif not is_converged and remaining_round_count in (3, 5):
-            bad_data.drop_diverging_rows(tables, LIVE_TOLERANCE_SIGMAS)
-        elif is_converged and remaining_round_count > 3:
-            if breakers.release_contradictions(tables) and self._has_contradicted:
-                return Change.TOPOLOGY
-            is_changed = bad_data.readmit_rows(tables, is_exact and is_refining)
-            is_changed |= bad_data.corroborate_currents(tables, is_exact and is_refining)
-            if is_changed or (is_exact and is_refining and step > EXACT_TOLERANCE_SIGMAS):
-                change = Change.MODEL
+        self._is_unsettled = score > 0 or not is_converged
+        self._has_suspicious_rows = score > 0
+        if self._is_unsettled:
+            change = self._request_correction(current, np.inf if fraction < 1 else error, score)
+        else:
+            change = self._request_refinement(current, step)
+        if current.remaining_count == 0:
+            return Change.NONE
         if change:
             tables.point[:] = tables.estimate_point
         return change
+
+    def _request_correction(self, current: Round, error: float, score: float) -> Change:
+        """Act on a linearization `error` or a normalized residual `score` that is too large."""
+        tables = self.tables
+        if current.remaining_count == 0:
+            return Change.NONE
+        if error < 0.2 * score and (current.is_settled or current.remaining_count < UNSETTLED_ROUND_COUNT):
+            if current.remaining_count > 1 and breakers.find_suspects(tables, self._row_marks, False):
+                self._has_contradicted = True
+                return Change.TOPOLOGY
+            return self._reject_readings()
+        if current.remaining_count in (1, 3, 5) and current.index >= (1 if current.remaining_count == 1 else 5):
+            convergence.drop_diverging_rows(tables, DISTORTION_SIGMAS if current.is_live else LIVE_TOLERANCE_SIGMAS)
+        return Change.LINEARIZATION if error > DISTORTION_SIGMAS else Change.MODEL
+
+    def _request_refinement(self, current: Round, step: float) -> Change:
+        """Retest what is excluded. A live attempt leaves most consequences to the next one."""
+        tables = self.tables
+        is_exact = current.is_exact and current.remaining_count > UNSETTLED_ROUND_COUNT
+        if breakers.release_contradictions(tables) and self._has_contradicted and current.remaining_count > 2:
+            return Change.TOPOLOGY
+        is_changed = bad_data.readmit_rows(tables, is_exact) | bad_data.corroborate_currents(tables, is_exact)
+        self._needs_retest |= is_changed
+        is_changed &= not current.is_live and current.remaining_count > 3
+        return Change.MODEL if is_changed or (is_exact and step > EXACT_TOLERANCE_SIGMAS) else Change.NONE
 
     def _reject_readings(self) -> Change:
         angles = self.tables.rows[: 2 * self.tables.own_count : 2]
@@ -281,7 +324,7 @@ class Area:
         breakers.settle_tests(tables, True)
         bad_data.reject_rows(tables, structure, MIN_SCORE_RATIO)
         bad_data.defer_rejection(tables, self._row_marks)
-        bad_data.drop_diverging_rows(tables, LIVE_TOLERANCE_SIGMAS)
+        convergence.drop_diverging_rows(tables, LIVE_TOLERANCE_SIGMAS)
 
     def describe_solution(self, tie_table: RecordArray) -> None:
         if self._has_failed:
@@ -295,7 +338,9 @@ class Area:
         counts = tables.own_count, self._branch_count, self._breaker_count
         if not self._has_frame:
             return create_unknown_state(*counts)
-        self._is_cold = self._needs_screening = self._has_failed
+        self._is_cold = self._has_failed
+        self._needs_screening = self._has_failed or self._is_unsettled or self._needs_retest
+        self._needs_retest = False
         breaker_states = np.zeros(self._breaker_count, BREAKER_DTYPE)
         labels.label_breakers(tables, tie_table, frame.breakers, breaker_states)
         self._rejections = list_rejections(
@@ -312,6 +357,9 @@ class Area:
         is_continued = 0 <= interval_s < lag.VOLATILITY_TIME_S
         self._published_at_us, self._history_s = as_of_us, self._history_s + interval_s if is_continued else 0.0
         lag.update_lag_variances(tables, interval_s if is_continued else 0.0, self._history_s)
+        convergence.mark_unsettled_buses(tables, self._row_marks, self._is_unsettled, self._has_suspicious_rows)
+        if self._has_suspicious_rows:
+            bad_data.defer_rejection(tables, self._row_marks)
         labels.find_critical_rows(tables, self._structure, self._row_marks)
         labels.label_buses(tables, self._row_marks, self._base_mva, buses, energized)
         labels.label_branches(tables, self._row_marks, tie_table, self._base_mva, branches)

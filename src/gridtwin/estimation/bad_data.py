@@ -9,10 +9,11 @@ from gridtwin.estimation.compilation import (
     compile_allocating,
     compile_entry,
     compile_helper,
+    compile_inline,
     widen_integer,
 )
-from gridtwin.estimation.layout import ACCEPTED, DISCOUNTED, DIVERGED, REJECTED, Structure, Tables
-from gridtwin.estimation.readings import is_current_large, is_determined, is_observed, is_test_powerful, is_usable
+from gridtwin.estimation.layout import ACCEPTED, DISCOUNTED, DIVERGED, QUARANTINED, REJECTED, Structure, Tables
+from gridtwin.estimation.readings import is_current_large, is_determined, is_test_powerful, is_usable
 from gridtwin.estimation.sparse import multiply_covariance
 
 REJECTION_SIGMAS = 5.5
@@ -27,6 +28,7 @@ MIN_REDUNDANCY = 1e-3
 """A reading is critical if its residual shows less than this fraction of its error."""
 AMBIGUITY_MARGIN = 4.0
 """Two explanations whose objectives differ by less than this cannot be told apart."""
+MIN_QUARANTINE_COUNT = 2
 STALE_PREFERENCE = 1.5
 MAX_REJECTIONS_PER_PASS = 24
 
@@ -147,14 +149,42 @@ def defer_rejection(tables: Tables, is_suspicious: BoolArray) -> None:
         row.weight = weight
 
 
+@compile_inline
+def _is_consistent(tables: Tables, index: int) -> bool:
+    row = tables.rows[index]
+    limit = READMISSION_SIGMAS * math.sqrt(1 / row.reading_weight + row.variance + row.excess)
+    return bool(abs(row.residual) < max(limit, 0.7 * _get_error_tolerance(tables, index)))
+
+
+@compile_helper
+def _review_quarantine(tables: Tables, gateway: int) -> bool:
+    """End a gateway's quarantine, except for its contradicted readings, if those are few. Return whether it ended."""
+    rows, history = tables.rows, tables.history
+    contradicted_count = 0
+    for index in range(2 * tables.link_start):
+        if history[index].gateway == gateway and rows[index].verdict == QUARANTINED:
+            contradicted_count += not _is_consistent(tables, index)
+    for index in range(2 * tables.link_start if contradicted_count < MIN_QUARANTINE_COUNT else 0):
+        if history[index].gateway == gateway and rows[index].verdict == QUARANTINED:
+            rows[index].verdict = ACCEPTED if _is_consistent(tables, index) else REJECTED
+    return contradicted_count < MIN_QUARANTINE_COUNT
+
+
 @compile_entry
 def readmit_rows(tables: Tables, is_exact: bool) -> bool:
     """Accept excluded readings that the estimate corroborates. Return whether that justifies another solve."""
     rows, history = tables.rows, tables.history
-    is_changed = False
+    is_changed, reviewed_gateway = False, -1
     for index in range(2 * tables.link_start):
         row = rows[index]
-        if row.verdict in (ACCEPTED, DIVERGED) or row.reading_weight == 0 or history[index].gross_error == math.inf:
+        if row.verdict == QUARANTINED and history[index].gateway > reviewed_gateway:
+            reviewed_gateway = widen_integer(history[index].gateway)
+            is_changed |= _review_quarantine(tables, reviewed_gateway)
+        if (
+            row.verdict in (ACCEPTED, DIVERGED, QUARANTINED)
+            or row.reading_weight == 0
+            or history[index].gross_error == math.inf
+        ):
             continue
         if row.weight > 0:
             continue
@@ -162,8 +192,7 @@ def readmit_rows(tables: Tables, is_exact: bool) -> bool:
         spread = variance + row.variance + row.excess
         # A first rejection in this attempt may be the echo of an error that has since been removed elsewhere.
         is_checked = is_test_powerful(row, history[index]) or row.rejection_count == 1
-        limit = max(READMISSION_SIGMAS * math.sqrt(spread), 0.7 * _get_error_tolerance(tables, index))
-        if is_checked and abs(row.residual) < limit and row.rejection_count < 4:
+        if is_checked and _is_consistent(tables, index) and row.rejection_count < 4:
             row.verdict = ACCEPTED
             is_changed |= is_exact or spread > 100 * variance
     return is_changed
@@ -194,63 +223,3 @@ def corroborate_currents(tables: Tables, is_exact: bool) -> bool:
             past.is_corroborated = is_directed and row.variance * row.reading_weight < 0.5 / MIN_REDUNDANCY
             is_changed |= is_exact and past.is_corroborated
     return is_changed
-
-
-@compile_entry
-def measure_step(tables: Tables) -> tuple[float, float, float]:
-    """Return the largest linearization error, change of a reading's estimate, and residual, each in sigmas.
-
-    A zero injection counts with the sigma of the sensors around it.
-    """
-    rows, values, estimates = tables.rows, tables.values, tables.estimates
-    error = change = residual = 0.0
-    for index in range(2 * tables.link_start):
-        row = rows[index]
-        if row.weight == 0:
-            continue
-        weight = row.weight if row.reading_weight > 0 else max(row.weight * 4e-4, 1e5)
-        misfit = row.measured - estimates[index]
-        if not math.isfinite(misfit):
-            return math.inf, math.inf, math.inf
-        error = max(
-            error, (misfit - row.residual) ** 2 * weight * (0.005 if index >= 2 * tables.current_start else 1.0)
-        )
-        change = max(change, (estimates[index] - values[index]) ** 2 * weight)
-        residual = max(residual, misfit**2 * weight)
-    return math.sqrt(error), math.sqrt(change), math.sqrt(residual)
-
-
-@compile_allocating
-def drop_diverging_rows(tables: Tables, tolerance: float) -> int:
-    """Exclude the readings around the largest linearization errors, and return their count."""
-    rows, buses, ends = tables.rows, tables.buses, tables.ends
-    errors = np.zeros(tables.own_count)
-    home = np.full(tables.link_start, -1, np.int32)
-    for index in range(tables.own_count):
-        home[tables.injection_start + index] = index
-    for index in range(len(ends)):
-        for element in (tables.flow_start + index, widen_integer(ends[index].current_element)):
-            if element >= 0 and ends[index].is_own:
-                home[element] = ends[index].bus
-    for index in range(2 * tables.link_start):
-        row, bus = rows[index], home[index // 2]
-        if bus >= 0 and row.weight > 0:
-            weight = row.weight if row.reading_weight > 0 else max(row.weight * 4e-4, 1e5)
-            errors[bus] = max(
-                errors[bus], abs(row.measured - tables.estimates[index] - row.residual) * math.sqrt(weight)
-            )
-    limit = max(tolerance, 0.03 * errors.max())
-    is_dropped = np.zeros(len(buses), np.bool_)
-    for index in range(tables.own_count):
-        if not errors[index] <= limit:
-            is_dropped[index] = True
-            for position in range(buses[index].incident_start, buses[index].incident_stop):
-                if buses[index].zero_injection_weight > 0:
-                    is_dropped[ends[tables.incident_ends[position]].far_bus] = True
-    count = 0
-    for index in range(2 * tables.link_start):
-        row = rows[index]
-        if home[index // 2] >= 0 and is_dropped[home[index // 2]] and is_observed(row):
-            row.verdict = DIVERGED
-            count += 1
-    return count

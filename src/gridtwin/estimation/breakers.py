@@ -267,6 +267,8 @@ def find_suspects(tables: Tables, is_suspicious: RecordArray, is_isolated: bool)
             is_bus_suspicious |= ends[end_index].is_own and (is_suspicious[bus_row] or is_suspicious[bus_row + 1])
         is_suspect = is_flow_suspicious or (is_bus_suspicious and not has_readings)
         if branch.modelled == BOTH_CLOSED:
+            # A flow that has been close to zero all along is no reason to interrupt the whole grid's solve.
+            is_suspect &= is_isolated or not has_readings
             # The largest residuals of an open branch that is modelled as closed can be far from it.
             is_suspect |= has_readings and (is_isolated or branch.has_lost_flow)
             is_suspect &= check_flows(ends, branch, index, sent, received) & ~BOTH_CLOSED != 0

@@ -8,20 +8,24 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, IndexArray
 from gridtwin.errors import InvalidInputError
-from gridtwin.estimation.area import Area, Change
+from gridtwin.estimation.area import Area, Change, Round
 from gridtwin.estimation.boundary import Attempt, Boundary, BoundarySolver
 from gridtwin.estimation.exchange import Exchange, create_tag, gather_all
 from gridtwin.estimation.islands import resolve_islands
 from gridtwin.estimation.layout import COMPONENT_DTYPE, ISLAND_DTYPE, TIE_END_DTYPE
 from gridtwin.estimation.merge_tree import MergeTreeSolver
+from gridtwin.estimation.screening import Budget
 from gridtwin.estimation.tables import TableBuilder
 from gridtwin.estimation.ties import decide_ties
 from gridtwin.model.frame import NO_AGE_US, Frame
 from gridtwin.model.state import State
 from gridtwin.model.system import System
 
-WARM_ROUND_LIMIT = 11
-COLD_ROUND_LIMIT = 22
+WARM_ROUND_LIMIT = 3
+COLD_ROUND_LIMIT = 5
+OFFLINE_ROUND_LIMIT = 22
+SCREENING_SOLVES_PER_AREA = 3
+AREA_SCREENING_SOLVE_COUNT = 40
 SUMMARY_DTYPE = np.dtype(
     [("switching_age_us", "<i4"), ("component_count", "<i4"), ("change", "<i2"), ("is_cold", "<i2")]
 )
@@ -59,6 +63,7 @@ class Estimator:
         self._boundary = boundary = Boundary(system)
         self._builder = TableBuilder(system, boundary)
         self._solver = create_solver(scheme, boundary)
+        self._attempt_count = 0
         self._areas: dict[int, Area] = {}
         self._assignment = _Assignment(b"", {}, {})
         self._summaries = np.zeros(boundary.area_count, SUMMARY_DTYPE)
@@ -94,10 +99,12 @@ class Estimator:
         area_worker: IndexArray,
         worker_index: int,
         exchange: Exchange,
+        is_live: bool = True,
     ) -> dict[int, State]:
         """Return the state of each area a with `area_worker[a] == worker_index`. A missing frame counts as None.
 
         Every worker that has an area must make the same call. It may be cancelled at any time.
+        A live attempt does a bounded amount of work; what it cannot settle is unknown, and the next one continues.
         """
         attempt = Attempt(area_worker, worker_index, exchange)
         self._update_assignment(area_worker)
@@ -108,13 +115,23 @@ class Estimator:
         # These ages are one attempt old, so they count slightly too many readings as preceding the event.
         nearby_age_us = np.full(len(area_worker), NO_AGE_US)
         np.minimum.at(nearby_age_us, self._neighbours[0], self._summaries["switching_age_us"][self._neighbours[1]])
-        for area in areas:
-            area.load_frame(frames.get(area.index), int(as_of_us), int(nearby_age_us[area.index]), self._tie_table)
+        budget = Budget(np.inf, np.inf)
+        if is_live:
+            budget = Budget(
+                AREA_SCREENING_SOLVE_COUNT + SCREENING_SOLVES_PER_AREA * len(areas), AREA_SCREENING_SOLVE_COUNT
+            )
+        # The first areas get most of a tight budget, so the order rotates.
+        self._attempt_count += 1
+        first = self._attempt_count * 7 % len(areas)
+        for area in areas[first:] + areas[:first]:
+            age_us = int(nearby_age_us[area.index])
+            area.load_frame(frames.get(area.index), int(as_of_us), age_us, self._tie_table, budget)
             if area.is_cold:
                 await asyncio.sleep(0)
         await self._exchange_topology(attempt, areas, 0)
-        is_exact = bool(self._summaries["is_cold"].mean() > 0.5)
+        is_exact = not is_live and bool(self._summaries["is_cold"].mean() > 0.5)
         round_limit = COLD_ROUND_LIMIT if self._summaries["is_cold"].any() else WARM_ROUND_LIMIT
+        round_limit = round_limit if is_live else OFFLINE_ROUND_LIMIT
         is_changed: BoolArray = np.ones(len(area_worker), np.bool_)
         is_settled = not self._summaries["is_cold"].any()
         for round_index in range(round_limit):
@@ -122,7 +139,8 @@ class Estimator:
                 if is_changed[area.index]:
                     area.condense_model(self._base, is_exact)
             await self._solver.solve(blocks, is_changed, attempt, 2 * round_index)
-            changes = [area.review_solution(round_limit - 1 - round_index, is_exact, is_settled) for area in areas]
+            current = Round(round_index, round_limit - 1 - round_index, is_live, is_exact, is_settled)
+            changes = [area.review_solution(current) for area in areas]
             for area in areas:
                 area.describe_solution(self._tie_table)
             await self._exchange_summaries(attempt, areas, changes, 2 * round_index + 1)

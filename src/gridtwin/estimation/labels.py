@@ -31,7 +31,7 @@ from gridtwin.estimation.layout import (
     Tables,
 )
 from gridtwin.estimation.physics import wrap_angle
-from gridtwin.estimation.readings import DEAD_VOLTAGE_PU, is_determined, is_observed
+from gridtwin.estimation.readings import DEAD_VOLTAGE_PU, is_determined, is_observed, is_rejected
 from gridtwin.estimation.sparse import compute_probe, multiply_covariance
 from gridtwin.estimation.ties import get_evidence_age
 from gridtwin.model.frame import NO_AGE_US, Evidence
@@ -81,12 +81,10 @@ def _write_row(
     if is_observed(row):
         _write_value(target, value * scale, math.sqrt(variance) * scale, _OBSERVED, _MEASURED)
     elif is_determined(row):
-        reason = _SENSOR_REJECTED if has_reading and row["verdict"] == layout.REJECTED else _DETERMINED
+        reason = _SENSOR_REJECTED if is_rejected(row) else _DETERMINED
         _write_value(target, value * scale, math.sqrt(variance + row["excess"]) * scale, _INFERRED, reason)
-    elif has_reading and row["verdict"] in (layout.REJECTED, layout.DIVERGED):
-        _write_value(
-            target, 0.0, 0.0, _UNKNOWN, _SENSOR_REJECTED if row["verdict"] == layout.REJECTED else _NOT_CONVERGED
-        )
+    elif has_reading and (is_rejected(row) or row["verdict"] == layout.DIVERGED):
+        _write_value(target, 0.0, 0.0, _UNKNOWN, _SENSOR_REJECTED if is_rejected(row) else _NOT_CONVERGED)
     else:
         _write_value(target, 0.0, 0.0, _UNKNOWN, unknown_reason)
 
@@ -111,6 +109,8 @@ def label_buses(
             target, row_index = values[index, column], row_indices[column]
             if bus.energization == DEAD and column != 1:
                 _write_zero(target, rows[row_index], _DE_ENERGIZED)
+            elif bus.is_unsettled:
+                _write_value(target, 0.0, 0.0, _UNKNOWN, _NOT_CONVERGED)
             elif column >= 2 and bus.zero_injection_weight > 0:
                 _write_value(target, 0.0, 0.0, _INFERRED, _DETERMINED)
             elif bus.energization in (DEAD, DISPUTED):
@@ -174,6 +174,9 @@ def label_branches(
                 target, row_index = values[index, 2 * side + part], 2 * (tables.flow_start + 2 * index + side) + part
                 if end.mode == MODE_ZERO or (is_open and end.open_term == 0):
                     _write_zero(target, rows[row_index], _BREAKER_OPEN)
+                elif bus.is_solved and (buses[end.bus].is_unsettled or buses[end.far_bus].is_unsettled):
+                    _write_value(target, 0.0, 0.0, _UNKNOWN, _NOT_CONVERGED)
+                    continue
                 elif _is_withheld(tables, 2 * index + side):
                     _write_value(target, 0.0, 0.0, _UNKNOWN, _TOPOLOGY_UNKNOWN)
                     continue

@@ -49,6 +49,7 @@ ACCEPTED = 0
 REJECTED = 1
 DISCOUNTED = 2  # It describes an earlier grid; the sensor is not at fault.
 DIVERGED = 3
+QUARANTINED = 4  # Rejected together with all readings of its gateway.
 
 PROBE_COUNT = 2
 SIDE_COUNT = 1 + PROBE_COUNT
@@ -72,6 +73,7 @@ BUS_DTYPE = np.dtype(
         ("has_readings", "?"),
         ("energization", "u1"),
         ("is_solved", "?"),
+        ("is_unsettled", "?"),  # The solve did not converge here.
         ("is_reference", "?"),
         ("uses_angles", "?"),
         ("has_reference", "?"),

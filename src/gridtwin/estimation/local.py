@@ -12,15 +12,23 @@ from gridtwin.model.system import System
 
 
 def estimate_frames(
-    system: System, frames: Sequence[Frame | None], as_of_us: int, estimator: Estimator | None = None
+    system: System,
+    frames: Sequence[Frame | None],
+    as_of_us: int,
+    estimator: Estimator | None = None,
+    *,
+    is_live: bool = False,
 ) -> State:
     """Return the whole grid's state from one frame per area. It needs no event loop, and may be called inside one.
 
     Pass the same `estimator` again to keep its tables, warm start and verdicts; without one the start is flat.
+    With `is_live`, the work is bounded as on a cluster.
     """
     estimator = estimator or Estimator(system)
     area_worker = np.zeros(system.partition.area_count, np.int32)
-    coroutine = estimator.estimate(as_of_us, dict(enumerate(frames)), area_worker, 0, create_memory_exchanges(1)[0])
+    coroutine = estimator.estimate(
+        as_of_us, dict(enumerate(frames)), area_worker, 0, create_memory_exchanges(1)[0], is_live
+    )
     try:
         while True:  # A single worker never waits for a message; it only yields to other tasks.
             coroutine.send(None)

@@ -132,8 +132,8 @@ def evaluate_rows(tables: Tables, structure: Structure, is_linearizing: bool) ->
 
 
 @compile_entry
-def take_step(tables: Tables, structure: Structure) -> float:
-    """Move `estimate_point` by the solved step, shortened if it is too long, and return the fraction taken."""
+def take_step(tables: Tables, structure: Structure, is_limited: bool) -> float:
+    """Move `estimate_point` by the solved step, shortened if too long and `is_limited`; return the fraction taken."""
     point, estimate, ends = tables.point, tables.estimate_point, tables.ends
     slots, solution = structure.variable_slot, structure.solution
     for variable in range(len(slots)):
@@ -146,7 +146,7 @@ def take_step(tables: Tables, structure: Structure) -> float:
             excess = max(excess, abs(estimate[end.far_bus, 1]) / MAX_MAGNITUDE_STEP_PU)
     for bus in range(tables.own_count):
         excess = max(excess, abs(estimate[bus, 1]) / MAX_MAGNITUDE_STEP_PU)
-    fraction = 1 / excess
+    fraction = 1 / excess if is_limited else 1.0
     for slot in slots:
         estimate[slot, 0] = point[slot, 0] + fraction * estimate[slot, 0]
         estimate[slot, 1] = point[slot, 1] + fraction * estimate[slot, 1]

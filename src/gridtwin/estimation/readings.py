@@ -21,6 +21,7 @@ from gridtwin.estimation.layout import (
     MODE_SHORT,
     MODE_ZERO,
     OPEN,
+    QUARANTINED,
     REJECTED,
     UNDETERMINED,
     UNREPORTED,
@@ -62,6 +63,11 @@ def is_usable(row: RecordArray) -> bool:
 @compile_inline
 def is_observed(row: RecordArray) -> bool:
     return bool(row["reading_weight"] > 0 and row["weight"] > 0)
+
+
+@compile_inline
+def is_rejected(row: RecordArray) -> bool:
+    return bool(row["reading_weight"] > 0 and row["verdict"] in (REJECTED, QUARANTINED))
 
 
 @compile_inline
@@ -109,7 +115,7 @@ def _carry_verdict(row: RecordArray, past: RecordArray, innovation: float, as_of
     elif row["verdict"] == DISCOUNTED:
         if as_of_us - row["age_us"] > past["verdict_time_us"]:
             row["verdict"] = ACCEPTED
-    else:
+    elif row["verdict"] != QUARANTINED:
         spread = 1 / row["reading_weight"] + row["variance"] + row["excess"]
         is_checked = row["verdict"] == REJECTED and is_test_powerful(row, past)
         if is_checked and innovation**2 < 9 * spread:

@@ -8,9 +8,9 @@ import numpy as np
 from gridtwin.arrays import IndexArray, RecordArray
 from gridtwin.estimation.bad_data import READMISSION_SIGMAS
 from gridtwin.estimation.compilation import compile_allocating, compile_helper, widen_integer
-from gridtwin.estimation.layout import DEAD, DISPUTED, REJECTED, Tables
+from gridtwin.estimation.layout import DEAD, DISPUTED, Tables
 from gridtwin.estimation.physics import wrap_angle
-from gridtwin.estimation.readings import is_determined
+from gridtwin.estimation.readings import is_determined, is_rejected
 from gridtwin.model.frame import RejectionReason
 from gridtwin.model.state import REJECTION_DTYPE, ValueFlag
 
@@ -71,7 +71,7 @@ def list_rejections(
     for quantity in range(len(quantity_map)):
         row_index = quantity_map[quantity].row
         row = tables.rows[row_index]
-        if row.verdict != REJECTED or row.reading_weight == 0:
+        if not is_rejected(row):
             continue
         if row_index < 2 * tables.own_count and tables.buses[row_index // 2].energization in (DEAD, DISPUTED):
             continue

@@ -4,12 +4,13 @@ It costs no messages, so these tests can take many iterations without delaying o
 """
 
 from collections.abc import Callable
+from dataclasses import dataclass
 
 import numpy as np
 
 from gridtwin.arrays import BoolArray
-from gridtwin.estimation import bad_data, breakers, islands, physics, readings, sparse
-from gridtwin.estimation.layout import ACCEPTED, COMPONENT_DTYPE, DISCOUNTED, REJECTED, Structure, Tables
+from gridtwin.estimation import bad_data, breakers, convergence, islands, physics, readings, sparse
+from gridtwin.estimation.layout import ACCEPTED, COMPONENT_DTYPE, DISCOUNTED, QUARANTINED, Structure, Tables
 
 DAMPING = 0.3
 """In units of the pivot threshold. A damped step is the shortest one where the readings leave a choice."""
@@ -19,9 +20,19 @@ MAX_PASS_COUNT = 8
 LINEARIZATION_SIGMAS = 0.5
 QUIET_RESIDUAL_SIGMAS = 4.0
 MIN_SCORE_RATIO = 1e-3
-GATEWAY_COST = 2.5
+GATEWAY_COST = 3.5
 """One faulty gateway is considered as unlikely as this many independent faulty quantities."""
 STALE_COST = 0.5
+MIN_STALE_SHARE = 0.7
+
+
+@dataclass
+class Budget:
+    """The work that screening may still do in this attempt, in solves of one area."""
+
+    solve_count: float
+    area_solve_count: float
+    """The most that one area may take."""
 
 
 class Screening:
@@ -30,10 +41,22 @@ class Screening:
         self._get_structure = get_structure
         self._components = np.zeros(tables.own_count, COMPONENT_DTYPE)
         self._is_suspicious = np.zeros(len(tables.rows), np.bool_)
+        self._remaining_count = 0.0
         self._structure: Structure
 
-    def run(self, is_flat: bool, rejects_bad_data: bool) -> bool:
-        """Settle the area's breakers and readings. Return whether its rows then hold variances."""
+    def run(self, is_flat: bool, rejects_bad_data: bool, budget: Budget) -> bool:
+        """Settle the area's breakers and readings. Return whether its rows then hold variances.
+
+        Past its budget, the area completes the step that it has begun; its verdicts carry over to the next attempt.
+        """
+        self._remaining_count = granted = (
+            min(budget.solve_count, budget.area_solve_count) + is_flat * MAX_ITERATION_COUNT
+        )
+        is_estimated = self._settle_area(is_flat, rejects_bad_data)
+        budget.solve_count -= 0 if is_flat else granted - self._remaining_count
+        return is_estimated
+
+    def _settle_area(self, is_flat: bool, rejects_bad_data: bool) -> bool:
         tables = self._tables
         breakers.start_tests(tables, True)
         residual = self._apply_topology(is_flat)
@@ -42,13 +65,17 @@ class Screening:
         has_searched = False
         for _ in range(MAX_LEVEL_COUNT):
             if self._analyze() > 0 and rejects_bad_data:
-                if not has_searched and breakers.find_suspects(tables, self._is_suspicious, True):
+                if (
+                    not has_searched
+                    and self._remaining_count > 0
+                    and breakers.find_suspects(tables, self._is_suspicious, True)
+                ):
                     has_searched = True
                     self._apply_topology(False)
                     continue
                 self._remove_bad_data()
             breakers.retest_free_branches(tables, self._structure)
-            if not breakers.settle_tests(tables, False):
+            if self._remaining_count <= 0 or not breakers.settle_tests(tables, False):
                 break
             self._apply_topology(False)
         else:
@@ -56,7 +83,7 @@ class Screening:
             breakers.retest_free_branches(tables, self._structure)
         breakers.settle_tests(tables, True)
         breakers.assign_modes(tables, True)
-        if self._get_structure() is not self._structure:
+        if self._get_structure() is not self._structure and self._remaining_count > 0:
             self._apply_topology(False)
             if self._analyze() > 0 and rejects_bad_data:
                 self._remove_bad_data()
@@ -72,6 +99,7 @@ class Screening:
 
     def _solve(self, damping: float) -> None:
         tables, structure = self._tables, self._structure
+        self._remaining_count -= 1
         physics.evaluate_rows(tables, structure, True)
         sparse.assemble_gain(tables, structure)
         sparse.factorize_gain(tables, structure, damping)
@@ -83,11 +111,11 @@ class Screening:
         tables, structure = self._tables, self._structure
         readings.set_weights(tables, structure, True, False)
         residual = np.inf
-        for _ in range(MAX_ITERATION_COUNT):
+        for _ in range(MAX_ITERATION_COUNT if self._remaining_count > 0 else 1):
             self._solve(DAMPING)
-            fraction = physics.take_step(tables, structure)
+            fraction = physics.take_step(tables, structure, True)
             physics.evaluate_rows(tables, structure, False)
-            error, _, residual = bad_data.measure_step(tables)
+            error, _, residual = convergence.measure_step(tables)
             if error == np.inf:
                 islands.repair_start(tables, True)
                 tables.estimate_point[:] = tables.point
@@ -109,7 +137,7 @@ class Screening:
         for _ in range(MAX_PASS_COUNT):
             count += bad_data.reject_rows(tables, self._structure, MIN_SCORE_RATIO)
             self._fit()
-            if self._analyze() == 0:
+            if self._analyze() == 0 or self._remaining_count <= 0:
                 break
         return count
 
@@ -119,12 +147,12 @@ class Screening:
         was_suspicious = self._is_suspicious.copy()
         initial = self._save_verdicts()
         cost = float(self._reject_individually())
-        if cost >= 2:
+        if cost >= 2 and self._remaining_count > 0:
             best = self._save_verdicts()
             is_used = (initial[0]["verdict"] == ACCEPTED) & (rows["reading_weight"] > 0)
             is_rejected = is_used & (rows["verdict"] != ACCEPTED)
             for group, group_cost, verdict in self._find_groups(is_used, is_rejected, was_suspicious):
-                if group_cost >= cost:
+                if group_cost >= cost or self._remaining_count <= 0:
                     continue
                 self._restore_verdicts(initial)
                 rows["verdict"][group], rows["rejection_count"][group] = verdict, 2
@@ -137,7 +165,7 @@ class Screening:
             self._fit()
             self._analyze()
         for _ in range(2):
-            if not bad_data.readmit_rows(tables, True):
+            if self._remaining_count <= 0 or not bad_data.readmit_rows(tables, True):
                 break
             self._fit()
             if self._analyze() > 0:
@@ -149,11 +177,11 @@ class Screening:
         """Return sets of readings with a common cause of error, each with its cost and its verdict."""
         gateway, is_stale = self._tables.history["gateway"], self._tables.rows["is_stale"]
         groups = []
-        if (is_rejected & is_stale).any():
+        if is_stale[is_rejected].mean() >= MIN_STALE_SHARE:
             groups.append((is_used & is_stale, STALE_COST, DISCOUNTED))
         votes = np.bincount(gateway[is_used], (4.0 * is_rejected + was_suspicious)[is_used])
         groups += [
-            (is_used & (gateway == index), GATEWAY_COST, REJECTED)
+            (is_used & (gateway == index), GATEWAY_COST, QUARANTINED)
             for index in np.argsort(-votes)[:2]
             if votes[index] >= 8
         ]

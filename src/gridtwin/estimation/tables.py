@@ -13,10 +13,10 @@ from gridtwin.model.system import System
 SHORT_IMPEDANCE_PU = 2e-4
 MIN_IMPEDANCE_PU = 1e-6
 """A tie is always in admittance form, with at least this impedance."""
-MIN_VOLTAGE_SIGMA = 3e-8
+MIN_VOLTAGE_SIGMA = 2e-8
 """No constraint is tighter than this in terms of voltage: gain entries stay near 1e15 and rounding errors below 1."""
 MAX_CONSTRAINT_SIGMA_PU = 1e-4
-CONSTRAINT_SIGMA_RATIO = 0.02
+CONSTRAINT_SIGMA_RATIO = 0.01
 """The sigma of a zero injection, relative to that of the most accurate power sensor nearby."""
 
 

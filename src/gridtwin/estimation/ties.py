@@ -26,14 +26,13 @@ from gridtwin.estimation.layout import (
     BOTH_CLOSED,
     CLOSED,
     MODE_SERIES,
-    REJECTED,
     TIE_CONTRADICTED,
     TIE_P_OBSERVED,
     TIE_P_REJECTED,
     Tables,
 )
 from gridtwin.estimation.physics import MAX_MAGNITUDE_PU, MIN_MAGNITUDE_PU, compute_voltage_ratio, wrap_angle
-from gridtwin.estimation.readings import is_observed, is_usable
+from gridtwin.estimation.readings import is_observed, is_rejected, is_usable
 
 
 @compile_helper
@@ -79,8 +78,7 @@ def describe_tie_ends(tables: Tables, is_estimated: bool, is_global: bool, tie_t
         record.flags = TIE_CONTRADICTED if branch.is_contradicted else 0
         for part in range(2):
             row = tables.rows[2 * (tables.flow_start + index) + part]
-            is_rejected = row.reading_weight > 0 and row.verdict == REJECTED
-            record.flags |= (TIE_P_OBSERVED * is_observed(row) + TIE_P_REJECTED * is_rejected) << part
+            record.flags |= (TIE_P_OBSERVED * is_observed(row) + TIE_P_REJECTED * is_rejected(row)) << part
 
 
 @compile_helper
