@@ -6,7 +6,7 @@ from enum import IntEnum
 
 import numpy as np
 
-from gridtwin.arrays import FloatArray, RecordArray
+from gridtwin.arrays import ByteArray, FloatArray, RecordArray
 from gridtwin.errors import InvalidInputError
 from gridtwin.estimation import (
     bad_data,
@@ -97,6 +97,7 @@ class Area:
     ) -> None:
         partition = system.partition
         self.index = area
+        self._builder = builder
         self._rejects_bad_data = rejects_bad_data
         self.tables, self._quantity_map, self._boundary_buses = builder.create_tables(area)
         self.block = BoundaryBlock(boundary.get_variables(area))
@@ -111,12 +112,8 @@ class Area:
         self._structures: OrderedDict[tuple[bool, bytes], Structure] = OrderedDict()
         self._screening = Screening(self.tables, lambda: self._get_structure(True))
         self._row_marks = np.zeros(len(self.tables.rows), np.bool_)
-        self._rejections = np.zeros(0, REJECTION_DTYPE)
-        self._is_cold = self._needs_screening = True
-        self._has_frame = self._has_failed = self._has_contradicted = False
-        self._is_unsettled = self._has_suspicious_rows = self._needs_retest = False
-        self._loaded_at_us = self._published_at_us = 0
-        self._history_s = 0.0
+        self._initial_tables: list[tuple[ByteArray, ByteArray]] = []
+        self._clear_history()
         self._frame: Frame
         self._structure: Structure
 
@@ -131,6 +128,28 @@ class Area:
             (sensors[np.argsort(quantity, kind="stable")] - first).astype(np.int32),
             (system.breakers.sensor_index[slice(*partition.breaker_start[area : area + 2])] - first).astype(np.int32),
         )
+
+    def _clear_history(self) -> None:
+        self._rejections = np.zeros(0, REJECTION_DTYPE)
+        self._is_cold = self._needs_screening = True
+        self._has_frame = self._has_failed = self._has_contradicted = False
+        self._is_unsettled = self._has_suspicious_rows = self._needs_retest = False
+        self._loaded_at_us = self._published_at_us = 0
+        self._history_s = 0.0
+
+    def reset(self) -> None:
+        """Forget every estimate and verdict."""
+        if not self._initial_tables:
+            initial = self._builder.create_tables(self.index)[0]
+            pairs = zip(self.tables, initial, strict=True)
+            self._initial_tables = [
+                (a.view(np.uint8), b.view(np.uint8))
+                for a, b in pairs
+                if isinstance(a, np.ndarray) and isinstance(b, np.ndarray)
+            ]
+        for array, content in self._initial_tables:
+            array[:] = content
+        self._clear_history()
 
     @property
     def is_cold(self) -> bool:

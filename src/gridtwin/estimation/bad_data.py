@@ -210,7 +210,7 @@ def corroborate_currents(tables: Tables, is_exact: bool) -> bool:
         p, q = rows[2 * (tables.flow_start + index)], rows[2 * (tables.flow_start + index) + 1]
         is_checked = is_determined(p) and is_determined(q) and row.weight * row.variance < 1 - MIN_REDUNDANCY
         error = abs(row.measured - tables.estimates[2 * end.current_element])
-        if row.weight == 0 and is_checked and tables.buses[end.bus].is_solved and not row.is_stale:
+        if row.weight == 0 and is_checked and tables.buses[end.bus].is_solved:
             spread = math.sqrt(1 / row.reading_weight + p.variance + q.variance)
             if error > _get_error_tolerance(tables, 2 * end.current_element) + REJECTION_SIGMAS * spread:
                 _reject_row(tables, 2 * end.current_element, error, True)

@@ -85,6 +85,13 @@ class Estimator:
         """Seed the warm start and the verdicts of `area` from its last published state."""
         self.get_area(area).adopt_state(state)
 
+    def reset(self) -> None:
+        """Forget every estimate and verdict, so that the next result equals that of a new estimator."""
+        self._summaries["switching_age_us"] = NO_AGE_US
+        self._attempt_count = 0
+        for area in self._areas.values():
+            area.reset()
+
     def get_area(self, index: int) -> Area:
         if index not in self._areas:
             if not 0 <= index < self._boundary.area_count:

@@ -120,7 +120,9 @@ def _carry_verdict(row: RecordArray, past: RecordArray, innovation: float, as_of
         is_checked = row["verdict"] == REJECTED and is_test_powerful(row, past)
         if is_checked and innovation**2 < 9 * spread:
             row["verdict"] = ACCEPTED
-        elif not is_checked and abs(as_of_us - past["verdict_time_us"]) > RETRY_INTERVAL_US:
+        elif (is_checked or innovation**2 > 25 * spread) and row["verdict"] == REJECTED:
+            past["verdict_time_us"] = as_of_us
+        elif abs(as_of_us - past["verdict_time_us"]) > RETRY_INTERVAL_US:
             row["verdict"], past["verdict_time_us"] = ACCEPTED, as_of_us
             return True
     return False
@@ -153,7 +155,7 @@ def load_quantities(
         row.rejection_count = 0
         if target.is_constrained or not (math.isfinite(value) and 0 < variance < math.inf):
             has_lost_reading |= row.reading_weight > 0
-            row.reading_weight, row.verdict = 0.0, ACCEPTED
+            row.reading_weight, row.verdict = 0.0, REJECTED if row.verdict == REJECTED else ACCEPTED
             continue
         age_us, oldest_age_us = widen_integer(quantity.newest_age_us), widen_integer(quantity.oldest_age_us)
         age_s = 0.5e-6 * (age_us + oldest_age_us)
@@ -289,6 +291,9 @@ def set_weights(tables: Tables, structure: Structure, is_isolated: bool, is_exac
             spread = 1 / row.reading_weight + rows[first_row].variance + rows[first_row + 1].variance
             smallest = min(flow[0] ** 2 + flow[1] ** 2, row.measured**2)
             is_differentiable = smallest > (1e-12 if is_exact else LINEAR_CURRENT_SIGMAS**2 * spread)
+            # A current that the screened flows contradict is tested by `corroborate_currents`, without another round.
+            error = row.measured - math.sqrt(flow[0] ** 2 + flow[1] ** 2) / point[end.bus, 1]
+            is_differentiable &= is_exact or error**2 < INNOVATION_SIGMAS**2 * spread
             if is_differentiable and (is_paired or tables.history[2 * end.current_element].is_corroborated):
                 row.weight = row.reading_weight
     for element in range(tables.link_start, structure.element_count):
