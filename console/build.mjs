@@ -9,7 +9,7 @@ const outputDirectory = "../src/gridtwin/api/static";
 rmSync(outputDirectory, { recursive: true, force: true });
 cpSync("public", outputDirectory, { recursive: true });
 const { metafile } = await build({
-  entryPoints: ["src/main.tsx", "src/worker.ts", "src/style.css"],
+  entryPoints: ["src/main.tsx", "src/decodeWorker.ts", "src/drawWorker.ts", "src/style.css"],
   outdir: outputDirectory,
   bundle: true,
   minify: true,

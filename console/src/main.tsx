@@ -6,16 +6,19 @@ import { Decoder } from "./data/decoder";
 import { GridModel, type ModelDocument } from "./data/model";
 import { Subscription } from "./data/subscription";
 import { followLink, takeCredential, updateLink } from "./link";
+import { MapRenderer } from "./map/renderer";
 import { Store } from "./store";
 import { App, SignIn, Splash } from "./views/App";
 import { getStatus } from "./views/Header";
 
 /** Without any other cause, the page renders this often, so that ages advance and the stale banner appears. */
-const TICK_INTERVAL_MS = 200;
+const TICK_INTERVAL_MS = 300;
 const RETRY_DELAY_MS = 1000;
 
 const root = document.getElementById("root")!;
+// Both threads start while the model is loading.
 const decoder = new Decoder();
+const mapRenderer = new MapRenderer();
 
 async function retryWhileUnavailable<T>(description: string, request: () => Promise<T>): Promise<T> {
   render(<Splash message={`${description}…`} />, root);
@@ -32,7 +35,13 @@ async function retryWhileUnavailable<T>(description: string, request: () => Prom
 
 function showSignIn(error?: string): void {
   document.title = "gridtwin";
-  render(<SignIn error={error} onSubmit={start} />, root);
+  // A reload starts both threads afresh.
+  const signIn = (credential: string) =>
+    openSession(credential).then(
+      () => location.reload(),
+      (failure: Error) => showSignIn(failure.message),
+    );
+  render(<SignIn error={error} onSubmit={signIn} />, root);
 }
 
 function runConsole(api: Api, model: GridModel): void {
@@ -47,12 +56,12 @@ function runConsole(api: Api, model: GridModel): void {
     const title = status === "live" ? "gridtwin" : `${status.toUpperCase()} · gridtwin`;
     if (document.title !== title) document.title = title;
   };
-  const store = new Store(api, model, decoder, () => {
+  const store = new Store(api, model, decoder, mapRenderer, () => {
     if (!isRenderScheduled) queueMicrotask(renderApp);
     isRenderScheduled = true;
   });
   const listeners = new AbortController();
-  const timer = setInterval(() => performance.now() - renderedAtMs > TICK_INTERVAL_MS && store.update(), 50);
+  const timer = setInterval(() => performance.now() - renderedAtMs > TICK_INTERVAL_MS && store.update(), 100);
   document.addEventListener("visibilitychange", () => store.update(), listeners);
   addEventListener(
     "hashchange",

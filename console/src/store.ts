@@ -8,11 +8,13 @@ import { GridState } from "./data/state";
 import type { LiveVersion } from "./data/subscription";
 import type { CurrencyClaim, EncodedVersion, UpdateHeader } from "./data/update";
 import type { Action, Job, Simulation } from "./data/whatIf";
+import { createOverlayChanges, type Overlays } from "./map/overlays";
+import type { MapRenderer } from "./map/renderer";
 import type { Layer, MapGeometry } from "./map/symbols";
 
 const MIN_DECODE_INTERVAL_MS = 100;
 /** Without a new version, the same one is classified again at this interval, so that its breaker evidence ages. */
-const REDECODE_INTERVAL_MS = 250;
+const REDECODE_INTERVAL_MS = 400;
 /** The banner appears this much before the claim expires, because timers and painting are late. */
 const STALE_MARGIN_S = 0.5;
 
@@ -28,7 +30,7 @@ interface Source {
   mode: Mode;
 }
 
-export interface Picture extends DecodeResult {
+export interface Picture extends Omit<DecodeResult, "mapChanges"> {
   header: UpdateHeader;
   mode: Mode;
   state: GridState;
@@ -38,7 +40,6 @@ export type Tab = "alarms" | "events" | "telemetry" | "areas" | "overrides" | "w
 
 export class Store {
   picture?: Picture;
-  mapGeometry: MapGeometry = {};
   layer: Layer = "voltage";
   tab: Tab = "alarms";
   selection?: ElementRef;
@@ -61,11 +62,15 @@ export class Store {
   private decodedAtMs = 0;
   private decoded?: { encoded: EncodedVersion; layer: Layer };
   private reusableBuffer?: ArrayBuffer;
+  /** The source of the map's newest requested frame, which is ahead of `picture` while that frame is drawn. */
+  private mapSource?: Source;
+  private overlays?: Overlays;
 
   constructor(
     readonly api: Api,
     readonly model: GridModel,
     private readonly decoder: Decoder,
+    readonly mapRenderer: MapRenderer,
     private readonly render: () => void,
   ) {
     decoder.setGeometry(model.geometry);
@@ -95,6 +100,7 @@ export class Store {
   update(changes: Partial<Store> = {}): void {
     Object.assign(this, changes);
     this.scheduleDecode();
+    void this.drawMap({});
     this.render();
   }
 
@@ -161,11 +167,20 @@ export class Store {
       const source = this.getSourceToDecode();
       if (source) await this.decode(source).catch((error: Error) => (this.error = error.message));
       this.render();
-      this.isDecodeScheduled = false;
-      this.scheduleDecode();
+      requestAnimationFrame(() => {
+        this.isDecodeScheduled = false;
+        this.scheduleDecode();
+      });
     };
-    const delayMs = this.decodedAtMs + MIN_DECODE_INTERVAL_MS - performance.now();
-    setTimeout(() => requestAnimationFrame(decodeNewest), delayMs);
+    setTimeout(decodeNewest, this.decodedAtMs + MIN_DECODE_INTERVAL_MS - performance.now());
+  }
+
+  private drawMap(changes: MapGeometry): Promise<void> {
+    const { selection, simulationStep, mapSource, overlays: previous } = this;
+    const staleAreas = mapSource?.mode.kind === "live" ? mapSource.encoded.header.stale_areas : [];
+    const simulation = mapSource?.mode.kind === "simulation" ? mapSource.mode.simulation : undefined;
+    this.overlays = { selection, staleAreas, simulation, simulationStep };
+    return this.mapRenderer.draw({ ...changes, ...createOverlayChanges(this.model, this.overlays, previous) });
   }
 
   private async decode({ encoded, mode }: Source): Promise<void> {
@@ -173,14 +188,15 @@ export class Store {
     this.decodedAtMs = performance.now();
     this.decoded = { encoded, layer };
     this.reusableBuffer = undefined;
-    const result = await this.decoder.decode(encoded, {
+    const { mapChanges, ...result } = await this.decoder.decode(encoded, {
       layer,
       reusableBuffer,
       ageS: mode.kind === "live" ? mode.claim.getAgeS() : 0,
       baseline: mode.kind === "history" ? mode.baseline : undefined,
     });
+    this.mapSource = { encoded, mode };
+    await this.drawMap(mapChanges);
     this.reusableBuffer = this.picture?.buffer;
     this.picture = { ...result, header: encoded.header, mode, state: new GridState(result.counts, result.buffer) };
-    this.mapGeometry = { ...this.mapGeometry, ...result.mapChanges };
   }
 }

@@ -19,7 +19,7 @@ export interface Summary {
   /** Indexed by label. */
   voltageLabelCounts: number[];
   breakerLabelCounts: number[];
-  deEnergizedCount: number;
+  deEnergizedCountByArea: Int32Array;
   unknownBusCountByArea: Int32Array;
   conflictBreakers: number[];
 }
@@ -63,14 +63,14 @@ export function summarizeState(state: GridState, geometry: Geometry, ageS: numbe
   const summary: Summary = {
     voltageLabelCounts: [0, 0, 0],
     breakerLabelCounts: [0, 0, 0],
-    deEnergizedCount: 0,
+    deEnergizedCountByArea: new Int32Array(busStart.length - 1),
     unknownBusCountByArea: new Int32Array(busStart.length - 1),
     conflictBreakers: [],
   };
   for (let area = 0; area < busStart.length - 1; area++) {
     for (let bus = busStart[area]; bus < busStart[area + 1]; bus++) {
       if (state.isDeEnergized(bus)) {
-        summary.deEnergizedCount++;
+        summary.deEnergizedCountByArea[area]++;
         continue;
       }
       summary.voltageLabelCounts[state.buses.label[bus]]++;

@@ -6,7 +6,7 @@ import type { Geometry } from "./model";
 import type { EncodedVersion } from "./update";
 
 export class Decoder {
-  private readonly worker = new Worker("/static/worker.js");
+  private readonly worker = new Worker("/static/decodeWorker.js");
   private sentKeyframes: Uint8Array[] = [];
 
   setGeometry(geometry: Geometry): void {

@@ -21,13 +21,18 @@ export interface Step {
 
 export interface Result {
   steps: Step[];
-  lost_mw: number;
-  lost_bus_count: number;
-  island_count: number;
+  /** These three are null with `cannot_answer`. */
+  lost_mw: number | null;
+  lost_bus_count: number | null;
+  island_count: number | null;
   violations: { kind: string; element_id: number; value: number }[];
   assumptions: string[];
   warnings: string[];
-  outcome_range: { min_lost_mw: number; max_lost_mw: number } | null;
+  outcome_range: {
+    min_lost_mw: number;
+    max_lost_mw: number;
+    variants: { description: string; lost_mw: number | null }[];
+  } | null;
   cannot_answer: string | null;
 }
 
@@ -39,6 +44,8 @@ export interface Job {
   mode: "ac" | "dc";
   actions: Action[];
   step_count: number;
+  /** About what has happened since the version. */
+  warnings: string[];
   result: Result | null;
 }
 

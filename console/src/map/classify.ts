@@ -75,8 +75,8 @@ export function createSegments(geometry: Geometry, branches: number[], dashes = 
   return positions;
 }
 
-function isEqual(left: number[], right: number[] | undefined): boolean {
-  return left.length === right?.length && left.every((value, index) => value === right[index]);
+function isEqual(left: number[], right: number[]): boolean {
+  return left.length === right.length && left.every((value, index) => value === right[index]);
 }
 
 export class MapClassifier {
@@ -115,7 +115,7 @@ export class MapClassifier {
     }
     const changes: MapGeometry = {};
     for (const name of names) {
-      if (isEqual(members[name], this.previous[name])) continue;
+      if (isEqual(members[name], this.previous[name] ?? [])) continue;
       const line: LineStyle | undefined = LINE_STYLES[name as LineName];
       changes[name] = line ? createSegments(geometry, members[name], line.dashes) : new Float32Array(members[name]);
     }

@@ -1,16 +1,18 @@
 /** Map geometry that depends on what the operator selected, and not on a version's values. */
 
 import { type Bounds, computeBounds, type ElementRef, type GridModel } from "../data/model";
+import { collectOutages, type Simulation } from "../data/whatIf";
 import { createSegments, interpolateBranch } from "./classify";
+import type { MapGeometry } from "./symbols";
 
 type Point = [number, number];
 
-export function getBusPositions(model: GridModel, buses: number[]): Float32Array {
+function getBusPositions(model: GridModel, buses: number[]): Float32Array {
   const { busPositions } = model.geometry;
   return new Float32Array(buses.flatMap((bus) => [busPositions[2 * bus], busPositions[2 * bus + 1]]));
 }
 
-export function getBranchMidpoints(model: GridModel, branches: number[]): Float32Array {
+function getBranchMidpoints(model: GridModel, branches: number[]): Float32Array {
   const getMidpoint = (branch: number) =>
     [0, 1].map((axis) => interpolateBranch(model.geometry, 2 * branch, 0.5, axis));
   return new Float32Array(branches.flatMap(getMidpoint));
@@ -53,16 +55,38 @@ function computeHull(positions: Float32Array): Point[] {
   return [...buildChain(points), ...buildChain(points.toReversed())];
 }
 
-export function createAreaOutlines(model: GridModel, areas: number[]): Float32Array {
+function createAreaOutlines(model: GridModel, areas: number[]): Float32Array {
   const hulls = areas.map((area) => computeHull(getAreaPositions(model, area)));
   const ends = hulls.flatMap((hull) => [...hull.slice(1), ...hull.slice(0, 1)]);
   return new Float32Array([...hulls.flat(2), ...ends.flat()]);
 }
 
-export function createSelectionSegments(model: GridModel, element?: ElementRef): Float32Array {
+function createSelectionSegments(model: GridModel, element?: ElementRef): Float32Array {
   if (element?.kind === "area") return createAreaOutlines(model, [element.index]);
   if (element?.kind === "branch") return createSegments(model.geometry, [element.index]);
   if (element?.kind !== "breaker") return new Float32Array();
   const end = model.getBreakerEnd(element.index);
   return createSegments(model.geometry, [end >> 1], end & 1 ? [0.6, 1] : [0, 0.4]);
+}
+
+export interface Overlays {
+  selection?: ElementRef;
+  staleAreas: number[];
+  simulation?: Simulation;
+  simulationStep: number;
+}
+
+/** Returns the geometry of the overlays in which `next` differs from `previous`. */
+export function createOverlayChanges(model: GridModel, next: Overlays, previous?: Overlays): MapGeometry {
+  const changes: MapGeometry = {};
+  if (next.selection !== previous?.selection) changes.selection = createSelectionSegments(model, next.selection);
+  if (next.staleAreas.join() !== previous?.staleAreas.join())
+    changes.staleArea = createAreaOutlines(model, next.staleAreas);
+  if (next.simulation !== previous?.simulation || next.simulationStep !== previous?.simulationStep) {
+    const { branches, buses } = collectOutages(next.simulation, next.simulationStep);
+    changes.simulatedOutage = createSegments(model.geometry, branches);
+    changes.simulatedTrip = getBranchMidpoints(model, branches);
+    changes.simulatedLoss = getBusPositions(model, buses);
+  }
+  return changes;
 }

@@ -25,7 +25,8 @@ import {
   Vector3,
   WebGLRenderer,
 } from "three";
-import type { MarkerStyle } from "./symbols";
+import type { View } from "./messages";
+import { Colors, LINE_STYLES, type LineStyle, type MapGeometry, MARKER_STYLES, type MarkerStyle } from "./symbols";
 
 const ICON_PIXELS = 48;
 const TEXTURE_WIDTH = 2048;
@@ -87,8 +88,8 @@ function parseColor(color: string): Vector3 {
   return new Vector3(number >> 16, (number >> 8) & 255, number & 255).divideScalar(255);
 }
 
-function createIcon({ color, outline, isHollow, glyph }: MarkerStyle): CanvasTexture {
-  const canvas = Object.assign(document.createElement("canvas"), { width: ICON_PIXELS, height: ICON_PIXELS });
+function createIcon({ color, outline, isHollow, glyph }: MarkerStyle) {
+  const canvas = new OffscreenCanvas(ICON_PIXELS, ICON_PIXELS);
   const context = canvas.getContext("2d", { willReadFrequently: true })!;
   context.lineCap = context.lineJoin = "round";
   context.scale(ICON_PIXELS / 26, ICON_PIXELS / 26);
@@ -114,9 +115,9 @@ interface Drawable {
   positions?: Float32Array;
 }
 
-/** Symbols are drawn in the order in which they are first set. */
 export class MapScene {
-  private readonly renderer: WebGLRenderer;
+  private readonly canvas = new OffscreenCanvas(1, 1);
+  private readonly renderer = new WebGLRenderer({ canvas: this.canvas, depth: false });
   private readonly scene = new Scene();
   private readonly camera = new Camera();
   private readonly drawables = new Map<string, Drawable>();
@@ -127,36 +128,47 @@ export class MapScene {
     pixelRatio: { value: 1 },
     sizeFraction: { value: 1 },
   };
-  private isDirty = true;
 
   /** Throws if the browser has no WebGL 2. */
-  constructor(canvas: HTMLCanvasElement, background: string) {
-    this.renderer = new WebGLRenderer({ canvas, depth: false });
-    this.renderer.setClearColor(background);
+  constructor() {
+    this.renderer.setClearColor(Colors.background);
     this.renderer.sortObjects = false;
     this.renderer.debug.checkShaderErrors = false;
-    canvas.addEventListener("webglcontextrestored", () => {
-      this.renderer.setClearColor(background);
-      this.isDirty = true;
-    });
   }
 
-  setView(center: number[], pixelsPerKm: number, spacingKm: number, [width, height]: number[]): void {
+  get isLost(): boolean {
+    return this.renderer.getContext().isContextLost();
+  }
+
+  /** Returns the finished frame, or undefined if the context is lost. */
+  draw(geometry: MapGeometry, view: View, spacingKm: number): ImageBitmap | undefined {
+    const positions: Record<string, Float32Array | undefined> = geometry;
+    for (const [name, style] of Object.entries<LineStyle>(LINE_STYLES)) this.setLines(name, positions[name], style);
+    for (const [name, style] of Object.entries<MarkerStyle>(MARKER_STYLES))
+      this.setMarkers(name, positions[name], style);
+    this.setView(view, spacingKm);
+    this.renderer.render(this.scene, this.camera);
+    // Reading a pixel waits for the frame here. Otherwise the page's thread would wait when it shows the frame.
+    const context = this.renderer.getContext();
+    context.readPixels(0, 0, 1, 1, context.RGBA, context.UNSIGNED_BYTE, new Uint8Array(4));
+    return this.isLost ? undefined : this.canvas.transferToImageBitmap();
+  }
+
+  private setView({ center, pixelsPerKm, size: [width, height], pixelRatio }: View, spacingKm: number): void {
     const { view, renderer } = this;
     const halfViewport = new Vector2(width / 2, height / 2);
-    if (!halfViewport.equals(view.halfViewport.value) || view.pixelRatio.value !== devicePixelRatio) {
-      renderer.setDrawingBufferSize(width, height, devicePixelRatio);
+    if (!halfViewport.equals(view.halfViewport.value) || view.pixelRatio.value !== pixelRatio) {
+      renderer.setDrawingBufferSize(width, height, pixelRatio);
     }
     view.center.value.fromArray(center);
     view.halfViewport.value = halfViewport;
     view.pixelsPerKm.value = pixelsPerKm;
-    view.pixelRatio.value = devicePixelRatio;
+    view.pixelRatio.value = pixelRatio;
     view.sizeFraction.value = (spacingKm * pixelsPerKm) / FULL_SIZE_SPACING_PIXELS;
-    this.isDirty = true;
   }
 
   /** `positions` has the (x, y) pairs of all starts followed by those of all ends. */
-  setLines(id: string, positions: Float32Array | undefined, style: { color: string; width: number }): void {
+  private setLines(id: string, positions: Float32Array | undefined, style: LineStyle): void {
     const object = this.prepareUpdate(id, positions, () => {
       const uniforms = { color: { value: parseColor(style.color) }, width: { value: style.width } };
       const data = { points: { value: null }, segmentCount: { value: 0 } };
@@ -176,7 +188,7 @@ export class MapScene {
     object.geometry.setDrawRange(0, 6 * segmentCount.value);
   }
 
-  setMarkers(id: string, positions: Float32Array | undefined, style: MarkerStyle): void {
+  private setMarkers(id: string, positions: Float32Array | undefined, style: MarkerStyle): void {
     const object = this.prepareUpdate(id, positions, () => {
       const uniforms = { icon: { value: null }, sizeRange: { value: new Vector2(...style.size) } };
       const material = this.createMaterial(MARKER_VERTEX_SHADER, MARKER_FRAGMENT_SHADER, uniforms);
@@ -195,16 +207,6 @@ export class MapScene {
     geometry.setDrawRange(0, positions.length / 2);
   }
 
-  /** Draws a frame if anything has changed. */
-  render(): void {
-    if (this.isDirty) this.renderer.render(this.scene, this.camera);
-    this.isDirty = false;
-  }
-
-  destroy(): void {
-    this.renderer.dispose();
-  }
-
   /** Returns the symbol's object if `positions` must be uploaded to it. */
   private prepareUpdate(id: string, positions: Float32Array | undefined, createObject: () => Drawable["object"]) {
     if (!this.drawables.has(id)) {
@@ -214,7 +216,6 @@ export class MapScene {
     }
     const drawable = this.drawables.get(id)!;
     if (drawable.positions === positions) return undefined;
-    this.isDirty ||= drawable.object.visible || Boolean(positions?.length);
     drawable.positions = positions;
     drawable.object.visible = Boolean(positions?.length);
     return drawable.object.visible ? drawable.object : undefined;

@@ -7,7 +7,6 @@ export const Colors = {
   background: "#e6e9ec",
   quiet: "#9aa3ac",
   normal: "#66707b",
-  strong: "#39424c",
   dead: "#0b0d10",
   alarm: "#d11a2a",
   warning: "#d98200",
@@ -29,13 +28,16 @@ export interface LineStyle {
 
 /** In drawing order. */
 export const LINE_STYLES = {
+  selection: { title: "", color: "#7fb8ff", width: 9 },
+  staleArea: { title: "", color: Colors.alarm, width: 2 },
+  simulatedOutage: { title: "", color: Colors.simulated, width: 7 },
   line: { title: "", color: "#b3bac2", width: 0.8 },
   backbone: { title: "Branch in service", color: "#838d98", width: 1.3, layers: ["voltage", "loading"] },
   observedLine: { title: "Flow observed", color: Colors.quiet, width: 1.5, layers: ["labels"] },
   inferredLine: { title: "Flow inferred", color: Colors.inferred, width: 0.8, layers: ["labels"] },
-  busyLine: { title: "Loading 60 to 85%", color: Colors.strong, width: 1.8, layers: ["loading"] },
+  busyLine: { title: "Loading 60 to 85%", color: "#6f8fb0", width: 2.4, layers: ["loading"] },
   heavyLine: { title: "Loading 85 to 100%", color: Colors.warning, width: 3, layers: ["loading"] },
-  openLine: { title: "Open or de-energized", color: Colors.dead, width: 1.1, dashes: [0, 0.3, 0.7, 1] },
+  openLine: { title: "Open or de-energized", color: Colors.dead, width: 1.1, dashes: [0, 0.41, 0.59, 1] },
   unknownLine: {
     title: "Flow unknown",
     color: Colors.unknown,

@@ -5,9 +5,11 @@ import { computeProbability, type Violation } from "../data/analysis";
 import { MAX_LIST_LENGTH } from "../data/messages";
 import { BranchColumn, BusColumn, getAnalog, Label, LABEL_NAMES, POSITION_NAMES } from "../data/state";
 import { formatCount, formatNumber } from "../format";
+import type { MarkerName } from "../map/symbols";
 import { AnalogValue, describePosition, Marker, Note, Remainder, Row, Section, type ViewProps } from "./common";
 
 const MAX_VISIBLE_VIOLATIONS = 40;
+const MAX_VISIBLE_AREAS = 3;
 
 function ViolationRow({
   store,
@@ -35,6 +37,36 @@ function ViolationRow({
       <AnalogValue analog={analog} unit={isOverload ? "%" : "pu"} />
       <small>{LABEL_NAMES[analog.label]}</small>
     </Row>
+  );
+}
+
+/** Lists the areas that have the most buses of some kind; each row leads to the first such bus. */
+function BusGroupSection(
+  props: ViewProps & { title: string; marker: MarkerName; countByArea: Int32Array; isMember(bus: number): boolean },
+) {
+  const { store, title, marker, countByArea, isMember } = props;
+  const areas = [...countByArea.keys()].filter((area) => countByArea[area] > 0);
+  if (!areas.length) return null;
+  const shown = areas.sort((left, right) => countByArea[right] - countByArea[left]).slice(0, MAX_VISIBLE_AREAS);
+  return (
+    <Section title={title} count={countByArea.reduce((sum, count) => sum + count)}>
+      {shown.map((area) => {
+        let index = store.model.geometry.busStart[area];
+        while (!isMember(index)) index++;
+        return (
+          <Row
+            key={area}
+            store={store}
+            element={{ kind: "bus", index }}
+            icon={<Marker name={marker} size={16} />}
+            detail={`area ${area}`}
+          >
+            {countByArea[area] > 1 && `and ${formatCount(countByArea[area] - 1)} more`}
+          </Row>
+        );
+      })}
+      {areas.length > shown.length && <Note>{`Further areas: ${areas.length - shown.length}`}</Note>}
+    </Section>
   );
 }
 
@@ -70,13 +102,21 @@ export function AlarmPanel(view: ViewProps) {
             )}
           </tbody>
         </table>
-        {summary.deEnergizedCount > 0 && (
-          <p class="with-marker">
-            <Marker name="deadBus" />
-            {`De-energized buses: ${formatCount(summary.deEnergizedCount)}`}
-          </p>
-        )}
       </Section>
+      <BusGroupSection
+        {...view}
+        title="De-energized buses"
+        marker="deadBus"
+        countByArea={summary.deEnergizedCountByArea}
+        isMember={(bus) => state.isDeEnergized(bus)}
+      />
+      <BusGroupSection
+        {...view}
+        title="Unknown voltages"
+        marker="unknownBus"
+        countByArea={summary.unknownBusCountByArea}
+        isMember={(bus) => state.buses.label[bus] === Label.unknown && !state.isDeEnergized(bus)}
+      />
       {summary.conflictBreakers.length > 0 && (
         <Section title="Breakers that contradict flows" count={summary.conflictBreakers.length}>
           {summary.conflictBreakers.slice(0, MAX_LIST_LENGTH).map((index) => {

@@ -2,7 +2,6 @@
 
 import type { ComponentType } from "preact";
 import { useState } from "preact/hooks";
-import { formatCount } from "../format";
 import type { Store, Tab } from "../store";
 import { AlarmPanel, AreaPanel } from "./Alarms";
 import { Note, type ViewProps } from "./common";
@@ -34,7 +33,10 @@ export function App({ store }: { store: Store }) {
   const status = getStatus(store);
   const counts: Partial<Record<Tab, number>> = picture
     ? {
-        alarms: picture.violations.count + picture.summary.conflictBreakers.length,
+        alarms:
+          picture.violations.count +
+          picture.summary.conflictBreakers.length +
+          picture.summary.deEnergizedCountByArea.filter(Boolean).length,
         telemetry: picture.rejections.count,
         areas: picture.mode.kind === "live" ? picture.header.stale_areas.length : 0,
       }
@@ -49,7 +51,7 @@ export function App({ store }: { store: Store }) {
             {(Object.keys(TABS) as Tab[]).map((name) => (
               <button type="button" role="tab" aria-selected={name === tab} onClick={() => store.update({ tab: name })}>
                 {TABS[name].title}
-                {counts[name] ? <span class="count">{formatCount(counts[name])}</span> : null}
+                {counts[name] ? <span class="count">{counts[name] > 99 ? "99+" : counts[name]}</span> : null}
               </button>
             ))}
           </nav>

@@ -113,8 +113,8 @@ function InjectionBay({ bay: { bus, x, y }, ...view }: ViewProps & { bay: Bay })
       ) : (
         <path d={`M${x - 8} ${y + 60}h16l-8 16z`} class="busbar" />
       )}
-      <ValueText analog={getAnalog(buses, bus, BusColumn.pInjection)} unit="MW" x={x + 16} y={y + 27} />
-      <ValueText analog={getAnalog(buses, bus, BusColumn.qInjection)} unit="Mvar" x={x + 16} y={y + 42} />
+      <ValueText analog={getAnalog(buses, bus, BusColumn.pInjection)} unit="MW" x={x + 20} y={y + 27} />
+      <ValueText analog={getAnalog(buses, bus, BusColumn.qInjection)} unit="Mvar" x={x + 20} y={y + 42} />
       <text x={x} y={y + 100} text-anchor="middle" class="muted">
         {hasGenerator ? "generation" : "load"}
       </text>
@@ -156,15 +156,15 @@ function BranchBay({ bay: { x, y, direction, isInternal }, end, ...view }: ViewP
           </text>
         </>
       )}
-      <ValueText analog={getValue(end & 1 ? BranchColumn.pTo : BranchColumn.pFrom)} unit="MW" x={x + 16} y={textY} />
+      <ValueText analog={getValue(end & 1 ? BranchColumn.pTo : BranchColumn.pFrom)} unit="MW" x={x + 20} y={textY} />
       <ValueText
         analog={getValue(end & 1 ? BranchColumn.qTo : BranchColumn.qFrom)}
         unit="Mvar"
-        x={x + 16}
+        x={x + 20}
         y={textY + 15}
       />
       {model.geometry.hasRating[branch] > 0 && (
-        <ValueText analog={loading} unit="%" x={x + 16} y={textY + 30} isAlarm={loading.value > 100} />
+        <ValueText analog={loading} unit="%" x={x + 20} y={textY + 30} isAlarm={loading.value > 100} />
       )}
       <g transform={`translate(${x} ${breakerY})`}>
         {breaker ? (
@@ -223,7 +223,10 @@ export function Diagram({ substation, ...view }: ViewProps & { substation: numbe
         </span>
       </div>
       <div class="diagram">
-        <svg viewBox={`0 0 ${width} ${height}`} style={{ minWidth: `${0.8 * width}px`, maxWidth: `${1.15 * width}px` }}>
+        <svg
+          viewBox={`0 0 ${width} ${height}`}
+          style={{ minWidth: `${0.8 * width}px`, maxWidth: `${(height > 500 ? 1 : 1.35) * width}px` }}
+        >
           {links.map(({ branch, path, x, y }) => (
             <>
               <Conductor {...view} branch={branch} path={path} />

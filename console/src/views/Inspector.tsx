@@ -210,7 +210,17 @@ function BreakerDetails({ index, ...view }: DetailProps) {
           <dt>Evidence age</dt>
           <dd>{isOverride ? "see the crew report" : formatDuration(breaker.evidenceAgeS)}</dd>
           <dt>Source</dt>
-          <dd>{`sensor ${model.getId({ kind: "breaker", index })} on gateway ${gatewayId}`}</dd>
+          <dd>
+            {!breaker.label
+              ? "none"
+              : isOverride
+                ? "a crew"
+                : breaker.label === Label.observed
+                  ? "its sensor"
+                  : "other sensors"}
+          </dd>
+          <dt>Sensor</dt>
+          <dd>{`${model.getId({ kind: "breaker", index })} on gateway ${gatewayId}`}</dd>
           <dt>Telemetry</dt>
           <dd>{hasAged ? "expired" : EVIDENCE_TEXTS[breaker.evidence]}</dd>
           <dt>Last report</dt>

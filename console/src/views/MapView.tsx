@@ -3,12 +3,9 @@
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { ElementRef, GridModel } from "../data/model";
 import { BranchColumn, BusColumn, getAnalog } from "../data/state";
-import { collectOutages } from "../data/whatIf";
-import { createSegments } from "../map/classify";
-import { GridMap } from "../map/gridMap";
-import * as overlays from "../map/overlays";
+import type { View } from "../map/messages";
+import { getElementBounds } from "../map/overlays";
 import {
-  Colors,
   type Layer,
   LAYER_TITLES,
   LINE_STYLES,
@@ -17,13 +14,14 @@ import {
   type MarkerName,
   type MarkerStyle,
 } from "../map/symbols";
+import { findElementAt, project, Viewport } from "../map/viewport";
 import type { Store } from "../store";
 import { AnalogValue, LabelBadge, Marker, type ViewProps } from "./common";
 
 const NAME_CELL_PIXELS = [190, 70];
 /** Below this line length only the largest substations are named, and more sparsely. */
 const DENSE_NAME_SPACING_PIXELS = 25;
-const SELECTION_COLOR = "#7fb8ff";
+const MAX_SPARSE_NAME_RANK = 3000;
 
 /** Returns the substations in the order in which they deserve a name: by voltage, then by number of buses. */
 function rankSubstations({ document: { buses, substations } }: GridModel): Int32Array {
@@ -32,20 +30,26 @@ function rankSubstations({ document: { buses, substations } }: GridModel): Int32
   return Int32Array.from(scores.keys()).sort((left, right) => scores[right] - scores[left]);
 }
 
-function placeNames(map: GridMap, model: GridModel, ranked: Int32Array) {
+function placeNames(view: View, model: GridModel, ranked: Int32Array, selected?: number) {
   const { x_km, y_km } = model.document.substations;
-  const [width, height] = map.getSize();
-  const sparsity = map.spacingPixels < DENSE_NAME_SPACING_PIXELS ? 1.7 : 0.55;
+  const [width, height] = view.size;
+  const spacingPixels = model.spacingKm * view.pixelsPerKm;
+  const sparsity = spacingPixels < DENSE_NAME_SPACING_PIXELS ? 1.7 : 0.55;
   const [gapX, gapY] = NAME_CELL_PIXELS.map((pixels) => pixels * sparsity);
   const names: { index: number; x: number; y: number }[] = [];
-  for (const index of sparsity > 1 ? ranked.subarray(0, 3000) : ranked) {
-    const [x, y] = map.project(x_km[index], y_km[index]);
+  const candidates = sparsity > 1 ? ranked.subarray(0, MAX_SPARSE_NAME_RANK) : ranked;
+  for (const index of selected === undefined ? candidates : [selected, ...candidates]) {
+    const [x, y] = project(view, x_km[index], y_km[index]);
     if (x < 0 || y < 0 || x > width || y > height) continue;
     if (names.every((name) => Math.abs(name.x - x) > gapX || Math.abs(name.y - y) > gapY)) names.push({ index, x, y });
   }
-  const offset = 5 + Math.min(0.08 * map.spacingPixels, 200);
+  const offset = 5 + Math.min(0.08 * spacingPixels, 200);
   return names.map(({ index, x, y }) => (
-    <span key={index} class="map-name" style={{ transform: `translate(${x + offset}px, ${y - offset}px)` }}>
+    <span
+      key={index}
+      class={index === selected ? "map-name selected" : "map-name"}
+      style={{ transform: `translate(${x + offset}px, ${y - offset}px)` }}
+    >
       {model.getName({ kind: "substation", index })}
     </span>
   ));
@@ -105,86 +109,46 @@ function createLegend(layer: Layer, extraMarkers: MarkerName[]) {
 }
 
 export function MapView({ store }: { store: Store }) {
-  const { model, picture, selection, focus, layer, simulationStep } = store;
-  const canvas = useRef<HTMLCanvasElement>(null);
-  const [map, setMap] = useState<GridMap>();
-  const [hasFailed, setHasFailed] = useState(false);
-  const [, setViewChangeCount] = useState(0);
+  const { model, picture, selection, focus, layer, mapRenderer } = store;
+  const view = mapRenderer.shownView;
+  const surface = useRef<HTMLDivElement>(null);
+  const [viewport, setViewport] = useState<Viewport>();
   const [hover, setHover] = useState<{ element: ElementRef; x: number; y: number }>();
+  const pickElement = (x: number, y: number) =>
+    mapRenderer.shownView && findElementAt(model, mapRenderer.shownView, x, y);
   useLayoutEffect(() => {
-    const onViewChange = () => {
-      setViewChangeCount((count) => count + 1);
-      setHover(undefined);
-    };
-    const onClick = (element?: ElementRef) => store.update({ selection: element });
-    try {
-      const created = new GridMap(canvas.current!, model, { onViewChange, onClick });
-      setMap(created);
-      return () => created.destroy();
-    } catch {
-      setHasFailed(true);
-    }
+    surface.current!.append(mapRenderer.canvas);
+    const created = new Viewport(surface.current!, model, {
+      onViewChange: (next) => {
+        setHover(undefined);
+        void mapRenderer.setView(next, model.spacingKm).then(() => store.update());
+      },
+      onClick: (x, y) => store.update({ selection: pickElement(x, y) }),
+    });
+    setViewport(created);
+    return () => created.destroy();
   }, []);
-
-  const mode = picture?.mode;
-  const staleAreas = mode?.kind === "live" && !store.isStale ? picture!.header.stale_areas : [];
-  const staleOutlines = useMemo(() => overlays.createAreaOutlines(model, staleAreas), [staleAreas.join()]);
-  const selectedSegments = useMemo(() => overlays.createSelectionSegments(model, selection), [selection]);
-  const simulation = mode?.kind === "simulation" ? mode.simulation : undefined;
-  const outages = useMemo(() => {
-    const { branches, buses } = collectOutages(simulation, simulationStep);
-    return {
-      segments: createSegments(model.geometry, branches),
-      simulatedTrip: overlays.getBranchMidpoints(model, branches),
-      simulatedLoss: overlays.getBusPositions(model, buses),
-    };
-  }, [simulation, simulationStep]);
   useLayoutEffect(() => {
-    // A map beneath a diagram is drawn when it is uncovered.
-    if (store.diagramSubstation !== undefined) return;
-    const { segments, ...markers } = outages;
-    map?.draw({ ...store.mapGeometry, ...markers }, [
-      { id: "selection", segments: selectedSegments, color: SELECTION_COLOR, width: 9 },
-      { id: "staleAreas", segments: staleOutlines, color: Colors.alarm, width: 2 },
-      { id: "outages", segments, color: Colors.simulated, width: 7 },
-    ]);
-  });
-  useLayoutEffect(() => {
-    if (focus) map?.showBounds(overlays.getElementBounds(model, focus));
-  }, [map, focus]);
+    if (focus) viewport?.showBounds(getElementBounds(model, focus));
+  }, [viewport, focus]);
 
   const ranked = useMemo(() => rankSubstations(model), []);
-  const names = useMemo(() => map && placeNames(map, model, ranked), [map?.viewState]);
+  const substation = selection && selection.kind !== "area" ? model.getSubstation(selection) : undefined;
+  const names = useMemo(() => view && <div>{placeNames(view, model, ranked, substation)}</div>, [view, substation]);
+  const mode = picture?.mode;
+  const isSimulation = mode?.kind === "simulation";
   const isComparison = mode?.kind === "history" && mode.baseline !== undefined;
   const legend = useMemo(
-    () => createLegend(layer, simulation ? ["simulatedLoss", "simulatedTrip"] : isComparison ? ["revised"] : []),
-    [layer, simulation, isComparison],
+    () => createLegend(layer, isSimulation ? ["simulatedLoss", "simulatedTrip"] : isComparison ? ["revised"] : []),
+    [layer, isSimulation, isComparison],
   );
-  const hasRing = map && (selection?.kind === "bus" || selection?.kind === "substation");
-  const [minX, minY] = hasRing ? overlays.getElementBounds(model, [selection]) : [];
-  const ring = hasRing ? map.project(minX!, minY!) : undefined;
+  const position =
+    selection?.kind === "bus" || selection?.kind === "substation" ? getElementBounds(model, [selection]) : undefined;
+  const ring = view && position && project(view, position[0], position[1]);
   return (
     <div class="map-view" inert={store.diagramSubstation !== undefined}>
-      <div class="map-frame">
-        <canvas
-          class={hover ? "map picking" : "map"}
-          aria-label="Map"
-          ref={canvas}
-          tabindex={0}
-          onPointerLeave={() => setHover(undefined)}
-          onPointerMove={({ offsetX: x, offsetY: y, buttons }) => {
-            const element = buttons ? undefined : map?.findElementAt(x, y);
-            setHover(element && { element, x, y });
-          }}
-        />
-        <div class="map-overlay">
-          <div>{names}</div>
-          {ring && <span class="ring" style={{ transform: `translate(${ring[0]}px, ${ring[1]}px)` }} />}
-          {hover && picture && <Tooltip store={store} picture={picture} {...hover} />}
-          {!picture && <p class="placeholder">Waiting for the first version…</p>}
-          {hasFailed && <p class="placeholder">The map needs WebGL 2. Search, lists and diagrams work without it.</p>}
-        </div>
-        <div class="segmented map-layers" role="group" aria-label="Layer">
+      <div class="toolbar">
+        <div class="segmented" role="group" aria-label="Layer">
           {Object.entries(LAYER_TITLES).map(([name, title]) => (
             <button type="button" aria-pressed={name === layer} onClick={() => store.update({ layer: name as Layer })}>
               {title}
@@ -192,15 +156,37 @@ export function MapView({ store }: { store: Store }) {
           ))}
         </div>
         <div class="segmented map-zoom">
-          <button type="button" aria-label="Zoom in" onClick={() => map?.zoomBy(1)}>
+          <button type="button" aria-label="Zoom in" onClick={() => viewport?.zoomBy(1)}>
             +
           </button>
-          <button type="button" aria-label="Zoom out" onClick={() => map?.zoomBy(-1)}>
+          <button type="button" aria-label="Zoom out" onClick={() => viewport?.zoomBy(-1)}>
             −
           </button>
-          <button type="button" onClick={() => map?.showAll()}>
+          <button type="button" onClick={() => viewport?.showAll()}>
             Whole grid
           </button>
+        </div>
+      </div>
+      <div class="map-frame">
+        <div
+          class={hover ? "map picking" : "map"}
+          aria-label="Map"
+          ref={surface}
+          tabindex={0}
+          onPointerLeave={() => setHover(undefined)}
+          onPointerMove={({ offsetX: x, offsetY: y, buttons }) => {
+            const element = buttons ? undefined : pickElement(x, y);
+            setHover(element && { element, x, y });
+          }}
+        />
+        <div class="map-overlay">
+          {names}
+          {ring && <span class="ring" style={{ transform: `translate(${ring[0]}px, ${ring[1]}px)` }} />}
+          {hover && picture && <Tooltip store={store} picture={picture} {...hover} />}
+          {!picture && <p class="placeholder">Waiting for the first version…</p>}
+          {mapRenderer.hasFailed && (
+            <p class="placeholder">The map needs WebGL 2. Search, lists and diagrams work without it.</p>
+          )}
         </div>
       </div>
       {legend}

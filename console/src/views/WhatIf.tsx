@@ -136,18 +136,25 @@ function OutcomeSection({ store, simulation: { job, result } }: { store: Store; 
         <dl>
           <dt>Load lost</dt>
           <dd>
-            <strong>{formatPower(result.lost_mw)}</strong>
+            <strong>{formatPower(result.lost_mw!)}</strong>
           </dd>
           <dt>Buses lost</dt>
-          <dd>{formatCount(result.lost_bus_count)}</dd>
+          <dd>{formatCount(result.lost_bus_count!)}</dd>
           <dt>Islands</dt>
           <dd>{result.island_count}</dd>
         </dl>
       )}
       {range && (
-        <p class="callout warning">{`Unknown inputs change the outcome: ${formatPower(range.min_lost_mw)} to ${formatPower(range.max_lost_mw)} lost.`}</p>
+        <details class={range.max_lost_mw > range.min_lost_mw ? "callout warning" : "callout"}>
+          <summary>{`With other values for the unknown inputs, ${formatPower(range.min_lost_mw)} to ${formatPower(range.max_lost_mw)} is lost.`}</summary>
+          <ul>
+            {range.variants.map(({ description, lost_mw }) => (
+              <li>{`${description}: ${lost_mw === null ? "no solution" : formatPower(lost_mw)}`}</li>
+            ))}
+          </ul>
+        </details>
       )}
-      {result.warnings.map((warning) => (
+      {[...job.warnings, ...result.warnings].map((warning) => (
         <p class="callout warning">{warning}</p>
       ))}
       <details>
@@ -207,7 +214,7 @@ function StepSection({ store, simulation }: { store: Store; simulation: Simulati
 
 function ViolationSection({ store, simulation: { result } }: { store: Store; simulation: Simulation }) {
   return (
-    <Section title="Violations at the end" count={result.violations.length}>
+    <Section title="New violations at the end" count={result.violations.length}>
       {result.violations.slice(0, MAX_ROWS).map(({ kind, element_id, value }) => {
         const isOverload = kind === "overload";
         return (

@@ -38,7 +38,8 @@ export function AnalogValue({ analog, unit }: { analog: Analog; unit: Unit }) {
   if (analog.label === Label.unknown) return <span class="value unknown">?</span>;
   return (
     <span class="value">
-      {formatNumber(analog.value, unit)} <small>{`± ${formatSigma(analog.sigma)} ${unit}`}</small>
+      {unit === "pu" && analog.sigma < 5e-4 ? analog.value.toFixed(4) : formatNumber(analog.value, unit)}{" "}
+      <small>{`± ${formatSigma(analog.sigma)} ${unit}`}</small>
     </span>
   );
 }

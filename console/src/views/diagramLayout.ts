@@ -2,7 +2,7 @@
 
 import { BranchKind, type GridModel } from "../data/model";
 
-export const BAY_WIDTH = 132;
+export const BAY_WIDTH = 144;
 export const BREAKER_OFFSET = 30;
 export const FEEDER_LENGTH = 96;
 const LINK_STUB_LENGTH = 84;
