@@ -30,6 +30,7 @@ from gridtwin.metadata.memory import MemoryStore
 from gridtwin.protocol.rpc import RpcPool, RpcServer
 from gridtwin.runtime.clock import ClusterClock
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
+from gridtwin.runtime.process import retain_freed_memory
 
 SECURITY = SimpleNamespace(
     node_token=b"token", get_node_server_context=lambda _: None, get_node_client_context=lambda _: None
@@ -84,6 +85,7 @@ async def generate_load(replica, options, start_s, results):
 
 async def serve_node(config, node, options, start_s, results):
     sys.setswitchinterval(options.switch_interval_ms / 1e3)
+    retain_freed_memory()
     gc.set_threshold(20_000, 20, 50)
     context = SimpleNamespace(
         config=config,

@@ -9,6 +9,7 @@ from gridtwin.ingest.server import IngestServer
 from gridtwin.log.replica import Replica
 from gridtwin.log.service import LogService
 from gridtwin.runtime.context import NodeContext
+from gridtwin.runtime.process import retain_freed_memory
 from gridtwin.telemetry.service import FrameService
 
 THREAD_SWITCH_INTERVAL_S = 0.0005
@@ -17,6 +18,7 @@ THREAD_SWITCH_INTERVAL_S = 0.0005
 
 async def run_node(context: NodeContext) -> None:
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
+    retain_freed_memory()
 
     async def run_application(replica: Replica) -> None:
         frame_service, ingest_server = FrameService(context, replica), IngestServer(context, replica)

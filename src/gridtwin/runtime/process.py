@@ -1,6 +1,7 @@
 """Settings of the current process."""
 
 import contextlib
+import ctypes
 import math
 import os
 import resource
@@ -12,6 +13,8 @@ from gridtwin.errors import InvalidInputError
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
 THREAD_COUNT_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS")
 MAX_OPEN_FILE_COUNT = 1 << 20
+M_TRIM_THRESHOLD = -1
+M_MMAP_THRESHOLD = -3
 CLOCK_OFFSET_VARIABLE = "GRIDTWIN_FAULT_CLOCK_OFFSET_S"
 """For fault tests: seconds that a node adds to its wall clock."""
 
@@ -31,6 +34,14 @@ def raise_open_file_limit() -> int:
     with contextlib.suppress(ValueError, OSError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
     return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+
+
+def retain_freed_memory() -> None:
+    """Make glibc keep up to 32 MiB of freed memory, instead of returning it and faulting it in for the next buffer."""
+    with contextlib.suppress(AttributeError, OSError):
+        set_option = ctypes.CDLL(None).mallopt
+        set_option(M_TRIM_THRESHOLD, 32 << 20)
+        set_option(M_MMAP_THRESHOLD, 4 << 20)
 
 
 def get_core_count() -> int:

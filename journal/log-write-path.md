@@ -1,0 +1,65 @@
+# The log's write path, and a CPU budget that it misses
+
+## Problem
+
+The storm brings 200 MB/s, or 600 MB/s to disk with three replicas. The budget for replication and disk was 1.5 cores,
+taken from a prototype whose followers used 0.6.
+
+## Files
+
+Prototype figures, for 20M readings/s:
+
+| Writes | Follower cores | Acknowledgement p99 |
+|---|---|---|
+| Buffered append and `fdatasync` | 2.0 to 3.1 | 38 to 324 ms |
+| `O_DIRECT` over prewritten files | 0.5 to 0.6 | 21 to 43 ms |
+
+Prewriting needs segments to recycle, and nothing is ever deleted here without compaction, so it would double the bytes
+written. The CPU time of one 132 KiB synchronous write, including a 49 microsecond sleep, was 445 microseconds buffered,
+305 with `O_DIRECT` on a growing file, 361 after `fallocate`, and 247 prewritten. We append with `O_DIRECT` and `O_DSYNC`.
+
+Each entry is padded to 4 KiB, so no synced block is rewritten and a torn write cannot reach an acknowledged entry. That
+wastes 2 KiB an entry until compaction: 1% in the storm, and most of the space on a tiny grid. Each record notes how many
+entries were synced before its write began, which tells a torn tail from corruption.
+
+One file for all of a replica's streams would share syncs between writers. It was not built: replay would share a file
+with live readings, and compaction, repair and copying all work on one stream's range.
+
+## Measurements
+
+`experiments/measure_log.py` runs the log alone: 12 processes in 4 shards, 180 blobs/s, no TLS, and one disk. These are
+single runs of 5 to 7 s on a shared 32-vCPU virtual machine, at load averages of 5 to 12; repeats differed by 20% in CPU, and
+p99 reached 95 ms when other jobs used the disk.
+
+| Load | Commit interval | Cores | Acknowledgement p50 / p99 | Visible p99 | Longest time not known complete |
+|---|---|---|---|---|---|
+| 200 MB/s | 10 ms | 4.7 | 3.5 / 6.8 ms | 7.2 ms | 53 ms |
+| 200 MB/s | 20 ms | 3.6 | 4.6 / 11.2 ms | 11.6 ms | 44 ms |
+| 20 MB/s | 20 ms | 2.3 | 1.9 / 3.6 ms | | |
+| 200 MB/s, one node killed | 10 ms | 4.4 | 4.0 / 14.5 ms | 14.8 ms | 60 ms |
+| 200 MB/s, one node paused for 2.3 s | 10 ms | 4.3 | 3.7 / 17.3 ms | 18.3 ms | 51 ms |
+| Idle | | 0.4 | | | 59 ms |
+
+No append was refused when a node failed, and the slowest took 52 ms. Latency is good, but **CPU is three times the budget**.
+
+## Why
+
+The wrong guess was that cost follows bytes. It mostly follows entries, at about 2 ms each over three replicas: three
+writes with a thread hand-off, two pushes and four statuses, or 9 context switches for each write. A wake-up is expensive
+in this virtual machine. The prototype had one writer in each shard, and so a third as many entries. Half of the time is in the
+kernel; in a profile of a whole log node under gateway traffic, the protocol's own Python was about 5% of the samples.
+
+| Change | Effect by itself |
+|---|---|
+| A 30 ms tick instead of a 10 ms one, and no status after a writer's own blob or replay sync | Idle: 0.067 to 0.037 cores for each process |
+| One mailbox for each writer thread. A shared `SimpleQueue` woke two threads for each job. | 12 to 19% fewer context switches; CPU within the noise |
+| Keep freed heap memory (`retain_freed_memory`) | Page faults and `brk` were 13% of a profile. Three alternating pairs: 5.0, 5.0, 4.3 cores before and 5.1, 4.1, 4.3 after. |
+| GIL switch interval of 0.5 instead of 5 ms | None on an otherwise idle loop; it bounds a write's wait behind a long Python callback |
+| `ingest.group_commit_ms = 20` | 1.1 cores less, for 5 ms more mean wait |
+
+Considered and not built, because each costs latency for less than a longer commit interval gives:
+
+- The writer syncs before it pushes, and the push carries its status: two of nine events fewer, but the syncs are in series.
+- The third replica writes lazily: the acknowledgement waits for the slower of two disks, not the second of three.
+- Linux AIO from the event loop: no threads, but `io_submit` blocks on the file system journal, so a slow disk would stall
+  frames.
