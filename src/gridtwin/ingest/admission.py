@@ -16,7 +16,7 @@ HEAVY_PENDING_BYTES = 16 << 20
 MAX_PENDING_BYTES = 24 << 20
 MAX_REPLAY_PENDING_BYTES = 8 << 20
 USAGE_DECAY_S = 1.0
-SLOW_ROUND_S = 0.05
+SLOW_ROUND_S = 0.1
 MAX_SLOW_DURATION_S = 1.0
 """After rounds of reading have been slow for this long, the CPU is the limit and heavy gateways are refused too."""
 

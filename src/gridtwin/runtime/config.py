@@ -71,7 +71,8 @@ class LogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
 
 
 class IngestConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    group_commit_ms: float = 10.0
+    group_commit_ms: float = 20.0
+    """How often a log node reads its gateways and appends an entry; see journal/gateway-port.md."""
 
 
 class EstimationConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
