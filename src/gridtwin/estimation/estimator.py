@@ -44,7 +44,11 @@ class _Assignment:
 def create_solver(scheme: str, boundary: Boundary) -> BoundarySolver:
     if scheme == "merge_tree":
         return MergeTreeSolver(boundary)
-    raise InvalidInputError(f"scheme={scheme!r} is unknown; expected 'merge_tree'")
+    if scheme == "admm":
+        from gridtwin.estimation.admm import AdmmSolver  # It imports scipy.sparse, which the default does not need.
+
+        return AdmmSolver(boundary)
+    raise InvalidInputError(f"scheme={scheme!r} is unknown; expected 'merge_tree' or 'admm'")
 
 
 class Estimator:
