@@ -14,6 +14,7 @@ from gridtwin.estimation.estimator import Estimator
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.log.client import ShardClient
 from gridtwin.runtime.context import NodeContext
+from gridtwin.runtime.process import retain_freed_memory
 from gridtwin.telemetry.client import FrameClient
 from gridtwin.versions.exchange import MessageRouter, SocketExchange
 from gridtwin.versions.frames import FrameFetcher
@@ -33,6 +34,7 @@ from gridtwin.versions.warmup import warm_up_kernels
 
 
 ADOPTION_TIMEOUT_S = 0.15
+STORE_WAIT_S = 0.015
 
 
 @dataclass
@@ -48,6 +50,8 @@ class _Generation:
     writer: PartWriter
     fetch_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     tasks: set[asyncio.Task[AttemptResult]] = field(default_factory=set)
+    storing: asyncio.Task[object] | None = None
+    """The newest attempt that has left the solve."""
 
 
 class Worker:
@@ -107,6 +111,9 @@ class Worker:
                     frames, cuts = await self._fetcher.fetch_frames(request.as_of_us, generation.cuts)
                     generation.cuts = cuts
                 async with self._solve_lock:
+                    # Kernels hold the event loop, and would delay the previous attempt's result by a whole solve.
+                    if generation.storing is not None:
+                        await asyncio.wait([generation.storing], timeout=STORE_WAIT_S)
                     fetched_at_s = time.monotonic()
                     clients = [peers.get(self._addresses[name]) for name in generation.workers]
                     index = generation.worker_index
@@ -114,6 +121,7 @@ class Worker:
                     states = await self._estimator.estimate(
                         request.as_of_us, frames, generation.area_worker, index, exchange
                     )
+                    generation.storing = asyncio.current_task()
                 solved_at_s = time.monotonic()
                 peers.get(self._addresses[request.sequencer]).notify(AttemptSolved(request.attempt))
                 part = await generation.writer.store_part(states, frames, cuts)
@@ -148,6 +156,7 @@ class Worker:
 
 
 async def run_node(context: NodeContext) -> None:
+    retain_freed_memory()
     system = context.system
     estimator = Estimator(system, context.config.estimation.scheme)
     warm_up_kernels()
