@@ -23,6 +23,7 @@ Measured on a shared 32-core machine that was running other work:
 | Run | Flows | Time | Table |
 |---|---|---|---|
 | Storm, 51 s, 8 processes | 98 | 15 s, after 9 s for the grid | 235 MB |
+| The same, 8 threads | 98 | 8 s | 235 MB |
 | Storm, 306 s, one core, profiled | 609 | 196 s, 81% of it in lightsim2grid | 1.5 GB; peak resident 1.7 GiB, mostly the mapped file |
 
 Each machine of a large run therefore spends about three minutes on preparation. Copying the table would take 27 s
@@ -32,7 +33,11 @@ per machine at 55 MB/s, but 1 TB in all for 700 machines; that was not tried.
 
 Events are planned from topology alone, and each row is solved from the base case instead of from the previous row.
 A chained warm start would probably save an iteration, but would make the last bits depend on how rows are divided
-among processes. A test requires identical tables for different process counts.
+among threads. A test requires identical tables for different thread counts.
+
+The first version used a process pool. Its workers import the caller's main module, so a script without a `__main__`
+guard deadlocked on the cache's lock and blocked every other user of that entry. lightsim2grid releases the GIL, so
+threads replaced the pool: 16 flows took 1.3 s on eight threads and 4.7 s on one.
 
 A planned change can have no solution. Rows that fail withdraw the trips that began in them, then the load changes,
 and only the affected rows are solved again. In the 609-flow storm no row failed. Islands and blackouts try random

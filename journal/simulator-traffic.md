@@ -42,10 +42,26 @@ and there are 60,000 per second. Storm traffic against a server that only acknow
 | One kernel call per 2 ms slot, on the event loop; 4 server processes | 6 | 5.9 | 3 s; 13 to 46% of flushes skipped |
 | The same; 8 server processes, 12 s | 8 | 6.2 | 5 to 258 ms |
 | One kernel call per interval, one interval ahead, in a thread; 45 s, machine load 20 | 8 | 7.2 | 30 to 60 ms |
+| The same, with paced connections and a revised client; machine load 12 to 16 | 10 | 6.8 | 3.4 to 5.7 ms |
 
 In the second design half of the processes fell behind, probably while a busy gateway of theirs was inside the front.
 The thread takes that work off the event loop. Gateways are also dealt to processes by their Zipf rank, and the storm
 uses ten processes, since eight are too close to one core each.
+
+## One-core virtual machines
+
+A cluster run with 300 gateways per one-core machine missed its schedule by 3.7 s although the process used only 0.45
+cores. The suspects were compilation, the generator thread and handshakes. Against a server that only acknowledges,
+single runs of 10 s:
+
+| Gateways | Process, cores | Whole machine, cores | Schedule lag, p99 |
+|---|---|---|---|
+| 150 | 0.23 | 0.53 | 2.3 ms |
+| 300 | 0.30 | 0.94 | 32 ms |
+
+On those machines every packet passes through a tunnel that runs on the same core and is not charged to the process.
+At 300 gateways nothing is left for retransmissions or handshakes, and that run also had 67,000 refusals, whose cause
+was not recorded. Such a machine holds about 150 gateways.
 
 ## Connection storms
 

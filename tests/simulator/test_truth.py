@@ -90,9 +90,9 @@ def test_breaker_changes_reproduce_truth_and_include_unreported_trips(simulation
     assert unreported_count >= 3
 
 
-def test_truth_does_not_depend_on_the_process_count(simulation, tmp_path, monkeypatch):
+def test_truth_does_not_depend_on_the_thread_count(simulation, tmp_path, monkeypatch):
     monkeypatch.setenv("GRIDTWIN_CACHE", str(tmp_path))
-    monkeypatch.setattr(truth_module, "MIN_BUS_ROWS_PER_PROCESS", 10_000)
+    monkeypatch.setattr(truth_module, "MAX_THREAD_COUNT", 1)
     other = create_simulation(events=EVENTS, region_events=[OUTAGE], impairments={"fraction": 0.35})
     assert np.array_equal(other.tables.truth, simulation.tables.truth, equal_nan=True)
     assert np.array_equal(other.get_steps(), simulation.get_steps())

@@ -74,7 +74,7 @@ def _build_run(scenario: Scenario, system_directory: Path, seed: int, directory:
             np.save(directory / f"{name}.npy", array)
 
     system = load_system(system_directory)
-    plan = solve_truth(scenario, system_directory, seed, directory / "truth.npy")
+    plan = solve_truth(scenario, system, seed, directory / "truth.npy")
     gateways, offline_periods = plan_gateways(scenario, system, plan, seed)
     sensors, corruptions, drifts, drift_buses = plan_sensors(scenario, system, plan, seed)
     save_arrays(flow_times_us=plan.flow_times_us, trips=plan.trips, load_changes=plan.load_changes)

@@ -1,11 +1,8 @@
 """Solves the AC power flows of a run and writes them to the truth table."""
 
-import multiprocessing
-import os
 import shutil
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
-from itertools import repeat
 from pathlib import Path
 
 import numpy as np
@@ -15,14 +12,14 @@ from gridtwin.errors import InvalidInputError
 from gridtwin.model.grid import Grid
 from gridtwin.model.power_flow import PowerFlow, solve_power_flow
 from gridtwin.model.sensors import Position
-from gridtwin.model.storage import load_system
+from gridtwin.model.system import System
+from gridtwin.runtime.process import get_core_count
 from gridtwin.simulator.events import EventPlan, EventPlanner, Region, create_generator, get_closed_ends, get_end_buses
 from gridtwin.simulator.scenario import Scenario
 from gridtwin.simulator.tables import LOAD_CHANGE_DTYPE, find_active, get_column_count, split_row
 
-MAX_PROCESS_COUNT = 8
-MIN_BUS_ROWS_PER_PROCESS = 300_000
-"""Less work than this does not repay starting a process."""
+MAX_THREAD_COUNT = 8
+"""lightsim2grid releases the GIL, and takes about four fifths of the time."""
 MAX_VOLTAGE_DEVIATION_PU = 0.2
 """A change that moves a voltage further than this from the base case is implausible, and is withdrawn."""
 DRIFT_PERIOD_S = 600.0
@@ -95,24 +92,8 @@ def write_row(grid: Grid, flow: PowerFlow, is_closed: BoolArray, row: RecordArra
     ends[:] = np.stack([power_mva.real, power_mva.imag, current_ka, position], axis=2)
 
 
-def solve_rows(
-    scenario: Scenario, system_directory: Path, seed: int, plan: EventPlan, path: Path, rows: Int64Array
-) -> list[int]:
-    """Write `rows` to the table at `path`, and return those that have no plausible solution."""
-    solver = TruthSolver(scenario, load_system(system_directory).grid, seed)
-    table = np.load(path, "r+")
-    failed_rows = []
-    for row in rows.tolist():
-        if flow := solver.solve_row(plan, row):
-            write_row(solver.grid, flow, get_closed_ends(solver.grid, plan.trips, row), table[row])
-        else:
-            failed_rows.append(row)
-    return failed_rows
-
-
-def solve_truth(scenario: Scenario, system_directory: Path, seed: int, path: Path) -> EventPlan:
+def solve_truth(scenario: Scenario, system: System, seed: int, path: Path) -> EventPlan:
     """Write the truth table to `path`. Return the plan that it follows, without the changes that had no solution."""
-    system = load_system(system_directory)
     planner = EventPlanner(scenario, system, seed)
     shape = (len(planner.flow_times_us), get_column_count(system.grid))
     size, free_size = 4 * shape[0] * shape[1], shutil.disk_usage(path.parent).free
@@ -121,17 +102,20 @@ def solve_truth(scenario: Scenario, system_directory: Path, seed: int, path: Pat
             f"ground truth for duration_s={scenario.duration_s} needs {size >> 20} MiB, over half of the "
             f"{free_size >> 20} MiB free in {path.parent.parent}; shorten the run or set GRIDTWIN_CACHE"
         )
-    plan = planner.plan_events(TruthSolver(scenario, system.grid, seed).is_region_usable)
-    np.lib.format.open_memmap(path, "w+", np.float32, shape)
+    solver = TruthSolver(scenario, system.grid, seed)
+    plan = planner.plan_events(solver.is_region_usable)
+    table = np.lib.format.open_memmap(path, "w+", np.float32, shape)
+
+    def fill_row(row: int) -> bool:
+        if flow := solver.solve_row(plan, row):
+            write_row(solver.grid, flow, get_closed_ends(solver.grid, plan.trips, row), table[row])
+        return flow is not None
+
     rows = np.arange(shape[0])
-    process_count = min(MAX_PROCESS_COUNT, len(os.sched_getaffinity(0)))
-    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
+    with ThreadPoolExecutor(min(MAX_THREAD_COUNT, get_core_count())) as pool:
         while len(rows):
-            part_count = min(process_count, len(rows) * len(system.grid.buses) // MIN_BUS_ROWS_PER_PROCESS + 1)
-            parts = [rows[index::part_count] for index in range(part_count)]
-            arguments = [repeat(argument) for argument in (scenario, system_directory, seed, plan, path)]
-            results = pool.map(solve_rows, *arguments, parts) if part_count > 1 else map(solve_rows, *arguments, parts)
-            plan, rows = _withdraw_changes(plan, sorted(row for result in results for row in result))
+            is_solved = np.array(list(pool.map(fill_row, rows.tolist())))
+            plan, rows = _withdraw_changes(plan, rows[~is_solved].tolist())
     return plan
 
 
