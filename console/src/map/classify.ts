@@ -3,19 +3,10 @@
 import type { Difference } from "../data/analysis";
 import type { Geometry } from "../data/model";
 import { BranchColumn, Flag, type GridState, Label, Position } from "../data/state";
-import {
-  type Layer,
-  LINE_STYLES,
-  type LineName,
-  type LineStyle,
-  type MapGeometry,
-  MARKER_STYLES,
-  type MarkerName,
-} from "./symbols";
+import { type Layer, LINE_STYLES, type LineName, type MapGeometry, MARKER_STYLES, type MarkerName } from "./symbols";
 
 const NEAR_LIMIT_PU = 0.01;
 const BREAKER_FRACTION = 0.2;
-const SOLID = [0, 1];
 
 function classifyBus(state: GridState, geometry: Geometry, layer: Layer, bus: number): MarkerName {
   if (state.isDeEnergized(bus)) return "deadBus";
@@ -60,17 +51,13 @@ export function interpolateBranch(geometry: Geometry, end: number, fraction: num
   return start + fraction * (geometry.busPositions[2 * geometry.endBus[end ^ 1] + axis] - start);
 }
 
-export function createSegments(geometry: Geometry, branches: number[], dashes = SOLID): Float32Array {
-  const half = branches.length * dashes.length;
+/** `extent` is the part of each branch that is drawn, as fractions of its length. */
+export function createSegments(geometry: Geometry, branches: number[], extent = [0, 1]): Float32Array {
+  const half = 2 * branches.length;
   const positions = new Float32Array(2 * half);
-  let offset = 0;
-  for (const branch of branches) {
-    for (let dash = 0; dash < dashes.length; dash += 2) {
-      for (let axis = 0; axis < 2; axis++, offset++) {
-        positions[offset] = interpolateBranch(geometry, 2 * branch, dashes[dash], axis);
-        positions[half + offset] = interpolateBranch(geometry, 2 * branch, dashes[dash + 1], axis);
-      }
-    }
+  for (let offset = 0; offset < half; offset++) {
+    positions[offset] = interpolateBranch(geometry, 2 * branches[offset >> 1], extent[0], offset & 1);
+    positions[half + offset] = interpolateBranch(geometry, 2 * branches[offset >> 1], extent[1], offset & 1);
   }
   return positions;
 }
@@ -116,8 +103,7 @@ export class MapClassifier {
     const changes: MapGeometry = {};
     for (const name of names) {
       if (isEqual(members[name], this.previous[name] ?? [])) continue;
-      const line: LineStyle | undefined = LINE_STYLES[name as LineName];
-      changes[name] = line ? createSegments(geometry, members[name], line.dashes) : new Float32Array(members[name]);
+      changes[name] = name in LINE_STYLES ? createSegments(geometry, members[name]) : new Float32Array(members[name]);
     }
     this.previous = members;
     return changes;

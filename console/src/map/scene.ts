@@ -45,7 +45,7 @@ const LINE_VERTEX_SHADER = `${PROJECTION}
   uniform highp sampler2D points;
   uniform int segmentCount;
   uniform float width;
-  out float offset;
+  out float offset, travel;
   flat out float zoomedWidth;
   vec2 fetchPoint(int index) {
     return projectToPixels(texelFetch(points, ivec2(index % ${TEXTURE_WIDTH}, index / ${TEXTURE_WIDTH}), 0).xy);
@@ -56,7 +56,9 @@ const LINE_VERTEX_SHADER = `${PROJECTION}
     vec2 direction = (end - start) / max(distance(start, end), 1e-6);
     zoomedWidth = width + 0.8 * min(sizeFraction, 1.0);
     offset = (float(corner & 1) - 0.5) * (zoomedWidth + 1.0 / pixelRatio);
-    vec2 pixel = (corner == 2 || corner == 4 || corner == 5 ? end : start) + offset * vec2(-direction.y, direction.x);
+    bool isAtEnd = corner == 2 || corner == 4 || corner == 5;
+    travel = isAtEnd ? distance(start, end) : 0.0;
+    vec2 pixel = (isAtEnd ? end : start) + offset * vec2(-direction.y, direction.x);
     gl_Position = vec4(pixel / halfViewport, 0.0, 1.0);
   }`;
 
@@ -64,10 +66,14 @@ const LINE_FRAGMENT_SHADER = `
   precision highp float;
   uniform vec3 color;
   uniform float pixelRatio;
-  in float offset;
+  uniform vec2 dashes;
+  in float offset, travel;
   flat in float zoomedWidth;
   out vec4 fragment;
-  void main() { fragment = vec4(color, min(1.0, (0.5 * zoomedWidth - abs(offset)) * pixelRatio + 0.5)); }`;
+  void main() {
+    float coverage = min(1.0, (0.5 * zoomedWidth - abs(offset)) * pixelRatio + 0.5);
+    fragment = vec4(color, mod(travel, dashes.x + dashes.y) <= dashes.x ? coverage : 0.0);
+  }`;
 
 const MARKER_VERTEX_SHADER = `${PROJECTION}
   uniform vec2 sizeRange;
@@ -170,7 +176,11 @@ export class MapScene {
   /** `positions` has the (x, y) pairs of all starts followed by those of all ends. */
   private setLines(id: string, positions: Float32Array | undefined, style: LineStyle): void {
     const object = this.prepareUpdate(id, positions, () => {
-      const uniforms = { color: { value: parseColor(style.color) }, width: { value: style.width } };
+      const uniforms = {
+        color: { value: parseColor(style.color) },
+        width: { value: style.width },
+        dashes: { value: new Vector2(...(style.dashes ?? [1, 0])) },
+      };
       const data = { points: { value: null }, segmentCount: { value: 0 } };
       const material = this.createMaterial(LINE_VERTEX_SHADER, LINE_FRAGMENT_SHADER, { ...uniforms, ...data });
       return new Mesh(new BufferGeometry(), material);

@@ -20,8 +20,8 @@ export interface LineStyle {
   title: string;
   color: string;
   width: number;
-  /** The parts of the branch that are drawn, as pairs of fractions of its length. */
-  dashes?: number[];
+  /** The lengths of a dash and of a gap, in pixels. */
+  dashes?: [number, number];
   /** By default, all. */
   layers?: Layer[];
 }
@@ -37,12 +37,12 @@ export const LINE_STYLES = {
   inferredLine: { title: "Flow inferred", color: Colors.inferred, width: 0.8, layers: ["labels"] },
   busyLine: { title: "Loading 60 to 85%", color: "#6f8fb0", width: 2.4, layers: ["loading"] },
   heavyLine: { title: "Loading 85 to 100%", color: Colors.warning, width: 3, layers: ["loading"] },
-  openLine: { title: "Open or de-energized", color: Colors.dead, width: 1.1, dashes: [0, 0.41, 0.59, 1] },
+  openLine: { title: "Open or de-energized", color: Colors.dead, width: 1.1, dashes: [11, 4] },
   unknownLine: {
     title: "Flow unknown",
     color: Colors.unknown,
     width: 1.3,
-    dashes: [0, 0.12, 0.22, 0.34, 0.44, 0.56, 0.66, 0.78, 0.88, 1],
+    dashes: [3, 3],
   },
   overloadedLine: { title: "Loading over 100%", color: Colors.alarm, width: 4.5 },
 } satisfies Record<string, LineStyle>;

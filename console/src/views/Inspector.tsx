@@ -171,13 +171,15 @@ function judgeFlows(position: number, flags: number, flows: Analog[]): { text: s
   if (position !== Position.open && position !== Position.closed) {
     return { text: "The position is not confirmed. Do not infer it from these flows.", isWarning: true };
   }
+  const isMeasured = flows.some((flow) => flow.label === Label.observed);
   if (position === Position.open) {
-    return hasFlow
-      ? { text: "Power flows, which CONTRADICTS an open breaker.", isWarning: true }
-      : { text: "No power flows, which agrees with an open breaker but does not prove it.", isWarning: false };
+    if (hasFlow) return { text: "Power flows, which CONTRADICTS an open breaker.", isWarning: true };
+    return isMeasured
+      ? { text: "No flow is measured, which agrees with an open breaker but does not prove it.", isWarning: false }
+      : { text: "The zero flow follows from the position. No sensor measures it here.", isWarning: false };
   }
   if (!hasFlow) return { text: "No significant power flows, so the flows do not confirm it.", isWarning: false };
-  return flows.some((flow) => flow.label === Label.observed)
+  return isMeasured
     ? { text: "Measured power flows, which agrees with a closed breaker.", isWarning: false }
     : { text: "The estimated flow agrees with a closed breaker. No sensor measures it here.", isWarning: false };
 }

@@ -92,14 +92,10 @@ function createLegend(layer: Layer, extraMarkers: MarkerName[]) {
           {title}
         </li>
       ))}
-      {lines.map(({ title, color, width, dashes = [0, 1] }) => (
+      {lines.map(({ title, color, width, dashes }) => (
         <li>
           <svg width="26" height="12" aria-hidden="true">
-            <path
-              d={dashes.map((fraction, index) => `${index % 2 ? "L" : "M"}${26 * fraction} 6`).join("")}
-              stroke={color}
-              stroke-width={width + 0.5}
-            />
+            <path d="M0 6h26" stroke-dasharray={dashes?.join()} stroke={color} stroke-width={width + 0.5} />
           </svg>
           {title}
         </li>

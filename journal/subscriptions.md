@@ -1,0 +1,65 @@
+# Delivering versions to 90 clients
+
+## Problem
+
+Fan-out is the last hop of freshness: about 20 versions a second of about 400 kB each, to 5 whole-grid clients and 85 that
+follow 10 areas, within about one core. The same nodes serve 70 MB exports, and any client may stop reading.
+
+The figures below are from `experiments/measure_api.py` on a shared 32-core machine at a load average of about 30, so the
+tails are pessimistic. Both API nodes share one process there, as do all 90 clients, over TLS. Delay is from the commit to
+the client's iterator.
+
+## Decisions
+
+**Forward the workers' bytes.** A node reads each version's parts once, and joins the areas of each subscriber. It never
+decodes, and does not import Numba. A profile is flat: TLS and socket writes are about a fifth, and no function of ours is
+over 6%. The result is 1,800 updates/s on 0.48 cores for both nodes.
+
+**A window instead of a queue.** Options for a slow client:
+
+| Option | Outcome |
+|---|---|
+| A bounded queue per client, then disconnect | A slow client shows old versions before it is dropped, and then needs all keyframes again |
+| Send the newest whenever TCP accepts it | Bounded memory, but several megabytes of kernel buffers still delay the client by seconds |
+| At most 4 unacknowledged updates, always the newest (chosen) | Bounded memory and delay. Deltas refer to a keyframe, so skipping costs nothing. |
+
+The first two were rejected on paper. The acknowledgement also serves as the request that renews the
+[claim to be current](staleness.md), so it adds no message.
+
+**Standby sockets instead of reconnecting.** A hung node closes nothing, so a client can only notice silence. But silence
+is also what every client sees when publishing itself pauses, and 90 TLS reconnections every 250 ms would arrive at the worst
+moment. Each client therefore keeps an idle socket to every node. After 250 ms of silence it subscribes on one more, and
+pauses the others when one delivers. A false alarm costs one duplicate update.
+
+**Probe before hedging HTTP.** Hedging after a fixed delay would run every 1 s export twice. The client probes `/readyz`
+instead, and goes to the next node only if that fails. The first draft then abandoned the first request. With one node briefly
+slow and the other paused, it would have waited on the paused one for the whole timeout. Now no attempt is abandoned.
+
+**Exports in child processes.** A whole-grid export takes 0.4 to 1.4 s, and in a thread it would compete with
+subscribers for the interpreter lock (not measured). Two low-priority children do it. They exit when their input closes, so a killed node leaves none
+behind. Their output is kept in 256 kB chunks and never joined.
+
+| Whole grid, 38,000 buses | Size | Time over TLS, three requests |
+|---|---|---|
+| JSON | 67 MB | 0.76 to 1.21 s |
+| Arrow | 49 MB | 0.43 to 0.56 s |
+| CSV | 74 MB | 1.19 to 1.21 s |
+| Parquet | 3.3 MB | 0.43 to 0.46 s |
+| MATPOWER | 17 MB | 1.21 to 1.44 s |
+| JSON, one area | 0.24 MB | 9 to 10 ms |
+
+## The tail was the garbage collector
+
+| Three runs each | Updates/s | Delay p50 | Delay p99 |
+|---|---|---|---|
+| First version | 1,556 to 1,575 | 22 to 29 ms | 209 to 235 ms |
+| No per-area objects in the client; server heap frozen | 1,800 | 17 to 18 ms | 39 to 43 ms |
+| The same, with back-to-back whole-grid exports | 1,745 to 1,791 | 19 to 20 ms | 85 to 97 ms |
+
+The first guess was the 200 ms head poll, because the stalls were 200 ms long. Timing the collector showed otherwise. Each
+update kept a tuple and a `memoryview` per area until the next version, which is long enough to be promoted, so the client
+process ran a full collection of 130 to 170 ms every 1.2 s. An update now holds `bytes` in a dictionary, which the collector
+does not track; the copy is cheaper than the view. The server's share was one such pause in 20 s, and only in the experiment,
+which had not frozen its heap as a node does.
+
+The exports' remaining effect was not separated: the measuring process also receives and joins the 70 MB responses.
