@@ -6,11 +6,14 @@ Usage: python experiments/measure_ingest.py SCENARIO.toml DIRECTORY [--fault kil
 import argparse
 import asyncio
 import multiprocessing
+import os
+import re
 import shlex
 import shutil
 import subprocess
 import sys
 import time
+import urllib.request
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -35,6 +38,8 @@ from gridtwin.telemetry.client import FrameClient
 
 START_DELAY_S = 12
 FRAME_INTERVAL_S = 0.05
+SESSION_OPTIONS = {"stdout": subprocess.DEVNULL, "start_new_session": True}
+"""Linux can share the CPU equally between sessions, so each process gets its own, as nodes do."""
 
 
 async def request_frames(config_path, worker_index, area_count, start_s, end_s):
@@ -67,6 +72,7 @@ async def request_frames(config_path, worker_index, area_count, start_s, end_s):
 
 
 def run_worker(*arguments):
+    os.setsid()
     return uvloop.run(request_frames(*arguments))
 
 
@@ -86,6 +92,10 @@ def measure_nodes(supervisor, arguments, start_s, duration_s):
     cores = (np.array([process.cpu_times()[:2] for process in processes]) - before) / duration_s
     print(f"log cores {cores.sum():.2f} (system {cores[:, 1].sum():.2f}), each {cores.sum(axis=1).round(2).tolist()}")
     print("resident MiB", [process.memory_info().rss >> 20 for process in processes], "load", psutil.getloadavg()[0])
+    address = supervisor.config.get_nodes("log")[-1].monitoring_address
+    with urllib.request.urlopen(f"http://{address}/metrics", timeout=10) as response:
+        pattern = r"^gridtwin_((?:ingest|frame)_\w+(?:_total|ons|second)(?:{.*})?) (.*)"
+        print({name: int(float(value)) for name, value in re.findall(pattern, response.read().decode(), re.MULTILINE)})
     if arguments.fault == "pause":
         supervisor.resume_node(next(iter(pids)))
 
@@ -131,9 +141,7 @@ def main():
         command = [sys.executable, "-m", "gridtwin.simulator", arguments.scenario, "--config", config_path]
         command += [f"--count={count}", f"--start-time-us={origin_s * 10**6}"]
         for index, path in enumerate(paths):
-            gateways.append(
-                subprocess.Popen([*command, f"--index={index}", f"--record={path}"], stdout=subprocess.DEVNULL)
-            )
+            gateways.append(subprocess.Popen([*command, f"--index={index}", f"--record={path}"], **SESSION_OPTIONS))
         start_s = origin_s + scenario.warmup_s
         period = (system.partition.area_count, start_s, start_s + scenario.duration_s)
         with multiprocessing.get_context("spawn").Pool(layout.worker_count) as pool:
@@ -152,7 +160,14 @@ def main():
             process.kill()
         supervisor.stop()
         for name in names:
-            print(*[line[:300] for line in supervisor.get_log_path(name).open() if "exception" in line and "SSL" not in line][:1], end="")
+            print(
+                *[
+                    line[:300]
+                    for line in supervisor.get_log_path(name).open()
+                    if "exception" in line and "SSL" not in line
+                ][:1],
+                end="",
+            )
         shutil.rmtree(arguments.directory)
 
 

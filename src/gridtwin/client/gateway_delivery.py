@@ -121,7 +121,7 @@ class _Channel:
         self.in_flight_bytes = 0
 
     def enqueue_item(self, item: _Item) -> None:
-        self.queue.append(item)
+        raise NotImplementedError
 
     def handle_acknowledgement(self, batch_id: int) -> None:
         self._response_time_s = time.monotonic()
@@ -135,6 +135,7 @@ class _Channel:
     def handle_control(self, message: wire.Refusal | wire.Rejection | wire.Credit) -> None:
         if isinstance(message, wire.Credit) or (item := self.in_flight.get(message.batch_id)) is None:
             return
+        self._response_time_s = time.monotonic()
         batch, callbacks = item.batch, self.delivery.callbacks
         assert batch is not None
         if isinstance(message, wire.Refusal) or message.is_whole_batch:
@@ -166,18 +167,33 @@ class _Channel:
 class _LiveChannel(_Channel):
     name: wire.Channel = "live"
     timeout_s = LIVE_TIMEOUT_S
+    _is_queue_sorted = True
 
     def handle_connection(self, welcome: wire.Welcome) -> None:
         self.delivery.callbacks.on_welcome(welcome)
         self.send_queued(time.monotonic())
 
+    def is_healthy(self, now_s: float) -> bool:
+        """Until this holds, a replay connection would only add to whatever delays the live one."""
+        is_prompt = self.get_response_wait_s(now_s) < LIVE_TIMEOUT_S and now_s - self.retry_time_s > SPOOL_DELAY_S
+        return self.link.connection is not None and not self.queue and is_prompt
+
     def send_queued(self, now_s: float) -> None:
         """Send the present state first, and leave what is no longer recent to the replay channel."""
-        queue = self.queue = deque(sorted(self.queue, key=lambda item: item.submitted_s))
+        if not self._is_queue_sorted:
+            self.queue, self._is_queue_sorted = deque(sorted(self.queue, key=lambda item: item.submitted_s)), True
+        queue = self.queue
         while queue and now_s - queue[0].submitted_s > MAX_LIVE_AGE_S:
             self.delivery.replay.enqueue_item(queue.popleft())
+        messages = []
         while queue and self.can_send(now_s):
-            self.write_message(self.encode_item(queue.pop(), now_s))
+            messages.append(self.encode_item(queue.pop(), now_s))
+        if messages:
+            self.write_message(b"".join(messages))
+
+    def enqueue_item(self, item: _Item) -> None:
+        self.queue.append(item)
+        self._is_queue_sorted = False
 
 
 class _ReplayChannel(_Channel):
@@ -214,7 +230,7 @@ class _ReplayChannel(_Channel):
             self.link.close()
         if self.link.is_open:
             self.link.handle_tick(now_s)
-        elif remaining_count and self.delivery.live.link.connection is not None:
+        elif remaining_count and self.delivery.live.is_healthy(now_s):
             live_addresses = self.delivery.live.link.addresses
             self.link.addresses = random.sample(live_addresses, len(live_addresses))
             self.link.open(random.uniform(0.0, MAX_REPLAY_START_DELAY_S))

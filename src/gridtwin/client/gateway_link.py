@@ -12,10 +12,10 @@ import structlog
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError, create_error
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.gateway import MessageType
-from gridtwin.protocol.gateway_tls import TlsLayer
+from gridtwin.protocol.gateway_tls import TlsLayer, has_handshake_backlog
 from gridtwin.runtime.config import Address
 
-HANDSHAKE_TIMEOUT_S = 10.0
+HANDSHAKE_TIMEOUT_S = 30.0
 ATTEMPT_STAGGER_S = 2.5
 """A handshake that takes longer is joined by one with the next replica. In a reconnection storm all are slow."""
 MAX_RECONNECT_DELAY_S = 2.0
@@ -155,7 +155,8 @@ class Link:
     def handle_tick(self, now_s: float) -> None:
         if self.connection is None or self._must_switch or self.owner.get_response_wait_s(now_s) > self._timeout_s:
             self.is_settled = False
-            if now_s >= self._next_attempt_s:
+            # In a process with many clients, a slow attempt may only be waiting for this process's own threads.
+            if now_s >= self._next_attempt_s and not (self._attempts and has_handshake_backlog()):
                 self._switch_replica(now_s)
             return
         if self._attempts:

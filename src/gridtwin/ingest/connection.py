@@ -10,7 +10,7 @@ from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.batch import BATCH_MESSAGE_TYPE, FORMAT_VERSION, HEADER_SIZE, MAX_BATCH_SIZE
 from gridtwin.runtime.credentials import Principal
 
-HELLO_TIMEOUT_S = 10.0
+HELLO_TIMEOUT_S = 30.0
 MAX_MESSAGES_PER_S = 20_000
 """A connection that sends bursts of messages faster than this is not read for a while."""
 PENALTY_ALLOWANCE_S = 0.1

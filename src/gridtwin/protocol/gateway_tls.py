@@ -8,13 +8,20 @@ import asyncio
 import os
 import ssl
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, cast
 
 MAX_RECORD_SIZE = 16_384
 MAX_HANDSHAKE_BYTES = 1 << 20
 
-_handshake_executor = ThreadPoolExecutor(min(4, os.cpu_count() or 1), "tls-handshake")
+HANDSHAKE_THREAD_COUNT = min(4, os.cpu_count() or 1)
+
+_handshake_executor = ThreadPoolExecutor(HANDSHAKE_THREAD_COUNT, "tls-handshake")
+_unfinished_steps: set[Future[bool]] = set()
+
+
+def has_handshake_backlog() -> bool:
+    return len(_unfinished_steps) > HANDSHAKE_THREAD_COUNT
 
 
 class _ThreadBuffer(threading.local):
@@ -138,8 +145,10 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
         """Only the step's thread touches the session and its buffers until `_finish_step`."""
         self._is_step_running = True
         self._incoming.write(self._take_early_input())
-        future = asyncio.get_running_loop().run_in_executor(_handshake_executor, self._run_step)
-        future.add_done_callback(self._finish_step)
+        future = _handshake_executor.submit(self._run_step)
+        _unfinished_steps.add(future)
+        future.add_done_callback(_unfinished_steps.discard)
+        asyncio.wrap_future(future).add_done_callback(self._finish_step)
 
     def _run_step(self) -> bool:
         if self._is_aborted:
