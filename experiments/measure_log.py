@@ -138,6 +138,9 @@ def main():
             process.join()
         shutil.rmtree(options.directory)
     summary = {"max_resident_mib": max(report[4] for report in reports) >> 20, "load_average": os.getloadavg()[0]}
+    if options.fault == "pause":
+        ages_s = next(report[1]["complete_age"] for report in reports if report[0] == nodes[0].name)
+        summary["catch_up_s"] = round(max(ages_s) - options.duration_s / 3, 2)
     reports = [report for report in reports if not options.fault or report[0] != nodes[0].name]
     summary["user_cores_system_cores_switches_per_s"] = (
         np.sum([report[2] for report in reports], axis=0).round(2).tolist()

@@ -40,7 +40,8 @@ p99 reached 95 ms when other jobs used the disk.
 | 200 MB/s, one node paused for 2.3 s | 10 ms | 4.3 | 3.7 / 17.3 ms | 18.3 ms | 51 ms |
 | Idle | | 0.4 | | | 59 ms |
 
-No append was refused when a node failed, and the slowest took 52 ms. Latency is good, but **CPU is three times the budget**.
+No append was refused when a node failed, and the slowest took 52 ms. A replica that was paused for 6 s at 50 MB/s was
+complete again 1.4 and 1.8 s after it resumed, in two runs. Latency is good, but **CPU is three times the budget**.
 
 ## Why
 
