@@ -38,6 +38,12 @@ def assert_matches_merge_tree(case, state, expected=None):
     assert_power_balances(case.system, state)
 
 
+def assert_matches_truth(case, state):
+    assert get_coverage(state) > 0.99
+    assert np.mean(get_errors(case, state) < 3) > 0.99
+    assert_power_balances(case.system, state)
+
+
 @pytest.mark.parametrize("has_angles", [True, False])
 def test_flat_start_matches_the_merge_tree(has_angles):
     case = create_case(create_system(1200, AREA_COUNT, has_angles=has_angles))
@@ -55,9 +61,9 @@ async def test_workers_agree_after_their_areas_move(system):
         # The two ends of a link then have warm starts from different attempts, or none.
         case, area_worker = create_case(system, seed, time_s=10 * seed), np.arange(AREA_COUNT, dtype=np.int32) % 3
         state = await estimate_distributed(case, np.random.default_rng(seed).permutation(area_worker), estimators)
-        assert get_coverage(state) > 0.99
-        assert np.mean(get_errors(case, state) < 3) > 0.99
-        assert_power_balances(system, state)
+        assert_matches_truth(case, state)
+        if seed == 0:  # A live estimate depends on its start, so only equal starts are comparable to 0.1 sigma.
+            assert_matches_merge_tree(case, state, await estimate_distributed(case, area_worker))
 
 
 def test_area_without_a_frame_is_unknown_and_the_rest_agree(system):
@@ -85,4 +91,4 @@ async def test_values_are_unknown_without_agreement_and_return_with_it(system, m
     assert np.isnan(flatten_state(state, "value")).all()
     assert (state.buses["reason"] == Reason.NOT_CONVERGED).all()
     state = await estimate_distributed(case, area_worker, estimators)
-    assert_matches_merge_tree(case, state, await estimate_distributed(case, area_worker))
+    assert_matches_truth(case, state)
