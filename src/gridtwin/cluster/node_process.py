@@ -28,7 +28,7 @@ from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.files import sync_directory
 from gridtwin.runtime.logs import configure_logging
 from gridtwin.runtime.monitoring import serve_monitoring
-from gridtwin.runtime.process import CLOCK_OFFSET_VARIABLE, raise_open_file_limit
+from gridtwin.runtime.process import CLOCK_OFFSET_VARIABLE, lower_priority, raise_open_file_limit
 from gridtwin.runtime.security import Security
 from gridtwin.runtime.status import GetNodeStatus, ProcessStatus, RestartNode
 
@@ -46,7 +46,6 @@ BACKGROUND_ROLES = ("history", "whatif")
 PUBLIC_ROLES = ("log", "api")
 STORE_ROLES = ("metadata", "etcd")
 CHILDLESS_ROLES = ("worker", "sequencer", "metadata")
-BACKGROUND_NICENESS = 15
 SHUTDOWN_TIMEOUT_S = 4.0
 GC_THRESHOLDS = (20_000, 20, 50)
 """The default of 700 allocations would run a collection for every few batches."""
@@ -180,12 +179,6 @@ async def _serve_and_exit(config: ClusterConfig, node: NodeConfig) -> NoReturn:
         os._exit(exit_status)
 
 
-def _lower_priority() -> None:
-    os.nice(BACKGROUND_NICENESS)
-    with contextlib.suppress(AttributeError, psutil.Error, OSError):
-        psutil.Process().ionice(psutil.IOPRIO_CLASS_BE, 7)
-
-
 def run_node_process(config_path: Path, name: str) -> None:
     """Run the node `name` in this process, which then exits. The caller must have run `configure_environment`."""
     config = load_config(config_path)
@@ -193,7 +186,7 @@ def run_node_process(config_path: Path, name: str) -> None:
     configure_logging(name)
     open_file_limit = raise_open_file_limit()
     if node.role in BACKGROUND_ROLES:
-        _lower_priority()
+        lower_priority()
     gc.set_threshold(*GC_THRESHOLDS)
     logger.info("node_starting", role=node.role, address=str(node.rpc_address), open_file_limit=open_file_limit)
     uvloop.run(_serve_and_exit(config, node))

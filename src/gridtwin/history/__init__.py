@@ -1,1 +1,1 @@
-"""Bitemporal queries, compaction and the archive."""
+"""Bitemporal queries: the state at an event time, as known at a version."""

@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 from gridtwin.compaction.codec import ParquetCodec
+from gridtwin.history.shard_service import ShardHistory
 from gridtwin.ingest.server import IngestServer
 from gridtwin.log.replica import Replica
 from gridtwin.log.service import LogService
@@ -25,6 +26,7 @@ async def run_node(context: NodeContext) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(frame_service.run())
             group.create_task(ingest_server.run())
+            group.create_task(ShardHistory(context, replica).run())
             await frame_service.ready.wait()
             await ingest_server.ready.wait()
             context.set_ready()

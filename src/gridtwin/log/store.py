@@ -181,6 +181,10 @@ class SegmentStore:
             if previous is not None and (segment.is_archived or previous.format != segment.format):
                 self.get_sealed_path(previous).unlink(missing_ok=True)
 
+    def list_open_segments(self) -> list[Segment]:
+        with self._lock:
+            return [item for items in self._open_segments.values() for item in items]
+
     def find_segment(self, stream_id: int, index: int) -> Segment:
         with self._lock:
             open_segments = list(self._open_segments.get(stream_id, ()))
@@ -209,8 +213,7 @@ class SegmentStore:
     ) -> Iterator[Entry]:
         """Yield the entries below `counts` whose event time bounds overlap [start_us, end_us]."""
         # Open segments are listed first, so that one that is sealed meanwhile is still found.
-        with self._lock:
-            keys = {(item.stream_id, item.first_index) for items in self._open_segments.values() for item in items}
+        keys = {(item.stream_id, item.first_index) for item in self.list_open_segments()}
         keys.update(self.catalog.find_overlapping_segments(start_us, end_us))
         for stream_id, first_index in sorted(keys):
             if counts.get(stream_id, 0) > first_index:

@@ -12,6 +12,7 @@ from gridtwin.errors import InvalidInputError
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
 THREAD_COUNT_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS")
+BACKGROUND_NICENESS = 15
 MAX_OPEN_FILE_COUNT = 1 << 20
 M_TRIM_THRESHOLD = -1
 M_MMAP_THRESHOLD = -3
@@ -42,6 +43,15 @@ def retain_freed_memory() -> None:
         set_option = ctypes.CDLL(None).mallopt
         set_option(M_TRIM_THRESHOLD, 32 << 20)
         set_option(M_MMAP_THRESHOLD, 4 << 20)
+
+
+def lower_priority() -> None:
+    """Let the live path take the CPU and the disk before this process does."""
+    import psutil
+
+    os.nice(BACKGROUND_NICENESS)
+    with contextlib.suppress(AttributeError, psutil.Error, OSError):
+        psutil.Process().ionice(psutil.IOPRIO_CLASS_BE, 7)
 
 
 def get_core_count() -> int:

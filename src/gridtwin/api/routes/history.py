@@ -1,0 +1,233 @@
+"""Bitemporal queries: the grid at event time T, as known at version K."""
+
+from typing import Annotated
+
+import msgspec
+from aiohttp import hdrs, web
+
+from gridtwin.api.limits import BULK
+from gridtwin.api.render_jobs import EncodedVersion, RenderState
+from gridtwin.api.routes.state import MEDIA_TYPES, Areas, VersionParameters, get_version
+from gridtwin.api.routing import Call, Parameters, RouteTable
+from gridtwin.errors import InvalidInputError, NotFoundError
+from gridtwin.history import messages
+from gridtwin.history.dispatch import dispatch_query
+from gridtwin.model.sensors import SensorKind
+from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS
+from gridtwin.model.times import format_time, parse_time
+from gridtwin.protocol.history import BreakerEventReport, ChangeReport, Provenance, Series
+from gridtwin.protocol.operator import ExportFormat, StateDocument, VersionInfo
+from gridtwin.protocol.subscription import FORMAT_VERSION, AreaEntry, UpdateHeader, encode_update
+from gridtwin.versions.manifest import Manifest
+
+MAX_REVISED_POINT_COUNT = 100
+MAX_PUBLISHED_POINT_COUNT = 1000
+MAX_EVENT_RANGE_US = 86_400_000_000
+QUANTITIES = {"bus": (*BUS_COLUMNS, "energized"), "branch": BRANCH_COLUMNS, "breaker": ("position",)}
+
+routes = RouteTable("History")
+
+Time = Annotated[str, msgspec.Meta(description="An event time in RFC 3339, at most the version's as-of time.")]
+KnownAt = Annotated[int | None, msgspec.Meta(description="The version whose readings count; by default the latest.")]
+Limit = Annotated[int, msgspec.Meta(ge=1, le=2000)]
+
+
+class TimeParameters(Parameters):
+    time: Annotated[str, msgspec.Meta(description="A time of the cluster's clock, in RFC 3339.")]
+
+
+class PastParameters(Parameters):
+    time: Time
+    known_at: KnownAt = None
+    areas: Areas = None
+
+
+class PastStateParameters(PastParameters, kw_only=True):
+    format: ExportFormat = "json"
+
+
+class ChangeParameters(Parameters):
+    time: Time
+    from_version: int
+    to_version: KnownAt = None
+    areas: Areas = None
+    limit: Limit = 100
+
+
+class ElementParameters(Parameters, kw_only=True):
+    bus_id: int | None = None
+    branch_id: int | None = None
+    breaker_id: str | None = None
+
+
+class ProvenanceParameters(ElementParameters, kw_only=True):
+    version: KnownAt = None
+    time: Time | None = None
+
+
+class SeriesParameters(ElementParameters, kw_only=True):
+    quantity: Annotated[str, msgspec.Meta(description="A value's name in /v1/state, such as voltage_pu.")]
+    start: Time
+    end: Time | None = None
+    known_at: KnownAt = None
+    point_count: Annotated[int, msgspec.Meta(ge=2, le=MAX_PUBLISHED_POINT_COUNT)] = 10
+    revised: Annotated[bool, msgspec.Meta(description="If false, the values that were published at the time.")] = True
+
+
+class EventParameters(Parameters):
+    start: Time
+    end: Time | None = None
+    known_at: KnownAt = None
+    areas: Areas = None
+    breaker_id: str | None = None
+    limit: Limit = 100
+
+
+async def _resolve_time(call: Call, version: int | None, text: str | None, name: str) -> tuple[Manifest, int]:
+    """Return the version's manifest and the time `text` of parameter `name`, by default the version's as-of time."""
+    services = call.services
+    time_us = None if text is None else parse_time(text, name)
+    manifest = await (services.heads.get_head() if version is None else services.reader.get_manifest(version))
+    if manifest.model_hash != (model_hash := services.context.system.content_hash):
+        raise NotFoundError(f"version={manifest.version} used model {manifest.model_hash}; this node has {model_hash}")
+    if time_us is not None and not 0 < time_us <= manifest.as_of_us:
+        raise InvalidInputError(
+            f"{name}={format_time(time_us)} is not known at version={manifest.version}; expected {format_time(1)} to "
+            f"{format_time(manifest.as_of_us)}, that version's as-of time"
+        )
+    return manifest, time_us or manifest.as_of_us
+
+
+def _parse_start(text: str, end_us: int) -> int:
+    if not 0 < (start_us := parse_time(text, "start")) <= end_us:
+        raise InvalidInputError(
+            f"start={format_time(start_us)} is invalid; expected {format_time(1)} to end={format_time(end_us)}"
+        )
+    return start_us
+
+
+def _find_breaker(call: Call, breaker_id: str) -> int:
+    system = call.services.context.system
+    try:
+        sensor = call.services.elements.sensors.find_row(breaker_id)
+        if system.sensors.kind[sensor] == SensorKind.BREAKER:
+            return int(system.sensor_target_index[sensor])
+    except NotFoundError:
+        pass
+    raise NotFoundError(f"breaker_id={breaker_id[:80]!r} does not exist")
+
+
+def _find_element(call: Call, parameters: ElementParameters) -> messages.Element:
+    match parameters.bus_id, parameters.branch_id, parameters.breaker_id:
+        case int(bus_id), None, None:
+            return messages.Element("bus", call.services.elements.buses.find_row(bus_id))
+        case None, int(branch_id), None:
+            return messages.Element("branch", call.services.elements.branches.find_row(branch_id))
+        case None, None, str(breaker_id):
+            return messages.Element("breaker", _find_breaker(call, breaker_id))
+    raise InvalidInputError("expected exactly one of bus_id, branch_id and breaker_id")
+
+
+async def _read_past_state(call: Call, parameters: PastParameters) -> EncodedVersion:
+    areas = call.services.resolve_areas(parameters.areas)
+    manifest, time_us = await _resolve_time(call, parameters.known_at, parameters.time, "time")
+    if time_us == manifest.as_of_us:
+        return (await call.services.read_version(manifest, areas))[0]
+    query = messages.GetPastState(call.principal.name, manifest.version, time_us, list(areas))
+    encoded = await dispatch_query(call.services.context, query, messages.EncodedAreas)
+    return EncodedVersion(manifest.version, time_us, tuple(areas), tuple(encoded.keyframes), tuple(encoded.deltas))
+
+
+async def _send(call: Call, chunks: list[bytes], media_type: str, version: int, time_us: int) -> web.StreamResponse:
+    headers = {"Gridtwin-Version": str(version), "Gridtwin-As-Of": format_time(time_us)}
+    return await call.services.renderer.send(call.request, chunks, {hdrs.CONTENT_TYPE: media_type, **headers})
+
+
+async def _forward_query(call: Call, query: messages.HistoryQuery) -> web.StreamResponse:
+    body = await dispatch_query(call.services.context, query, bytes)
+    return await _send(call, [body], "application/json", query.version, query.time_us)
+
+
+@routes.add("GET", "/v1/history/version")
+async def find_version(call: Call, parameters: TimeParameters) -> VersionInfo:
+    """Return the version that was the latest at a time. For a time that has not passed, it is the latest now."""
+    manifest = await call.services.reader.find_version_at(parse_time(parameters.time))
+    return await get_version(call, VersionParameters(version=manifest.version))
+
+
+@routes.add(
+    "GET",
+    "/v1/history/state",
+    rate_limit=BULK,
+    media_types=[media_type for media_type, _ in MEDIA_TYPES.values()],
+    response_type=StateDocument,
+)
+async def get_past_state(call: Call, parameters: PastStateParameters) -> web.StreamResponse:
+    """Return the state at `time` from the readings that version `known_at` had. It is always the same bytes."""
+    source = await _read_past_state(call, parameters)
+    chunks = await call.services.renderer.render(RenderState(source, parameters.format))
+    return await _send(call, chunks, MEDIA_TYPES[parameters.format][0], source.version, source.as_of_us)
+
+
+@routes.add("GET", "/v1/history/encoded-state", rate_limit=BULK, media_types=("application/octet-stream",))
+async def get_encoded_past_state(call: Call, parameters: PastParameters) -> web.StreamResponse:
+    """Return /v1/history/state in the binary form of /v1/encoded-state."""
+    source = await _read_past_state(call, parameters)
+    model_hash = call.services.context.system.content_hash
+    header = UpdateHeader(FORMAT_VERSION, model_hash, source.version, source.as_of_us, 0, 0, [])
+    update = encode_update(header, map(AreaEntry, source.areas, source.keyframes, source.deltas))
+    return await _send(call, [update], "application/octet-stream", source.version, source.as_of_us)
+
+
+@routes.add("GET", "/v1/history/changes", rate_limit=BULK, response_type=ChangeReport)
+async def list_changes(call: Call, parameters: ChangeParameters) -> web.StreamResponse:
+    """Compare the state at `time` as known at two versions, and list the readings that arrived between them."""
+    areas = list(call.services.resolve_areas(parameters.areas))
+    earlier, time_us = await _resolve_time(call, parameters.from_version, parameters.time, "time")
+    later, _ = await _resolve_time(call, parameters.to_version, None, "time")
+    if later.version < earlier.version:
+        raise InvalidInputError(f"to_version={later.version} is invalid; expected {earlier.version} or later")
+    query = messages.ListChanges(call.principal.name, later.version, time_us, earlier.version, areas, parameters.limit)
+    return await _forward_query(call, query)
+
+
+@routes.add("GET", "/v1/history/series", rate_limit=BULK, response_type=Series)
+async def get_series(call: Call, parameters: SeriesParameters) -> web.StreamResponse:
+    """Return one value at evenly spaced times from `start` to `end`. Each revised point costs one past state."""
+    element, quantity, count = _find_element(call, parameters), parameters.quantity, parameters.point_count
+    if quantity not in QUANTITIES[element.kind]:
+        names = ", ".join(QUANTITIES[element.kind])
+        raise InvalidInputError(f"quantity={quantity[:80]!r} is invalid for a {element.kind}; expected one of {names}")
+    if parameters.revised and count > MAX_REVISED_POINT_COUNT:
+        raise InvalidInputError(f"point_count={count} needs revised=false; expected at most {MAX_REVISED_POINT_COUNT}")
+    manifest, end_us = await _resolve_time(call, parameters.known_at, parameters.end, "end")
+    start_us = _parse_start(parameters.start, end_us)
+    query = messages.GetSeries(
+        call.principal.name, manifest.version, end_us, start_us, element, quantity, count, parameters.revised
+    )
+    return await _forward_query(call, query)
+
+
+@routes.add("GET", "/v1/history/breaker-events", rate_limit=BULK, response_type=BreakerEventReport)
+async def list_breaker_events(call: Call, parameters: EventParameters) -> web.StreamResponse:
+    """List the reported changes of breaker positions from `start` to `end`, newest first, and their groups."""
+    if parameters.breaker_id is not None and parameters.areas is not None:
+        raise InvalidInputError("expected at most one of breaker_id and areas")
+    areas = list(call.services.resolve_areas(parameters.areas))
+    breaker = None if parameters.breaker_id is None else _find_breaker(call, parameters.breaker_id)
+    manifest, end_us = await _resolve_time(call, parameters.known_at, parameters.end, "end")
+    start_us = _parse_start(parameters.start, end_us)
+    if end_us - start_us > MAX_EVENT_RANGE_US:
+        raise InvalidInputError(f"start={format_time(start_us)} is over 24 hours before end={format_time(end_us)}")
+    owner, limit = call.principal.name, parameters.limit
+    return await _forward_query(
+        call, messages.ListBreakerEvents(owner, manifest.version, end_us, start_us, areas, breaker, limit)
+    )
+
+
+@routes.add("GET", "/v1/provenance", rate_limit=BULK, response_type=Provenance)
+async def get_provenance(call: Call, parameters: ProvenanceParameters) -> web.StreamResponse:
+    """Return an element's values, why each has its label, and the readings behind them with ages and residuals."""
+    element = _find_element(call, parameters)
+    manifest, time_us = await _resolve_time(call, parameters.version, parameters.time, "time")
+    return await _forward_query(call, messages.GetProvenance(call.principal.name, manifest.version, time_us, element))

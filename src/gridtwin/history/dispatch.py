@@ -1,0 +1,30 @@
+"""An API node's side of history queries: it keeps no state, and asks the least loaded worker."""
+
+import asyncio
+import math
+from functools import partial
+from typing import TypeVar
+
+from gridtwin.errors import NotFoundError
+from gridtwin.history.messages import GetHistoryLoad, HistoryQuery
+from gridtwin.protocol.rpc import call_hedged
+from gridtwin.runtime.context import NodeContext
+
+LOAD_TIMEOUT_S = 0.2
+HEDGE_DELAY_S = 20.0
+QUERY_TIMEOUT_S = 300.0
+
+Response = TypeVar("Response")
+
+
+async def dispatch_query(context: NodeContext, query: HistoryQuery, response_type: type[Response]) -> Response:
+    workers = [context.peers.get(node.rpc_address) for node in context.config.get_nodes("history")]
+    if not workers:
+        raise NotFoundError("the cluster has no history node; expected at least one in its configuration")
+    if len(workers) > 1:
+        request = GetHistoryLoad(query.time_us, query.version)
+        calls = (worker.call(request, int, LOAD_TIMEOUT_S) for worker in workers)
+        loads = dict(zip(workers, await asyncio.gather(*calls, return_exceptions=True), strict=True))
+        workers.sort(key=lambda worker: load if isinstance(load := loads[worker], int) else math.inf)
+    attempts = [partial(worker.call, query, response_type, QUERY_TIMEOUT_S) for worker in workers]
+    return (await call_hedged(attempts, HEDGE_DELAY_S))[1]

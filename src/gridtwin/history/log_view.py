@@ -1,0 +1,66 @@
+"""Reads a replica's files from another process, which shares no lock with the live path."""
+
+import threading
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+
+import numpy as np
+
+from gridtwin.arrays import Int64Array
+from gridtwin.log.archive import Archive
+from gridtwin.log.catalog import Catalog
+from gridtwin.log.cuts import CutTracker
+from gridtwin.log.entries import Entry
+from gridtwin.log.segment import Segment, SegmentFormat
+from gridtwin.log.store import SegmentCodec, SegmentStore
+
+RAW_CHUNK_ENTRY_COUNT = 4
+
+StreamCounts = dict[int, Int64Array]
+"""For each stream, the number of its entries that each area's cut contains; 0 for an area that is not selected."""
+
+
+class LogView(SegmentStore):
+    """Only the reading methods of SegmentStore may be called. The log node supplies the index of its open segments."""
+
+    def __init__(self, directory: Path, codec: SegmentCodec, archive: Archive | None) -> None:
+        # The base constructor would delete the log node's temporary files.
+        self.directory = directory
+        self.codec = codec
+        self.archive = archive
+        self.damaged_segments = set()
+        self.catalog = Catalog(directory / "catalog.sqlite")
+        self._lock = threading.Lock()
+        self._replacement_lock = threading.RLock()
+        self._open_segments = {}
+        self._cuts = CutTracker(lambda entry_id: self.read_entry(entry_id.stream_id, entry_id.index).payload)
+
+    def set_open_segments(self, segments: list[Segment]) -> None:
+        self._open_segments = {}
+        for segment in segments:
+            self._open_segments.setdefault(segment.stream_id, []).append(segment)
+
+    def resolve_cuts(self, cuts: Mapping[int, bytes], area_count: int) -> StreamCounts:
+        counts: StreamCounts = {}
+        for cut in set(cuts.values()):
+            areas = [area for area, area_cut in cuts.items() if area_cut == cut]
+            for stream_id, count in self._cuts.resolve_cut(cut).items():
+                counts.setdefault(stream_id, np.zeros(area_count, np.int64))[areas] = count
+        return counts
+
+    def find_segment_keys(self, start_us: int, end_us: int, counts: StreamCounts) -> Iterator[tuple[int, int, bool]]:
+        """Yield (stream_id, first_index, is_open) of the segments in the cuts that can overlap the inclusive range.
+
+        Within a stream, the newest comes first.
+        """
+        open_keys = {(item.stream_id, item.first_index) for item in self.list_open_segments()}
+        for key in sorted(open_keys.union(self.catalog.find_overlapping_segments(start_us, end_us)), reverse=True):
+            if key[0] in counts and counts[key[0]].max() > key[1]:
+                yield *key, key in open_keys
+
+    def read_segment_backwards(self, segment: Segment, indexes: list[int], areas: list[int]) -> Iterator[Entry]:
+        """Yield the entries at the increasing `indexes`, last first."""
+        # A compacted file is decoded once. A raw file is read in chunks that fit the CPU cache.
+        chunk_size = RAW_CHUNK_ENTRY_COUNT if segment.format == SegmentFormat.RAW else len(indexes)
+        for end in range(len(indexes), 0, -chunk_size):
+            yield from reversed(list(self.read_segment(segment, indexes[max(0, end - chunk_size) : end], areas)))

@@ -1,0 +1,144 @@
+"""The RPC messages of history queries: from API nodes to history nodes, and from those to log nodes."""
+
+import msgspec
+import numpy as np
+
+from gridtwin.protocol.history import ElementKind
+
+LATE_READING_DTYPE = np.dtype(
+    [
+        ("sensor_index", "<i4"),
+        ("significance", "<f4"),
+        ("stamp", "<i8"),
+        ("value", "<f8"),
+        ("replaced_stamp", "<i8"),
+        ("replaced_value", "<f8"),
+    ]
+)
+"""Stamps and values are those of SLOT_DTYPE."""
+
+POSITION_CHANGE_DTYPE = np.dtype(
+    [("event_time_us", "<i8"), ("breaker_index", "<i4"), ("position", "u1"), ("previous_position", "u1")]
+)
+
+
+class Element(msgspec.Struct, frozen=True, array_like=True):
+    kind: ElementKind
+    index: int
+
+
+class GetHistoryLoad(msgspec.Struct, frozen=True):
+    """Answered with the number of states that the node would compute before this one; -1 if it has begun this one."""
+
+    time_us: int
+    version: int
+
+
+class HistoryQuery(msgspec.Struct, frozen=True):
+    owner: str
+    """The person whose share of the queue the query uses."""
+    version: int
+    time_us: int
+
+
+class GetPastState(HistoryQuery, frozen=True):
+    areas: list[int]
+
+
+class EncodedAreas(msgspec.Struct, frozen=True):
+    """Areas as `versions.codec` encoded them. With all areas, this is the stored form of an answer."""
+
+    keyframes: list[bytes]
+    deltas: list[bytes]
+
+    def select_areas(self, areas: list[int]) -> "EncodedAreas":
+        return EncodedAreas([self.keyframes[area] for area in areas], [self.deltas[area] for area in areas])
+
+
+class GetProvenance(HistoryQuery, frozen=True):
+    """This and the following queries are answered with the JSON of a `protocol.history` body."""
+
+    element: Element
+
+
+class ListChanges(HistoryQuery, frozen=True):
+    from_version: int
+    areas: list[int]
+    limit: int
+
+
+class GetSeries(HistoryQuery, frozen=True):
+    """The range ends at `time_us`, inclusive."""
+
+    start_us: int
+    element: Element
+    quantity: str
+    point_count: int
+    is_revised: bool
+
+
+class ListBreakerEvents(HistoryQuery, frozen=True):
+    """The range ends at `time_us`, inclusive."""
+
+    start_us: int
+    areas: list[int]
+    breaker_index: int | None
+    limit: int
+
+
+class ProbeScanner(msgspec.Struct, frozen=True):
+    """Answered at once, so that a paused replica is passed over before it gets an expensive request."""
+
+
+class Scan(msgspec.Struct, frozen=True, tag=True):
+    """Work for a replica's scanner process."""
+
+    cuts: dict[int, bytes]
+    """The cut of each selected area of the shard."""
+
+    def list_cuts(self) -> set[bytes]:
+        return set(self.cuts.values())
+
+
+class ScanFrames(Scan, frozen=True):
+    time_us: int
+    sensors: list[int]
+
+
+class ScannedFrames(msgspec.Struct, frozen=True):
+    columns: list[memoryview]
+    """The fields of FrameColumns."""
+    slots: memoryview
+    """SLOT_DTYPE, for each of the request's `sensors`."""
+
+
+class ScanLateReadings(Scan, frozen=True):
+    time_us: int
+    earlier_cuts: dict[int, bytes]
+    limit: int
+
+    def list_cuts(self) -> set[bytes]:
+        return {*self.cuts.values(), *self.earlier_cuts.values()}
+
+
+class ScannedLateReadings(msgspec.Struct, frozen=True):
+    total_count: int
+    readings: memoryview
+    """LATE_READING_DTYPE."""
+
+
+class ScanBreakerChanges(Scan, frozen=True):
+    """Answered with the bytes of a POSITION_CHANGE_DTYPE array. Both times are inclusive."""
+
+    start_us: int
+    end_us: int
+    breaker_index: int | None
+
+
+class IndexBreakerReports(Scan, frozen=True):
+    """Keeps the scanner running and lets it summarize the segments after `start_us`. It is dropped by a busy one."""
+
+    start_us: int
+
+
+AnyScan = ScanFrames | ScanLateReadings | ScanBreakerChanges | IndexBreakerReports

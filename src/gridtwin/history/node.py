@@ -1,0 +1,162 @@
+"""The history worker role. It holds no durable state, so any worker can answer any query."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import msgspec
+
+from gridtwin.errors import NotFoundError, UnavailableError
+from gridtwin.history import messages
+from gridtwin.history.changes import describe_late_readings, list_value_changes
+from gridtwin.history.events import create_event_report
+from gridtwin.history.provenance import ProvenanceSources
+from gridtwin.history.shard_client import ScanClient
+from gridtwin.history.states import PastStates
+from gridtwin.history.values import describe_values, get_element_id, locate_element
+from gridtwin.log.blobs import BlobStore
+from gridtwin.log.client import ShardClient
+from gridtwin.model.state import concatenate_states
+from gridtwin.model.times import format_time
+from gridtwin.protocol.history import ChangeReport, Series, SeriesPoint
+from gridtwin.runtime.context import NodeContext
+from gridtwin.versions.answers import AnswerStore
+from gridtwin.versions.manifest import Manifest
+from gridtwin.versions.reader import VersionReader
+from gridtwin.versions.warmup import warm_up_kernels
+
+MAX_OPEN_QUERY_COUNT = 64
+INDEX_INTERVAL_S = 1.0
+INDEX_WINDOW_US = 630_000_000
+"""Breaker reports are indexed ahead of queries for the 10 minutes that the console shows, and their lookback."""
+
+Query = TypeVar("Query", bound=messages.HistoryQuery)
+
+
+class HistoryWorker:
+    """API nodes have validated each query against its version."""
+
+    def __init__(self, context: NodeContext) -> None:
+        shards = ShardClient(context)
+        blobs = BlobStore(shards)
+        self._context = context
+        self._system = context.system
+        self._reader = VersionReader(context, blobs)
+        self._scans = ScanClient(shards)
+        self._states = PastStates(context.system, self._reader, AnswerStore(context.metadata, blobs), self._scans)
+        self._open_query_count = 0
+        context.server.register(messages.GetHistoryLoad, self._get_load)
+        self._register(messages.GetPastState, self._read_state)
+        self._register(messages.GetProvenance, self._describe_provenance)
+        self._register(messages.ListChanges, self._list_changes)
+        self._register(messages.GetSeries, self._read_series)
+        self._register(messages.ListBreakerEvents, self._list_breaker_events)
+        context.add_status("history", lambda: {"queued_state_count": self._states.open_count})
+
+    async def run(self) -> None:
+        await asyncio.gather(*map(self._keep_indexing, range(self._context.config.shard_count)))
+
+    async def _keep_indexing(self, shard: int) -> None:
+        while True:
+            await self._scans.request_indexing(shard, self._context.clock.get_time_us() - INDEX_WINDOW_US)
+            await asyncio.sleep(INDEX_INTERVAL_S)
+
+    def _register(self, query_type: type[Query], answer: Callable[[Query, Manifest], Awaitable[object]]) -> None:
+        async def handle_query(query: Query) -> object:
+            if self._open_query_count >= MAX_OPEN_QUERY_COUNT:
+                raise UnavailableError(f"{MAX_OPEN_QUERY_COUNT} history queries are open, which is the limit", 0.5)
+            self._open_query_count += 1
+            try:
+                return await answer(query, await self._reader.get_manifest(query.version))
+            finally:
+                self._open_query_count -= 1
+
+        self._context.server.register(query_type, handle_query)
+
+    def _get_load(self, request: messages.GetHistoryLoad) -> int:
+        return -1 if self._states.is_computing(request.version, request.time_us) else self._states.open_count
+
+    async def _read_state(self, query: messages.GetPastState, manifest: Manifest) -> messages.EncodedAreas:
+        return await self._states.read_encoded_areas(query.owner, manifest, query.time_us, query.areas)
+
+    async def _describe_provenance(self, query: messages.GetProvenance, manifest: Manifest) -> bytes:
+        sources = ProvenanceSources(self._system, query.element)
+        states, (frames, slots) = await asyncio.gather(
+            self._states.read_states(query.owner, manifest, query.time_us, sources.areas),
+            self._scans.fetch_frames(manifest, query.time_us, sources.areas, sources.sensors),
+        )
+        area_states = dict(zip(sources.areas, states, strict=True))
+        return msgspec.json.encode(
+            sources.describe_provenance(query.version, query.time_us, area_states, frames, slots)
+        )
+
+    async def _list_changes(self, query: messages.ListChanges, manifest: Manifest) -> bytes:
+        earlier = await self._reader.get_manifest(query.from_version)
+        before, after, (late_count, late) = await asyncio.gather(
+            self._states.read_states(query.owner, earlier, query.time_us, query.areas),
+            self._states.read_states(query.owner, manifest, query.time_us, query.areas),
+            self._scans.fetch_late_readings(earlier, manifest, query.time_us, query.areas, query.limit),
+        )
+        states = concatenate_states(before), concatenate_states(after)
+        change_count, changes = list_value_changes(self._system, query.areas, *states, query.limit)
+        report = ChangeReport(
+            version=query.version,
+            from_version=query.from_version,
+            as_of=format_time(query.time_us),
+            change_count=change_count,
+            changes=changes,
+            late_reading_count=late_count,
+            late_readings=describe_late_readings(self._system, late, query.time_us),
+        )
+        return msgspec.json.encode(report)
+
+    async def _read_series(self, query: messages.GetSeries, manifest: Manifest) -> bytes:
+        """One point is computed at a time, so that other queries take turns with a long series."""
+        area, row = locate_element(self._system, query.element)
+        span_us, interval_count = query.time_us - query.start_us, query.point_count - 1
+        points: dict[int, SeriesPoint] = {}
+        for number in range(query.point_count):
+            source, time_us = manifest, query.start_us + span_us * number // interval_count
+            if not query.is_revised:
+                if (published := await self._find_published_version(time_us)) is None:
+                    continue
+                source, time_us = published, published.as_of_us
+            if time_us not in points:
+                (state,) = await self._states.read_states(query.owner, source, time_us, [area])
+                value = msgspec.structs.asdict(describe_values(state, query.element.kind, row)[query.quantity])
+                points[time_us] = SeriesPoint(**value, version=source.version, as_of=format_time(time_us))
+        series = Series(
+            version=query.version,
+            as_of=format_time(query.time_us),
+            element_kind=query.element.kind,
+            element_id=get_element_id(self._system, query.element),
+            quantity=query.quantity,
+            points=list(points.values()),
+        )
+        return msgspec.json.encode(series)
+
+    async def _find_published_version(self, time_us: int) -> Manifest | None:
+        with contextlib.suppress(NotFoundError):
+            manifest = await self._reader.find_version_at(time_us)
+            if manifest.model_hash == self._system.content_hash:
+                return manifest
+        return None
+
+    async def _list_breaker_events(self, query: messages.ListBreakerEvents, manifest: Manifest) -> bytes:
+        areas = query.areas
+        if query.breaker_index is not None:
+            areas = [locate_element(self._system, messages.Element("breaker", query.breaker_index))[0]]
+        changes = await self._scans.fetch_breaker_changes(
+            manifest, query.start_us, query.time_us, areas, query.breaker_index
+        )
+        return msgspec.json.encode(
+            create_event_report(self._system, query.version, query.time_us, changes, query.limit)
+        )
+
+
+async def run_node(context: NodeContext) -> None:
+    warm_up_kernels()
+    worker = HistoryWorker(context)
+    context.set_ready()
+    await worker.run()

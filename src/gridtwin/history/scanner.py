@@ -1,0 +1,88 @@
+"""The scanner: a low-priority child of a log node that answers each ScanJob on its standard input."""
+
+import contextlib
+import os
+import signal
+import sys
+import time
+from pathlib import Path
+
+import msgspec
+
+from gridtwin.compaction.codec import ParquetCodec
+from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.history import messages
+from gridtwin.history.breaker_index import BreakerIndex
+from gridtwin.history.log_view import LogView
+from gridtwin.history.scanner_process import ScanJob, ScannerSettings, ScanResult, read_message, write_message
+from gridtwin.history.tables import find_late_readings, read_past_table
+from gridtwin.history.warmup import warm_up_kernels
+from gridtwin.log.archive import Archive, open_object_store
+from gridtwin.model.storage import load_system
+from gridtwin.protocol.operator import ErrorDetail
+from gridtwin.runtime.logs import configure_logging
+from gridtwin.runtime.process import lower_priority
+from gridtwin.telemetry.columns import encode_columns, get_array_bytes
+from gridtwin.telemetry.layout import TableLayout
+
+BACKGROUND_INDEX_TIME_S = 0.1
+QUERY_INDEX_TIME_S = 1.0
+"""After these times, indexing lets other scans run."""
+
+
+class Scanner:
+    def __init__(self, layout: TableLayout, view: LogView) -> None:
+        self._layout = layout
+        self._view = view
+        self._breakers = BreakerIndex(layout, view)
+
+    def run_job(self, job: ScanJob) -> ScanResult:
+        self._view.set_open_segments(job.open_segments)
+        self._view.damaged_segments.clear()
+        response, detail = None, None
+        try:
+            response = self._run_scan(job.scan)
+        except GridtwinError as error:
+            detail = ErrorDetail(error.code, str(error), getattr(error, "retry_after_s", None))
+        return ScanResult(msgspec.Raw(msgspec.msgpack.encode(response)), detail, list(self._view.damaged_segments))
+
+    def _run_scan(self, scan: messages.AnyScan) -> object:
+        layout, view, now_s = self._layout, self._view, time.monotonic()
+        if isinstance(scan, messages.IndexBreakerReports):
+            with contextlib.suppress(UnavailableError):
+                self._breakers.index_segments(scan.start_us, now_s + BACKGROUND_INDEX_TIME_S)
+            return None
+        if isinstance(scan, messages.ScanBreakerChanges):
+            arguments = scan.cuts, scan.start_us, scan.end_us, scan.breaker_index
+            return get_array_bytes(self._breakers.find_changes(*arguments, now_s + QUERY_INDEX_TIME_S))
+        table = read_past_table(layout, view, scan.cuts, scan.time_us)
+        if isinstance(scan, messages.ScanFrames):
+            columns = encode_columns(table.build_columns(sorted(scan.cuts), scan.time_us))
+            return messages.ScannedFrames(columns, get_array_bytes(table.arrays.slots[scan.sensors]))
+        earlier = read_past_table(layout, view, scan.earlier_cuts, scan.time_us)
+        late = find_late_readings(layout, earlier.arrays.slots, table.arrays.slots)
+        return messages.ScannedLateReadings(len(late), get_array_bytes(late[: scan.limit]))
+
+
+def serve_jobs(settings: ScannerSettings) -> None:
+    # Whatever a library prints must not corrupt the replies.
+    replies = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
+    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
+    directory, archive = Path(settings.store_directory), None
+    if settings.archive is not None:
+        objects = open_object_store(settings.archive, settings.archive_endpoint_url)
+        archive = Archive(objects, settings.shard, directory / "history-archive-cache")
+    view = LogView(directory, ParquetCodec(Path(settings.model_path)), archive)
+    scanner = Scanner(TableLayout(load_system(Path(settings.model_path))), view)
+    warm_up_kernels()
+    with contextlib.suppress(EOFError, BrokenPipeError):
+        while True:
+            job = msgspec.msgpack.decode(read_message(sys.stdin.buffer), type=ScanJob)
+            write_message(replies, msgspec.msgpack.encode(scanner.run_job(job)))
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    lower_priority()
+    configure_logging("history-scanner")
+    serve_jobs(msgspec.json.decode(sys.argv[1], type=ScannerSettings))

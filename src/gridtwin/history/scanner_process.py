@@ -1,0 +1,72 @@
+"""A log node's handle on its scanner process, and the messages between the two."""
+
+import struct
+import subprocess
+import threading
+from typing import IO
+
+import msgspec
+
+from gridtwin.errors import UnavailableError
+from gridtwin.history.messages import AnyScan
+from gridtwin.log.segment import Segment
+from gridtwin.protocol.operator import ErrorDetail
+from gridtwin.runtime.launcher import bind_to_parent, get_module_command
+
+_LENGTH = struct.Struct("<Q")
+
+
+class ScannerSettings(msgspec.Struct):
+    model_path: str
+    store_directory: str
+    shard: int
+    archive: str | None
+    archive_endpoint_url: str | None
+
+
+class ScanJob(msgspec.Struct):
+    scan: AnyScan
+    open_segments: list[Segment]
+
+
+class ScanResult(msgspec.Struct):
+    response: msgspec.Raw
+    error: ErrorDetail | None
+    damaged_segments: list[tuple[int, int]]
+
+
+def write_message(stream: IO[bytes], data: bytes) -> None:
+    stream.writelines((_LENGTH.pack(len(data)), data))
+    stream.flush()
+
+
+def read_message(stream: IO[bytes]) -> bytes:
+    """Raises EOFError if the other process has exited."""
+    if len(prefix := stream.read(_LENGTH.size)) == _LENGTH.size:
+        (size,) = _LENGTH.unpack(prefix)
+        if len(data := stream.read(size)) == size:
+            return data
+    raise EOFError
+
+
+class ScannerProcess:
+    """Create it on the main thread: the kernel kills the child when the creating thread exits."""
+
+    def __init__(self, settings: ScannerSettings) -> None:
+        command = get_module_command("gridtwin.history.scanner", msgspec.json.encode(settings).decode())
+        self._process = subprocess.Popen(bind_to_parent(command), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+
+    def run_job(self, job: ScanJob) -> ScanResult:
+        """It blocks, and runs one job at a time."""
+        assert self._process.stdin is not None
+        assert self._process.stdout is not None
+        try:
+            write_message(self._process.stdin, msgspec.msgpack.encode(job))
+            return msgspec.msgpack.decode(read_message(self._process.stdout), type=ScanResult)
+        except (OSError, EOFError) as error:
+            raise UnavailableError(f"the history scanner exited with status={self._process.wait()}") from error
+
+    def close(self) -> None:
+        self._process.kill()
+        # A process at low priority can take long to exit.
+        threading.Thread(target=self._process.wait, daemon=True).start()

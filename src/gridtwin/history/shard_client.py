@@ -1,0 +1,121 @@
+"""A history node's requests to the shards' scanners. Each returns a complete result or raises UnavailableError."""
+
+import asyncio
+import contextlib
+import time
+import types
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
+from typing import TypeVar
+
+import numpy as np
+
+from gridtwin.arrays import RecordArray
+from gridtwin.errors import UnavailableError
+from gridtwin.history import messages
+from gridtwin.history.shard_service import SCAN_TIMEOUT_S
+from gridtwin.log.client import ShardClient
+from gridtwin.model.frame import Frame
+from gridtwin.protocol.rpc import call_hedged
+from gridtwin.runtime.config import NodeConfig
+from gridtwin.telemetry.columns import decode_columns, split_frames
+from gridtwin.telemetry.layout import SLOT_DTYPE
+from gridtwin.versions.manifest import Manifest
+
+CHANNEL = "history"
+PROBE_HEDGE_DELAY_S = 0.5
+PROBE_TIMEOUT_S = 3.0
+SCAN_HEDGE_DELAY_S = 15.0
+
+Response = TypeVar("Response")
+
+
+class ScanClient:
+    """Every history node prefers a shard's first replica, so that one scanner and one page cache stay warm."""
+
+    def __init__(self, shards: ShardClient) -> None:
+        self._shards = shards
+
+    async def fetch_frames(
+        self, manifest: Manifest, time_us: int, areas: Iterable[int], sensors: Sequence[int] = ()
+    ) -> tuple[dict[int, Frame], RecordArray]:
+        """Return the frames of `areas`, and the slot of each of `sensors`, which must lie in those areas."""
+        frames: dict[int, Frame] = {}
+        slots = np.zeros(len(sensors), SLOT_DTYPE)
+        for cuts, response in await self._scan_shards(
+            manifest, areas, lambda cuts: messages.ScanFrames(cuts, time_us, list(sensors)), messages.ScannedFrames
+        ):
+            frames.update(zip(cuts, split_frames(list(cuts), decode_columns(response.columns)), strict=True))
+            shard_slots = np.frombuffer(response.slots, SLOT_DTYPE)
+            slots = np.where(shard_slots["stamp"] != 0, shard_slots, slots)
+        return frames, slots
+
+    async def fetch_late_readings(
+        self, earlier: Manifest, later: Manifest, time_us: int, areas: Sequence[int], limit: int
+    ) -> tuple[int, RecordArray]:
+        """Return the number of sensors whose newest reading differs, and the `limit` most significant readings."""
+        earlier_cuts = _get_area_cuts(earlier)
+        results = await self._scan_shards(
+            later,
+            areas,
+            lambda cuts: messages.ScanLateReadings(cuts, time_us, {area: earlier_cuts[area] for area in cuts}, limit),
+            messages.ScannedLateReadings,
+        )
+        late = np.frombuffer(b"".join(response.readings for _, response in results), messages.LATE_READING_DTYPE)
+        order = np.lexsort((late["sensor_index"], -late["significance"]))
+        return sum(response.total_count for _, response in results), late[order[:limit]]
+
+    async def fetch_breaker_changes(
+        self, manifest: Manifest, start_us: int, end_us: int, areas: Sequence[int], breaker_index: int | None
+    ) -> RecordArray:
+        """Return POSITION_CHANGE_DTYPE. The changes of one breaker are adjacent and in the order of their times."""
+        results = await self._scan_shards(
+            manifest, areas, lambda cuts: messages.ScanBreakerChanges(cuts, start_us, end_us, breaker_index), bytes
+        )
+        return np.frombuffer(b"".join(data for _, data in results), messages.POSITION_CHANGE_DTYPE)
+
+    async def request_indexing(self, shard: int, start_us: int) -> None:
+        with contextlib.suppress(UnavailableError):
+            member = (await self._order_members(shard))[0]
+            await self._call_member(member, messages.IndexBreakerReports({}, start_us), types.NoneType)
+
+    async def _scan_shards(
+        self,
+        manifest: Manifest,
+        areas: Iterable[int],
+        create_scan: Callable[[dict[int, bytes]], messages.Scan],
+        response_type: type[Response],
+    ) -> list[tuple[dict[int, bytes], Response]]:
+        area_cuts = _get_area_cuts(manifest)
+        shard_cuts: dict[int, dict[int, bytes]] = {}
+        for area in sorted(areas):
+            shard_cuts.setdefault(area % self._shards.shard_count, {})[area] = area_cuts[area]
+        calls = (self._scan_shard(shard, create_scan(cuts), response_type) for shard, cuts in shard_cuts.items())
+        return list(zip(shard_cuts.values(), await asyncio.gather(*calls), strict=True))
+
+    async def _scan_shard(self, shard: int, scan: messages.Scan, response_type: type[Response]) -> Response:
+        try:
+            members = await self._order_members(shard)
+            attempts = [partial(self._call_member, member, scan, response_type) for member in members]
+            return (await call_hedged(attempts, SCAN_HEDGE_DELAY_S))[1]
+        except UnavailableError as error:
+            raise UnavailableError(f"shard={shard} cannot be read: {error}", max(error.retry_after_s, 0.2)) from error
+
+    def _call_member(
+        self, member: NodeConfig, scan: messages.Scan, response_type: type[Response]
+    ) -> asyncio.Future[Response]:
+        return self._shards.call_member(member, scan, response_type, time.monotonic() + SCAN_TIMEOUT_S, CHANNEL)
+
+    async def _order_members(self, shard: int) -> list[NodeConfig]:
+        """Return the replicas, starting with the first that answers a probe."""
+        members, deadline_s = self._shards.get_members(shard), time.monotonic() + PROBE_TIMEOUT_S
+        probe = messages.ProbeScanner()
+        probes = [
+            partial(self._shards.call_member, member, probe, types.NoneType, deadline_s, CHANNEL) for member in members
+        ]
+        first, _ = await call_hedged(probes, PROBE_HEDGE_DELAY_S)
+        return [*members[first:], *members[:first]]
+
+
+def _get_area_cuts(manifest: Manifest) -> dict[int, bytes]:
+    return {area: cut for part in manifest.parts for area, cut in part.get_area_cuts().items()}

@@ -1,0 +1,97 @@
+"""A log node's side of history queries. Its event loop only checks cuts and forwards bytes."""
+
+import asyncio
+import contextlib
+import time
+
+import msgspec
+from prometheus_client import Histogram
+
+from gridtwin.errors import UnavailableError, create_error
+from gridtwin.history import messages
+from gridtwin.history.scanner_process import ScanJob, ScannerProcess, ScannerSettings, ScanResult
+from gridtwin.log.replica import Replica
+from gridtwin.runtime.context import NodeContext
+
+MAX_OPEN_SCAN_COUNT = 16
+CUT_TIMEOUT_S = 1.0
+SCAN_TIMEOUT_S = 120.0
+IDLE_TIMEOUT_S = 60.0
+"""The scanner exits after this long without a request, which happens on the replicas that are not preferred."""
+
+SCAN_SECONDS = Histogram("gridtwin_history_scan_seconds", "Time that the scanner spent on one request", ["scan"])
+
+
+class ShardHistory:
+    def __init__(self, context: NodeContext, replica: Replica) -> None:
+        self._context = context
+        self._replica = replica
+        self._process: ScannerProcess | None = None
+        self._lock = asyncio.Lock()
+        self._open_scan_count = 0
+        self._used_at_s = 0.0
+
+    async def run(self) -> None:
+        server = self._context.server
+        server.register(messages.ProbeScanner, lambda _: None)
+        server.register(messages.ScanFrames, self._run_scan)
+        server.register(messages.ScanLateReadings, self._run_scan)
+        server.register(messages.ScanBreakerChanges, self._run_scan)
+        server.register(
+            messages.IndexBreakerReports, lambda scan: None if self._lock.locked() else self._run_scan(scan)
+        )
+        try:
+            while True:
+                await asyncio.sleep(IDLE_TIMEOUT_S / 4)
+                if not self._open_scan_count and time.monotonic() > self._used_at_s + IDLE_TIMEOUT_S:
+                    self._stop_process()
+        finally:
+            self._stop_process()
+
+    async def _run_scan(self, scan: messages.AnyScan) -> msgspec.Raw:
+        if self._open_scan_count >= MAX_OPEN_SCAN_COUNT:
+            raise UnavailableError(f"{MAX_OPEN_SCAN_COUNT} history scans are queued, which is the limit", 0.5)
+        self._open_scan_count += 1
+        try:
+            for cut in scan.list_cuts():
+                await self._replica.wait_for_cut(cut, CUT_TIMEOUT_S)
+            async with self._lock:
+                with SCAN_SECONDS.labels(type(scan).__name__).time():
+                    result = await self._run_job(scan)
+                if result.damaged_segments:
+                    await asyncio.to_thread(self._check_segments, result.damaged_segments)
+        finally:
+            self._open_scan_count -= 1
+            self._used_at_s = time.monotonic()
+        if result.error is not None:
+            raise create_error(result.error.code, result.error.message, result.error.retry_after_s or 0.1)
+        return result.response
+
+    async def _run_job(self, scan: messages.AnyScan) -> ScanResult:
+        config, store = self._context.config, self._replica.store
+        if self._process is None:
+            archive = config.log.archive, config.log.archive_endpoint_url
+            settings = ScannerSettings(config.model_path, str(store.directory), self._replica.shard, *archive)
+            self._process = ScannerProcess(settings)
+        try:
+            async with asyncio.timeout(SCAN_TIMEOUT_S):
+                return await asyncio.to_thread(self._process.run_job, ScanJob(scan, store.list_open_segments()))
+        except BaseException as error:
+            self._stop_process()
+            if isinstance(error, TimeoutError):
+                raise UnavailableError(f"the history scan took over {SCAN_TIMEOUT_S:g} s", 1.0) from error
+            raise
+
+    def _check_segments(self, keys: list[tuple[int, int]]) -> None:
+        """Read what the scanner could not, so that the store repairs it if it is damaged and was not just replaced."""
+        store = self._replica.store
+        for key in keys:
+            with contextlib.suppress(UnavailableError):
+                segment = store.find_segment(*key)
+                for _ in store.read_segment(segment, range(segment.first_index, segment.end_index)):
+                    pass
+
+    def _stop_process(self) -> None:
+        if self._process is not None:
+            self._process.close()
+            self._process = None

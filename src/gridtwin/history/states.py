@@ -1,0 +1,125 @@
+"""State at time T as known at version K: stored parts, a stored answer, or a new estimate that is stored first."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import fields
+from functools import partial
+
+import numpy as np
+from prometheus_client import Histogram
+
+from gridtwin.errors import UnavailableError
+from gridtwin.estimation.estimator import Estimator
+from gridtwin.estimation.local import estimate_frames
+from gridtwin.history.messages import EncodedAreas
+from gridtwin.history.shard_client import ScanClient
+from gridtwin.model.frame import Frame
+from gridtwin.model.state import State
+from gridtwin.model.system import System
+from gridtwin.versions.answers import AnswerStore
+from gridtwin.versions.codec import decode_keyframe, decode_state, encode_delta, encode_keyframe
+from gridtwin.versions.manifest import Manifest, decode_record, encode_record
+from gridtwin.versions.reader import VersionReader
+
+MAX_OPEN_STATE_COUNT = 16
+MAX_OPEN_STATES_PER_OWNER = 8
+MAX_STARTED_STATE_COUNT = 2
+"""The frames of one state are read while another is estimated."""
+
+STAGE_SECONDS = Histogram("gridtwin_history_stage_seconds", "Time of each stage of a new past state", ["stage"])
+
+
+class PastEstimator:
+    """Every estimate has a flat start and no verdicts, so nothing that an earlier query knew can reach it."""
+
+    def __init__(self, system: System) -> None:
+        self._system = system
+        self._estimator = Estimator(system)
+        self._estimator.prepare(range(system.partition.area_count))
+
+    def estimate_state(self, frames: dict[int, Frame], time_us: int) -> EncodedAreas:
+        self._estimator.reset()
+        whole = estimate_frames(self._system, [frames[area] for area in sorted(frames)], time_us, self._estimator)
+        answer = EncodedAreas([], [])
+        for state in _split_state(self._system, whole):
+            keyframe, data = encode_keyframe(state, self._system.grid.base_mva)
+            answer.keyframes.append(data)
+            answer.deltas.append(encode_delta(keyframe, state))
+        return answer
+
+
+class PastStates:
+    def __init__(self, system: System, reader: VersionReader, answers: AnswerStore, scans: ScanClient) -> None:
+        self._area_count = system.partition.area_count
+        self._reader = reader
+        self._answers = answers
+        self._scans = scans
+        self._estimator = PastEstimator(system)
+        self._executor = ThreadPoolExecutor(1, "history-estimator")
+        self._semaphore = asyncio.Semaphore(MAX_STARTED_STATE_COUNT)
+        self._tasks: dict[str, asyncio.Task[bytes]] = {}
+        self._owner_counts: Counter[str] = Counter()
+
+    @property
+    def open_count(self) -> int:
+        return len(self._tasks)
+
+    def is_computing(self, version: int, time_us: int) -> bool:
+        return _get_key(version, time_us) in self._tasks
+
+    async def read_encoded_areas(self, owner: str, manifest: Manifest, time_us: int, areas: list[int]) -> EncodedAreas:
+        if time_us == manifest.as_of_us:
+            records = await self._reader.read_areas(manifest, areas)
+            return EncodedAreas([record.keyframe for record in records], [record.delta for record in records])
+        key = _get_key(manifest.version, time_us)
+        answer = None if key in self._tasks else await self._answers.get_answer(key)
+        if answer is None:
+            if key not in self._tasks:
+                self._start_task(owner, key, manifest, time_us)
+            answer = await asyncio.shield(self._tasks[key])
+        return decode_record(answer, EncodedAreas).select_areas(areas)
+
+    async def read_states(self, owner: str, manifest: Manifest, time_us: int, areas: list[int]) -> list[State]:
+        encoded = await self.read_encoded_areas(owner, manifest, time_us, areas)
+        pairs = zip(encoded.keyframes, encoded.deltas, strict=True)
+        return [decode_state(decode_keyframe(keyframe), delta) for keyframe, delta in pairs]
+
+    def _start_task(self, owner: str, key: str, manifest: Manifest, time_us: int) -> None:
+        if len(self._tasks) >= MAX_OPEN_STATE_COUNT:
+            raise UnavailableError(f"{MAX_OPEN_STATE_COUNT} past states are queued, which is the limit", 0.5)
+        if self._owner_counts[owner] >= MAX_OPEN_STATES_PER_OWNER:
+            raise UnavailableError(f"{owner} has {MAX_OPEN_STATES_PER_OWNER} past states queued, the limit", 0.5)
+        self._owner_counts[owner] += 1
+        self._tasks[key] = asyncio.create_task(self._compute_answer(key, manifest, time_us))
+        self._tasks[key].add_done_callback(partial(self._remove_task, owner, key))
+
+    def _remove_task(self, owner: str, key: str, _: object) -> None:
+        del self._tasks[key]
+        self._owner_counts -= Counter([owner])
+
+    async def _compute_answer(self, key: str, manifest: Manifest, time_us: int) -> bytes:
+        async with self._semaphore:
+            with STAGE_SECONDS.labels("frames").time():
+                frames, _ = await self._scans.fetch_frames(manifest, time_us, range(self._area_count))
+            with STAGE_SECONDS.labels("estimate").time():
+                loop = asyncio.get_running_loop()
+                answer = await loop.run_in_executor(self._executor, self._estimator.estimate_state, frames, time_us)
+        with STAGE_SECONDS.labels("store").time():
+            return await self._answers.put_answer(key, encode_record(answer))
+
+
+def _split_state(system: System, state: State) -> Iterator[State]:
+    partition = system.partition
+    sensor_start = system.gateway_sensor_start[partition.gateway_start]
+    rejection_start = np.searchsorted(state.rejections["sensor_index"], sensor_start)
+    row_starts = partition.bus_start, partition.bus_start, partition.branch_start, partition.breaker_start
+    starts = [start.tolist() for start in (*row_starts, rejection_start)]
+    tables = [getattr(state, field.name) for field in fields(State)]
+    for area in range(partition.area_count):
+        yield State(*(table[start[area] : start[area + 1]] for table, start in zip(tables, starts, strict=True)))
+
+
+def _get_key(version: int, time_us: int) -> str:
+    return f"history/state/{version}/{time_us}"

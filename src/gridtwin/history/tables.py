@@ -1,0 +1,157 @@
+"""Builds the latest-value table of a past time from the entries inside each area's cut.
+
+In a storm, 99% of the readings near that time are replaced by newer ones. Entries are read newest first and thinned
+before they reach the table. Thinning does not change the frames, in any order of entries.
+"""
+
+from collections.abc import Iterable, Iterator, Mapping
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array, RecordArray
+from gridtwin.history.log_view import LogView
+from gridtwin.history.messages import LATE_READING_DTYPE
+from gridtwin.jit import compile_leaf_kernel
+from gridtwin.log.entries import Entry
+from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality
+from gridtwin.protocol.batch import (
+    HAS_FUTURE_READINGS,
+    HEADER_DTYPE,
+    HEADER_SIZE,
+    MAX_CLOCK_LEAD_US,
+    READING_DTYPE,
+    READING_SIZE,
+)
+from gridtwin.telemetry.layout import BUCKET_SHIFT, TableLayout
+from gridtwin.telemetry.overrides import decode_override, is_override
+from gridtwin.telemetry.table import LOOKBACK_US, TelemetryTable
+
+NEW_READING_SIGMAS = 10.0
+"""The significance of a late reading whose sensor had no recent one. Otherwise it is the change, in sigmas."""
+
+_FUTURE = int(Quality.FUTURE)
+_OPEN = int(Position.OPEN)
+_CLOSED = int(Position.CLOSED)
+
+
+def read_past_table(layout: TableLayout, view: LogView, cuts: Mapping[int, bytes], time_us: int) -> TelemetryTable:
+    """Return a table that can build the frames of the areas in `cuts` at `time_us`."""
+    areas = sorted(cuts)
+    counts = view.resolve_cuts(cuts, layout.system.partition.area_count)
+    start_us, end_us = time_us - LOOKBACK_US, time_us + MAX_CLOCK_LEAD_US
+
+    def read_entries() -> Iterator[Entry]:
+        for stream_id, first_index, _ in view.find_segment_keys(start_us, end_us, counts):
+            segment = view.find_segment(stream_id, first_index)
+            indexes = segment.find_overlapping_indexes(start_us, end_us, int(counts[stream_id].max()))
+            if indexes:
+                yield from view.read_segment_backwards(segment, indexes, areas)
+
+    return build_past_table(layout, read_entries(), counts, areas, time_us)
+
+
+def build_past_table(
+    layout: TableLayout, entries: Iterable[Entry], counts: Mapping[int, Int64Array], areas: list[int], time_us: int
+) -> TelemetryTable:
+    table = TelemetryTable(layout, areas, time_us)
+    min_time_us = np.where(layout.is_breaker, 0, time_us - MAX_READING_AGE_US)
+    buffer = np.empty(0, np.uint8)
+    for entry in entries:
+        area_counts = counts[entry.stream_id]
+        if is_override(entry.payload):
+            area = layout.gateway_area[layout.sensor_gateway[decode_override(entry.payload).sensor_index]]
+            if entry.index < area_counts[area]:
+                table.add_entry(entry.payload)
+            continue
+        if len(buffer) < len(entry.payload):
+            buffer = np.empty(2 * len(entry.payload), np.uint8)
+        size = _thin_payload(
+            np.frombuffer(entry.payload, np.uint8),
+            entry.index,
+            area_counts,
+            layout.gateway_area,
+            layout.gateway_sensor_start,
+            layout.is_breaker,
+            time_us,
+            min_time_us,
+            buffer,
+        )
+        if size:
+            table.add_entry(buffer[:size].tobytes())
+    return table
+
+
+def find_late_readings(layout: TableLayout, before: RecordArray, after: RecordArray) -> RecordArray:
+    """Return the slots that differ, most significant first: changed breaker positions, then analog changes."""
+    sensors = np.flatnonzero((before["stamp"] != after["stamp"]) | (before["value"] != after["value"]))
+    late = np.zeros(len(sensors), LATE_READING_DTYPE)
+    late["sensor_index"] = sensors
+    late["stamp"], late["value"] = after["stamp"][sensors], after["value"][sensors]
+    late["replaced_stamp"], late["replaced_value"] = before["stamp"][sensors], before["value"][sensors]
+    change = np.abs(late["value"] - late["replaced_value"])
+    sigmas = np.minimum(change / layout.system.sensors.sigma[sensors], 1e30)
+    significance = np.where(layout.is_breaker[sensors], np.where(change > 0, np.inf, 0.0), sigmas)
+    late["significance"] = np.where(late["replaced_stamp"] == 0, NEW_READING_SIGMAS, significance)
+    return late[np.argsort(-late["significance"], kind="stable")]
+
+
+@compile_leaf_kernel
+def _thin_payload(
+    payload: ByteArray,
+    entry_index: int,
+    area_counts: Int64Array,
+    gateway_area: IndexArray,
+    gateway_sensor_start: IndexArray,
+    is_breaker: BoolArray,
+    as_of_us: int,
+    min_time_us: Int64Array,
+    output: ByteArray,
+) -> int:
+    """Copy the readings and claims that can affect the frames at `as_of_us` to `output`, and return its size.
+
+    `min_time_us` is, for each sensor, the time below which a reading has no effect, given those already copied. An
+    analog sensor needs only its newest reading. A breaker sensor needs every report in the buckets that count changes,
+    and its last valid position before them.
+    """
+    change_window_start_us = (as_of_us - MAX_READING_AGE_US) >> BUCKET_SHIFT << BUCKET_SHIFT
+    offset = size = 0
+    while offset < len(payload):
+        header_offset = offset
+        header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
+        offset += header["size"]
+        if entry_index >= area_counts[gateway_area[header["gateway_index"]]]:
+            continue
+        base_us, start = header["base_time_us"], header_offset + HEADER_SIZE
+        future_mask = _FUTURE if header["flags"] & HAS_FUTURE_READINGS else 0
+        body_size = header["reading_count"] * READING_SIZE if base_us <= as_of_us or future_mask else 0
+        readings = payload[start : start + body_size].view(READING_DTYPE)
+        kept = output[size + HEADER_SIZE : size + HEADER_SIZE + body_size].view(READING_DTYPE)
+        first_sensor = gateway_sensor_start[header["gateway_index"]]
+        sensor_min_us = min_time_us[first_sensor:]
+        count, newest_us = 0, base_us - 1
+        for index in range(len(readings) - 1, -1, -1):
+            reading = readings[np.uint64(index)]
+            wire_index, stamp = reading["wire_index"], reading["stamp"]
+            time_us = base_us + (stamp >> 8)
+            if not stamp & future_mask:
+                if time_us < sensor_min_us[wire_index] or time_us > as_of_us:
+                    continue
+                newest_us = max(newest_us, time_us)
+                if not is_breaker[first_sensor + wire_index] or (
+                    time_us < change_window_start_us
+                    and stamp & 0xFF == 0
+                    and (reading["value"] == _OPEN or reading["value"] == _CLOSED)
+                ):
+                    sensor_min_us[wire_index] = time_us
+            kept[count] = reading
+            count += 1
+        has_claim = header["reported_until_us"] != 0 and header["reported_from_us"] <= as_of_us
+        if count or has_claim:
+            headers = output[size : size + HEADER_SIZE].view(HEADER_DTYPE)
+            headers[0] = header
+            thinned = headers[0]
+            thinned["size"] = HEADER_SIZE + count * READING_SIZE
+            thinned["reading_count"] = count
+            thinned["newest_offset_us"] = newest_us - base_us
+            size += thinned["size"]
+    return size

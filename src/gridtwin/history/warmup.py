@@ -1,0 +1,17 @@
+"""Compiles or loads the scanner's kernels."""
+
+import numpy as np
+
+from gridtwin.history import breaker_index
+from gridtwin.history.tables import build_past_table
+from gridtwin.log.entries import Entry
+from gridtwin.telemetry import warmup
+from gridtwin.telemetry.layout import TableLayout
+
+
+def warm_up_kernels() -> None:
+    layout = TableLayout(warmup._create_empty_system())
+    table = build_past_table(layout, [Entry(0, 0, 0, 0, b"")], {0: np.zeros(1, np.int64)}, [0], 1)
+    table.add_entry(b"")
+    table.build_columns([0], 1)
+    breaker_index.warm_up_kernels()
