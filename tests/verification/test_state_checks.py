@@ -18,6 +18,7 @@ def check_sample(simulation, sample):
         SampleEvaluation(simulation, sample, inputs),
     )
     evaluation.check_inferred_labels(findings)
+    evaluation.check_gross_errors(findings)
     evaluation.measure(findings)
     return findings
 
@@ -75,6 +76,12 @@ def show_flow_through_open_breaker(system, state):
     state.breakers["position"][row] = state.breakers["last_report_position"][row] = Position.OPEN
 
 
+def publish_diverged_value(system, state):
+    """No branch equation involves a bus whose flows are unknown, so only ground truth reveals it."""
+    state.branches[:] = (np.nan, np.nan, Label.UNKNOWN, 0, 0)
+    state.buses["value"][find_first(state.buses["label"][:, :1] == Label.OBSERVED)] = 1.5
+
+
 def unbalance_bus(system, state):
     state.buses["value"][:, 2] += 0.11
 
@@ -109,6 +116,7 @@ def test_correct_version_passes(simulation, create_sample, offset_s):
         (trust_silent_breaker, "P5"),
         (trust_expired_evidence, "P5"),
         (show_flow_through_open_breaker, "P5"),
+        (publish_diverged_value, "P5"),
         (unbalance_bus, "P11"),
         (disagree_on_tie_flow, "P11"),
         (disagree_on_boundary_angle, "P11"),

@@ -26,6 +26,8 @@ from gridtwin.verification.summary import Findings
 SIGMA_LIMITS = np.array([0.02, np.nan, 5.0, 5.0, 5.0, 5.0, np.nan])
 RESOLUTIONS = np.array([1e-6, 1e-4, 1e-3, 1e-3, 1e-3, 1e-3, np.nan])
 """An error below this is rounding of the published value or of ground truth."""
+GROSS_ERROR_SIGMAS = 10.0
+"""A gross error exceeds the sigma limit plus this many of the published sigmas."""
 DETECTABLE_SIGMAS = 6.0
 """A bias is detectable if it exceeds this many sigmas of the reading minus its prediction from all other readings."""
 
@@ -215,6 +217,33 @@ class SampleEvaluation:
         energized = self.sample.state.energized
         is_wrong = (energized["label"] != Label.UNKNOWN) & (energized["value"] != self.inputs.truth.is_energized)
         findings.add_sum("wrong_energized_count", is_wrong.sum())
+
+    def check_gross_errors(self, findings: Findings) -> None:
+        """P5: no voltage or power is far from everything that was true while its evidence could have been read.
+
+        Beside corrupt sensors, which take time to detect, such values are only counted.
+        """
+        simulation, as_of_us, state = self._simulation, self.sample.as_of_us, self.sample.state
+        low, high, first_us = self._truth, self._truth, as_of_us - MAX_READING_AGE_US
+        changes_us = simulation.flow_times_us[
+            (first_us < simulation.flow_times_us) & (simulation.flow_times_us <= as_of_us)
+        ]
+        for time_us in changes_us[changes_us > simulation.start_time_us].tolist():
+            truth = simulation.get_truth(time_us - 1)
+            quantities = flatten_tables(self._grid, truth.buses, truth.branches)
+            low, high = np.minimum(low, quantities), np.maximum(high, quantities)
+        limit = SIGMA_LIMITS[self._kind] + GROSS_ERROR_SIGMAS * self._sigma
+        is_gross = (np.maximum(low - self._value, self._value - high) > limit) & ~self._is_exempt
+        findings.add_sum("gross_error_count", is_gross.sum())
+        if not (
+            simulation.scenario.corruptions
+            or simulation.scenario.grid.parameter_error
+            or simulation.clock_offset_us.any()
+        ):
+            checker = StateChecker(simulation.system, findings, describe_sample(simulation, self.sample))
+            description = f"is over {GROSS_ERROR_SIGMAS:g} sigmas from any true value of the last 5 s"
+            checker.report("P5", get_bus_table(self._grid, is_gross), "bus", description, state.buses)
+            checker.report("P5", get_branch_table(self._grid, is_gross), "branch", description, state.branches)
 
     def check_inferred_labels(self, findings: Findings) -> None:
         """P5: nothing is inferred that the readings leave undetermined even on the true topology."""

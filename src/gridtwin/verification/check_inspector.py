@@ -43,12 +43,15 @@ def measure_covered_gap(simulation: Simulation, record: InspectorRecord, finding
     """Measure the longest time without a version that meets the coverage target.
 
     The reference is too slow for every version. Instead an area's determinable values are taken to be the 90th
-    percentile of what it published, and areas at or beside an offline gateway are left out.
+    percentile of what it published, but at least 99% of the maximum. Areas at or beside an offline gateway are left
+    out.
     """
     updates, system = record.subscriber.updates, simulation.system
     is_covered = np.zeros(len(updates), bool)
     if len(updates):
-        expected = np.percentile(record.known_counts, 90, axis=0)
+        expected = np.maximum(
+            np.percentile(record.known_counts, 90, axis=0), COVERAGE_TARGET * record.known_counts.max(axis=0)
+        )
         deficit = np.maximum(expected - record.known_counts, 0)
         periods = simulation.get_offline_periods()
         for start_us, end_us in set(zip(periods["start_us"].tolist(), periods["end_us"].tolist(), strict=True)):
@@ -121,6 +124,7 @@ def check_inspector(simulation: Simulation, record: InspectorRecord, findings: F
     for evaluation in evaluations:
         findings.merge(check_observed_labels(simulation, evaluation.sample, evaluation.inputs))
         evaluation.check_inferred_labels(findings)
+        evaluation.check_gross_errors(findings)
         if (fault_index := evaluation.sample.fault_index) is None:
             evaluation.measure(findings)
         else:

@@ -73,8 +73,9 @@ async def _record_part(simulation: Simulation, config_path: Path, record: Record
     elif participant.part == "prober":
         from gridtwin.verification.prober import Prober
 
-        async with connect_client(config_path, "operator") as client:
-            record.prober = await Prober(simulation, client).record()
+        async with connect_client(config_path, "operator") as client, connect_client(config_path, "viewer", 1) as other:
+            profiles_path = config_path.parent / "clients" / "gateways.toml"
+            record.prober = await Prober(simulation, client, other, profiles_path).record()
     else:
         from gridtwin.verification.resources import record_remote_servers
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from pathlib import Path
 
 import aiohttp
 import msgspec
@@ -14,6 +15,8 @@ from gridtwin.protocol.subscription import SUBSCRIPTION_PATH, Subscribe
 from gridtwin.simulator.simulation import Simulation
 from gridtwin.verification.check_documents import check_csv_export, check_state_document, find_differences
 from gridtwin.verification.clock import read_time_us, sleep_until
+from gridtwin.verification.history_queries import HistoryLoad
+from gridtwin.verification.late_readings import LateReadingProbe
 from gridtwin.verification.records import POLL_DTYPE, ProberRecord
 from gridtwin.verification.summary import Findings
 from gridtwin.verification.what_ifs import WhatIfLoad
@@ -24,27 +27,35 @@ POLL_TIMEOUT_S = 60.0
 
 
 class Prober:
-    def __init__(self, simulation: Simulation, client: OperatorClient) -> None:
+    """`other_client` prefers another API node than `client`. `profiles_path` has the gateways' credentials."""
+
+    def __init__(
+        self, simulation: Simulation, client: OperatorClient, other_client: OperatorClient, profiles_path: Path
+    ) -> None:
         self._simulation, self._client = simulation, client
         self._generator = np.random.default_rng([simulation.seed, 1])
         self._polls: list[tuple[int, int, int, int, int, bool]] = []
         self._findings = Findings()
+        self._loads: list[WhatIfLoad | HistoryLoad | LateReadingProbe] = []
+        clients = simulation.scenario.clients
+        if clients.what_ifs_per_s or clients.what_if_burst_count:
+            self._loads.append(WhatIfLoad(simulation, client, self._findings))
+        if clients.history_queries_per_s:
+            self._loads.append(HistoryLoad(simulation, client, other_client, self._findings))
+            self._loads.append(LateReadingProbe(simulation, client, profiles_path, self._findings))
 
     async def record(self) -> ProberRecord:
         simulation, clients = self._simulation, self._simulation.scenario.clients
         await sleep_until(simulation.start_time_us)
-        loads = [WhatIfLoad(simulation, self._client, self._findings)] * bool(
-            clients.what_ifs_per_s or clients.what_if_burst_count
-        )
         async with asyncio.TaskGroup() as group:
-            for load in loads:
+            for load in self._loads:
                 group.create_task(load.run())
             tasks = [group.create_task(self._poll(index)) for index in range(len(self._client.urls))]
             tasks += [group.create_task(self._stop_reading(index)) for index in range(clients.stalled_count)]
             await sleep_until(simulation.end_us)
             for task in tasks:
                 task.cancel()
-        for load in loads:
+        for load in self._loads:
             await load.check()
         if self._polls:
             await self._check_exports(self._polls[len(self._polls) // 2][2])

@@ -80,6 +80,14 @@ def plant_api_bugs():
         return statuses[-1] if len(statuses) % 2 else next((item for item in statuses if not item.stale), statuses[0])
 
 
+def plant_history_bugs():
+    from gridtwin.versions.reader import VersionReader
+
+    @replace_function(VersionReader, "read_areas")
+    async def read_latest_cuts(read_areas, reader, manifest, areas):  # P8
+        return await read_areas(reader, await reader.get_head(), areas)
+
+
 def plant_whatif_bugs():
     from gridtwin.versions.reader import VersionReader
 

@@ -1,0 +1,48 @@
+# The benchmark: strict readings of the definitions, at a cost that allows constant use
+
+## Problem
+
+The benchmark shares a machine with the cluster, yet must check 20 versions per second of 400,000 values for 90
+clients, and must also work on 1,000 machines that exchange nothing but small files.
+
+## Who decodes what
+
+Decoding one area takes about 50 microseconds. The 90 clients subscribe to 2,350 areas, so decoding everything at 20
+versions per second would take 2.3 cores before any check, and checking one whole version takes another 9 ms.
+
+| Option | Outcome |
+|---|---|
+| Each client decodes and checks everything | About 4 cores by those figures, and a whole-grid client delays the others in its process by 25 ms |
+| Record the bytes and check afterwards | Gigabytes for a five-minute run |
+| One inspector checks everything; clients hash each area and decode only those with a pending step | Chosen. The inspector took 42 ms per version, of which 15 ms was NumPy copying padded records field by field. |
+
+The hashes tie every client's content to what the inspector checked. A whole-grid client that decoded all areas would
+see a step up to 15 ms later than measured.
+
+## Choices where a definition allows several readings
+
+- **One sample per step and client**, not the first client to see the step. With the first, a dead API node would be
+  invisible as long as one client used the other.
+- **The quadratic mean of per-version error ratios**, not the ratio of pooled errors. In the 100 ms after a power flow
+  the reference has no exception reports yet; one such version in five would dominate the pooled denominator and hide a
+  poor estimate in the other four. Voltages and powers have separate ratios, because megawatts would swamp per-unit values.
+- **P12 needs a baseline from the same run.** A missed target with queries running does not show that the queries caused
+  it, so P12 is then left out of `checked_promises` instead of being passed or failed.
+- **A missing summary is an error.** Otherwise a participant that crashed on a violation would improve the result.
+
+## Checks that were wrong at first
+
+- The tie check required both breakers to be known and closed. The planted disagreement was not found, because the tie
+  lay beside an outage. It now also applies wherever both ends carry flow, and on its first real run found ties with an
+  unknown breaker whose ends differed by 1.5 MW.
+- A trusted breaker behind a silent gateway passed the sampled check, which exempted on-change sensors altogether.
+- An HTTP poll that waited 2.7 s in a paused node got a version "from the future". The as-of time is now compared with
+  the response's arrival, and its age with the request's departure.
+- A diverged estimate (1,587 +- 2 Mvar at a bus with -0.9) violated nothing: its neighbours were unknown, so no balance
+  involved it, and the accuracy targets only count. A value far from all true values of the last 5 s is now a violation.
+
+## Cutting a node off on one machine
+
+Blocking a node's listening ports leaves its outgoing connections intact, and blocking their source ports misses each
+new one. A node that will be cut off therefore runs under its own group ID, and an nftables rule adds the source port
+of every packet from that group to the blocked set.
