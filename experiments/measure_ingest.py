@@ -29,6 +29,7 @@ from gridtwin.metadata.memory import MemoryStore
 from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.config import IngestConfig
 from gridtwin.runtime.config_file import load_config
+from gridtwin.runtime.profile import load_profile
 from gridtwin.runtime.security import Security
 from gridtwin.simulator.deployment import get_cluster_settings, get_layout
 from gridtwin.simulator.record import load_record
@@ -93,7 +94,10 @@ def measure_nodes(supervisor, arguments, start_s, duration_s):
     print(f"log cores {cores.sum():.2f} (system {cores[:, 1].sum():.2f}), each {cores.sum(axis=1).round(2).tolist()}")
     print("resident MiB", [process.memory_info().rss >> 20 for process in processes], "load", psutil.getloadavg()[0])
     address = supervisor.config.get_nodes("log")[-1].monitoring_address
-    with urllib.request.urlopen(f"http://{address}/metrics", timeout=10) as response:
+    profile = load_profile(arguments.directory / "clients" / "viewer.toml")
+    headers = {"Authorization": f"Bearer {profile.credential}"}
+    request = urllib.request.Request(f"{profile.get_url(address)}/metrics", headers=headers)
+    with urllib.request.urlopen(request, timeout=10, context=profile.get_ssl_context(address)) as response:
         pattern = r"^gridtwin_((?:ingest|frame)_\w+(?:_total|ons|second)(?:{.*})?) (.*)"
         print({name: int(float(value)) for name, value in re.findall(pattern, response.read().decode(), re.MULTILINE)})
     if arguments.fault == "pause":

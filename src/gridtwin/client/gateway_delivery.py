@@ -23,7 +23,9 @@ SLOW_NODE_FACTOR = 5.0
 SPOOL_DELAY_S = 1.0
 MAX_LIVE_AGE_S = 3.0
 """A batch that has waited longer than this moves to the replay channel."""
-MAX_IN_FLIGHT_BYTES = 16 << 20
+MAX_IN_FLIGHT_BYTES = 8 << 20
+MAX_IN_FLIGHT_COUNT = 4096
+"""A refusal lowers this limit to one batch, and each acknowledgement raises it by one."""
 MAX_REPLAY_START_DELAY_S = 1.0
 """Replay connections open at a random time within this delay, after the live connections of a reconnection storm."""
 REPLAY_IDLE_TIMEOUT_S = 10.0
@@ -78,6 +80,7 @@ class _Channel:
         self.retry_time_s = 0.0
         self.lag_s = 0.0
         self._batch_id = 0
+        self._window = MAX_IN_FLIGHT_COUNT
         self._response_time_s = 0.0
 
     def create_hello(self) -> wire.Hello:
@@ -95,6 +98,7 @@ class _Channel:
             self.link.connection is not None
             and now_s >= self.retry_time_s
             and self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
+            and len(self.in_flight) < self._window
         )
 
     def encode_item(self, item: _Item, now_s: float) -> bytes:
@@ -125,6 +129,7 @@ class _Channel:
 
     def handle_acknowledgement(self, batch_id: int) -> None:
         self._response_time_s = time.monotonic()
+        self._window += self._window < MAX_IN_FLIGHT_COUNT
         item = self.in_flight.pop(batch_id, None)
         if item is not None and (batch := item.batch) is not None:
             self.in_flight_bytes -= HEADER_SIZE + len(batch.body)
@@ -158,6 +163,7 @@ class _Channel:
             self.delivery.replay.enqueue_item(item)
             return
         self.enqueue_item(item)
+        self._window = 1
         retry_time_s = time.monotonic() + refusal.retry_after_ms / 1000 * random.uniform(1.0, 1.25)
         self.retry_time_s = max(self.retry_time_s, retry_time_s)
         if refusal.cause == "unavailable":
@@ -293,7 +299,7 @@ class Delivery:
     def submit_live(self, batch: Batch) -> None:
         now_s = time.monotonic()
         item, live = self.create_item(batch, now_s), self.live
-        if live.can_send(now_s):
+        if live.can_send(now_s):  # Ahead of any queued batch.
             live.write_message(live.encode_item(item, now_s))
         else:
             live.queue.append(item)

@@ -16,8 +16,9 @@ HEAVY_PENDING_BYTES = 16 << 20
 MAX_PENDING_BYTES = 24 << 20
 MAX_REPLAY_PENDING_BYTES = 8 << 20
 USAGE_DECAY_S = 1.0
-SLOW_ROUND_S = 0.1
-MAX_SLOW_DURATION_S = 1.0
+SLOW_ROUND_S = 0.5
+"""Shorter rounds need no refusals: the longer a round, the more batches share each read and each write."""
+MAX_SLOW_DURATION_S = 1.5
 """After rounds of reading have been slow for this long, the CPU is the limit and heavy gateways are refused too."""
 
 MIN_REPLAY_RATE = 100_000.0
@@ -141,7 +142,7 @@ class Admission(Generic[Waiter]):
     def record_round(self, duration_s: float) -> None:
         """Record how long it took to read every socket once. One pause of the process is no overload."""
         is_slow = duration_s > SLOW_ROUND_S
-        self._slow_duration_s = self._slow_duration_s + min(duration_s, MAX_SLOW_DURATION_S / 4) if is_slow else 0.0
+        self._slow_duration_s = self._slow_duration_s + min(duration_s, SLOW_ROUND_S) if is_slow else 0.0
 
     def is_heavy(self, gateway: int) -> bool:
         return bool(self.gateways["usage_bytes"][gateway] > self._mean_usage_bytes)

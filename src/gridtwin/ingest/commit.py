@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from typing import NamedTuple, Protocol
 
@@ -17,13 +18,16 @@ from gridtwin.ingest.validation import RESULT_DTYPE, Verdict, create_rejection, 
 from gridtwin.log.entries import EntryId, StreamKind
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.system import System
-from gridtwin.protocol.gateway import ACKNOWLEDGEMENT, Refusal, RefusalCause
+from gridtwin.protocol.gateway import ACKNOWLEDGEMENT, Refusal, RefusalCause, encode_control
 
 MAX_GROUP_BYTES = 2 << 20
 MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 2.0
 RETRY_BYTES_PER_S = 50e6
 """Retry delays are spaced so that refused data returns to this node at no more than this rate."""
+REFUSAL_COST_BYTES = 10_000
+"""The fixed CPU cost of one refusal, as the size of a batch that costs as much to receive."""
+REJECTION_PENALTY_S = 0.002
 UNCREDITED_BYTES_PER_S = 2e6
 """A connection is read at no more than this rate while its replay is refused."""
 
@@ -133,33 +137,33 @@ class Committer:
     def _answer_exceptions(
         self, connections: list[GatewayConnection], messages: list[bytes], results: RecordArray
     ) -> None:
-        verdicts = results["verdict"]
-        uncredited_bytes: dict[GatewayConnection, int] = {}
-        for row in np.flatnonzero((verdicts > Verdict.REPLAY) | (results["invalid_count"] > 0)).tolist():
-            connection, message, verdict = connections[row], messages[row], int(verdicts[row])
-            batch_id = ACKNOWLEDGEMENT.unpack_from(message)[3]  # A batch starts with the same fields.
+        rows = np.flatnonzero((results["verdict"] > Verdict.REPLAY) | (results["invalid_count"] > 0))
+        refused: defaultdict[tuple[GatewayConnection, int], list[bytes]] = defaultdict(list)
+        for row, verdict in zip(rows.tolist(), results["verdict"][rows].tolist(), strict=True):
+            connection = connections[row]
+            if verdict >= Verdict.OVERLOADED:
+                refused[connection, verdict].append(messages[row])
+                continue
+            rejection = create_rejection(self._system, messages[row], connection.gateway_index, verdict)
+            connection.send_control(rejection)
+            connection.add_penalty(REJECTION_PENALTY_S)
+            metrics.REJECTED_BATCHES.inc(rejection.is_whole_batch)
+            metrics.REJECTED_READINGS.inc(rejection.invalid_count)
+        for (connection, verdict), batches in refused.items():
+            size = sum(map(len, batches))
             if verdict == Verdict.OVERLOADED:
-                delay_s = self._reserve_retry_delay(connection, len(message))
-                _refuse_batch(connection, batch_id, "overloaded", delay_s)
+                delay_s = self._reserve_retry_delay(connection, size + REFUSAL_COST_BYTES * len(batches))
+                _refuse_batches(connection, batches, "overloaded", delay_s)
                 connection.suspend_reading(delay_s)
-            elif verdict == Verdict.NEEDS_CREDIT:
-                _refuse_batch(connection, batch_id, "needs_credit", 4 * MIN_RETRY_DELAY_S)
-                uncredited_bytes[connection] = uncredited_bytes.get(connection, 0) + len(message)
             else:
-                rejection = create_rejection(self._system, message, connection.gateway_index, verdict)
-                connection.send_control(rejection)
-                metrics.REJECTED_BATCHES.inc(rejection.is_whole_batch)
-                metrics.REJECTED_READINGS.inc(rejection.invalid_count)
-                connection.add_penalty(0.002)
-        for connection, size in uncredited_bytes.items():
-            connection.add_penalty(size / UNCREDITED_BYTES_PER_S)
+                _refuse_batches(connection, batches, "needs_credit", 4 * MIN_RETRY_DELAY_S)
+                connection.add_penalty(size / UNCREDITED_BYTES_PER_S)
 
     def _reserve_retry_delay(self, connection: GatewayConnection, size: int) -> float:
         now_s = time.monotonic()
         self._retry_time_s = min(max(self._retry_time_s, now_s) + size / RETRY_BYTES_PER_S, now_s + MAX_RETRY_DELAY_S)
-        if not self._admission.is_heavy(connection.gateway_index):
-            return max(MIN_RETRY_DELAY_S, (self._retry_time_s - now_s) / 4)
-        return max(MIN_RETRY_DELAY_S, self._retry_time_s - now_s)
+        share = 1.0 if self._admission.is_heavy(connection.gateway_index) else 0.25
+        return max(MIN_RETRY_DELAY_S, share * (self._retry_time_s - now_s))
 
     def _append_entry(
         self, kind: StreamKind, payload: bytes, min_time_us: int, max_time_us: int, responses: _Responses
@@ -174,8 +178,8 @@ class Committer:
         if error is not None:
             delay_s = max(MIN_RETRY_DELAY_S, error.retry_after_s if isinstance(error, UnavailableError) else 1.0)
             for connection, offset in zip(connections, offsets, strict=True):
-                batch_id = ACKNOWLEDGEMENT.unpack_from(acknowledgements, offset)[3]
-                _refuse_batch(connection, batch_id, "unavailable", delay_s, str(error))
+                message = acknowledgements[offset : offset + _ACKNOWLEDGEMENT_SIZE]
+                _refuse_batches(connection, [message], "unavailable", delay_s, str(error))
                 connection.suspend_reading(delay_s)
             if not isinstance(error, GridtwinError):
                 raise error
@@ -194,11 +198,14 @@ class Committer:
                 start = offset + _ACKNOWLEDGEMENT_SIZE
 
 
-def _refuse_batch(
-    connection: GatewayConnection, batch_id: int, cause: RefusalCause, delay_s: float, message: str = ""
+def _refuse_batches(
+    connection: GatewayConnection, messages: list[bytes], cause: RefusalCause, delay_s: float, text: str = ""
 ) -> None:
-    connection.send_control(Refusal(batch_id, cause, round(delay_s * 1000), message))
-    metrics.REFUSED_BATCHES.labels(cause).inc()
+    """`messages` are batches or their acknowledgements, which start with the same fields."""
+    batch_ids = (ACKNOWLEDGEMENT.unpack_from(message)[3] for message in messages)
+    delay_ms = round(delay_s * 1000)
+    connection.write(b"".join([encode_control(Refusal(batch_id, cause, delay_ms, text)) for batch_id in batch_ids]))
+    metrics.REFUSED_BATCHES.labels(cause).inc(len(messages))
 
 
 def _divide_entries(results: RecordArray) -> Iterator[tuple[StreamKind, Int64Array]]:

@@ -19,7 +19,7 @@ READ_SIZE = 1 << 19
 BULK_READ_SIZE = 1 << 17
 """After a read of this size the sender may be waiting for its window, so the next poll comes early."""
 BULK_POLL_INTERVAL_S = 0.002
-SLICE_S = 0.002
+SLICE_S = 0.001
 MAX_WRITE_BUFFER_BYTES = 1 << 16
 LISTEN_BACKLOG = 4096
 ACCEPT_BATCH_SIZE = 64
