@@ -199,13 +199,13 @@ class Benchmark:
     def _record_servers(self, simulation: Simulation, supervisor: Supervisor) -> ServerRecord:
         nodes, findings = supervisor.config.nodes, Findings()
         log = UsageLog([node.name for node in nodes], [node.role for node in nodes])
-        injector = FaultInjector(self._scenario, supervisor, simulation.start_time_us)
+        injector = FaultInjector(self._scenario, supervisor, simulation.start_time_us, findings)
         try:
             for time_us in get_sample_times_us(simulation, LOCAL_INTERVAL_US):
                 self._wait_until(time_us)
                 sample_processes(log, nodes, supervisor.get_pids())
         finally:
-            findings.add_sum("node_fault_count", injector.finish())
+            injector.finish()
         asyncio.run(_fetch_node_details(supervisor.config_path, findings))
         return log.build_record(findings)
 

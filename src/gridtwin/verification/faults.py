@@ -5,17 +5,19 @@ import os
 import shutil
 import subprocess
 import threading
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 
 from gridtwin.cluster.supervisor import Supervisor
 from gridtwin.errors import GridtwinError, InvalidInputError
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.simulator.scenario import NodeFaultSpec, Scenario
 from gridtwin.verification.clock import read_time_us
+from gridtwin.verification.summary import Findings
 
 CLONE_NEWNET = 0x40000000
 FIRST_GROUP_ID = 50_000
 """A node that will be cut off runs under a group ID of its own, by which nftables recognizes its sockets."""
+READINESS_INTERVAL_S = 0.2
 ISOLATION_TOOLS = ("ip", "nft", "setpriv")
 
 
@@ -54,28 +56,51 @@ def build_command_prefixes(scenario: Scenario, config: ClusterConfig) -> dict[st
 
 
 class FaultInjector:
-    """Runs each fault in a thread of its own, so that faults can overlap."""
+    """Runs each fault in a thread of its own, at its scheduled time.
 
-    def __init__(self, scenario: Scenario, supervisor: Supervisor, start_time_us: int) -> None:
-        self._supervisor, self._is_cancelled = supervisor, threading.Event()
+    Only a restart waits until the nodes of earlier faults are ready again, as a rolling restart does.
+    """
+
+    def __init__(self, scenario: Scenario, supervisor: Supervisor, start_time_us: int, findings: Findings) -> None:
+        self._supervisor, self._findings, self._is_cancelled = supervisor, findings, threading.Event()
+        self._impaired_nodes: list[NodeConfig] = []
+        self._lock = threading.Lock()
         self._executor = ThreadPoolExecutor(max(1, len(scenario.node_faults)))
-        self._futures: list[Future[bool]] = [
-            self._executor.submit(self._run_fault, fault, start_time_us + scenario.get_offset_us(fault.start_s))
-            for fault in scenario.node_faults
-            if fault.start_s < scenario.duration_s
-        ]
+        self._futures: list[Future[None]] = []
+        for fault in sorted(scenario.node_faults, key=lambda fault: fault.start_s):
+            start_us = start_time_us + scenario.get_offset_us(fault.start_s)
+            predecessors = list(self._futures) if fault.action == "restart" else []
+            self._futures.append(self._executor.submit(self._run_fault, fault, start_us, predecessors))
 
-    def finish(self) -> int:
-        """Cancel what is pending, and return the number of faults that were applied."""
+    def finish(self) -> None:
+        """End the faults in progress, and cancel those that have not started."""
         self._is_cancelled.set()
         self._executor.shutdown()
-        return sum(future.result() for future in self._futures)
+        for future in self._futures:
+            future.result()
 
-    def _run_fault(self, fault: NodeFaultSpec, start_us: int) -> bool:
-        supervisor = self._supervisor
-        node = find_fault_node(supervisor.config, fault)
+    def _run_fault(self, fault: NodeFaultSpec, start_us: int, predecessors: list[Future[None]]) -> None:
+        node = find_fault_node(self._supervisor.config, fault)
+        wait(predecessors)
         if self._is_cancelled.wait((start_us - read_time_us()) / 1e6):
-            return False
+            return
+        with self._lock:
+            self._findings.add_sum("node_fault_count", 1)
+            has_impaired_peer = any(
+                (other.role, other.shard) == (node.role, node.shard) for other in self._impaired_nodes
+            )
+            self._findings.add_sum("overlapping_fault_count", has_impaired_peer)
+            self._impaired_nodes.append(node)
+        self._impair_node(fault, node)
+        ended_at_us = read_time_us()
+        while not self._supervisor.is_node_ready(node) and not self._is_cancelled.wait(READINESS_INTERVAL_S):
+            pass
+        with self._lock:
+            self._findings.add_maximum(f"role_{node.role}_recovery_max_s", (read_time_us() - ended_at_us) / 1e6)
+            self._impaired_nodes.remove(node)
+
+    def _impair_node(self, fault: NodeFaultSpec, node: NodeConfig) -> None:
+        supervisor, start_us = self._supervisor, read_time_us()
         if fault.action == "cut_off":
             self._cut_off(node)
         elif fault.action == "pause":
@@ -93,7 +118,6 @@ class FaultInjector:
             supervisor.wipe_node(node.name)
         else:
             supervisor.start_node(node.name)
-        return True
 
     def _cut_off(self, node: NodeConfig) -> None:
         """Drop what the node sends, and what is sent to its listeners or to any port from which it has since sent."""

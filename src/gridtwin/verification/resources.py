@@ -22,6 +22,8 @@ from gridtwin.verification.summary import Findings
 LOCAL_INTERVAL_US = 1_000_000
 REMOTE_INTERVAL_US = 5_000_000
 COMPACTION_TIME_S = 10.0
+MAX_COMPACTION_ROUND_COUNT = 4
+"""Compaction has idle priority, so on a busy machine one round may finish no segment."""
 
 
 def get_sample_times_us(simulation: Simulation, interval_us: int) -> list[int]:
@@ -84,11 +86,14 @@ async def measure_compaction(config: ClusterConfig, security: Security, findings
     """Have the log nodes compact for a limited time, and measure the size of what they have compacted."""
     peers = RpcPool(security)
     try:
-        await compact_log(config.get_nodes("log"), peers, COMPACTION_TIME_S)
-        for status in await collect_statuses(config, peers):
-            details = status.process.details.get("compaction", {}) if status.process else {}
+        for _ in range(MAX_COMPACTION_ROUND_COUNT):
+            remaining_count = await compact_log(config.get_nodes("log"), peers, COMPACTION_TIME_S)
+            statuses = await collect_statuses(config, peers)
+            details = [status.process.details.get("compaction", {}) for status in statuses if status.process]
             for name in ("compacted_bytes", "compacted_reading_count"):
-                findings.add_sum(name, details.get(name, 0))
+                findings.sums[name] = sum(detail.get(name, 0) for detail in details)
+            if findings.sums["compacted_reading_count"] or not remaining_count:
+                return
     except GridtwinError as error:
         findings.add_note(f"compaction failed: {error}")
     finally:
