@@ -20,6 +20,7 @@ from gridtwin.estimation import (
     readings,
     sparse,
     steps,
+    suspects,
     ties,
 )
 from gridtwin.estimation.boundary import Boundary, BoundaryBlock
@@ -55,8 +56,15 @@ LIVE_TOLERANCE_SIGMAS = 0.2
 """The largest linearization error of a converged warm step."""
 URGENT_SIGMAS = 12.0
 """A smaller normalized residual does not delay a live version: its reading is rejected from the next one on."""
+INTERIOR_WEIGHT_CHANGE = 0.15
+BOUNDARY_WEIGHT_CHANGE = 0.6
+"""Variances are reused until a changed weight moves one by such a fraction, or for VARIANCE_PERIOD attempts."""
+VARIANCE_PERIOD = 16
+VARIANCE_ERROR = 0.1
 UNSETTLED_ROUND_COUNT = 4
 """In this many last rounds, an area no longer waits for the others to converge."""
+MIN_TROUBLED_ROW_COUNT = 4
+WITHDRAWAL_SIGMAS = 1000.0
 DISTORTION_SIGMAS = 20.0
 EXACT_TOLERANCE_SIGMAS = 0.03
 """The largest converged step after a flat start."""
@@ -68,7 +76,11 @@ class Change(IntEnum):
     NONE = 0
     MODEL = 1
     TOPOLOGY = 2
-    LINEARIZATION = 3
+    SEARCH = 3
+    """Like TOPOLOGY, after every area has freed its idle branches."""
+    WITHDRAWAL = 4
+    """The area contributes nothing from now on, and all areas discard the step that it distorted."""
+    LINEARIZATION = 5
     """Like MODEL, after a step so inexact that it may have distorted other areas' residuals."""
 
 
@@ -80,15 +92,10 @@ class Round:
     """The attempt has few rounds, and leaves to the next attempt what can wait."""
     is_exact: bool
     """The attempt iterates from a flat start until the step is negligible."""
+    may_search: bool
+    """The attempt has no previous flows in which a wrong breaker report would show, and has not searched yet."""
     is_settled: bool
     """No area's previous step was inexact enough to distort residuals elsewhere."""
-
-
-def _get_read_only(array: RecordArray) -> RecordArray:
-    """Return the array in the one layout for which kernels are compiled."""
-    view = array.view() if array.flags.c_contiguous and array.flags.aligned else array.copy()
-    view.flags.writeable = False
-    return view
 
 
 class Area:
@@ -112,6 +119,7 @@ class Area:
         self._structures: OrderedDict[tuple[bool, bytes], Structure] = OrderedDict()
         self._screening = Screening(self.tables, lambda: self._get_structure(True))
         self._row_marks = np.zeros(len(self.tables.rows), np.bool_)
+        self._is_critical = self._row_marks.copy()
         self._initial_tables: list[tuple[ByteArray, ByteArray]] = []
         self._clear_history()
         self._frame: Frame
@@ -131,11 +139,16 @@ class Area:
 
     def _clear_history(self) -> None:
         self._rejections = np.zeros(0, REJECTION_DTYPE)
-        self._is_cold = self._needs_screening = True
+        self._is_cold = self._is_flat = self._needs_screening = True
+        self._known_switching_age_us = NO_AGE_US
+        self._previous_error, self._step_fraction = np.inf, 1.0
         self._has_frame = self._has_failed = self._has_contradicted = False
         self._is_unsettled = self._has_suspicious_rows = self._needs_retest = False
         self._loaded_at_us = self._published_at_us = 0
         self._history_s = 0.0
+        self._modes, self._variance_age = b"", 0
+        self._variance_structure: Structure | None = None
+        self._needs_variances = self.block.needs_covariance = True
 
     def reset(self) -> None:
         """Forget every estimate and verdict."""
@@ -170,7 +183,8 @@ class Area:
         voltage = state.buses["value"][:, [1, 0]] * [np.pi / 180, 1]
         is_known = np.isfinite(voltage).all(axis=1) & (voltage[:, 1] > readings.MIN_VOLTAGE_PU)
         tables.estimate_point[: tables.own_count][is_known] = voltage[is_known]
-        self._is_cold &= bool(is_known.mean() < 0.5)
+        self._is_flat = self._is_cold = self._is_cold and bool(is_known.mean() < 0.5)
+        tables.trends["previous"] = np.nan
         self._needs_screening = True
         self._rejections = np.array(state.rejections, REJECTION_DTYPE)
         # A quantity was rejected if all of its sensors were; fewer were outvoted or disputed.
@@ -198,7 +212,13 @@ class Area:
             raise InvalidInputError(
                 f"the frame of area={self.index} has {lengths} quantities, breakers and gateways; expected {counts}"
             )
-        return Frame(*map(_get_read_only, (frame.quantities, frame.breakers, frame.excluded, frame.gateway_age_us)))
+        # Kernels do not check these types.
+        return Frame(
+            np.ascontiguousarray(frame.quantities, QUANTITY_DTYPE),
+            np.ascontiguousarray(frame.breakers, BREAKER_EVIDENCE_DTYPE),
+            np.ascontiguousarray(frame.excluded, EXCLUDED_DTYPE),
+            np.ascontiguousarray(frame.gateway_age_us, np.int32),
+        )
 
     def load_frame(
         self,
@@ -216,7 +236,8 @@ class Area:
         is_needed, self.switching_age_us = readings.load_reports(tables, frame.breakers)
         elapsed_us = -1 if self._is_cold else min(max(as_of_us - self._loaded_at_us, 0), NO_AGE_US)
         self._loaded_at_us = as_of_us
-        times_us = as_of_us, min(self.switching_age_us, neighbour_switching_age_us), elapsed_us
+        self._known_switching_age_us = min(self.switching_age_us, neighbour_switching_age_us)
+        times_us = as_of_us, self._known_switching_age_us, elapsed_us
         is_needed |= readings.load_quantities(
             tables, self._quantity_map, frame.quantities, frame.gateway_age_us, times_us
         )
@@ -225,11 +246,23 @@ class Area:
         is_needed |= breakers.start_tests(tables, False)
         is_estimated = False
         if is_needed or self._needs_screening:
-            is_estimated = self._screening.run(self._is_cold, self._rejects_bad_data, budget)
+            is_estimated = self._screening.run(self._is_flat, self._rejects_bad_data, budget)
+            self._has_failed = self._is_flat = not self._screening.is_trusted
+            is_estimated &= not self._has_failed
+            suspects.mark_idle_branches(tables, not self._is_cold and not self._has_failed)
         # Screening is repeated unless the attempt completes.
         self._needs_screening = True
         self._describe_components(True)
         ties.describe_tie_ends(tables, is_estimated, False, tie_table)
+
+    def notice_switching(self, age_us: int, is_live: bool) -> None:
+        """Take into account a switching event nearby, of which the area did not know when it loaded its frame."""
+        if age_us < self._known_switching_age_us or not is_live:
+            bad_data.discount_earlier_rows(self.tables, min(age_us, self.switching_age_us), not is_live)
+
+    def free_idle_branches(self) -> None:
+        if not self._has_failed:
+            self._has_contradicted |= suspects.free_idle_branches(self.tables)
 
     def _describe_components(self, is_isolated: bool) -> None:
         breakers.assign_modes(self.tables, is_isolated)
@@ -262,6 +295,16 @@ class Area:
         physics.evaluate_rows(tables, structure, True)
         if self._has_failed:
             tables.rows["weight"] = 0.0
+        change = sparse.measure_weight_change(tables)
+        modes = tables.ends["mode"].tobytes()
+        self.block.needs_covariance |= (
+            is_exact
+            or change > BOUNDARY_WEIGHT_CHANGE
+            or modes != self._modes
+            or structure is not self._variance_structure
+        )
+        self._needs_variances |= change > INTERIOR_WEIGHT_CHANGE or self._screening.has_analyzed
+        self._modes, self._screening.has_analyzed = modes, False
         sparse.assemble_gain(tables, structure)
         scale = sparse.factorize_gain(tables, structure, 0.0)
         if not sparse.export_boundary(structure, self._offsets, scale, self.block.information):
@@ -275,8 +318,12 @@ class Area:
             return Change.NONE
         sparse.import_boundary(structure, self._offsets, self.block.result, self.block.has_new_covariance)
         sparse.substitute_backward(structure)
-        if self.block.has_new_covariance:
+        if self.block.has_new_covariance or self._needs_variances:
             sparse.compute_variances(tables, structure)
+            self._variance_structure, self._needs_variances, self._variance_age = structure, False, 0
+        is_current = self.block.needs_covariance and self.block.has_new_covariance
+        tables.variance_error[0] = 0.0 if is_current else VARIANCE_ERROR
+        self.block.needs_covariance &= not is_current
         sparse.project_solution(tables, structure)
         # The last step is never shortened: all areas must publish the same boundary voltages.
         fraction = physics.take_step(tables, structure, current.remaining_count > 0)
@@ -294,27 +341,41 @@ class Area:
             score = 0.0
         self._is_unsettled = score > 0 or not is_converged
         self._has_suspicious_rows = score > 0
+        self.block.needs_covariance |= self._is_unsettled
         if self._is_unsettled:
-            change = self._request_correction(current, np.inf if fraction < 1 else error, score)
+            change = self._request_correction(current, max(error, (fraction < 1) * 10 * DISTORTION_SIGMAS), score)
         else:
             change = self._request_refinement(current, step)
-        if current.remaining_count == 0:
-            return Change.NONE
-        if change:
-            tables.point[:] = tables.estimate_point
-        return change
+        # Half a step ends between two points that full steps alternate between.
+        is_stalled = current.index > 1 and not is_converged and error > 0.5 * self._previous_error
+        self._previous_error = error
+        self._step_fraction = 0.5 if is_stalled else 1.0
+        return change if current.remaining_count > 0 else Change.NONE
+
+    def move_point(self) -> None:
+        """Linearize the next round at the estimate."""
+        point = self.tables.point
+        point += self._step_fraction * (self.tables.estimate_point - point)
 
     def _request_correction(self, current: Round, error: float, score: float) -> Change:
         """Act on a linearization `error` or a normalized residual `score` that is too large."""
         tables = self.tables
         if current.remaining_count == 0:
             return Change.NONE
+        is_troubled = np.count_nonzero(tables.rows["verdict"]) >= MIN_TROUBLED_ROW_COUNT
+        if current.is_live and is_troubled and error > WITHDRAWAL_SIGMAS:
+            convergence.drop_diverging_rows(tables, DISTORTION_SIGMAS)
+            self._has_failed, self._screening.is_trusted = True, False
+            return Change.WITHDRAWAL
         if error < 0.2 * score and (current.is_settled or current.remaining_count < UNSETTLED_ROUND_COUNT):
-            if current.remaining_count > 1 and breakers.find_suspects(tables, self._row_marks, False):
+            if score > URGENT_SIGMAS and current.may_search:
+                return Change.SEARCH
+            is_escalated = score > URGENT_SIGMAS and suspects.escalate_probations(tables)
+            if is_escalated or (current.remaining_count > 1 and suspects.find_suspects(tables, self._row_marks, False)):
                 self._has_contradicted = True
                 return Change.TOPOLOGY
             return self._reject_readings()
-        if current.remaining_count in (1, 3, 5) and current.index >= (1 if current.remaining_count == 1 else 5):
+        if current.remaining_count == 1 and is_troubled if current.is_live else current.remaining_count in (1, 3, 5):
             convergence.drop_diverging_rows(tables, DISTORTION_SIGMAS if current.is_live else LIVE_TOLERANCE_SIGMAS)
         return Change.LINEARIZATION if error > DISTORTION_SIGMAS else Change.MODEL
 
@@ -322,7 +383,7 @@ class Area:
         """Retest what is excluded. A live attempt leaves most consequences to the next one."""
         tables = self.tables
         is_exact = current.is_exact and current.remaining_count > UNSETTLED_ROUND_COUNT
-        if breakers.release_contradictions(tables) and self._has_contradicted and current.remaining_count > 2:
+        if suspects.release_contradictions(tables) and self._has_contradicted and current.remaining_count > 2:
             return Change.TOPOLOGY
         is_changed = bad_data.readmit_rows(tables, is_exact) | bad_data.corroborate_currents(tables, is_exact)
         self._needs_retest |= is_changed
@@ -339,9 +400,12 @@ class Area:
     def load_fault_kernels(self) -> None:
         """Call, after a clean attempt, the kernels that only faulty readings need."""
         tables, structure = self.tables, self._structure
-        breakers.find_suspects(tables, self._row_marks, True)
+        suspects.find_suspects(tables, self._row_marks, True)
         breakers.settle_tests(tables, True)
         bad_data.reject_rows(tables, structure, MIN_SCORE_RATIO)
+        suspects.free_idle_branches(tables)
+        suspects.escalate_probations(tables)
+        bad_data.discount_earlier_rows(tables, 0, False)
         bad_data.defer_rejection(tables, self._row_marks)
         convergence.drop_diverging_rows(tables, LIVE_TOLERANCE_SIGMAS)
 
@@ -357,7 +421,7 @@ class Area:
         counts = tables.own_count, self._branch_count, self._breaker_count
         if not self._has_frame:
             return create_unknown_state(*counts)
-        self._is_cold = self._has_failed
+        self._is_cold, self._is_flat = self._has_failed and self._screening.is_trusted, self._has_failed
         self._needs_screening = self._has_failed or self._is_unsettled or self._needs_retest
         self._needs_retest = False
         breaker_states = np.zeros(self._breaker_count, BREAKER_DTYPE)
@@ -379,7 +443,12 @@ class Area:
         convergence.mark_unsettled_buses(tables, self._row_marks, self._is_unsettled, self._has_suspicious_rows)
         if self._has_suspicious_rows:
             bad_data.defer_rejection(tables, self._row_marks)
-        labels.find_critical_rows(tables, self._structure, self._row_marks)
-        labels.label_buses(tables, self._row_marks, self._base_mva, buses, energized)
-        labels.label_branches(tables, self._row_marks, tie_table, self._base_mva, branches)
+        if self._variance_age == 0:
+            labels.find_critical_rows(tables, self._structure, self._is_critical)
+        self._variance_age += 1
+        self._needs_variances |= self._variance_age >= VARIANCE_PERIOD - self.index % 5
+        labels.label_buses(tables, self._is_critical, self._base_mva, buses, energized)
+        labels.label_branches(tables, self._is_critical, tie_table, self._base_mva, branches)
+        if self._is_unsettled and self._previous_error > DISTORTION_SIGMAS:
+            tables.estimate_point[:] = tables.point
         return State(buses, energized, branches, breaker_states, self._rejections)

@@ -13,7 +13,7 @@ from gridtwin.estimation.compilation import (
     widen_integer,
 )
 from gridtwin.estimation.layout import ACCEPTED, DISCOUNTED, DIVERGED, QUARANTINED, REJECTED, Structure, Tables
-from gridtwin.estimation.readings import is_current_large, is_determined, is_test_powerful, is_usable
+from gridtwin.estimation.readings import is_current_large, is_determined, is_rejected, is_test_powerful, is_usable
 from gridtwin.estimation.sparse import multiply_covariance
 
 REJECTION_SIGMAS = 5.5
@@ -24,11 +24,18 @@ PREDICTION_DRIFT_PER_S = 12.0
 """The other readings are not current either: their prediction can be off by this many sigmas per second of age."""
 MAX_DEVIATION_PU = 0.2
 """A voltage reading is not rejected in favour of a less plausible value that is further than this from 1 per unit."""
+MAX_NORMAL_MISFIT = 1.4
+"""Where most readings fit worse than this, the model is at fault, and the tolerance for each reading grows."""
+MISFIT_PRIOR_COUNT = 50.0
+MISFIT_GAIN = 6.0
+MAX_TOLERANCE_FACTOR = 6.0
 MIN_REDUNDANCY = 1e-3
 """A reading is critical if its residual shows less than this fraction of its error."""
 AMBIGUITY_MARGIN = 4.0
 """Two explanations whose objectives differ by less than this cannot be told apart."""
 MIN_QUARANTINE_COUNT = 2
+SWITCHING_CHANGE_RATIO = 0.2
+SWITCHING_CHANGE_SIGMAS = 5.0
 STALE_PREFERENCE = 1.5
 MAX_REJECTIONS_PER_PASS = 24
 
@@ -38,6 +45,7 @@ def _get_error_tolerance(tables: Tables, index: int) -> float:
     row = tables.rows[index]
     prediction_sigma = math.sqrt(row.variance / max(1 - row.weight * row.variance, MIN_REDUNDANCY))
     tolerance = tables.history[index].tolerance + PREDICTION_DRIFT_PER_S * tables.reading_age_s[0] * prediction_sigma
+    tolerance *= min(1 + MISFIT_GAIN * max(tables.misfit[0] - MAX_NORMAL_MISFIT, 0.0), MAX_TOLERANCE_FACTOR)
     if index < 2 * tables.injection_start:
         return float(tolerance)
     apparent = math.hypot(tables.estimates[index], tables.estimates[index ^ 1])
@@ -51,6 +59,7 @@ def _compute_score(tables: Tables, index: int) -> float:
     redundancy = 1 - row.weight * row.variance
     if redundancy < (MIN_REDUNDANCY if row.reading_weight > 0 else 1e-5):
         return 0.0
+    redundancy += tables.variance_error[0] * (1 - redundancy)
     is_magnitude = index < 2 * tables.injection_start and index % 2 == 1
     if is_magnitude and abs(row.measured - row.residual / redundancy - 1) > max(
         abs(row.measured - 1), MAX_DEVIATION_PU
@@ -65,13 +74,18 @@ def _compute_score(tables: Tables, index: int) -> float:
 def find_suspicious_rows(tables: Tables, is_suspicious: BoolArray) -> float:
     """Mark the readings and zero injections with a large normalized residual; return the largest of a reading."""
     rows, largest = tables.rows, 0.0
+    square_sum = redundancy_sum = MISFIT_PRIOR_COUNT
     for index in range(2 * tables.link_start):
         row = rows[index]
         is_suspicious[index] = False
+        square_sum += min(row.residual**2 * row.weight, 25.0)
+        redundancy_sum += max(1 - row.weight * row.variance, 0.0) if row.weight > 0 else 0.0
         if row.residual**2 * row.weight > REJECTION_SIGMAS**2 * (1 - row.weight * row.variance):
             score = _compute_score(tables, index)
             is_suspicious[index] = score > 0
             largest = max(largest, score if row.reading_weight > 0 else 0.0)
+    if largest == 0:
+        tables.misfit[0] = square_sum / redundancy_sum
     return math.sqrt(largest)
 
 
@@ -133,6 +147,24 @@ def reject_rows(tables: Tables, structure: Structure, min_score_ratio: float) ->
                 worst.rejection_count += 1
                 rejected_count += 1
     return rejected_count
+
+
+@compile_entry
+def discount_earlier_rows(tables: Tables, switching_age_us: int, lowers_weights: bool) -> None:
+    """Excuse the sensors of readings that precede a switching event, if they were rejected in this attempt.
+
+    `lowers_weights` is for recorded readings, whose sensors need not have reported large changes at once.
+    """
+    for index in range(2 * tables.link_start):
+        row = tables.rows[index]
+        if row.reading_weight > 0 and row.age_us > switching_age_us:
+            row.is_stale = True
+            if lowers_weights:
+                change = SWITCHING_CHANGE_RATIO * row.measured if index >= 2 * tables.injection_start else 0.0
+                change = max(abs(change), SWITCHING_CHANGE_SIGMAS * tables.history[index].sensor_sigma)
+                row.reading_weight = 1 / (1 / row.reading_weight + change**2)
+            if is_rejected(row) and row.rejection_count > 0:
+                row.verdict = DISCOUNTED
 
 
 @compile_entry

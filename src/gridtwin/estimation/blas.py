@@ -51,12 +51,12 @@ Matrix = tuple[int, int]
 
 @compile_helper
 def multiply_general(
-    operation: int, shape: tuple[int, int, int], alpha: int, a: Matrix, b: Matrix, beta: int, c: Matrix
+    operations: tuple[int, int], shape: tuple[int, int, int], alpha: int, a: Matrix, b: Matrix, beta: int, c: Matrix
 ) -> None:
-    """C = alpha op(A) B + beta C, for shape (m, n, k) and factors in {-1, 0, 1}."""
+    """C = alpha op(A) op(B) + beta C, for shape (m, n, k) and factors in {-1, 0, 1}."""
     m, n, k = _get_integer(shape[0]), _get_integer(shape[1]), _get_integer(shape[2])
     lda, ldb, ldc = _get_integer(a[1]), _get_integer(b[1]), _get_integer(c[1])
-    first, second = _get_letter(operation), _get_letter(NORMAL)
+    first, second = _get_letter(operations[0]), _get_letter(operations[1])
     _dgemm(first, second, m, n, k, _get_factor(alpha), a[0], lda, b[0], ldb, _get_factor(beta), c[0], ldc)
 
 

@@ -82,6 +82,8 @@ class BoundaryBlock:
         """Input: right-hand sides (SIDE_COUNT, n), the Schur complement, and its largest original diagonal entry."""
         self.result: FloatArray = np.zeros(length)
         """Output: solutions (SIDE_COUNT, n) and the covariance."""
+        self.needs_covariance = True
+        """Input: the covariance in `result` is out of date. Otherwise the solver may leave it as it is."""
         self.has_new_covariance = False
 
 

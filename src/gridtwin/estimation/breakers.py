@@ -30,10 +30,13 @@ from gridtwin.estimation.layout import (
 from gridtwin.estimation.readings import is_determined, is_observed, is_usable
 
 REFUTATION_SIGMAS = 5.5
+PROBATION_ATTEMPT_COUNT = 2
 VOLTAGE_TOLERANCE = 0.25
 """The tests allow |V|^2 to differ from 1 per unit by this much, so that they need no voltage estimate."""
 DROP_TOLERANCE = 0.05
 """The relative error in a branch's impedance that does not refute its being closed."""
+LOOP_TOLERANCE = 1e-3
+"""The mismatch of voltage or angle that errors in the other parameters of a loop can cause."""
 
 Flow: TypeAlias = tuple[float, float, float, float, int]
 """P, Q, their variances (infinite where undetermined), and what the bus's readings say about its energization."""
@@ -182,6 +185,11 @@ def start_tests(tables: Tables, is_screening: bool) -> bool:
     for index in range(len(tables.branches)):
         branch = tables.branches[index]
         branch.is_tested = False
+        if not is_screening and (branch.probation_count or branch.ambiguous_count):
+            branch.probation_count, branch.ambiguous_count = (
+                max(branch.probation_count - 1, 0),
+                max(branch.ambiguous_count - 1, 0),
+            )
         if not branch.is_tie:
             branch.accepted = check_energization(
                 buses[ends[2 * index].bus].reading, buses[ends[2 * index + 1].bus].reading
@@ -211,6 +219,7 @@ def retest_free_branches(tables: Tables, structure: Structure) -> None:
         branch = branches[index]
         branch.retained = ALL_HYPOTHESES if branch.is_tested else branch.accepted
         if MODE_FREE in (ends[2 * index].mode, ends[2 * index + 1].mode):
+            branch.is_checked = False
             sent, received = get_estimated_flow(tables, 2 * index), get_estimated_flow(tables, 2 * index + 1)
             branch.retained &= check_flows(ends, branch, index, sent, received)
     for element in range(tables.link_start, structure.element_count):
@@ -221,8 +230,14 @@ def retest_free_branches(tables: Tables, structure: Structure) -> None:
         drop = abs(ends[index].drop_slope) * math.hypot(tables.estimates[flow_row], tables.estimates[flow_row + 1])
         for row_index in (2 * element, 2 * element + 1):
             row = rows[row_index]
-            if is_determined(row) and is_refuted(tables.estimates[row_index], row.variance, DROP_TOLERANCE * drop):
+            if is_determined(row) and is_refuted(
+                tables.estimates[row_index], row.variance, DROP_TOLERANCE * drop + LOOP_TOLERANCE
+            ):
                 branches[index // 2].retained &= ~BOTH_CLOSED
+        branch = branches[index // 2]
+        branch.is_checked |= is_determined(rows[2 * element])
+        if branch.ambiguous_count and branch.is_idle and not is_determined(rows[2 * element]):
+            branch.retained = 0
 
 
 @compile_entry
@@ -242,55 +257,6 @@ def settle_tests(tables: Tables, is_final: bool) -> bool:
         if is_final or is_decided(branch.retained if is_reported else selected):
             branch.is_suspect = is_reported and not agrees_with_reports(tables.ends, index, branch.retained)
             branch.accepted = branch.retained if branch.is_suspect or not is_reported else ALL_HYPOTHESES
+            branch.probation_count = 0 if branch.is_checked or branch.is_suspect else PROBATION_ATTEMPT_COUNT
             branch.is_tested, has_settled = False, True
     return has_settled
-
-
-@compile_entry
-def find_suspects(tables: Tables, is_suspicious: RecordArray, is_isolated: bool) -> bool:
-    """Free the flows of reported branches whose position may explain the `is_suspicious` rows. Return whether any."""
-    ends, is_found = tables.ends, False
-    for index in range(len(tables.branches)):
-        branch, first, second = tables.branches[index], ends[2 * index], ends[2 * index + 1]
-        if (
-            branch.modelled == 0
-            or (first.is_fixed and second.is_fixed)
-            or (branch.was_contradicted and not is_isolated)
-        ):
-            continue
-        sent, received = get_measured_flow(tables, 2 * index), get_measured_flow(tables, 2 * index + 1)
-        has_readings = min(sent[2], received[2]) < math.inf
-        is_flow_suspicious = is_bus_suspicious = False
-        for end_index in (2 * index, 2 * index + 1):
-            flow_row, bus_row = 2 * (tables.flow_start + end_index), 2 * (tables.injection_start + ends[end_index].bus)
-            is_flow_suspicious |= is_suspicious[flow_row] or is_suspicious[flow_row + 1]
-            is_bus_suspicious |= ends[end_index].is_own and (is_suspicious[bus_row] or is_suspicious[bus_row + 1])
-        is_suspect = is_flow_suspicious or (is_bus_suspicious and not has_readings)
-        if branch.modelled == BOTH_CLOSED:
-            # A flow that has been close to zero all along is no reason to interrupt the whole grid's solve.
-            is_suspect &= is_isolated or not has_readings
-            # The largest residuals of an open branch that is modelled as closed can be far from it.
-            is_suspect |= has_readings and (is_isolated or branch.has_lost_flow)
-            is_suspect &= check_flows(ends, branch, index, sent, received) & ~BOTH_CLOSED != 0
-            # A tie that only its flows show to be closed has no report to fall back on.
-            is_suspect |= is_flow_suspicious and branch.is_tie and branch.accepted == BOTH_CLOSED
-            # Without flow readings, the isolated solve has already had the evidence for a branch inside the area.
-            is_suspect &= has_readings or is_isolated or branch.is_tie
-        if is_suspect and is_isolated:
-            branch.is_tested = is_found = True
-        elif is_suspect:
-            branch.is_contradicted = branch.was_contradicted = is_found = True
-    return is_found
-
-
-@compile_entry
-def release_contradictions(tables: Tables) -> bool:
-    """End the free flows of branches whose reports the estimate no longer refutes. Return whether any."""
-    is_released = False
-    for index in range(len(tables.branches)):
-        branch = tables.branches[index]
-        if branch.is_contradicted and agrees_with_reports(tables.ends, index, branch.retained):
-            if is_unreported(tables.ends, index) and branch.retained & BOTH_CLOSED == 0:
-                continue
-            branch.is_contradicted, is_released = False, True
-    return is_released

@@ -3,7 +3,7 @@
 import hashlib
 import re
 from collections.abc import Callable
-from functools import cache
+from functools import cache, wraps
 from pathlib import Path
 from typing import Any, cast
 
@@ -23,21 +23,39 @@ def _hash_sources(module: str) -> str:
 
 
 def _compile_cached(function: Function, **options: bool) -> Function:
+    """Compile `function` for the argument types of its first call, which every later call must repeat."""
     kernel = numba.njit(cache=True, nogil=True, error_model="numpy", no_cfunc_wrapper=True, **options)(function)
-    if not numba.config.DISABLE_JIT:
-        # Numba's own stamp covers only the kernel's file, so a changed callee would leave a stale kernel in use.
-        kernel._cache._cache_file._source_stamp = _hash_sources(function.__module__.removeprefix("gridtwin."))
-    return cast(Function, kernel)
+    # Numba's own stamp covers only the kernel's file, so a changed callee would leave a stale kernel in use.
+    kernel._cache._cache_file._source_stamp = _hash_sources(function.__module__.removeprefix("gridtwin."))
+
+    def call_first(*arguments: Any) -> Any:
+        nonlocal target
+        # Dispatch on `Tables` takes 3 to 7 microseconds, ten times as long as a call of the compiled function.
+        target = kernel.compile(tuple(map(numba.typeof, arguments)))
+        return target(*arguments)
+
+    target = call_first
+
+    @wraps(kernel, updated=())
+    def call_kernel(*arguments: Any) -> Any:
+        return target(*arguments)
+
+    return cast(Function, call_kernel)
 
 
 def compile_allocating(function: Function) -> Function:
-    """Compile a kernel that creates or returns arrays."""
+    """Compile a kernel that Python calls, and that creates or returns arrays."""
     return _compile_cached(function)
 
 
 def compile_entry(function: Function) -> Function:
-    """Compile a kernel that creates no array. It omits reference counting, which dominates calls with `Tables`."""
+    """Compile a kernel that Python calls, and that creates no array. It omits reference counting."""
     return _compile_cached(function, _nrt=False)
+
+
+def compile_allocating_helper(function: Function) -> Function:
+    """Compile a function that creates arrays, and that only allocating kernels call."""
+    return cast(Function, numba.extending.register_jitable(error_model="numpy")(function))
 
 
 def compile_helper(function: Function) -> Function:

@@ -1,7 +1,7 @@
 """One worker's part of the distributed estimate."""
 
 import asyncio
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 
 import numpy as np
@@ -124,8 +124,7 @@ class Estimator:
         areas = [self.get_area(index) for index in self._assignment.worker_areas[worker_index].tolist()]
         blocks = {area.index: area.block for area in areas}
         # These ages are one attempt old, so they count slightly too many readings as preceding the event.
-        nearby_age_us = np.full(len(area_worker), NO_AGE_US)
-        np.minimum.at(nearby_age_us, self._neighbours[0], self._summaries["switching_age_us"][self._neighbours[1]])
+        nearby_age_us = self._get_switching_ages()
         budget = Budget(np.inf, np.inf)
         if is_live:
             budget = Budget(
@@ -135,24 +134,36 @@ class Estimator:
         self._attempt_count += 1
         first = self._attempt_count * 7 % len(areas)
         for area in areas[first:] + areas[:first]:
-            age_us = int(nearby_age_us[area.index])
+            age_us = nearby_age_us[area.index]
             area.load_frame(frames.get(area.index), int(as_of_us), age_us, self._tie_table, budget)
             if area.is_cold:
                 await asyncio.sleep(0)
-        await self._exchange_topology(attempt, areas, 0)
+        apply_topology = await self._exchange_topology(attempt, areas, 0)
+        nearby_age_us = self._get_switching_ages()
+        for area in areas:
+            area.notice_switching(nearby_age_us[area.index], is_live)
+        may_search = bool(self._summaries["is_cold"].any())
         is_exact = not is_live and bool(self._summaries["is_cold"].mean() > 0.5)
         round_limit = COLD_ROUND_LIMIT if self._summaries["is_cold"].any() else WARM_ROUND_LIMIT
         round_limit = round_limit if is_live else OFFLINE_ROUND_LIMIT
         is_changed: BoolArray = np.ones(len(area_worker), np.bool_)
         is_settled = not self._summaries["is_cold"].any()
+        is_topology_new = True
         for round_index in range(round_limit):
             for area in areas:
+                # One pass over the areas loads each one's tables into the processor's cache once.
+                if is_topology_new:
+                    apply_topology(area)
                 if is_changed[area.index]:
                     area.condense_model(self._base, is_exact)
             await self._solver.solve(blocks, is_changed, attempt, 2 * round_index)
-            current = Round(round_index, round_limit - 1 - round_index, is_live, is_exact, is_settled)
-            changes = [area.review_solution(current) for area in areas]
+            remaining_count = round_limit - 1 - round_index
+            current = Round(
+                round_index, remaining_count, is_live, is_exact, may_search and remaining_count > 2, is_settled
+            )
+            changes = []
             for area in areas:
+                changes.append(area.review_solution(current))
                 area.describe_solution(self._tie_table)
             await self._exchange_summaries(attempt, areas, changes, 2 * round_index + 1)
             self.round_count = round_index + 1
@@ -160,12 +171,29 @@ class Estimator:
             is_settled = not (self._summaries["change"] == Change.LINEARIZATION).any()
             if not is_changed.any():
                 break
-            if (self._summaries["change"] == Change.TOPOLOGY).any():
+            if (self._summaries["change"] == Change.WITHDRAWAL).any():
+                is_topology_new = False
+                continue
+            for area in areas:
+                if is_changed[area.index]:
+                    area.move_point()
+            is_searching = bool((self._summaries["change"] == Change.SEARCH).any())
+            may_search &= not is_searching
+            is_topology_new = is_searching or bool((self._summaries["change"] == Change.TOPOLOGY).any())
+            if is_topology_new:
                 for area in areas:
+                    if is_searching:
+                        area.free_idle_branches()
                     area.restart_from_estimate(self._tie_table)
-                await self._exchange_topology(attempt, areas, 2 * round_index + 2)
+                apply_topology = await self._exchange_topology(attempt, areas, 2 * round_index + 2)
                 is_changed[:] = True
         return {area.index: area.create_state(int(as_of_us), self._tie_table) for area in areas}
+
+    def _get_switching_ages(self) -> list[int]:
+        """Return, for each area, the age of the latest switching event in a neighbouring area."""
+        ages_us = np.full(self._boundary.area_count, NO_AGE_US)
+        np.minimum.at(ages_us, self._neighbours[0], self._summaries["switching_age_us"][self._neighbours[1]])
+        return list(ages_us.tolist())
 
     def _update_assignment(self, area_worker: IndexArray) -> None:
         if len(area_worker) != self._boundary.area_count:
@@ -202,8 +230,8 @@ class Estimator:
                 suffixes[peer] = memoryview(received)[offset + len(slots) * TIE_END_DTYPE.itemsize :]
         return suffixes
 
-    async def _exchange_topology(self, attempt: Attempt, areas: list[Area], round_index: int) -> None:
-        """Agree on tie positions, islands, angle references and the base of the boundary variables."""
+    async def _exchange_topology(self, attempt: Attempt, areas: list[Area], round_index: int) -> Callable[[Area], None]:
+        """Agree on ties, islands, angle references and the boundary's base; return the function that applies them."""
         boundary, tie_table = self._boundary, self._tie_table
         own_components = b"".join([area.components.tobytes() for area in areas])
         parts = await self._exchange_summaries(attempt, areas, [Change.NONE] * len(areas), round_index, own_components)
@@ -223,5 +251,6 @@ class Estimator:
         resolve_islands(components, *ties, islands)
         self._base[boundary.slot_variable, 0] = tie_table["angle"] + islands["rotation"][slot_component]
         self._base[boundary.slot_variable, 1] = tie_table["magnitude"]
-        for area in areas:
-            area.apply_topology(islands[starts[area.index] :], tie_table, self._slot_accepted, self._base)
+        return lambda area: area.apply_topology(
+            islands[starts[area.index] :], tie_table, self._slot_accepted, self._base
+        )

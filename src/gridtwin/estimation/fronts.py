@@ -16,8 +16,9 @@ from gridtwin.estimation.compilation import (
 from gridtwin.estimation.layout import SIDE_COUNT
 from gridtwin.estimation.sparse import ROUNDING_RATIO, compute_probe
 
-COVARIANCE_TOLERANCE = 0.02
-"""A subtree keeps its covariance between rounds while none of its boundary variances changes by this fraction."""
+COVARIANCE_TOLERANCE = 0.08
+"""A subtree keeps its covariance while none of its boundary variances changes by this fraction."""
+BLOCK_SIZE = 16
 
 
 class Front(NamedTuple):
@@ -84,8 +85,13 @@ def eliminate_front(
     # LAPACK's Cholesky factorization cannot skip a pivot, so the diagonal block is factorized here.
     for row in range(count):
         _copy_vector(matrix[row, row:], panel[row, row:])
+    for row in range(count):
+        first = row - row % BLOCK_SIZE
+        if row == first and row > 0:
+            done, shape = _locate(panel, 0, row), (count - row, min(BLOCK_SIZE, count - row), row)
+            blas.multiply_general((NORMAL, TRANSPOSED), shape, -1, done, done, 1, _locate(panel, row, row))
         line = panel[row, row:count]
-        for earlier in range(row):
+        for earlier in range(first, row):
             _subtract_multiple(panel[earlier, row:count], panel[earlier, row], line)
         pivot = line[0]
         is_fixed[row] = not pivot > threshold
@@ -113,7 +119,7 @@ def eliminate_front(
             blas.solve_triangular(RIGHT, TRANSPOSED, (retained, count), diagonal, below)
             blas.subtract_outer_product((retained, count), below, _locate(matrix, count, count))
             blas.multiply_general(
-                NORMAL, (retained, SIDE_COUNT, count), -1, below, sides, 1, _locate(forward, 0, count)
+                (NORMAL, NORMAL), (retained, SIDE_COUNT, count), -1, below, sides, 1, _locate(forward, 0, count)
             )
     for side in range(SIDE_COUNT):
         _copy_vector(forward[side, count:], information[side * retained :])
@@ -159,7 +165,7 @@ def solve_front(
 ) -> tuple[bool, bool]:
     """Derive the children's `BoundaryBlock.result` from this node's, and return whose covariance was updated.
 
-    `flags` says whether this node's covariance is new, and whether the left and the right child changed.
+    `flags` says whether to compute covariances, and whether the left and the right child need theirs in any case.
     """
     panel = front.panel
     count, size = panel.shape
@@ -171,7 +177,7 @@ def solve_front(
     if count > 0:
         if retained > 0:
             known = _locate(solution, 0, count)
-            blas.multiply_general(TRANSPOSED, (count, SIDE_COUNT, retained), -1, below, known, 1, sides)
+            blas.multiply_general((TRANSPOSED, NORMAL), (count, SIDE_COUNT, retained), -1, below, known, 1, sides)
         blas.solve_triangular(LEFT, TRANSPOSED, (count, SIDE_COUNT), diagonal, sides)
     for side in range(1, SIDE_COUNT):
         _subtract_multiple(front.prescribed[side], -1.0, solution[side])
@@ -192,10 +198,10 @@ def solve_front(
         inverse, multipliers = _locate(unit, 0, 0), _locate(unit, 0, count)
         corner, cross = _locate(covariance, 0, 0), _locate(covariance, 0, count)
         blas.solve_triangular(RIGHT, NORMAL, (size, count), diagonal, inverse)
-        blas.multiply_general(TRANSPOSED, (count, count, count), 1, inverse, inverse, 0, corner)
+        blas.multiply_general((TRANSPOSED, NORMAL), (count, count, count), 1, inverse, inverse, 0, corner)
         if retained > 0:
             blas.multiply_symmetric_negated((retained, count), _locate(covariance, count, count), multipliers, cross)
-            blas.multiply_general(TRANSPOSED, (count, count, retained), -1, multipliers, cross, 1, corner)
+            blas.multiply_general((TRANSPOSED, NORMAL), (count, count, retained), -1, multipliers, cross, 1, corner)
     return (
         _extract_child(solution, covariance, front.left_positions, int(flags[0]) + int(flags[1]), left),
         _extract_child(solution, covariance, front.right_positions, int(flags[0]) + int(flags[2]), right),

@@ -46,6 +46,8 @@ _NO_ANGLE_REFERENCE, _FROM_FLOWS = int(Reason.NO_ANGLE_REFERENCE), int(Reason.IN
 _NO_EVIDENCE, _CONTRADICTED, _OVERRIDE = int(Reason.NO_EVIDENCE), int(Reason.CONTRADICTED), int(Reason.OVERRIDE)
 _CRITICAL, _CONFLICT, _OVERRIDE_FLAG = int(ValueFlag.CRITICAL), int(ValueFlag.CONFLICT), int(ValueFlag.OVERRIDE)
 _OVERRIDE_EVIDENCE = int(Evidence.OVERRIDE)
+EXACT_EXCESS_RATIO = 1e-4
+"""P depends on an undetermined Q only weakly, through the losses, so one without the other needs a stricter test."""
 
 
 @compile_allocating
@@ -80,7 +82,9 @@ def _write_row(
     has_reading = row["reading_weight"] > 0
     if is_observed(row):
         _write_value(target, value * scale, math.sqrt(variance) * scale, _OBSERVED, _MEASURED)
-    elif is_determined(row):
+    elif is_determined(row) and (
+        row["excess"] <= EXACT_EXCESS_RATIO * row["variance"] or is_determined(tables.rows[index ^ 1])
+    ):
         reason = _SENSOR_REJECTED if is_rejected(row) else _DETERMINED
         _write_value(target, value * scale, math.sqrt(variance + row["excess"]) * scale, _INFERRED, reason)
     elif has_reading and (is_rejected(row) or row["verdict"] == layout.DIVERGED):

@@ -32,6 +32,7 @@ BOTH_CLOSED = 8
 ALL_HYPOTHESES = 15
 FROM_CLOSED = 10
 TO_CLOSED = 12
+FORCED_FREE = 16  # Accompanies the hypotheses of a tie that one of its areas contradicts.
 
 # A breaker's report. OPEN and CLOSED equal the members of Position.
 UNREPORTED = 0
@@ -119,7 +120,10 @@ BRANCH_DTYPE = np.dtype(
         ("is_suspect", "?"),  # The area's own readings contradict its report.
         ("is_contradicted", "?"),  # The whole grid's readings contradict its report; its flows stay free.
         ("was_contradicted", "?"),  # In this attempt.
-        ("has_lost_flow", "?"),
+        ("is_idle", "?"),
+        ("is_checked", "?"),  # The latest test determined the voltage across it.
+        ("probation_count", "u1"),  # In attempts, like the next.
+        ("ambiguous_count", "u1"),
         ("accepted", "u1"),  # The hypotheses that no reading refutes.
         ("modelled", "u1"),  # Those of `accepted` that agree best with the reports.
         ("retained", "u1"),  # Those of `accepted` that the whole grid's estimate does not refute either.
@@ -197,6 +201,7 @@ TIE_Q_OBSERVED = 2
 TIE_P_REJECTED = 4
 TIE_Q_REJECTED = 8
 TIE_CONTRADICTED = 16
+TIE_IDLE = 32  # Contradicted only if both ends report closed.
 
 COMPONENT_DTYPE = np.dtype(
     [
@@ -246,6 +251,8 @@ class Tables(NamedTuple):
     voltage_pivot: float
     """A bus variable with less conditional information than this is undetermined."""
     flow_pivot: float
+    typical_sigma: float
+    """Of the area's power sensors."""
     buses: RecordArray
     ends: RecordArray
     branches: RecordArray
@@ -254,6 +261,14 @@ class Tables(NamedTuple):
     rows: RecordArray
     history: RecordArray
     trends: RecordArray
+    variance_weights: FloatArray
+    """Each row's weight when the variances were computed."""
+    variance_error: FloatArray
+    """Shape (1,): the relative error that the variances may have, because they stem from an earlier attempt."""
+    misfit: FloatArray
+    """Shape (1,): the mean squared normalized residual of the latest solve without a suspicious row."""
+    tie_ends: IndexArray
+    """The area's own ends of its ties."""
     reading_age_s: FloatArray
     """Shape (1,): the mean age of the readings."""
     point: FloatArray

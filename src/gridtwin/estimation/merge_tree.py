@@ -14,6 +14,9 @@ from gridtwin.estimation.exchange import create_tag
 from gridtwin.estimation.fronts import Front, eliminate_front, solve_front
 from gridtwin.estimation.layout import SIDE_COUNT
 
+COVARIANCE_PERIOD = 16
+"""A node recomputes its covariances in one of this many attempts, and otherwise only on request from below."""
+
 
 @dataclass(frozen=True)
 class _Schedule:
@@ -25,7 +28,10 @@ class _Schedule:
 
 
 class MergeTreeSolver:
-    """Implements `BoundarySolver`. A round refactorizes only the paths from changed areas to the root."""
+    """Implements `BoundarySolver`. A round refactorizes only the paths from changed areas to the root.
+
+    Covariances cost twice as much as the factorization and change slowly, so they too are updated along paths.
+    """
 
     def __init__(self, boundary: Boundary) -> None:
         self._area_count = boundary.area_count
@@ -44,6 +50,8 @@ class MergeTreeSolver:
         self._fronts: dict[int, Front] = {}
         self._blocks: dict[int, BoundaryBlock] = {}
         self._schedule_key = (b"", -1)
+        self._has_covariances = False
+        self._attempt_count = 0
         self._schedule = _Schedule([], [], [])
 
     def _create_front(self, node: int) -> Front:
@@ -74,6 +82,7 @@ class MergeTreeSolver:
         self._fronts = {node: self._fronts.get(node) or self._create_front(node) for node in merges}
         needed = {*merges, *(child for node in merges for child in self._children[node])}
         self._blocks = {node: self._blocks.get(node) or BoundaryBlock(self._variables[node]) for node in needed}
+        self._has_covariances = False
         self._schedule_key, self._schedule = key, _Schedule(node_worker, merges, exported)
         return self._schedule
 
@@ -86,10 +95,17 @@ class MergeTreeSolver:
         changed: list[bool] = is_changed.tolist()
         for left, right in self._children.values():
             changed.append(changed[left] or changed[right])
+        self._attempt_count += round_index == 0
+        is_needed = {
+            area: changed[area] and (block.needs_covariance or not self._has_covariances)
+            for area, block in blocks.items()
+        }
 
         async def send_information(node: int) -> None:
             tag = create_tag(round_index, 2 * node + 1)
-            exchange.send(node_worker[self._parent[node]], tag, nodes[node].information.tobytes())
+            exchange.send(
+                node_worker[self._parent[node]], tag, b"".join([nodes[node].information.data, bytes([is_needed[node]])])
+            )
             await asyncio.sleep(0)
 
         async def receive_result(node: int) -> None:
@@ -109,7 +125,9 @@ class MergeTreeSolver:
             for child in (left, right):
                 if changed[child] and node_worker[child] != worker:
                     payload = await exchange.receive(node_worker[child], create_tag(round_index, 2 * child + 1))
-                    nodes[child].information[:] = np.frombuffer(payload)
+                    nodes[child].information[:] = np.frombuffer(payload, count=len(nodes[child].information))
+                    is_needed[child] = bool(payload[-1])
+            is_needed[node] = is_needed.get(left, False) or is_needed.get(right, False) or not self._has_covariances
             inputs = nodes[left].information, nodes[right].information
             eliminate_front(self._fronts[node], *inputs, self._threshold, self._workspace, nodes[node].information)
             if node in schedule.exported:
@@ -117,12 +135,13 @@ class MergeTreeSolver:
 
         root = len(node_worker) - 1
         if root in nodes:
-            nodes[root].has_new_covariance = changed[root]
+            nodes[root].has_new_covariance = is_needed.get(root, False)
         for node in reversed(schedule.merges):
             if node in schedule.exported:
                 await receive_result(node)
             block, (left, right) = nodes[node], self._children[node]
-            flags = block.has_new_covariance, changed[left], changed[right]
+            is_due = round_index == 0 and (self._attempt_count + node) % COVARIANCE_PERIOD == 0
+            flags = block.has_new_covariance or is_due, is_needed.get(left, False), is_needed.get(right, False)
             nodes[left].has_new_covariance, nodes[right].has_new_covariance = solve_front(
                 self._fronts[node], block.result, flags, self._workspace, nodes[left].result, nodes[right].result
             )
@@ -134,3 +153,4 @@ class MergeTreeSolver:
                     await asyncio.sleep(0)
         for node in exported_areas:
             await receive_result(node)
+        self._has_covariances = True

@@ -182,19 +182,16 @@ def load_quantities(
         limit = INNOVATION_SIGMAS**2 * max(past.sensor_sigma**2, quantity.variance * target.scale**2)
         if innovation**2 > limit and row.verdict == ACCEPTED and not is_angle and element < tables.current_start:
             is_surprising = True
-            if is_injection and part == 0 and was_present and age_us <= estimate_age_us:
+            if is_injection and was_present and age_us <= estimate_age_us:
                 bus = tables.buses[element - tables.injection_start]
-                bus.step_size, bus.step_age_us = abs(innovation), min(oldest_age_us, estimate_age_us)
+                bus.step_size, bus.step_age_us = (
+                    max(bus.step_size, abs(innovation)),
+                    min(oldest_age_us, estimate_age_us),
+                )
 
     for index in range(len(ends)):
         end, branch, first_row = ends[index], tables.branches[index // 2], 2 * (tables.flow_start + index)
-        if index % 2 == 0:
-            branch.was_contradicted, branch.has_lost_flow = branch.is_contradicted, estimate_age_us < 0
-        if (
-            is_usable(rows[first_row])
-            and abs(estimates[first_row]) > INNOVATION_SIGMAS * history[first_row].sensor_sigma
-        ):
-            branch.has_lost_flow |= not is_significant(rows[first_row])
+        branch.was_contradicted = branch.is_contradicted
         if end.current_element >= 0 and (has_lost_reading or is_surprising):
             history[2 * end.current_element].is_corroborated = False
         change_age_us = min(end.change_age_us, ends[index ^ 1].change_age_us)

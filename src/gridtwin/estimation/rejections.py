@@ -37,7 +37,7 @@ def _classify_error(measured: float, estimate: float, variance: float, estimate_
     limit = READMISSION_SIGMAS * math.sqrt(variance + estimate_variance)
     if abs(measured - estimate) < limit:
         return 0
-    if abs(estimate) > 3 * limit:
+    if abs(estimate) > 3 * limit and abs(measured) > limit:
         if abs(measured + estimate) < limit:
             return _REVERSED
         for factor in TYPICAL_SCALE_ERRORS:
@@ -68,6 +68,7 @@ def list_rejections(
 ) -> RecordArray:
     """Return `State.rejections`. A sensor that is in `previous` keeps its `since_us`."""
     reasons = np.zeros(len(index.sensor_quantity), np.uint8)
+    first, stop = len(reasons), 0
     for quantity in range(len(quantity_map)):
         row_index = quantity_map[quantity].row
         row = tables.rows[row_index]
@@ -77,13 +78,14 @@ def list_rejections(
             continue
         reason = _classify_reading(tables, widen_integer(row_index), row.measured) if is_determined(row) else _RESIDUAL
         for position in range(index.quantity_start[quantity], index.quantity_start[quantity + 1]):
-            reasons[index.quantity_sensors[position]] = reason or _RESIDUAL
+            sensor = index.quantity_sensors[position]
+            reasons[sensor], first, stop = reason or _RESIDUAL, min(first, sensor), max(stop, sensor + 1)
     for item in excluded:
         if item.reason == _SUPERSEDED:
             continue
         sensor = item.sensor_index - index.first_sensor
         quantity = index.sensor_quantity[sensor]
-        reasons[sensor] = item.reason
+        reasons[sensor], first, stop = item.reason, min(first, sensor), max(stop, sensor + 1)
         if quantity >= 0 and item.reason in (_OUTVOTED, _DISPUTED):
             target = quantity_map[quantity]
             row = tables.rows[target.row]
@@ -94,13 +96,14 @@ def list_rejections(
                 reasons[sensor] = reason if is_specific else _OUTVOTED
     for breaker in range(len(breakers)):
         if breakers[breaker].flags & _CONFLICT:
-            reasons[index.breaker_sensor[breaker]] = _CONTRADICTED
+            sensor = index.breaker_sensor[breaker]
+            reasons[sensor], first, stop = _CONTRADICTED, min(first, sensor), max(stop, sensor + 1)
     count = 0
-    for sensor in range(len(reasons)):
+    for sensor in range(first, stop):
         count += reasons[sensor] != 0
     rejections = np.zeros(count, REJECTION_DTYPE)
     position = cursor = 0
-    for sensor in range(len(reasons) if count else 0):
+    for sensor in range(first, stop):
         if reasons[sensor]:
             rejection = rejections[position]
             position += 1

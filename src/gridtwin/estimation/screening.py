@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from gridtwin.arrays import BoolArray
-from gridtwin.estimation import bad_data, breakers, convergence, islands, physics, readings, sparse
+from gridtwin.estimation import bad_data, breakers, convergence, islands, physics, readings, sparse, suspects
 from gridtwin.estimation.layout import ACCEPTED, COMPONENT_DTYPE, DISCOUNTED, QUARANTINED, Structure, Tables
 
 DAMPING = 0.3
@@ -23,6 +23,8 @@ MIN_SCORE_RATIO = 1e-3
 GATEWAY_COST = 3.5
 """One faulty gateway is considered as unlikely as this many independent faulty quantities."""
 STALE_COST = 0.5
+MAX_TRUSTED_SIGMAS = 50.0
+MAX_DEVIATION_PU = 0.65
 MIN_STALE_SHARE = 0.7
 
 
@@ -41,7 +43,11 @@ class Screening:
         self._get_structure = get_structure
         self._components = np.zeros(tables.own_count, COMPONENT_DTYPE)
         self._is_suspicious = np.zeros(len(tables.rows), np.bool_)
-        self._remaining_count = 0.0
+        self._remaining_count = self._score = self._error = 0.0
+        self.is_trusted = True
+        """Whether the latest run ended close enough to a consistent state for the neighbours to rely on it."""
+        self.has_analyzed = False
+        """Set when the rows' variances are overwritten with those of the isolated area."""
         self._structure: Structure
 
     def run(self, is_flat: bool, rejects_bad_data: bool, budget: Budget) -> bool:
@@ -52,7 +58,13 @@ class Screening:
         self._remaining_count = granted = (
             min(budget.solve_count, budget.area_solve_count) + is_flat * MAX_ITERATION_COUNT
         )
+        self._score = 0.0
         is_estimated = self._settle_area(is_flat, rejects_bad_data)
+        magnitude = self._tables.point[: self._tables.own_count, 1][
+            self._tables.buses["is_solved"][: self._tables.own_count]
+        ]
+        is_plausible = bool(np.abs(magnitude - 1).max(initial=0.0) < MAX_DEVIATION_PU)
+        self.is_trusted = not rejects_bad_data or (is_plausible and max(self._score, self._error) < MAX_TRUSTED_SIGMAS)
         budget.solve_count -= 0 if is_flat else granted - self._remaining_count
         return is_estimated
 
@@ -65,11 +77,7 @@ class Screening:
         has_searched = False
         for _ in range(MAX_LEVEL_COUNT):
             if self._analyze() > 0 and rejects_bad_data:
-                if (
-                    not has_searched
-                    and self._remaining_count > 0
-                    and breakers.find_suspects(tables, self._is_suspicious, True)
-                ):
+                if not has_searched and self._remaining_count > 0 and self._find_suspects():
                     has_searched = True
                     self._apply_topology(False)
                     continue
@@ -81,13 +89,21 @@ class Screening:
         else:
             self._analyze()
             breakers.retest_free_branches(tables, self._structure)
+        suspects.mark_idle_branches(tables, False)
         breakers.settle_tests(tables, True)
         breakers.assign_modes(tables, True)
         if self._get_structure() is not self._structure and self._remaining_count > 0:
             self._apply_topology(False)
-            if self._analyze() > 0 and rejects_bad_data:
+            if self._analyze() > 0 and rejects_bad_data and suspects.escalate_probations(tables):
+                self._apply_topology(False)
+                self._analyze()
+            if self._score > 0 and rejects_bad_data:
                 self._remove_bad_data()
         return True
+
+    def _find_suspects(self) -> bool:
+        suspects.mark_idle_branches(self._tables, False)
+        return suspects.find_suspects(self._tables, self._is_suspicious, True)
 
     def _apply_topology(self, is_flat: bool) -> float:
         tables = self._tables
@@ -116,6 +132,7 @@ class Screening:
             fraction = physics.take_step(tables, structure, True)
             physics.evaluate_rows(tables, structure, False)
             error, _, residual = convergence.measure_step(tables)
+            self._error = error if fraction == 1 else np.inf
             if error == np.inf:
                 islands.repair_start(tables, True)
                 tables.estimate_point[:] = tables.point
@@ -129,8 +146,11 @@ class Screening:
         """Compute residuals and variances without moving the point; return the largest normalized residual."""
         tables = self._tables
         self._solve(0.0)
+        tables.variance_error[0] = 0.0
+        self.has_analyzed = True
         sparse.compute_variances(tables, self._structure)
-        return bad_data.find_suspicious_rows(tables, self._is_suspicious)
+        self._score = bad_data.find_suspicious_rows(tables, self._is_suspicious)
+        return self._score
 
     def _reject_individually(self) -> int:
         tables, count = self._tables, 0

@@ -12,6 +12,7 @@ import numpy as np
 from gridtwin.arrays import FloatArray
 from gridtwin.estimation.compilation import (
     compile_allocating,
+    compile_allocating_helper,
     compile_entry,
     compile_helper,
     make_unsigned,
@@ -248,6 +249,19 @@ def compute_variances(tables: Tables, structure: Structure) -> None:
             first += count * (jacobian[left, 0] * (z0 * b0 + z1 * b1) + jacobian[left, 1] * (z2 * b0 + z3 * b1))
             second += count * (jacobian[left, 2] * (z0 * b2 + z1 * b3) + jacobian[left, 3] * (z2 * b2 + z3 * b3))
         rows[2 * element].variance, rows[2 * element + 1].variance = max(first, 0.0), max(second, 0.0)
+        tables.variance_weights[2 * element] = rows[2 * element].weight
+        tables.variance_weights[2 * element + 1] = rows[2 * element + 1].weight
+
+
+@compile_entry
+def measure_weight_change(tables: Tables) -> float:
+    """Return the largest relative change in a row's variance that its weight has caused since `compute_variances`."""
+    rows, weights, largest = tables.rows, tables.variance_weights, 0.0
+    for index in range(2 * tables.link_start):
+        row = rows[index]
+        is_added = weights[index] == 0 and row.weight > 0
+        largest = max(largest, abs(row.weight - weights[index]) * (row.variance + (row.excess if is_added else 0.0)))
+    return largest
 
 
 @compile_entry
@@ -273,7 +287,7 @@ def project_solution(tables: Tables, structure: Structure) -> None:
         next_row.excess = 0.5 * (first1 * first1 + second1 * second1)
 
 
-@compile_allocating
+@compile_allocating_helper
 def multiply_covariance(structure: Structure, row_factors: FloatArray, product: FloatArray) -> None:
     """Set `product` to H G^-1 H' `row_factors`, with the whole grid's gain matrix G and the area's rows H."""
     factor, covariance, jacobian = structure.factor, structure.covariance, structure.jacobian

@@ -19,10 +19,11 @@ STEP_MEMORY_US = 5_000_000
 @compile_helper
 def _discount_end(tables: Tables, index: int) -> None:
     end = tables.ends[index]
-    for element in (tables.flow_start + index, widen_integer(end.current_element)):
-        if element < 0:
+    flow_row = 2 * (tables.flow_start + index)
+    for row_index in (flow_row, flow_row + 1, 2 * widen_integer(end.current_element)):
+        if row_index < 0:
             continue
-        row, past = tables.rows[2 * element], tables.history[2 * element]
+        row, past = tables.rows[row_index], tables.history[row_index]
         if row.reading_weight > 0 and past.oldest_age_us > end.step_age_us:
             stale_share = min((past.oldest_age_us - end.step_age_us) / (past.oldest_age_us - row.age_us + 1), 1.0)
             hidden = stale_share * min(end.step_size, REPORTED_CHANGE_SIGMAS * past.sensor_sigma)
@@ -38,16 +39,16 @@ def discount_hidden_steps(tables: Tables, tie_table: RecordArray, elapsed_us: in
     """
     buses, ends, rows = tables.buses, tables.ends, tables.rows
     hop_count = np.zeros(len(buses), np.int8)
-    for index in range(len(ends)):
+    for index in range(len(ends) if elapsed_us >= 0 else 0):
         end = ends[index]
-        if elapsed_us >= 0:
+        if end.step_size > 0:
             end.step_age_us, end.is_step_new = min(end.step_age_us + elapsed_us, STEP_MEMORY_US), False
+            _discount_end(tables, index)
             if end.step_age_us == STEP_MEMORY_US:
                 end.step_size = 0.0
-            if end.step_size > 0:
-                _discount_end(tables, index)
-        elif not end.is_own and tie_table[end.tie_slot].step_size > 0:
-            bus, record = buses[end.far_bus], tie_table[end.tie_slot]
+    for index in tables.tie_ends[: 0 if elapsed_us >= 0 else len(ends)]:
+        bus, record = buses[ends[index].bus], tie_table[ends[index ^ 1].tie_slot]
+        if record.step_size > 0:
             bus.step_size, bus.step_age_us = record.step_size, record.step_age_us
     for index in range(tables.own_count):
         if buses[index].step_size > 0:
@@ -75,4 +76,5 @@ def discount_hidden_steps(tables: Tables, tie_table: RecordArray, elapsed_us: in
                         bus.step_age_us,
                     )
     for index in range(tables.own_count):
-        buses[index].step_size = 0.0
+        if hop_count[index] > 0:
+            buses[index].step_size = 0.0

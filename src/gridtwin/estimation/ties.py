@@ -25,8 +25,10 @@ from gridtwin.estimation.layout import (
     ALL_HYPOTHESES,
     BOTH_CLOSED,
     CLOSED,
+    FORCED_FREE,
     MODE_SERIES,
     TIE_CONTRADICTED,
+    TIE_IDLE,
     TIE_P_OBSERVED,
     TIE_P_REJECTED,
     Tables,
@@ -59,10 +61,9 @@ def get_evidence_age(tables: Tables, index: int) -> int:
 def describe_tie_ends(tables: Tables, is_estimated: bool, is_global: bool, tie_table: RecordArray) -> None:
     """Write the area's rows of `tie_table`, with flows from the latest solve if `is_estimated`, or else as measured."""
     point = tables.estimate_point
-    for index in range(len(tables.ends)):
+    for tie_end in tables.tie_ends:
+        index = widen_integer(tie_end)
         end = tables.ends[index]
-        if end.tie_slot < 0 or not end.is_own:
-            continue
         record, branch = tie_table[end.tie_slot], tables.branches[index // 2]
         flow = get_estimated_flow(tables, index) if is_estimated else get_measured_flow(tables, index)
         record.p, record.q, record.p_variance, record.q_variance, record.reading = flow
@@ -75,7 +76,7 @@ def describe_tie_ends(tables: Tables, is_estimated: bool, is_global: bool, tie_t
         record.component, record.report = tables.buses[end.bus].component, end.report
         record.step_size, record.step_age_us = end.step_size if end.is_step_new else 0.0, end.step_age_us
         record.accepted = branch.retained if is_global else ALL_HYPOTHESES
-        record.flags = TIE_CONTRADICTED if branch.is_contradicted else 0
+        record.flags = (TIE_IDLE if branch.is_idle else TIE_CONTRADICTED) if branch.is_contradicted else 0
         for part in range(2):
             row = tables.rows[2 * (tables.flow_start + index) + part]
             record.flags |= (TIE_P_OBSERVED * is_observed(row) + TIE_P_REJECTED * is_rejected(row)) << part
@@ -115,11 +116,13 @@ def decide_ties(
             tested = check_flows(ends, branches[tie], tie, sent, received)
             if tested == BOTH_CLOSED or is_unreported(ends, tie):
                 accepted = tested
-        is_free = (first.flags | second.flags) & TIE_CONTRADICTED
+        # An area sees the flow vanish before it learns that the far end has opened.
+        flags = first.flags | second.flags
+        is_free = flags & TIE_CONTRADICTED != 0 or (flags & TIE_IDLE != 0 and is_reported_closed)
         modelled[tie] = 0 if is_free else select_hypotheses(ends, tie, accepted)
         gaps[tie] = first.far_angle - second.angle
         for side in range(2):
-            slot_accepted[slots[side]] = accepted
+            slot_accepted[slots[side]] = accepted | (FORCED_FREE if is_free else 0)
             tie_components[tie, side] = slot_component[slots[side]]
             if is_reported_closed and modelled[tie] != BOTH_CLOSED:
                 components[tie_components[tie, side]].has_conflict = True
@@ -139,13 +142,14 @@ def apply_islands(
         bus.uses_angles, bus.has_reference = island.uses_angles, island.has_reference
         bus.is_reference = island.is_reference and components[bus.component].reference_bus == index
         tables.point[index, 0] += island.rotation
-    for index in range(len(ends)):
-        end, branch = ends[index], tables.branches[index // 2]
-        if not end.is_own:
-            record = tie_table[end.tie_slot]
-            end.report, end.change_age_us = record.report, record.change_age_us
-            branch.accepted = slot_accepted[end.tie_slot]
-            branch.is_forced_free = record.flags & TIE_CONTRADICTED != 0
+    for index in tables.tie_ends:
+        end, branch = ends[index ^ 1], tables.branches[index // 2]
+        record = tie_table[end.tie_slot]
+        branch.is_idle &= record.report == CLOSED
+        end.report, end.change_age_us = record.report, record.change_age_us
+        branch.accepted = slot_accepted[end.tie_slot] & ALL_HYPOTHESES
+        branch.is_forced_free = slot_accepted[end.tie_slot] & FORCED_FREE != 0
+        branch.is_contradicted &= branch.is_forced_free
 
 
 @compile_entry

@@ -1,0 +1,158 @@
+"""Attempts across workers: missing frames, cancellation, moved areas, bounded work and reused variances."""
+
+import asyncio
+import contextlib
+
+import numpy as np
+import pytest
+
+from gridtwin.errors import InvalidInputError
+from gridtwin.estimation.estimator import WARM_ROUND_LIMIT, Estimator
+from gridtwin.estimation.local import estimate_frames
+from gridtwin.estimation.placement import assign_areas
+from gridtwin.model.sensors import SensorKind
+from gridtwin.model.state import Label, Reason
+from tests.estimation.support import (
+    assert_power_balances,
+    assert_ties_agree,
+    create_case,
+    create_system,
+    estimate_distributed,
+    find_meshed_branches,
+    flatten_state,
+    get_coverage,
+    get_errors,
+    get_region,
+    get_sigma_floor,
+    subtract_values,
+)
+
+
+@pytest.fixture(scope="module")
+def system():
+    return create_system(1000, 16)
+
+
+def assert_close(state, expected, value_sigmas=0.3, sigma_ratio=0.15):
+    sigma = np.maximum(flatten_state(expected, "sigma"), get_sigma_floor(expected))
+    difference = subtract_values(state, expected.buses["value"], expected.branches["value"][:, :4])
+    np.testing.assert_array_equal(flatten_state(state, "label"), flatten_state(expected, "label"))
+    assert np.nanmax(np.abs(difference) / sigma) < value_sigmas
+    assert np.nanmax(np.abs(flatten_state(state, "sigma") - flatten_state(expected, "sigma")) / sigma) < sigma_ratio
+
+
+def create_case_without_currents(system, seed, **changes):
+    """A live attempt uses fewer current readings than an offline one, so they are left out of comparisons."""
+    case = create_case(system, seed, time_s=0.05 * seed, **changes)
+    case.is_present &= system.sensors.kind != SensorKind.CURRENT_KA
+    return case
+
+
+@pytest.mark.parametrize("worker_count", [1, 3, 16, 40])
+def test_every_worker_gets_a_contiguous_share(system, worker_count):
+    area_worker = assign_areas(system.partition, worker_count)
+    assert (np.diff(area_worker) >= 0).all()
+    assert len(set(area_worker.tolist())) == min(worker_count, 16)
+    assert np.ptp(np.bincount(area_worker)) <= 1
+
+
+async def test_an_area_without_a_frame_is_unknown_and_returns_in_one_version(system):
+    area_worker, estimators = assign_areas(system.partition, 3), [Estimator(system) for _ in range(3)]
+    is_missing = np.repeat(np.arange(16) == 5, np.diff(system.partition.bus_start))
+    await estimate_distributed(create_case(system), area_worker, estimators)
+    case = create_case(system, 1, time_s=0.05)
+    frames = [None if area == 5 else frame for area, frame in enumerate(case.get_frames())]
+    state = await estimate_distributed(case, area_worker, estimators, frames)
+    assert (state.buses["reason"][is_missing] == Reason.NO_FRAME).all()
+    assert (state.buses["label"][~is_missing, 0] != Label.UNKNOWN).all()
+    assert get_errors(case, state).max() < 5
+    assert_ties_agree(system, state)
+    assert get_coverage(await estimate_distributed(create_case(system, 2, time_s=0.1), area_worker, estimators)) == 1
+
+
+@pytest.mark.parametrize("yield_count", [1, 3, 6, 9, 12])
+async def test_an_attempt_after_a_cancellation_and_a_reassignment_is_exact(system, yield_count):
+    estimators = [Estimator(system) for _ in range(4)]
+    await estimate_distributed(create_case_without_currents(system, 0), assign_areas(system.partition, 4), estimators)
+    ends = [(branch, 0) for branch in find_meshed_branches(system, True, 2)]
+    cancelled = create_case_without_currents(system, 1, open_ends=ends)
+    task = asyncio.create_task(estimate_distributed(cancelled, assign_areas(system.partition, 4), estimators))
+    for _ in range(yield_count):
+        await asyncio.sleep(0)
+    task.cancel()
+    with contextlib.suppress(asyncio.CancelledError):
+        await task
+    case = create_case_without_currents(system, 2, open_ends=ends)
+    assert_close(await estimate_distributed(case, assign_areas(system.partition, 3), estimators[1:]), case.estimate())
+
+
+async def test_reused_variances_follow_losses_of_sensors_and_trips(system):
+    area_worker, estimators = assign_areas(system.partition, 4), [Estimator(system) for _ in range(4)]
+    is_silent = get_region(system.grid, 300, 80)
+    ends = [(branch, 0) for branch in find_meshed_branches(system, True, 3)]
+    for step in range(7):
+        case = create_case_without_currents(system, step, open_ends=ends if step in (2, 3) else ())
+        case.is_present &= ~(is_silent[case.home_bus] & (step in (4, 5)))
+        assert_close(await estimate_distributed(case, area_worker, estimators), case.estimate())
+        assert step != 1 or estimators[0].round_count == 1
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_garbage_readings_take_bounded_rounds_and_break_no_balance(system, seed):
+    estimator, random = Estimator(system), np.random.default_rng(seed)
+    create_case(system).estimate(estimator)
+    is_garbled = get_region(system.grid, random.integers(1000), 150)
+    bus_area = np.repeat(np.arange(16), np.diff(system.partition.bus_start))
+    is_spared = ~np.isin(bus_area, bus_area[is_garbled])
+    for step in range(1, 6):
+        case = create_case(system, step, time_s=0.05 * step)
+        sensors = np.flatnonzero(is_garbled[case.home_bus] & (system.sensors.kind != SensorKind.BREAKER))
+        case.value[sensors] *= random.normal(1, 1, len(system.quantities))[system.sensor_target_index[sensors]]
+        state = case.estimate(estimator, is_live=True)
+        assert estimator.round_count <= WARM_ROUND_LIMIT
+        assert_power_balances(system, state)
+        assert_ties_agree(system, state)
+        assert (state.buses["label"][is_spared, 0] != Label.UNKNOWN).mean() > 0.9
+    for step in range(1, 6):
+        case = create_case(system, step, time_s=0.25 + 0.6 * step)
+        state = case.estimate(estimator, is_live=True)
+    assert get_coverage(state) == 1
+    assert len(state.rejections) == 0
+    assert get_errors(case, state).max() < 5
+
+
+def test_a_reset_estimator_gives_the_bytes_of_a_new_one(system):
+    estimator = Estimator(system)
+    first = create_case(system, open_ends=[(find_meshed_branches(system, True, 1)[0], 0)])
+    first.value[::500] += 50
+    first.estimate(estimator)
+    estimator.reset()
+    case = create_case(system, 1, time_s=1.0)
+    assert case.estimate(estimator).branches.tobytes() == case.estimate().branches.tobytes()
+
+
+def test_sigmas_cover_the_lag_of_old_readings_only_while_the_grid_changes(system):
+    def run(load_swing):
+        estimator, random = Estimator(system), np.random.default_rng(0)
+        held, load_mw, fractions = create_case(system), system.grid.buses.load_p_mw, []
+        for step in range(1, 50):
+            swing = 1 + load_swing * np.sin(step / 5 + np.arange(len(load_mw)) / 200)
+            case = create_case(system, step, time_s=0.1 * step, load_p_mw=load_mw * swing)
+            is_held = (random.random(len(case.value)) > 0.15) & (system.sensors.kind != SensorKind.BREAKER)
+            case.value[is_held], case.time_us[is_held] = held.value[is_held], held.time_us[is_held]
+            held, errors = case, get_errors(case, case.estimate(estimator, is_live=True))
+            fractions.append([(errors < 1).mean(), (errors < 3).mean()])
+        return np.mean(fractions[25:], axis=0)
+
+    assert 0.66 < run(0.0)[0] < 0.8
+    assert run(0.004)[1] > 0.99
+
+
+def test_invalid_arguments_are_named(system):
+    frames = create_case(system).get_frames()
+    with pytest.raises(InvalidInputError, match="the frame of area="):
+        estimate_frames(system, frames[::-1], 1)
+    with pytest.raises(InvalidInputError, match="scheme='other'"):
+        Estimator(system, "other")
+    with pytest.raises(InvalidInputError, match="area=16"):
+        Estimator(system).prepare([16])

@@ -1,0 +1,125 @@
+"""Labels against the exact null space, under random loss of sensors."""
+
+import numpy as np
+import pytest
+
+from gridtwin.estimation.local import estimate_frames
+from gridtwin.model.sensors import Readings, SensorKind
+from gridtwin.model.state import Label, Reason, ValueFlag
+from gridtwin.telemetry.offline import build_frames
+from tests.estimation.support import (
+    POWER_KINDS,
+    assert_power_balances,
+    create_case,
+    create_system,
+    find_leaf,
+    find_undeterminable,
+    flatten_state,
+    get_errors,
+    get_reference_sigma,
+    get_region,
+)
+
+FLOW_KINDS = (SensorKind.P_FLOW_MW, SensorKind.Q_FLOW_MVAR)
+
+
+def lose_sensors(case, pattern, random):
+    sensors = case.system.sensors
+    if pattern == "region":
+        is_lost = get_region(case.system.grid, random.integers(len(case.bus_truth)), 30)[case.home_bus]
+    elif pattern == "gateways":
+        is_lost = (random.random(len(sensors.gateway_id)) < 0.4)[sensors.gateway_index]
+    else:
+        is_paired = (pattern == "pairs") & np.isin(sensors.kind, POWER_KINDS)
+        key = (sensors.element_index * 2 + sensors.side) * 8 + np.where(is_paired, sensors.kind & 6, sensors.kind)
+        is_lost = (random.random(key.max() + 1) < random.uniform(0.3, 0.7))[key]
+    case.is_present &= (~is_lost | (sensors.kind == SensorKind.BREAKER)) & (sensors.kind != SensorKind.CURRENT_KA)
+
+
+@pytest.mark.parametrize("pattern", ["region", "gateways", "pairs", "quantities"])
+def test_only_determinable_values_are_published_and_nearly_all_of_them(pattern):
+    determinable_count = covered_count = undeterminable_count = 0
+    errors = []
+    for seed in range(24):
+        random = np.random.default_rng(seed)
+        case = create_case(create_system(("case57", "case118", 150)[seed % 3], (1, 5)[seed % 2], 10), seed)
+        lose_sensors(case, pattern, random)
+        state, sigma = case.estimate(), get_reference_sigma(case.estimate_reference())
+        is_published = flatten_state(state, "label") != Label.UNKNOWN
+        assert not (is_published & find_undeterminable(case)).any(), f"seed={seed}"
+        limits = np.concatenate([np.tile([0.02, 0, 5, 5], len(state.buses)), np.full(4 * len(state.branches), 5)])
+        determinable_count += (sigma < limits).sum()
+        covered_count += (is_published & (sigma < limits)).sum()
+        undeterminable_count += np.isnan(sigma).sum()
+        errors.append(get_errors(case, state))
+        assert_power_balances(case.system, state)
+    assert undeterminable_count > 500
+    assert covered_count / determinable_count > 0.99
+    assert (np.concatenate(errors) < 3).mean() > 0.99
+
+
+@pytest.mark.parametrize(
+    ("kinds", "expected_p_label"),
+    [
+        ([SensorKind.CURRENT_KA], Label.UNKNOWN),
+        ([SensorKind.P_FLOW_MW], Label.OBSERVED),
+        ([SensorKind.P_FLOW_MW, SensorKind.CURRENT_KA], Label.OBSERVED),
+    ],
+)
+def test_a_current_or_an_unpaired_flow_does_not_determine_the_other_component(kinds, expected_p_label):
+    case = create_case(create_system(300, 4))
+    bus, branch, side = find_leaf(case, [SensorKind.CURRENT_KA, SensorKind.P_FLOW_MW])
+    case.is_present[case.find_sensors(range(4), bus)] = False
+    case.is_present[case.find_sensors(range(4, 7), branch)] = False
+    case.is_present[case.find_sensors(kinds, branch, side)] = True
+    silence_balance(case, branch, 1 - side)
+    state = case.estimate()
+    assert state.branches["label"][branch, 2 * side] == expected_p_label
+    assert state.branches["label"][branch, 2 * side + 1] == Label.UNKNOWN
+    assert state.buses["label"][bus, 0] == Label.UNKNOWN
+    assert np.isnan(state.buses["value"][bus, 0])
+
+
+def silence_balance(case, branch, side):
+    """Remove the injection readings that would determine the branch's flow from the others at its bus."""
+    branches = case.system.grid.branches
+    case.is_present[
+        case.find_sensors(POWER_KINDS[:2], (branches.from_bus_index, branches.to_bus_index)[side][branch])
+    ] = False
+
+
+def test_a_value_that_rests_on_one_uncheckable_sensor_is_flagged():
+    case = create_case(create_system(300, 4))
+    bus, branch, side = find_leaf(case, FLOW_KINDS)
+    assert not case.estimate().buses["flags"][bus].any()
+    case.is_present[case.find_sensors(range(4), bus)] = False
+    case.is_present[case.find_sensors(range(4, 7), branch)] = False
+    case.is_present[[case.find_sensors(kind, branch, side)[0] for kind in FLOW_KINDS]] = True
+    silence_balance(case, branch, 1 - side)
+    state = case.estimate()
+    assert state.buses["label"][bus, 2] == Label.INFERRED
+    assert state.buses["flags"][bus, 2] == state.branches["flags"][branch, 2 * side] == ValueFlag.CRITICAL
+    assert (state.branches["flags"] != 0).any(axis=1).sum() < 5
+
+
+def test_a_silent_region_is_unknown_and_the_rest_is_published():
+    case = create_case(create_system(1000, 8))
+    is_silent = get_region(case.system.grid, 500, 120)
+    case.is_present &= ~is_silent[case.home_bus]
+    state = case.estimate()
+    voltage = state.buses[:, 0]
+    assert (voltage["label"][~is_silent] != Label.UNKNOWN).all()
+    assert (voltage["label"][is_silent] != Label.OBSERVED).all()
+    assert (voltage["reason"][is_silent] == Reason.UNOBSERVABLE).mean() > 0.5
+    assert (voltage["label"][is_silent] == Label.INFERRED).any()
+    assert (state.energized["value"][state.energized["label"] != Label.UNKNOWN] == 1).all()
+    assert get_errors(case, state).max() < 5
+
+
+def test_arrival_order_and_duplicates_change_nothing():
+    case = create_case(create_system("case118", 4))
+    readings = case.get_readings()
+    order = np.random.default_rng(0).permutation(np.tile(np.arange(len(readings)), 2))
+    shuffled = Readings(*(column[order] for column in vars(readings).values()))
+    state = estimate_frames(case.system, build_frames(case.system, shuffled, case.as_of_us), case.as_of_us)
+    assert state.branches.tobytes() == case.estimate().branches.tobytes()
