@@ -3,6 +3,7 @@
 import asyncio
 import io
 import json
+import subprocess
 import sys
 
 import pyarrow.parquet as pq
@@ -10,22 +11,27 @@ from rich.console import Console
 
 from gridtwin.client.operator_watch import _format_screen, summarize_update
 from gridtwin.cluster.initialization import get_profile_path
-from tests.api.harness import AREA_COUNT, MARKUP_NAME
+from tests.api.harness import AREA_COUNT, MARKUP_NAME, TIMEOUT_S
+
+
+async def start_command(config_path, *arguments):
+    command = (sys.executable, "-m", "gridtwin", *arguments, "--profile", get_profile_path(config_path, "viewer"))
+    return await asyncio.create_subprocess_exec(*map(str, command), stdout=subprocess.PIPE, stderr=subprocess.PIPE)
 
 
 async def run_command(config_path, *arguments):
-    profile = get_profile_path(config_path, "viewer")
-    command = map(str, (sys.executable, "-m", "gridtwin", *arguments, "--profile", profile))
-    process = await asyncio.create_subprocess_exec(*command, stdout=-1, stderr=-1)
+    process = await start_command(config_path, *arguments)
     stdout, stderr = await process.communicate()
     return process.returncode, stdout.decode(), stderr.decode()
 
 
 async def test_watch_reports_a_head_that_stopped_as_stale(cluster, config_path):
     await cluster.publish(age_s=10)
-    status, stdout, stderr = await run_command(config_path, "watch", "--json", "--duration", 0)
-    assert status == 0, stderr
-    summary = json.loads(stdout.splitlines()[-1])
+    process = await start_command(config_path, "watch", "--json", "--duration", TIMEOUT_S)
+    while (summary := json.loads(await process.stdout.readline()))["version"] is None:
+        assert summary["stale"]
+    process.terminate()
+    await process.communicate()
     assert (summary["version"], summary["stale"], summary["stale_areas"]) == (1, True, list(range(AREA_COUNT)))
     assert summary["labels"]["voltages"]["observed"] == len(cluster.system.grid.buses)
     assert summary["labels"]["breakers"]["unknown"] == len(cluster.system.breakers)

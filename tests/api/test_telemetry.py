@@ -31,6 +31,13 @@ def create_gateway(supervisor, system, gateway):
     return GatewayClient.from_profile(gateway_id, profile, spool_directory=None)
 
 
+async def wait_for_overrides(client, expected):
+    """The replica that answers may apply an override a moment after two others have stored it."""
+    async with asyncio.timeout(TIMEOUT_S):
+        while await client.list_overrides() != expected:
+            await asyncio.sleep(0.05)
+
+
 def find_sensor_id(system, gateway, kind):
     sensors = system.sensors
     return sensors.id[(sensors.gateway_index == gateway) & (sensors.kind == kind)][0].decode()
@@ -87,13 +94,14 @@ async def test_override_has_its_author_is_audited_and_can_be_withdrawn(running_c
     breaker_id = small_system.sensors.id[small_system.breakers.sensor_index[0]].decode()
     created = await operator.report_breaker(breaker_id, "open", reason="seen on site", duration_s=3600)
     assert (created.author, created.position, created.sensor.sensor_id) == ("operator", "open", breaker_id)
-    assert await operator.list_overrides() == [created]
+    await wait_for_overrides(operator, [created])
 
     await operator.withdraw_override("breaker_position", breaker_id, reason="wrong bay")
+    await wait_for_overrides(operator, [])
     # A copy of the first request, which a paused node executes late, must not bring the report back.
     body = {"kind": "breaker_position", "sensor_id": breaker_id, "position": "open", "reason": "seen on site"}
     await operator.request("POST", "/v1/overrides", body={**body, "duration_s": 3600, "created_at": created.created_at})
-    assert await operator.list_overrides() == []
+    await wait_for_overrides(operator, [])
 
     async with create_client(running_cluster, "administrator") as administrator:
         records = await administrator.list_audit_records()

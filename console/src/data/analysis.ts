@@ -91,13 +91,14 @@ function rankChange(before: Analog, after: Analog, resolution: number): number {
   return score > MIN_DIFFERENCE_SIGMAS ? score : 0;
 }
 
-/** Compares breaker positions, active flows and voltages. Breakers come first. */
+/** Compares breaker positions, active flows and voltages. Breakers that turn out to have operated come first. */
 export function findDifferences(before: GridState, after: GridState, geometry: Geometry): Difference[] {
   const differences: Difference[] = [];
   geometry.endBreaker.forEach((index, end) => {
     if (index < 0 || before.breakers.position[index] === after.breakers.position[index]) return;
-    const { position, label, flags, reason } = before.getBreaker(index, 0);
-    const rank = Number.MAX_VALUE / (position && after.breakers.position[index] ? 1 : 2);
+    const { position, label, flags, reason, lastReportPosition } = before.getBreaker(index, 0);
+    const hasOperated = ![0, position || lastReportPosition].includes(after.breakers.position[index]);
+    const rank = hasOperated ? Number.MAX_VALUE : 1;
     const analog = { value: position, sigma: 0, label, flags, reason };
     differences.push({ element: { kind: "breaker", index }, end, before: analog, rank });
   });

@@ -98,7 +98,7 @@ export class MapClassifier {
     });
     for (const { element, end } of differences) {
       if (end === undefined) markBus("revised", element.index);
-      else markEnd("revised", end, element.kind === "breaker" ? BREAKER_FRACTION : 0.5);
+      else markEnd("revised", end, 0.5);
     }
     const changes: MapGeometry = {};
     for (const name of names) {

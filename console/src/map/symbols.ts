@@ -70,6 +70,13 @@ export interface MarkerStyle {
 }
 
 export const MARKER_STYLES = {
+  revised: {
+    title: "Revised since it was shown",
+    color: "#8fb8f2",
+    outline: "M12 1l9.5 5.5v11L12 23l-9.5-5.5v-11z",
+    size: [9, 26],
+    layers: [],
+  },
   observedBus: { title: "Voltage observed", color: Colors.normal, outline: CIRCLE, size: [1.5, 11] },
   inferredBus: {
     title: "Voltage inferred",
@@ -130,14 +137,6 @@ export const MARKER_STYLES = {
     outline: SQUARE,
     glyph: "M7.5 17V7l4.5 6l4.5-6v10",
     size: [14, 19],
-  },
-  revised: {
-    title: "Revised since it was shown",
-    color: Colors.manual,
-    outline: CIRCLE,
-    glyph: "M7 16h10l-5-9z",
-    size: [11, 18],
-    layers: [],
   },
   simulatedLoss: {
     title: "Simulated: loses supply",

@@ -175,7 +175,10 @@ function judgeFlows(position: number, flags: number, flows: Analog[]): { text: s
   if (position === Position.open) {
     if (hasFlow) return { text: "Power flows, which CONTRADICTS an open breaker.", isWarning: true };
     return isMeasured
-      ? { text: "No flow is measured, which agrees with an open breaker but does not prove it.", isWarning: false }
+      ? {
+          text: "The measured flow is zero, which agrees with an open breaker but does not prove it.",
+          isWarning: false,
+        }
       : { text: "The zero flow follows from the position. No sensor measures it here.", isWarning: false };
   }
   if (!hasFlow) return { text: "No significant power flows, so the flows do not confirm it.", isWarning: false };
