@@ -50,8 +50,8 @@ function runConsole(api: Api, model: GridModel): void {
     isRenderScheduled = false;
     if (!isRunning) return;
     renderedAtMs = performance.now();
-    render(<App store={store} />, root);
     updateLink(store);
+    render(<App store={store} />, root);
     const status = getStatus(store);
     const title = status === "live" ? "gridtwin" : `${status.toUpperCase()} · gridtwin`;
     if (document.title !== title) document.title = title;
