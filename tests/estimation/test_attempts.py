@@ -93,6 +93,8 @@ async def test_reused_variances_follow_losses_of_sensors_and_trips(system):
     for step in range(7):
         case = create_case_without_currents(system, step, open_ends=ends if step in (2, 3) else ())
         case.is_present &= ~(is_silent[case.home_bus] & (step in (4, 5)))
+        if step in (2, 4):  # For one version, branches whose flow has vanished are under test.
+            assert get_errors(case, await estimate_distributed(case, area_worker, estimators)).max() < 5
         assert_close(await estimate_distributed(case, area_worker, estimators), case.estimate())
         assert step != 1 or estimators[0].round_count == 1
 

@@ -100,8 +100,12 @@ def test_an_island_that_drifts_in_frequency_keeps_its_flows_and_its_sensors():
             )
             < 5
         )
-        offset_deg = state.buses["value"][is_inside, 1] - case.bus_truth[is_inside, 1]
-        assert np.ptp((offset_deg - offset_deg[0] + 180) % 360) < 0.2
+        angles_deg = state.buses[is_inside & case.is_energized, 1]
+        error_deg = (
+            angles_deg["value"] - case.bus_truth[is_inside & case.is_energized, 1] + 9 * step + 180
+        ) % 360 - 180
+        assert (angles_deg["label"] != Label.UNKNOWN).mean() == pytest.approx(float(step > 0), abs=0.05)
+        assert not (np.abs(error_deg) > 0.15).any()
 
 
 @pytest.mark.parametrize("has_angles", [True, False])

@@ -1,5 +1,7 @@
 """Labels against the exact null space, under random loss of sensors."""
 
+import itertools
+
 import numpy as np
 import pytest
 
@@ -36,17 +38,16 @@ def lose_sensors(case, pattern, random):
     case.is_present &= (~is_lost | (sensors.kind == SensorKind.BREAKER)) & (sensors.kind != SensorKind.CURRENT_KA)
 
 
-@pytest.mark.parametrize("pattern", ["region", "gateways", "pairs", "quantities"])
-def test_only_determinable_values_are_published_and_nearly_all_of_them(pattern):
+def test_only_determinable_values_are_published_and_nearly_all_of_them():
     determinable_count = covered_count = undeterminable_count = 0
     errors = []
-    for seed in range(24):
+    for pattern, seed in itertools.product(["region", "gateways", "pairs", "quantities"], range(24)):
         random = np.random.default_rng(seed)
         case = create_case(create_system(("case57", "case118", 150)[seed % 3], (1, 5)[seed % 2], 10), seed)
         lose_sensors(case, pattern, random)
         state, sigma = case.estimate(), get_reference_sigma(case.estimate_reference())
         is_published = flatten_state(state, "label") != Label.UNKNOWN
-        assert not (is_published & find_undeterminable(case)).any(), f"seed={seed}"
+        assert not (is_published & find_undeterminable(case)).any(), f"pattern={pattern} seed={seed}"
         limits = np.concatenate([np.tile([0.02, 0, 5, 5], len(state.buses)), np.full(4 * len(state.branches), 5)])
         determinable_count += (sigma < limits).sum()
         covered_count += (is_published & (sigma < limits)).sum()

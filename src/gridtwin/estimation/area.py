@@ -63,6 +63,7 @@ VARIANCE_PERIOD = 16
 VARIANCE_ERROR = 0.1
 UNSETTLED_ROUND_COUNT = 4
 """In this many last rounds, an area no longer waits for the others to converge."""
+MAX_FAILURE_COUNT = 3
 MIN_TROUBLED_ROW_COUNT = 4
 WITHDRAWAL_SIGMAS = 1000.0
 DISTORTION_SIGMAS = 20.0
@@ -141,7 +142,7 @@ class Area:
         self._rejections = np.zeros(0, REJECTION_DTYPE)
         self._is_cold = self._is_flat = self._needs_screening = True
         self._known_switching_age_us = NO_AGE_US
-        self._previous_error, self._step_fraction = np.inf, 1.0
+        self._previous_error, self._step_fraction, self._failure_count = np.inf, 1.0, 0
         self._has_frame = self._has_failed = self._has_contradicted = False
         self._is_unsettled = self._has_suspicious_rows = self._needs_retest = False
         self._loaded_at_us = self._published_at_us = 0
@@ -233,6 +234,8 @@ class Area:
         self._has_frame, self._has_failed, self._has_contradicted = frame is not None, False, False
         self._frame = frame = self._normalize_frame(frame)
         tables.point[:] = tables.estimate_point
+        if self._failure_count >= MAX_FAILURE_COUNT:
+            self._forget_verdicts()
         is_needed, self.switching_age_us = readings.load_reports(tables, frame.breakers)
         elapsed_us = -1 if self._is_cold else min(max(as_of_us - self._loaded_at_us, 0), NO_AGE_US)
         self._loaded_at_us = as_of_us
@@ -254,6 +257,14 @@ class Area:
         self._needs_screening = True
         self._describe_components(True)
         ties.describe_tie_ends(tables, is_estimated, False, tie_table)
+
+    def _forget_verdicts(self) -> None:
+        """Start flat and trust everything again: wrong verdicts and a wrong estimate can sustain each other."""
+        self.tables.rows["verdict"] = layout.ACCEPTED
+        self.tables.misfit[0] = 1.0
+        for flag in ("is_suspect", "is_contradicted", "probation_count", "ambiguous_count"):
+            self.tables.branches[flag] = 0
+        self._failure_count, self._is_flat, self._needs_screening = 0, True, True
 
     def notice_switching(self, age_us: int, is_live: bool) -> None:
         """Take into account a switching event nearby, of which the area did not know when it loaded its frame."""
@@ -394,6 +405,7 @@ class Area:
         angles = self.tables.rows[: 2 * self.tables.own_count : 2]
         angle_count = np.count_nonzero(angles["weight"])
         bad_data.reject_rows(self.tables, self._structure, MIN_SCORE_RATIO)
+        self._needs_retest = True
         # An island whose last angle reading is rejected needs another reference.
         return Change.TOPOLOGY if angle_count and not angles["weight"].any() else Change.MODEL
 
@@ -424,6 +436,8 @@ class Area:
         self._is_cold, self._is_flat = self._has_failed and self._screening.is_trusted, self._has_failed
         self._needs_screening = self._has_failed or self._is_unsettled or self._needs_retest
         self._needs_retest = False
+        is_distorted = self._is_unsettled and self._previous_error > DISTORTION_SIGMAS
+        self._failure_count = self._failure_count + 1 if self._has_failed or is_distorted else 0
         breaker_states = np.zeros(self._breaker_count, BREAKER_DTYPE)
         labels.label_breakers(tables, tie_table, frame.breakers, breaker_states)
         self._rejections = list_rejections(
@@ -449,6 +463,6 @@ class Area:
         self._needs_variances |= self._variance_age >= VARIANCE_PERIOD - self.index % 5
         labels.label_buses(tables, self._is_critical, self._base_mva, buses, energized)
         labels.label_branches(tables, self._is_critical, tie_table, self._base_mva, branches)
-        if self._is_unsettled and self._previous_error > DISTORTION_SIGMAS:
+        if is_distorted:
             tables.estimate_point[:] = tables.point
         return State(buses, energized, branches, breaker_states, self._rejections)

@@ -168,6 +168,18 @@ def discount_earlier_rows(tables: Tables, switching_age_us: int, lowers_weights:
 
 
 @compile_entry
+def measure_rejected_share(tables: Tables) -> float:
+    """Return the share of the readings that are excluded individually; a few do not count in a small area."""
+    rejected_count, reading_count = 0, 2 * MAX_REJECTIONS_PER_PASS
+    for index in range(2 * tables.link_start):
+        row = tables.rows[index]
+        reading_count += row.reading_weight > 0
+        is_tested = tables.history[index].gross_error < math.inf if row.verdict == REJECTED else row.verdict == DIVERGED
+        rejected_count += row.reading_weight > 0 and is_tested
+    return rejected_count / reading_count
+
+
+@compile_entry
 def defer_rejection(tables: Tables, is_suspicious: BoolArray) -> None:
     """Reject the most suspicious reading from the next solve on, and leave this solve's results as they are."""
     best, best_score = -1, 0.0

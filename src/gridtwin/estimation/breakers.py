@@ -91,7 +91,7 @@ def check_energization(first: int, second: int) -> int:
 
 @compile_helper
 def select_hypotheses(ends: RecordArray, index: int, accepted: int) -> int:
-    """Return the `accepted` hypotheses about branch `index` that contradict the fewest reports."""
+    """Return the `accepted` hypotheses about branch `index` that agree with the reports; without one, all of them."""
     first, second = ends[2 * index], ends[2 * index + 1]
     if accepted == ALL_HYPOTHESES and first.report != UNREPORTED and second.report != UNREPORTED:
         return 1 << (int(first.report == CLOSED) + 2 * int(second.report == CLOSED))
@@ -101,7 +101,7 @@ def select_hypotheses(ends: RecordArray, index: int, accepted: int) -> int:
         for side in range(2):
             end = ends[2 * index + side]
             if end.report != UNREPORTED and (end.report == CLOSED) != (hypothesis >> side & 1):
-                cost += 4 if end.is_fixed else 1
+                cost = cost + 4 if end.is_fixed else max(cost, 1)
         if cost < least_cost:
             selected, least_cost = 0, cost
         if cost == least_cost and cost < 3:
@@ -228,10 +228,16 @@ def retest_free_branches(tables: Tables, structure: Structure) -> None:
             continue
         flow_row = 2 * (tables.flow_start + index)
         drop = abs(ends[index].drop_slope) * math.hypot(tables.estimates[flow_row], tables.estimates[flow_row + 1])
+        # If the reports and the flows both say closed, a mismatch of voltages is an error in the parameters.
+        is_proven = (
+            branches[index // 2].retained == BOTH_CLOSED and ends[index].report == ends[index ^ 1].report == CLOSED
+        )
         for row_index in (2 * element, 2 * element + 1):
             row = rows[row_index]
-            if is_determined(row) and is_refuted(
-                tables.estimates[row_index], row.variance, DROP_TOLERANCE * drop + LOOP_TOLERANCE
+            if (
+                not is_proven
+                and is_determined(row)
+                and is_refuted(tables.estimates[row_index], row.variance, DROP_TOLERANCE * drop + LOOP_TOLERANCE)
             ):
                 branches[index // 2].retained &= ~BOTH_CLOSED
         branch = branches[index // 2]

@@ -25,7 +25,7 @@ WARM_ROUND_LIMIT = 3
 COLD_ROUND_LIMIT = 5
 OFFLINE_ROUND_LIMIT = 22
 SCREENING_SOLVES_PER_AREA = 3
-AREA_SCREENING_SOLVE_COUNT = 40
+AREA_SCREENING_SOLVE_COUNT = 60
 SUMMARY_DTYPE = np.dtype(
     [("switching_age_us", "<i4"), ("component_count", "<i4"), ("change", "<i2"), ("is_cold", "<i2")]
 )

@@ -32,6 +32,8 @@ MIN_ROTATION_RAD = 0.05
 AGREEMENT_RAD = 1e-5
 MAX_WARM_MAGNITUDE_PU = 0.2
 SIMULTANEOUS_US = 1_000
+RATE_TOLERANCE = 0.01
+"""In radians per second: load changes alone make the rates of angle readings scatter less than this."""
 NO_RANK = np.iinfo(np.int64).max
 
 
@@ -78,6 +80,8 @@ def summarize_components(tables: Tables, components: RecordArray) -> int:
             component.group, component.reference_rank = buses[_find_root(possible, index)].component, NO_RANK
             component.live_count = component.dead_count = component.angle_count = component.oldest_angle_age_us = 0
             component.angle_cosine = component.angle_sine = 0.0
+            component.rate_count, component.rate_sum, component.rate_square_sum = 0, 0.0, 0.0
+            component.has_angle_sensor = component.had_slack = False
             component.newest_angle_age_us = NO_AGE_US
             component.has_slack = component.has_source = component.has_readings = component.has_conflict = False
         component.live_count += bus.reading == LIVE
@@ -89,7 +93,13 @@ def summarize_components(tables: Tables, components: RecordArray) -> int:
             component.reference_rank, component.reference_bus = bus.reference_rank, index
             component.reference_error = wrap_angle(bus.reference_angle - tables.point[index, 0])
         angle = rows[2 * index]
+        component.had_slack |= bus.had_slack
+        component.has_angle_sensor |= tables.history[2 * index].sensor_sigma > 0
         if is_usable(angle):
+            if bus.has_rate:
+                component.rate_count += 1
+                component.rate_sum += bus.measured_rate
+                component.rate_square_sum += bus.measured_rate**2
             component.angle_count += 1
             component.angle_cosine += math.cos(angle.measured - tables.point[index, 0])
             component.angle_sine += math.sin(angle.measured - tables.point[index, 0])
@@ -226,12 +236,18 @@ def resolve_islands(
     may_be_live, has_slack = np.zeros(count, np.bool_), np.zeros(count, np.bool_)
     newest_us, oldest_us = np.full(count, NO_AGE_US, np.int64), np.full(count, -1, np.int64)
     reference = np.full(count, -1, np.int32)
+    has_sensor, had_slack, rates = np.zeros(count, np.bool_), np.zeros(count, np.bool_), np.zeros((count, 3))
     for index in range(count):
         component, total, group = components[index], totals[roots[index]], _find_root(possible, index)
         if total.dead_count > total.live_count:
             continue
         may_be_live[group] |= component.has_source or component.live_count > 0
         has_slack[group] |= component.has_slack
+        had_slack[group] |= component.had_slack
+        has_sensor[group] |= component.has_angle_sensor
+        rates[group, 0] += component.rate_count
+        rates[group, 1] += component.rate_sum
+        rates[group, 2] += component.rate_square_sum
         if component.angle_count > 0:
             newest_us[group] = min(newest_us[group], component.newest_angle_age_us)
             oldest_us[group] = max(oldest_us[group], component.oldest_angle_age_us)
@@ -246,15 +262,22 @@ def resolve_islands(
         else:
             island.energization = LIVE if total.live_count > 0 else (UNDETERMINED if may_be_live[group] else DEAD)
         island.is_solved = total.has_readings and island.energization in (LIVE, UNDETERMINED)
-        # Without a slack bus an island has its own frequency, so angles of different times cannot be combined.
-        is_synchronous = has_slack[group] or oldest_us[group] - newest_us[group] <= SIMULTANEOUS_US
+        # Angles of different times can be combined only at a known frequency. An island that has just lost its slack
+        # bus has a new one; with a slack bus, it is nominal unless the readings agree that it is not.
+        rate = rates[group, 1] / max(rates[group, 0], 1.0)
+        scatter = rates[group, 2] / max(rates[group, 0], 1.0) - rate**2
+        has_rate = rates[group, 0] > 0 and scatter < (RATE_TOLERANCE + 0.1 * abs(rate)) ** 2
+        has_rate &= abs(rate) > 2 * RATE_TOLERANCE and rates[group, 0] > 2 if has_slack[group] else not had_slack[group]
+        island.rate, island.has_slack = rate if has_rate else 0.0, has_slack[group]
+        is_synchronous = has_rate or has_slack[group] or oldest_us[group] - newest_us[group] <= SIMULTANEOUS_US
         island.uses_angles = oldest_us[group] >= 0 and is_synchronous
-        island.is_reference = not island.uses_angles and reference[group] == index
+        uses_bus = not island.uses_angles and (has_slack[group] or not has_sensor[group])
+        island.is_reference = uses_bus and reference[group] == index
         if island.uses_angles:
             island.has_reference = angle_sum[roots[index]] != 0
             correction[roots[index]] = cmath.phase(angle_sum[roots[index]])
         else:
-            island.has_reference = reference[group] >= 0 and roots[reference[group]] == roots[index]
+            island.has_reference = uses_bus and reference[group] >= 0 and roots[reference[group]] == roots[index]
         if island.is_reference:
             correction[roots[index]] = wrap_angle(components[index].reference_error - island.rotation)
     for index in range(count):

@@ -47,7 +47,7 @@ _NO_EVIDENCE, _CONTRADICTED, _OVERRIDE = int(Reason.NO_EVIDENCE), int(Reason.CON
 _CRITICAL, _CONFLICT, _OVERRIDE_FLAG = int(ValueFlag.CRITICAL), int(ValueFlag.CONFLICT), int(ValueFlag.OVERRIDE)
 _OVERRIDE_EVIDENCE = int(Evidence.OVERRIDE)
 EXACT_EXCESS_RATIO = 1e-4
-"""P depends on an undetermined Q only weakly, through the losses, so one without the other needs a stricter test."""
+"""A power depends only weakly on an undetermined voltage or other component, so it then needs a stricter test."""
 
 
 @compile_allocating
@@ -73,6 +73,20 @@ def _write_value(target: RecordArray, value: float, sigma: float, label: int, re
     target["label"], target["reason"] = label, reason
 
 
+@compile_helper
+def _has_known_context(tables: Tables, index: int) -> bool:
+    """Return whether the other component of a power, and the voltage at its bus, are determined."""
+    element = index // 2
+    if element < tables.injection_start:
+        return True
+    bus = (
+        element - tables.injection_start
+        if element < tables.flow_start
+        else tables.ends[element - tables.flow_start].bus
+    )
+    return is_determined(tables.rows[index ^ 1]) and is_determined(tables.rows[2 * bus + 1])
+
+
 @compile_inline
 def _write_row(
     target: RecordArray, tables: Tables, index: int, value: float, scale: float, unknown_reason: int
@@ -83,7 +97,7 @@ def _write_row(
     if is_observed(row):
         _write_value(target, value * scale, math.sqrt(variance) * scale, _OBSERVED, _MEASURED)
     elif is_determined(row) and (
-        row["excess"] <= EXACT_EXCESS_RATIO * row["variance"] or is_determined(tables.rows[index ^ 1])
+        row["excess"] <= EXACT_EXCESS_RATIO * row["variance"] or _has_known_context(tables, index)
     ):
         reason = _SENSOR_REJECTED if is_rejected(row) else _DETERMINED
         _write_value(target, value * scale, math.sqrt(variance + row["excess"]) * scale, _INFERRED, reason)
@@ -156,7 +170,7 @@ def _is_withheld(tables: Tables, index: int) -> bool:
         return False
     is_open = branch.published != 0 and branch.published & (TO_CLOSED if index % 2 else FROM_CLOSED) == 0
     is_disconnected = branch.published != 0 and branch.published & layout.BOTH_CLOSED == 0
-    may_disagree = branch.is_tie and not is_disconnected and (not end.is_own or branch.published == layout.BOTH_CLOSED)
+    may_disagree = branch.is_tie and not is_disconnected
     return bool(is_open or may_disagree)
 
 

@@ -62,10 +62,18 @@ BUS_DTYPE = np.dtype(
         ("zero_injection_weight", "f8"),
         ("reference_rank", "i8"),  # The bus of lowest rank is its island's angle reference.
         ("reference_angle", "f8"),
+        ("angle_reading", "f8"),
+        ("angle_age_s", "f8"),
+        ("anchor_angle", "f8"),  # An earlier reading, from which the next rate is measured.
+        ("anchor_time_us", "i8"),
+        ("measured_rate", "f4"),  # Of the angle readings, per second.
+        ("island_rate", "f4"),
+        ("has_rate", "?"),
+        ("had_slack", "?"),  # In the bus's island, in the previous attempt.
         ("incident_start", "i4"),
         ("incident_stop", "i4"),
         ("component", "i4"),
-        ("step_size", "f4"),  # Of a step in the injection that this frame shows first; otherwise 0.
+        ("step_size", "f4"),  # Of a step in its injection or flows that this frame shows first; otherwise 0.
         ("step_age_us", "i4"),
         ("is_slack", "?"),
         ("is_source", "?"),
@@ -216,6 +224,11 @@ COMPONENT_DTYPE = np.dtype(
         ("angle_sine", "<f4"),
         ("newest_angle_age_us", "<i4"),
         ("oldest_angle_age_us", "<i4"),
+        ("rate_count", "<i4"),
+        ("rate_sum", "<f4"),
+        ("rate_square_sum", "<f4"),
+        ("has_angle_sensor", "?"),
+        ("had_slack", "?"),
         ("has_slack", "?"),
         ("has_source", "?"),
         ("has_readings", "?"),
@@ -228,6 +241,8 @@ COMPONENT_DTYPE = np.dtype(
 ISLAND_DTYPE = np.dtype(
     [
         ("rotation", "f8"),  # Aligns the component's angles with its island's.
+        ("rate", "f4"),  # At which its angles rotate, per second.
+        ("has_slack", "?"),
         ("energization", "u1"),
         ("is_solved", "?"),
         ("uses_angles", "?"),
@@ -271,6 +286,8 @@ class Tables(NamedTuple):
     """The area's own ends of its ties."""
     reading_age_s: FloatArray
     """Shape (1,): the mean age of the readings."""
+    noise_share: FloatArray
+    """Shape (1,): the squared deviation from its moving average that noise alone gives an estimate, in variances."""
     point: FloatArray
     """Shape (bus_count + end_count, 2): the linearization point of bus voltages, then of end flows."""
     estimate_point: FloatArray

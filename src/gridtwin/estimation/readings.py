@@ -8,6 +8,7 @@ from gridtwin.arrays import RecordArray
 from gridtwin.estimation.compilation import (
     compile_allocating,
     compile_entry,
+    compile_helper,
     compile_inline,
     widen_integer,
 )
@@ -30,6 +31,7 @@ from gridtwin.estimation.layout import (
 )
 from gridtwin.estimation.physics import MAX_MAGNITUDE_PU, wrap_angle
 from gridtwin.model.frame import NO_AGE_US, Evidence
+from gridtwin.model.sensors import MAX_READING_AGE_US
 
 SILENT_GATEWAY_AGE_US = 20_000
 """A gateway that has not reported this close to the as-of time may hold back a change."""
@@ -47,6 +49,9 @@ SIGNIFICANT_SIGMAS = 6.0
 MIN_CURRENT_SIGMAS = 4.0
 """A smaller current magnitude is not a differentiable function of the flow within its noise."""
 LINEAR_CURRENT_SIGMAS = 12.0
+AVERAGE_TIME_S = 0.5
+"""The time constant of the moving average from which `lag` measures an estimate's deviation."""
+MIN_RATE_INTERVAL_US = 300_000
 DEAD_VOLTAGE_PU = 0.1
 MIN_VOLTAGE_PU = 0.3
 MAX_READING_PU = 1e7
@@ -128,6 +133,18 @@ def _carry_verdict(row: RecordArray, past: RecordArray, innovation: float, as_of
     return False
 
 
+@compile_helper
+def _track_angle(bus: RecordArray, angle: float, age_s: float, as_of_us: int) -> None:
+    """Measure how fast a bus's angle readings rotate, which they do while its island is off the nominal frequency."""
+    bus["angle_reading"], bus["angle_age_s"] = angle, age_s
+    time_us = as_of_us - round(age_s * 1e6)
+    interval_us = time_us - bus["anchor_time_us"]
+    if abs(interval_us) >= MIN_RATE_INTERVAL_US:
+        bus["has_rate"] = 0 < interval_us < MAX_READING_AGE_US
+        bus["measured_rate"] = wrap_angle(angle - bus["anchor_angle"]) * 1e6 / interval_us
+        bus["anchor_angle"], bus["anchor_time_us"] = angle, time_us
+
+
 @compile_entry
 def load_quantities(
     tables: Tables,
@@ -145,7 +162,7 @@ def load_quantities(
     rows, history, estimates, ends = tables.rows, tables.history, tables.estimates, tables.ends
     as_of_us, switching_age_us, estimate_age_us = times_us
     is_surprising = has_lost_reading = False
-    age_sum_s = reading_count = 0.0
+    age_sum_s = noise_sum = reading_count = 0.0
     for index in range(len(quantity_map)):
         quantity, target = quantities[index], quantity_map[index]
         row, past, element, part = rows[target.row], history[target.row], target.row >> 1, target.row & 1
@@ -159,7 +176,11 @@ def load_quantities(
             continue
         age_us, oldest_age_us = widen_integer(quantity.newest_age_us), widen_integer(quantity.oldest_age_us)
         age_s = 0.5e-6 * (age_us + oldest_age_us)
+        noise_sum += AVERAGE_TIME_S / (AVERAGE_TIME_S + age_s)
         age_sum_s, reading_count = age_sum_s + age_s, reading_count + 1
+        if is_angle:
+            _track_angle(tables.buses[element], value, age_s, as_of_us)
+            value += tables.buses[element].island_rate * age_s
         if is_angle and estimate_age_us >= 0:
             variance += ANGLE_DRIFT_RATE * age_s * past.sensor_sigma**2
         past.variance, past.oldest_age_us = variance, oldest_age_us
@@ -182,12 +203,15 @@ def load_quantities(
         limit = INNOVATION_SIGMAS**2 * max(past.sensor_sigma**2, quantity.variance * target.scale**2)
         if innovation**2 > limit and row.verdict == ACCEPTED and not is_angle and element < tables.current_start:
             is_surprising = True
-            if is_injection and was_present and age_us <= estimate_age_us:
-                bus = tables.buses[element - tables.injection_start]
-                bus.step_size, bus.step_age_us = (
-                    max(bus.step_size, abs(innovation)),
-                    min(oldest_age_us, estimate_age_us),
-                )
+            if not is_voltage and was_present and age_us <= estimate_age_us:
+                home = element - tables.injection_start if is_injection else ends[element - tables.flow_start].bus
+                far = home if is_injection else ends[element - tables.flow_start].far_bus
+                for bus_index in (home, far if far < tables.own_count else home):
+                    bus = tables.buses[bus_index]
+                    bus.step_size, bus.step_age_us = (
+                        max(bus.step_size, abs(innovation)),
+                        min(oldest_age_us, estimate_age_us),
+                    )
 
     for index in range(len(ends)):
         end, branch, first_row = ends[index], tables.branches[index // 2], 2 * (tables.flow_start + index)
@@ -200,6 +224,7 @@ def load_quantities(
                 if row_index >= 0 and is_usable(rows[row_index]) and rows[row_index].age_us > change_age_us:
                     rows[row_index].verdict, history[row_index].gross_error = DISCOUNTED, 0.0
     tables.reading_age_s[0] = min(age_sum_s / max(reading_count, 1.0), MAX_DRIFT_AGE_S)
+    tables.noise_share[0] = noise_sum / max(reading_count, 1.0)
     return is_surprising
 
 
@@ -263,6 +288,8 @@ def set_weights(tables: Tables, structure: Structure, is_isolated: bool, is_exac
             row.weight = row.reading_weight if bus.is_solved and row.verdict == ACCEPTED else 0.0
             if row_index >= injection and bus.zero_injection_weight > 0 and bus.is_solved:
                 row.weight = bus.zero_injection_weight
+        if angle.reading_weight > 0:
+            angle.measured = bus.angle_reading + bus.island_rate * bus.angle_age_s
         if is_isolated or not bus.uses_angles:
             angle.weight = 0.0
         if bus.is_reference and bus.is_solved and not is_isolated:

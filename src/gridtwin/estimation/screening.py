@@ -22,9 +22,12 @@ QUIET_RESIDUAL_SIGMAS = 4.0
 MIN_SCORE_RATIO = 1e-3
 GATEWAY_COST = 3.5
 """One faulty gateway is considered as unlikely as this many independent faulty quantities."""
+MAX_GATEWAY_TRIAL_COUNT = 4
+SQUARES_PER_FAULT = 100.0
 STALE_COST = 0.5
 MAX_TRUSTED_SIGMAS = 50.0
 MAX_DEVIATION_PU = 0.65
+MAX_REJECTED_SHARE = 0.12
 MIN_STALE_SHARE = 0.7
 
 
@@ -64,6 +67,7 @@ class Screening:
             self._tables.buses["is_solved"][: self._tables.own_count]
         ]
         is_plausible = bool(np.abs(magnitude - 1).max(initial=0.0) < MAX_DEVIATION_PU)
+        is_plausible &= bad_data.measure_rejected_share(self._tables) < MAX_REJECTED_SHARE
         self.is_trusted = not rejects_bad_data or (is_plausible and max(self._score, self._error) < MAX_TRUSTED_SIGMAS)
         budget.solve_count -= 0 if is_flat else granted - self._remaining_count
         return is_estimated
@@ -152,38 +156,54 @@ class Screening:
         self._score = bad_data.find_suspicious_rows(tables, self._is_suspicious)
         return self._score
 
-    def _reject_individually(self) -> int:
-        tables, count = self._tables, 0
+    def _reject_individually(self) -> None:
         for _ in range(MAX_PASS_COUNT):
-            count += bad_data.reject_rows(tables, self._structure, MIN_SCORE_RATIO)
+            bad_data.reject_rows(self._tables, self._structure, MIN_SCORE_RATIO)
             self._fit()
             if self._analyze() == 0 or self._remaining_count <= 0:
                 break
-        return count
 
-    def _remove_bad_data(self) -> None:
+    def _measure_cost(self) -> float:
+        """Reject readings on the current linearization, and return what the explanation costs in faulty quantities."""
+        tables, rows = self._tables, self._tables.rows
+        count = bad_data.reject_rows(tables, self._structure, 0.0) if self._score > 0 else 0
+        squares = rows["residual"] ** 2 * rows["weight"]
+        return count + float(np.minimum(squares[squares > 9], 100).sum()) / SQUARES_PER_FAULT
+
+    def _choose_explanation(self) -> None:
         """Reject readings one by one, unless a whole gateway, or all stale readings, explain the residuals better."""
         tables, rows = self._tables, self._tables.rows
-        was_suspicious = self._is_suspicious.copy()
-        initial = self._save_verdicts()
-        cost = float(self._reject_individually())
-        if cost >= 2 and self._remaining_count > 0:
-            best = self._save_verdicts()
-            is_used = (initial[0]["verdict"] == ACCEPTED) & (rows["reading_weight"] > 0)
-            is_rejected = is_used & (rows["verdict"] != ACCEPTED)
-            for group, group_cost, verdict in self._find_groups(is_used, is_rejected, was_suspicious):
-                if group_cost >= cost or self._remaining_count <= 0:
+        was_suspicious, initial = self._is_suspicious.copy(), self._save_verdicts()
+        is_used = (rows["verdict"] == ACCEPTED) & (rows["reading_weight"] > 0)
+        cost = float(bad_data.reject_rows(tables, self._structure, MIN_SCORE_RATIO))
+        if cost < 2 or self._remaining_count <= 0:
+            return
+        best, is_rejected = self._save_verdicts(), is_used & (rows["verdict"] != ACCEPTED)
+        cost += self._measure_cost()
+        # A gateway that is already in quarantine may have been blamed for the fault of its neighbour.
+        is_quarantined = initial[0]["verdict"] == QUARANTINED
+        for group, group_cost, verdict in self._find_groups(is_used, is_rejected, was_suspicious):
+            for is_swapped in (True, False) if is_quarantined.any() and verdict == QUARANTINED else (False,):
+                if group_cost * (not is_swapped) >= cost or self._remaining_count <= 0:
                     continue
                 self._restore_verdicts(initial)
+                rows["verdict"][is_quarantined & is_swapped] = ACCEPTED
                 rows["verdict"][group], rows["rejection_count"][group] = verdict, 2
                 tables.history["gross_error"][group] = 0.0
                 self._fit()
-                group_cost += self._reject_individually() if self._analyze() > 0 else 0
-                if group_cost < cost:
-                    cost, best = group_cost, self._save_verdicts()
-            self._restore_verdicts(best)
-            self._fit()
-            self._analyze()
+                candidate = self._save_verdicts()
+                self._analyze()
+                trial_cost = self._measure_cost() + group_cost * (0.25 if is_swapped else 1.0)
+                if trial_cost < cost:
+                    cost, best = trial_cost, candidate
+        self._restore_verdicts(best)
+
+    def _remove_bad_data(self) -> None:
+        tables = self._tables
+        self._choose_explanation()
+        self._fit()
+        if self._analyze() > 0 and self._remaining_count > 0:
+            self._reject_individually()
         for _ in range(2):
             if self._remaining_count <= 0 or not bad_data.readmit_rows(tables, True):
                 break
@@ -202,8 +222,8 @@ class Screening:
         votes = np.bincount(gateway[is_used], (4.0 * is_rejected + was_suspicious)[is_used])
         groups += [
             (is_used & (gateway == index), GATEWAY_COST, QUARANTINED)
-            for index in np.argsort(-votes)[:2]
-            if votes[index] >= 8
+            for index in np.argsort(-votes)[:MAX_GATEWAY_TRIAL_COUNT]
+            if votes[index] >= 6
         ]
         return groups
 

@@ -194,6 +194,7 @@ class TableBuilder:
             misfit=np.ones(1),
             tie_ends=np.flatnonzero(ends["is_own"] & (ends["tie_slot"] >= 0)).astype(np.int32),
             reading_age_s=np.zeros(1),
+            noise_share=np.zeros(1),
             point=point,
             estimate_point=point.copy(),
             values=np.zeros(row_count),

@@ -141,6 +141,9 @@ def apply_islands(
         bus.energization, bus.is_solved = island.energization, island.is_solved
         bus.uses_angles, bus.has_reference = island.uses_angles, island.has_reference
         bus.is_reference = island.is_reference and components[bus.component].reference_bus == index
+        if bus.had_slack and not island.has_slack:
+            bus.has_rate, bus.anchor_time_us = False, 0
+        bus.island_rate, bus.had_slack = island.rate, island.has_slack
         tables.point[index, 0] += island.rotation
     for index in tables.tie_ends:
         end, branch = ends[index ^ 1], tables.branches[index // 2]
