@@ -84,6 +84,11 @@ def measure_nodes(supervisor, arguments, start_s, duration_s):
     before = np.array([process.cpu_times()[:2] for process in processes])
     if arguments.profile:
         subprocess.Popen(shlex.split(arguments.profile.format(pid=processes[0].pid)), stdout=subprocess.DEVNULL)
+
+    def get_written_bytes():
+        return np.mean([process.io_counters().write_bytes for process in processes])
+
+    before_bytes = get_written_bytes()
     time.sleep(duration_s / 3)
     if arguments.fault == "kill":
         supervisor.kill_node(next(iter(pids)), restart=False)
@@ -92,6 +97,7 @@ def measure_nodes(supervisor, arguments, start_s, duration_s):
     time.sleep(2 * duration_s / 3)
     cores = (np.array([process.cpu_times()[:2] for process in processes]) - before) / duration_s
     print(f"log cores {cores.sum():.2f} (system {cores[:, 1].sum():.2f}), each {cores.sum(axis=1).round(2).tolist()}")
+    print(f"disk {(get_written_bytes() - before_bytes) / duration_s / 1e6:.0f} MB/s per node")
     print("resident MiB", [process.memory_info().rss >> 20 for process in processes], "load", psutil.getloadavg()[0])
     address = supervisor.config.get_nodes("log")[-1].monitoring_address
     profile = load_profile(arguments.directory / "clients" / "viewer.toml")
@@ -107,7 +113,13 @@ def measure_nodes(supervisor, arguments, start_s, duration_s):
 def print_gateway_figures(records, scenario):
     for key in ("acknowledgement_p50_ms", "acknowledgement_p99_ms", "schedule_lag_p99_ms", "reconnect_max_s"):
         print(key, max(getattr(record.summary, key) or 0 for record in records))
-    for key in ("cpu_cores", "retry_count", "acknowledged_reading_count", "backlog_remaining_count"):
+    for key in (
+        "cpu_cores",
+        "retry_count",
+        "offered_reading_count",
+        "acknowledged_reading_count",
+        "backlog_remaining_count",
+    ):
         print(key, sum(getattr(record.summary, key) or 0 for record in records))
     flushes = np.concatenate([record.flushes for record in records])
     delays_ms = (

@@ -54,3 +54,15 @@ def test_the_replay_rate_settles_below_the_capacity_at_which_live_commits_slow_d
 
 def test_a_short_backlog_is_expected_to_complete_first():
     assert count_readings_until_completion(np.array([10.0, 0, 100, 10])).tolist() == [30, 0, 120, 30]
+
+
+def test_a_standing_queue_lowers_the_limits_and_a_burst_does_not():
+    admission, pending_bytes = Admission(1), limits.HEAVY_PENDING_BYTES - 1
+    admission.record_pending(pending_bytes, 5.0)
+    assert admit_batch(admission, 0, 100, pending_bytes=pending_bytes)
+    for _ in range(100):
+        admission.record_pending(pending_bytes, 0.02)
+    assert not admit_batch(admission, 0, 100, pending_bytes=pending_bytes)
+    for _ in range(200):
+        admission.record_pending(0, 0.02)
+    assert admit_batch(admission, 0, 100, pending_bytes=pending_bytes)

@@ -14,6 +14,11 @@ from gridtwin.protocol.batch import READING_SIZE
 HEAVY_PENDING_BYTES = 16 << 20
 """Above this many unacknowledged live bytes, gateways that send more than the mean are refused."""
 MAX_PENDING_BYTES = 24 << 20
+STANDING_PENDING_BYTES = 10 << 20
+MAX_STANDING_DURATION_S = 0.5
+"""Pending bytes that stay above STANDING_PENDING_BYTES for this long are no burst. Both limits then shrink, because
+such a queue adds no throughput, and delays every gateway and the replicas' frames."""
+STANDING_LIMIT_DIVISOR = 4
 MAX_REPLAY_PENDING_BYTES = 8 << 20
 USAGE_DECAY_S = 1.0
 SLOW_ROUND_S = 0.5
@@ -51,6 +56,7 @@ def _admit_batches(
     gateways: RecordArray,
     mean_usage_bytes: float,
     live_pending_bytes: int,
+    limit_divisor: int,
     replay_pending_bytes: int,
     spare_credit: float,
 ) -> tuple[float, int, int, int, int]:
@@ -64,7 +70,7 @@ def _admit_batches(
         gateway["invalid_count"] += result["invalid_count"]
         if result["verdict"] == _LIVE:
             limit_bytes = HEAVY_PENDING_BYTES if gateway["usage_bytes"] > mean_usage_bytes else MAX_PENDING_BYTES
-            if live_pending_bytes >= limit_bytes:
+            if live_pending_bytes >= limit_bytes // limit_divisor:
                 result["verdict"] = Verdict.OVERLOADED.value
                 continue
             live_pending_bytes += result["size"]
@@ -123,6 +129,7 @@ class Admission(Generic[Waiter]):
         self._control_elapsed_s = 0.0
         self._has_demand = False
         self._slow_duration_s = 0.0
+        self._standing_duration_s = 0.0
 
     def admit_batches(
         self, results: RecordArray, live_pending_bytes: int, replay_pending_bytes: int
@@ -132,10 +139,17 @@ class Admission(Generic[Waiter]):
         Returns the count of accepted live batches without an invalid reading, and the reading count and the lowest
         and highest event time of all accepted live batches.
         """
+        divisor = self._get_limit_divisor()
         if self._slow_duration_s > MAX_SLOW_DURATION_S:
-            live_pending_bytes = max(live_pending_bytes, HEAVY_PENDING_BYTES)
+            live_pending_bytes = max(live_pending_bytes, HEAVY_PENDING_BYTES // divisor)
         self._spare_credit, live_count, reading_count, min_time_us, max_time_us = _admit_batches(
-            results, self.gateways, self._mean_usage_bytes, live_pending_bytes, replay_pending_bytes, self._spare_credit
+            results,
+            self.gateways,
+            self._mean_usage_bytes,
+            live_pending_bytes,
+            divisor,
+            replay_pending_bytes,
+            self._spare_credit,
         )
         return live_count, reading_count, min_time_us, max_time_us
 
@@ -143,6 +157,15 @@ class Admission(Generic[Waiter]):
         """Record how long it took to read every socket once. One pause of the process is no overload."""
         is_slow = duration_s > SLOW_ROUND_S
         self._slow_duration_s = self._slow_duration_s + min(duration_s, SLOW_ROUND_S) if is_slow else 0.0
+
+    def record_pending(self, live_pending_bytes: int, elapsed_s: float) -> None:
+        """Record the pending bytes before a group commit, `elapsed_s` after the last call."""
+        step_s = min(elapsed_s, MAX_STANDING_DURATION_S / 4)
+        step_s *= 1.0 if live_pending_bytes > STANDING_PENDING_BYTES // self._get_limit_divisor() else -0.5
+        self._standing_duration_s = min(max(self._standing_duration_s + step_s, 0.0), 3 * MAX_STANDING_DURATION_S)
+
+    def _get_limit_divisor(self) -> int:
+        return STANDING_LIMIT_DIVISOR if self._standing_duration_s > MAX_STANDING_DURATION_S else 1
 
     def is_heavy(self, gateway: int) -> bool:
         return bool(self.gateways["usage_bytes"][gateway] > self._mean_usage_bytes)

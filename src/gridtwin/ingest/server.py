@@ -122,11 +122,12 @@ class IngestServer:
 
     async def _commit_forever(self, poller: SocketPoller) -> None:
         interval_s = self._context.config.ingest.group_commit_ms / 1000
-        scheduled_s = replay_s = report_s = time.monotonic()
+        now_s = scheduled_s = replay_s = report_s = time.monotonic()
         reported_count = 0
         while True:
             scheduled_s = max(scheduled_s + interval_s, time.monotonic())
             await poller.read_sockets(scheduled_s)
+            self._admission.record_pending(self._replica.get_pending_bytes(StreamKind.LIVE), time.monotonic() - now_s)
             self._collectors["live"].commit_group(scheduled_s)
             now_s = time.monotonic()
             self._admission.record_round(now_s - scheduled_s)

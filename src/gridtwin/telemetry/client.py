@@ -28,7 +28,7 @@ class FrameClient:
         """Return the frames of `areas`, in their order, at a cut that contains each of `previous_cuts`.
 
         A replica declines an as-of time below one that it has served for the same area, or over 1 s in the past
-        (4 s while it serves the area). If no replica answers, this raises UnavailableError.
+        (up to 4 s after earlier late requests). If no replica answers, this raises UnavailableError.
         """
         request = FramesRequest(list(areas), as_of_us, previous_cuts)
         response = await self._shard_client.call(

@@ -26,10 +26,12 @@ MAX_INCOMPLETE_S = 0.2
 """A replica declines frames unless it is known to have everything that was acknowledged this long ago."""
 CUT_TIMEOUT_S = 0.05
 ADVANCE_INTERVAL_S = 0.05
-IDLE_LAG_US = 1_000_000
-"""How far the as-of time of an area trails the clock while its frames are requested from other replicas."""
+MIN_LAG_US = 1_000_000
+"""How far the as-of time of an area trails the clock at most, unless recent requests were nearly that late."""
 MAX_LAG_US = 4_000_000
-"""The same for an area whose frames this replica serves; it bounds the memory of the waiting readings."""
+LAG_MARGIN_US = 700_000
+LAG_DECAY_US = 10_000
+"""For each advance. A sudden return to MIN_LAG_US would apply seconds of readings in one call."""
 COMPLETENESS_TIMEOUT_S = 5.0
 MAX_RUNNING_SCANS = 2
 MAX_WAITING_SCANS = 16
@@ -58,7 +60,7 @@ class FrameService:
         self._area_set = frozenset(self._areas)
         self._table: TelemetryTable | None = None
         self._entries_during_rebuild: list[Entry] = []
-        self._request_time_s = np.full(area_count, -np.inf)
+        self._lag_us = np.full(area_count, MIN_LAG_US, np.int64)
         self._scan_semaphore = asyncio.Semaphore(MAX_RUNNING_SCANS)
         self._scan_count = 0
         warm_up_kernels()
@@ -121,7 +123,7 @@ class FrameService:
 
     async def _rebuild_table(self) -> TelemetryTable:
         self._table, self._entries_during_rebuild = None, []
-        as_of_us = self._context.clock.get_time_us() - IDLE_LAG_US
+        as_of_us = self._context.clock.get_time_us() - MIN_LAG_US
         table = await self._run_in_thread(
             self._replica.get_cut(),
             lambda scan: rebuild_table(self.layout, scan, self._areas, as_of_us, MAX_EVENT_TIME_US),
@@ -140,8 +142,8 @@ class FrameService:
             if table.area_as_of_us.max() > now_us + 2 * MAX_CLOCK_LEAD_US:
                 logger.warning("table_ahead_of_clock", as_of_us=int(table.area_as_of_us.max()), now_us=now_us)
                 return
-            is_served = self._request_time_s > time.monotonic() - MAX_LAG_US / 1e6
-            table.advance_time(np.where(is_served, now_us - MAX_LAG_US, now_us - IDLE_LAG_US))
+            np.maximum(self._lag_us - LAG_DECAY_US, MIN_LAG_US, out=self._lag_us)
+            table.advance_time(now_us - self._lag_us)
             await asyncio.sleep(ADVANCE_INTERVAL_S)
 
     def _get_complete_table(self) -> TelemetryTable:
@@ -157,7 +159,9 @@ class FrameService:
     ) -> messages.FramesResponse | Coroutine[Any, Any, messages.FramesResponse]:
         if not self._area_set.issuperset(request.areas):
             raise UnavailableError(f"areas={request.areas} are not all on shard={self._replica.shard}")
-        self._request_time_s[request.areas] = time.monotonic()
+        lag_us = min(self._context.clock.get_time_us() - request.as_of_us + LAG_MARGIN_US, MAX_LAG_US)
+        if lag_us > MIN_LAG_US:
+            self._lag_us[request.areas] = np.maximum(self._lag_us[request.areas], lag_us)
         if all(self._replica.contains_cut(cut) for cut in request.previous_cuts):
             return self._build_frames(request)
         return self._build_frames_after_cuts(request)
