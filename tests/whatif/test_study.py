@@ -8,7 +8,11 @@ from gridtwin.errors import InvalidInputError, NotFoundError, UnavailableError
 from gridtwin.model.importers import load_model
 from gridtwin.model.sensors import Position
 from gridtwin.model.state import Label, create_unknown_state
+from gridtwin.protocol.what_if import Action
 from gridtwin.simulator.synthetic import create_synthetic_grid
+from gridtwin.whatif.actions import ActionResolver
+from gridtwin.whatif.cascade import run_cascade, solve_base_case
+from gridtwin.whatif.case import build_case, get_published_flows
 from gridtwin.whatif.queue import MAX_JOBS_PER_OWNER, FairQueue
 from tests.whatif.cases import create_exact_state, create_system, hide_buses, load_unlimited_system, run_actions
 
@@ -99,8 +103,31 @@ def test_restored_load_is_assumed_and_not_zero(create_parallel_system):
         system, state, [("close_breaker", system.sensors.id[system.breakers.sensor_index[row]].decode())]
     )
     assert [(item.bus_id, item.p_injection_mw) for item in result.assumed_injections] == [(2, -60)]
-    assert result.flow_changes[0].p_from_mw == pytest.approx(60, abs=0.01)
+    assert (result.flow_changes[0].p_from_mw, result.restored_mw) == pytest.approx((60, 60), abs=0.01)
     assert result.outcome_range is not None
+
+
+def test_unknown_breaker_does_not_energize_a_bus_that_is_known_to_be_dead(create_parallel_system):
+    system, _ = create_parallel_system(load_mw=60)
+    state = create_exact_state(system, is_to_closed=system.grid.branches.id == 4)
+    rows = state.breakers["position"] == Position.OPEN
+    state.breakers["position"][rows], state.breakers["label"][rows] = 0, Label.UNKNOWN
+    state.breakers["last_report_position"][rows] = Position.CLOSED
+    result = run_actions(system, state, [("lose_generator", 1)])
+    assert {(item.position, item.source) for item in result.assumed_breakers} == {("open", "de_energized_bus")}
+    # Only bus 3 is supplied, and its generator covers 25 of its 40 MW.
+    assert result.lost_mw == pytest.approx(15, abs=0.01)
+
+
+def test_generator_at_its_reactive_limit_still_supplies_an_island(create_parallel_system):
+    system, state = create_parallel_system()
+    case = build_case(system, state, "ac")[0]
+    base = solve_base_case(case, get_published_flows(state))
+    case.reactive_limit[case.generators.id == 2] = 1
+    outage = ActionResolver(system).resolve_actions([Action("lose_branch", 4)])
+    outcome = run_cascade(base, outage, lambda: None)
+    assert outcome.solution.is_energized.all()
+    assert outcome.lost_mw == pytest.approx(15, abs=0.01)
 
 
 def test_state_without_voltages_cannot_answer(create_parallel_system):
@@ -137,6 +164,20 @@ def test_base_case_reproduces_the_version_and_unknown_regions_elsewhere_do_not_m
     assert actual.lost_mw == pytest.approx(expected.lost_mw, abs=0.1)
     assert actual.assumed_injections
     assert actual.outcome_range is None
+
+
+def test_local_collapse_does_not_black_out_the_grid(synthetic_system):
+    system, state = synthetic_system, create_exact_state(synthetic_system)
+    branch_ids = system.grid.branches.id[np.argsort(-np.abs(state.branches["value"][:, 0]))]
+    generator = np.random.default_rng(0)
+    results = [
+        run_actions(
+            system, state, [("lose_branch", int(item)) for item in generator.choice(branch_ids[:600], 25, False)]
+        )
+        for _ in range(8)
+    ]
+    assert any("voltage_collapse" in step.shed_mw for result in results for step in result.steps)
+    assert max(result.lost_bus_count for result in results) < 0.25 * len(system.grid.buses)
 
 
 def create_pandapower_network(grid, state):

@@ -88,6 +88,8 @@ def _format_job(job: WhatIfJob) -> Iterator[str]:
         yield f"Cannot answer: {result.cannot_answer}"
     else:
         yield f"Simulated: {result.lost_mw:.1f} MW and {result.lost_bus_count} buses lost; {result.island_count} islands"
+    if result.restored_mw:
+        yield f"Restored: {result.restored_mw:.1f} MW of assumed load"
     if result.outcome_range:
         yield f"Range over unknown inputs: {result.outcome_range.min_lost_mw} to {result.outcome_range.max_lost_mw} MW"
     for step in result.steps:

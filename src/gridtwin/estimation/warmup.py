@@ -1,8 +1,6 @@
 """Compiles or loads every estimation kernel."""
 
-from dataclasses import fields
 from functools import cache
-from typing import Any
 
 import numpy as np
 
@@ -12,22 +10,23 @@ from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, QUANTIT
 from gridtwin.model.grid import Branches, Buses, Generators, Grid, Substations
 from gridtwin.model.sensors import SensorKind, Sensors
 from gridtwin.model.system import Breakers, Partition, Quantities, System
-
-
-def _create_table(table_type: Any, row_count: int, **columns: Any) -> Any:
-    def create_column(name: str) -> Any:
-        dtype = np.bool_ if name.startswith("is_") else np.int32 if name.endswith("index") else np.float64
-        return np.full(row_count, columns.get(name, 0), dtype)
-
-    return table_type(*(create_column(field.name) for field in fields(table_type)))
+from gridtwin.model.tables import create_filled_table
 
 
 def _create_system() -> System:
     """Return two areas of one bus each, with a tie and a voltage sensor at each end."""
     steps, zeros = np.arange(3, dtype=np.int32), np.zeros(3, np.int32)
-    branches = _create_table(Branches, 1, to_bus_index=1, reactance_pu=0.1, ratio=1, is_from_closed=1, is_to_closed=1)
-    grid = Grid(100.0, _create_table(Buses, 2), branches, _create_table(Generators, 0), _create_table(Substations, 0))
-    sensors = _create_table(Sensors, 2, gateway_index=steps[:2], element_index=steps[:2], sigma=0.01)
+    branches = create_filled_table(
+        Branches, 1, to_bus_index=1, reactance_pu=0.1, ratio=1, is_from_closed=1, is_to_closed=1
+    )
+    grid = Grid(
+        100.0,
+        create_filled_table(Buses, 2),
+        branches,
+        create_filled_table(Generators, 0),
+        create_filled_table(Substations, 0),
+    )
+    sensors = create_filled_table(Sensors, 2, gateway_index=steps[:2], element_index=steps[:2], sigma=0.01)
     quantities = Quantities(np.full(2, SensorKind.VOLTAGE_PU, np.uint8), steps[:2], np.zeros(2, np.uint8))
     partition = Partition(steps, np.minimum(steps, 1), steps, steps, zeros, steps[None, :2])
     return System(

@@ -1,6 +1,6 @@
 """AC power flow on a `Grid`, solved by lightsim2grid's Newton-Raphson method. Reactive limits are not enforced.
 
-Ground truth and what-if simulations use this module. The estimator and the reference estimator must not.
+Ground truth and the what-if's cold starts use this module. The estimator and the reference estimator must not.
 """
 
 from dataclasses import dataclass
@@ -10,10 +10,9 @@ import numpy as np
 from lightsim2grid import lightsim2grid_cpp as lightsim
 from numpy.typing import NDArray
 from scipy.sparse import csc_matrix, diags_array
-from scipy.sparse.linalg import splu
+from scipy.sparse.linalg import SuperLU, splu
 
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
-from gridtwin.model.chord import MIN_NODE_COUNT, ChordSolver
 from gridtwin.model.graph import find_components, find_group_maxima
 from gridtwin.model.grid import Branches, BranchKind, Grid
 from gridtwin.model.tables import compute_group_starts, invert_permutation
@@ -21,7 +20,7 @@ from gridtwin.model.tables import compute_group_starts, invert_permutation
 _TOLERANCE_PU = 1e-8
 _WARM_ITERATION_LIMIT = 8
 _COLD_ITERATION_LIMIT = 25
-_MIN_VOLTAGE_PU = 0.3
+MIN_VOLTAGE_PU = 0.3
 """A solution with a lower voltage is taken to be on the unstable branch of the PV curve, and is discarded."""
 
 _Value = TypeVar("_Value")
@@ -73,15 +72,12 @@ def solve_power_flow(
     is_generator_in_service: BoolArray | None = None,
     initial_voltage: ComplexArray | None = None,
     distribute_slack: bool = True,
-    allow_cold_start: bool = True,
-    chord: ChordSolver | None = None,
 ) -> PowerFlow:
     """Solve each island separately. An argument that is None takes the grid's column.
 
     An island is energized if it has a slack bus or a voltage-regulating generator in service. Its angle reference is
     its slack bus at the model's angle, or else its lowest bus ID at 0. With `distribute_slack`, its regulating
-    generators share the imbalance in proportion to `max_p_mw`; otherwise one bus takes all of it. A series of
-    similar power flows is faster if they share a `chord`.
+    generators share the imbalance in proportion to `max_p_mw`; otherwise one bus takes all of it.
     """
     buses, branches, generators = grid.buses, grid.branches, grid.generators
     bus_count, generator_bus = len(buses), generators.bus_index
@@ -111,9 +107,7 @@ def solve_power_flow(
     stored = buses.voltage_pu * np.exp(1j * np.deg2rad(buses.angle_deg))
     start[bus_node] = np.nan_to_num(_get_default(initial_voltage, stored))
     power = sum_by_index(bus_node, scheduled_mva, node_count) / grid.base_mva
-    node_voltage = _solve_islands(
-        branches, network, power, setpoint, slack_node, slack_weight, start, allow_cold_start, chord
-    )
+    node_voltage = _solve_islands(branches, network, power, setpoint, slack_node, slack_weight, start)
     voltage = _rotate_to_references(grid, node_voltage[bus_node], bus_island)
     node_voltage[bus_node] = voltage
 
@@ -133,12 +127,40 @@ def solve_linear_flows(
 
     The lowest vertex of each component has x = 0 and takes the component's imbalance.
     """
-    vertex_count = len(injection)
+    return np.asarray(_factorize_laplacian(len(injection), first, second, weight).solve(injection))
+
+
+def _factorize_laplacian(vertex_count: int, first: NDArray[Any], second: NDArray[Any], weight: FloatArray) -> SuperLU:
     grounding = np.zeros(vertex_count)
     grounding[np.unique(find_components(vertex_count, first, second)[1], return_index=True)[1]] = 1e12
     laplacian = _assemble_matrix(first, second, np.stack([weight, -weight, -weight, weight]), grounding)
-    factor = splu(laplacian, permc_spec="MMD_AT_PLUS_A", diag_pivot_thresh=0.01, options={"SymmetricMode": True})
-    return np.asarray(factor.solve(injection))
+    return splu(laplacian, permc_spec="MMD_AT_PLUS_A", diag_pivot_thresh=0.01, options={"SymmetricMode": True})
+
+
+class CouplerNetwork:
+    """Closed couplers. Their flows follow from the power balance at their buses, as with equal impedances."""
+
+    def __init__(self, grid: Grid, rows: NDArray[Any]) -> None:
+        ends = np.stack([grid.branches.from_bus_index, grid.branches.to_bus_index])
+        self._rows = rows
+        self._buses, positions = np.unique(ends[:, rows], return_inverse=True)
+        self._first, self._second = positions.reshape(2, -1)
+        self._sides, self._branches = np.nonzero(np.isin(ends, self._buses))
+        self._end_positions = np.searchsorted(self._buses, ends[self._sides, self._branches]).astype(np.int32)
+        if len(rows):
+            self._factor = _factorize_laplacian(len(self._buses), self._first, self._second, np.ones(len(rows)))
+
+    def set_flows(self, grid: Grid, voltage: ComplexArray, injection_mva: ComplexArray, flow_mva: ComplexArray) -> None:
+        """Complete `flow_mva`, of shape (2, branch_count), from the flows of all other branches."""
+        buses = self._buses
+        if len(buses) == 0:
+            return
+        shunt = grid.buses.shunt_conductance_pu[buses] - 1j * grid.buses.shunt_susceptance_pu[buses]
+        surplus = np.nan_to_num(injection_mva[buses]) - np.abs(voltage[buses]) ** 2 * shunt * grid.base_mva
+        surplus -= sum_by_index(self._end_positions, flow_mva[self._sides, self._branches], len(buses))
+        potential = self._factor.solve(np.column_stack([surplus.real, surplus.imag])) @ np.array([1, 1j])
+        flow_mva[0, self._rows] = potential[self._first] - potential[self._second]
+        flow_mva[1, self._rows] = -flow_mva[0, self._rows]
 
 
 def _get_default(value: _Value | None, default: _Value) -> _Value:
@@ -157,16 +179,9 @@ def _assemble_matrix(
     return csc_matrix(matrix + diags_array(diagonal))
 
 
-def _build_network(grid: Grid, is_from_closed: BoolArray, is_to_closed: BoolArray) -> _Network:
-    buses, branches = grid.buses, grid.branches
-    from_bus, to_bus = branches.from_bus_index, branches.to_bus_index
+def compute_branch_admittance(branches: Branches, is_from_closed: BoolArray, is_to_closed: BoolArray) -> ComplexArray:
+    """Return y_ff, y_ft, y_tf and y_tt, shape (4, branch_count). A coupler has no series term."""
     is_closed, is_coupler = is_from_closed & is_to_closed, branches.kind == BranchKind.COUPLER
-    is_merged = is_closed & is_coupler
-    node_count, bus_node = find_components(len(buses), from_bus[is_merged], to_bus[is_merged])
-    island_count, island = find_components(node_count, bus_node[from_bus[is_closed]], bus_node[to_bus[is_closed]])
-    order = np.argsort(island, kind="stable")
-    bus_node = invert_permutation(order)[bus_node]
-
     series = ~is_coupler / (branches.resistance_pu + 1j * branches.reactance_pu + is_coupler)
     tap = branches.ratio * np.exp(1j * np.deg2rad(branches.shift_deg))
     y_ff = (series + branches.from_conductance_pu + 1j * branches.from_susceptance_pu) / branches.ratio**2
@@ -177,6 +192,20 @@ def _build_network(grid: Grid, is_from_closed: BoolArray, is_to_closed: BoolArra
     for block, is_end_closed, other_end in ((0, is_from_closed, y_tt), (3, is_to_closed, y_ff)):
         rows = np.flatnonzero(is_end_closed & ~is_closed & ~is_coupler)
         blocks[block, rows] -= y_ft[rows] * y_tf[rows] / other_end[rows]
+    return blocks
+
+
+def _build_network(grid: Grid, is_from_closed: BoolArray, is_to_closed: BoolArray) -> _Network:
+    buses, branches = grid.buses, grid.branches
+    from_bus, to_bus = branches.from_bus_index, branches.to_bus_index
+    is_closed, is_coupler = is_from_closed & is_to_closed, branches.kind == BranchKind.COUPLER
+    is_merged = is_closed & is_coupler
+    node_count, bus_node = find_components(len(buses), from_bus[is_merged], to_bus[is_merged])
+    island_count, island = find_components(node_count, bus_node[from_bus[is_closed]], bus_node[to_bus[is_closed]])
+    order = np.argsort(island, kind="stable")
+    bus_node = invert_permutation(order)[bus_node]
+
+    blocks = compute_branch_admittance(branches, is_from_closed, is_to_closed)
     shunt = sum_by_index(bus_node, buses.shunt_conductance_pu + 1j * buses.shunt_susceptance_pu, node_count)
     from_node, to_node = bus_node[from_bus], bus_node[to_bus]
     admittance = _assemble_matrix(from_node, to_node, blocks, shunt)
@@ -192,8 +221,6 @@ def _solve_islands(
     slack_node: IndexArray,
     slack_weight: FloatArray,
     start: ComplexArray,
-    allow_cold_start: bool,
-    chord: ChordSolver | None,
 ) -> ComplexArray:
     """Return node voltages. An island is solved from `start` or, failing that, from a DC power flow."""
     island_weight = np.bincount(network.node_island, slack_weight)
@@ -210,16 +237,8 @@ def _solve_islands(
             continue
         problem = (network.admittance[nodes, nodes], power[nodes], setpoint[nodes], slack_share[nodes])
         reference = int(slack_node[island] - first_node)
-        solution = None
-        if chord is not None and nodes.stop - first_node >= MIN_NODE_COUNT and start[nodes].all():
-            node_bus = np.empty(len(power), np.int32)
-            node_bus[network.bus_node[::-1]] = np.arange(len(network.bus_node))[::-1]
-            solution = chord.solve_island(*problem, warm_start[nodes], node_bus[nodes])
-            if solution is not None and np.abs(solution).min() <= _MIN_VOLTAGE_PU:
-                solution = None
-        if solution is None and start[nodes].all():
-            solution = _run_newton(*problem, reference, warm_start[nodes], False)
-        if solution is None and allow_cold_start:
+        solution = _run_newton(*problem, reference, warm_start[nodes], False) if start[nodes].all() else None
+        if solution is None:
             if cold_start is None:
                 cold_start = magnitude * np.exp(1j * _solve_dc_angles(branches, network, power.real, slack_share))
             solution = _run_newton(*problem, reference, cold_start[nodes], True)
@@ -249,7 +268,7 @@ def _run_newton(
     if not solver.compute_pf(admittance, start, power, slack, slack_share, pv, pq, iteration_limit, tolerance):
         return None
     voltage = np.array(solver.get_V())
-    return voltage if np.abs(voltage).min() > _MIN_VOLTAGE_PU else None
+    return voltage if np.abs(voltage).min() > MIN_VOLTAGE_PU else None
 
 
 def _solve_dc_angles(branches: Branches, network: _Network, power: FloatArray, slack_share: FloatArray) -> FloatArray:
@@ -273,26 +292,17 @@ def _rotate_to_references(grid: Grid, voltage: ComplexArray, bus_island: IndexAr
 def _compute_flows(
     grid: Grid, network: _Network, voltage: ComplexArray, injection_mva: ComplexArray
 ) -> tuple[ComplexArray, ComplexArray]:
-    buses, branches = grid.buses, grid.branches
+    branches = grid.branches
     from_bus, to_bus = branches.from_bus_index, branches.to_bus_index
     # Zeros keep NaN from crossing open branches; it is restored below.
     is_failed, voltage = np.isnan(voltage), np.nan_to_num(voltage)
     y_ff, y_ft, y_tf, y_tt = network.branch_admittance
     from_mva = voltage[from_bus] * np.conj(y_ff * voltage[from_bus] + y_ft * voltage[to_bus]) * grid.base_mva
     to_mva = voltage[to_bus] * np.conj(y_tf * voltage[from_bus] + y_tt * voltage[to_bus]) * grid.base_mva
-    couplers = np.flatnonzero(network.is_closed & (branches.kind == BranchKind.COUPLER))
-    if len(couplers):
-        shunt_mva = (
-            np.abs(voltage) ** 2 * (buses.shunt_conductance_pu - 1j * buses.shunt_susceptance_pu) * grid.base_mva
-        )
-        surplus = np.nan_to_num(injection_mva) - shunt_mva
-        surplus -= sum_by_index(from_bus, from_mva, len(buses)) + sum_by_index(to_bus, to_mva, len(buses))
-        coupled, ends = np.unique(np.concatenate([from_bus[couplers], to_bus[couplers]]), return_inverse=True)
-        first, second = ends.reshape(2, -1)
-        parts = np.column_stack([surplus.real[coupled], surplus.imag[coupled]])
-        potential = solve_linear_flows(first, second, np.ones(len(couplers)), parts) @ np.array([1, 1j])
-        from_mva[couplers] = potential[first] - potential[second]
-        to_mva[couplers] = -from_mva[couplers]
+    flow_mva = np.stack([from_mva, to_mva])
+    couplers = CouplerNetwork(grid, np.flatnonzero(network.is_closed & (branches.kind == BranchKind.COUPLER)))
+    couplers.set_flows(grid, voltage, injection_mva, flow_mva)
+    from_mva, to_mva = flow_mva
     from_mva[is_failed[from_bus] & (network.is_closed | (y_ff != 0))] = np.nan
     to_mva[is_failed[to_bus] & (network.is_closed | (y_tt != 0))] = np.nan
     return from_mva, to_mva

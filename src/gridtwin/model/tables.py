@@ -23,6 +23,16 @@ def select_rows(table: Table, rows: NDArray[Any], **columns: NDArray[Any]) -> Ta
     return replace(table, **selected, **columns)
 
 
+def create_filled_table(table_type: Any, row_count: int, **columns: Any) -> Any:
+    """Return a table for compiling kernels: `columns` are broadcast, and the others are 0."""
+
+    def create_column(name: str) -> Any:
+        dtype = np.bool_ if name.startswith("is_") else np.int32 if name.endswith("index") else np.float64
+        return np.full(row_count, columns.get(name, 0), dtype)
+
+    return table_type(*(create_column(field.name) for field in fields(table_type)))
+
+
 def concatenate_tables(tables: Sequence[Table]) -> Table:
     names = [field.name for field in fields(tables[0])]
     return replace(tables[0], **{name: np.concatenate([getattr(table, name) for table in tables]) for name in names})

@@ -41,6 +41,8 @@ class Step(msgspec.Struct):
     """Load that was de-energized or shed in this step."""
     shed_mw: dict[str, float]
     """The shed part, by cause: generation_deficit, under_voltage or voltage_collapse."""
+    curtailed_mw: float = 0.0
+    """Generation that was removed from an exporting region because it could not stay in step."""
 
 
 class LimitViolation(msgspec.Struct):
@@ -68,7 +70,7 @@ class Island(msgspec.Struct):
 class AssumedBreaker(msgspec.Struct):
     id: str
     position: Literal["open", "closed"]
-    source: Literal["last_report", "model"]
+    source: Literal["last_report", "model", "de_energized_bus"]
     is_relevant: bool
 
 
@@ -84,6 +86,7 @@ class Variant(msgspec.Struct):
     lost_mw: float | None
     """None if this variant's base case has no solution."""
     trip_count: int
+    """The number of branches that protection opened."""
 
 
 class OutcomeRange(msgspec.Struct):
@@ -105,6 +108,8 @@ class WhatIfResult(msgspec.Struct, kw_only=True):
     steps: list[Step] = []
     lost_mw: float | None = None
     lost_bus_count: int | None = None
+    restored_mw: float | None = None
+    """The assumed load of the buses that the actions energize and that stay supplied."""
     island_count: int | None = None
     islands: list[Island] = []
     violations: list[LimitViolation] = []

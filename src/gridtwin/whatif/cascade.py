@@ -1,16 +1,17 @@
 """The quasi-steady-state cascade: solve, advance time to the first relay that fires, and repeat."""
 
-from collections import defaultdict
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
 import numpy as np
 
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray
-from gridtwin.protocol.what_if import Cause, Mode, Step
+from gridtwin.jit import compile_kernel
+from gridtwin.protocol.what_if import Cause, Step
 from gridtwin.whatif.actions import Outage
 from gridtwin.whatif.case import Case
-from gridtwin.whatif.equilibrium import Solution, find_equilibrium, get_branch_ends, shed_load, solve_case
+from gridtwin.whatif.equilibrium import Relief, Solution, find_equilibrium, get_branch_ends, shed_load, solve_case
 
 RELAY_CONSTANT_S = 7.5
 """An overload relay fires when the integral of (flow / pickup - 1) reaches this: 15 s at 150%."""
@@ -33,8 +34,11 @@ class BaseCase:
     """The published flow minus the solved one, where one was published. It is added to every later flow."""
 
     def get_flows(self, case: Case, solution: Solution) -> ComplexArray:
-        is_carrying = case.is_closed.all(axis=0) & solution.is_energized[get_branch_ends(case)[0]]
-        return np.asarray(solution.flow_mva + self.offset_mva * is_carrying)
+        return np.asarray(solution.flow_mva + self.offset_mva * _find_carrying(case, solution))
+
+
+def _find_carrying(case: Case, solution: Solution) -> BoolArray:
+    return np.asarray(case.is_closed.all(axis=0) & solution.is_energized.take(get_branch_ends(case)[0]))
 
 
 @dataclass(frozen=True)
@@ -42,6 +46,8 @@ class Outcome:
     case: Case
     solution: Solution
     steps: list[Step]
+    trip_count: int
+    """The number of branches that protection opened."""
     is_affected: BoolArray
     """The buses at which a flow changed noticeably in any step, or whose supply changed."""
     is_complete: bool
@@ -51,8 +57,8 @@ class Outcome:
         return round(sum(step.lost_mw for step in self.steps), 3)
 
 
-def solve_base_case(case: Case, mode: Mode, published_mva: ComplexArray) -> BaseCase:
-    solution = solve_case(case, mode)
+def solve_base_case(case: Case, published_mva: ComplexArray) -> BaseCase:
+    solution = solve_case(case)
     generators, q_mvar = case.generators, np.nan_to_num(solution.generator_q_mvar)
     # The version shows that the generators can produce what they produce now.
     case.generators = replace(
@@ -65,56 +71,79 @@ def solve_base_case(case: Case, mode: Mode, published_mva: ComplexArray) -> Base
     return BaseCase(case, solution, np.nan_to_num(published_mva - solution.flow_mva))
 
 
-def run_cascade(base: BaseCase, outage: Outage, mode: Mode, report_step: Callable[[], None]) -> Outcome:
+@compile_kernel
+def _measure_branches(
+    flow_mva: ComplexArray, offset_mva: ComplexArray, is_carrying: BoolArray, base_mva: ComplexArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return, over both ends of each branch, its largest apparent power and its largest change from `base_mva`."""
+    apparent_mva, change_mva = np.zeros(len(is_carrying)), np.zeros(len(is_carrying))
+    for branch in range(len(is_carrying)):
+        apparent = change = 0.0
+        for side in range(2):
+            flow = flow_mva[side, branch] + offset_mva[side, branch] if is_carrying[branch] else flow_mva[side, branch]
+            difference = flow - base_mva[side, branch]
+            apparent = max(apparent, flow.real**2 + flow.imag**2)
+            change = max(change, difference.real**2 + difference.imag**2)
+        apparent_mva[branch], change_mva[branch] = math.sqrt(apparent), math.sqrt(change)
+    return apparent_mva, change_mva
+
+
+def run_cascade(base: BaseCase, outage: Outage, report_step: Callable[[], None]) -> Outcome:
     """Apply `outage` to a copy of `base`. `report_step` is called after each step, and may raise to cancel."""
     case, solution = base.case.copy(), base.solution
     grid, ends = case.grid, get_branch_ends(case)
     base_mva = base.get_flows(case, solution)
     pickup_mva = np.maximum(grid.branches.rating_mva, EXISTING_OVERLOAD_MARGIN * np.abs(base_mva).max(axis=0))
     noticeable_mva = np.where(np.isnan(pickup_mva), 1 + 0.05 * np.abs(base_mva[0]), 0.05 * pickup_mva)
-    base_magnitude = np.where(solution.is_energized, np.abs(solution.voltage_pu), 1)
-    voltage_pickup = np.minimum(UNDER_VOLTAGE_PU, base_magnitude - 0.02)
+    pickup_mva[~(pickup_mva > 0)] = np.inf
+    voltage_pickup = np.minimum(UNDER_VOLTAGE_PU, np.where(solution.is_energized, solution.magnitude_pu, 1) - 0.02)
     travel: FloatArray = np.zeros(len(pickup_mva))
     low_voltage_s: FloatArray = np.zeros(len(voltage_pickup))
-    is_affected = np.zeros(len(voltage_pickup), np.bool_)
+    is_affected, is_changed = np.zeros(len(voltage_pickup), np.bool_), np.zeros(len(pickup_mva), np.bool_)
     steps: list[Step] = []
     time_s = 0.0
     cause: Cause = "actions"
-    was_closed, shed_mw = case.is_closed.copy(), defaultdict[str, float](float)
+    was_closed, relief = case.is_closed.copy(), Relief()
     _apply_outage(case, outage)
+    closed_count = case.is_closed.all(axis=0).sum()
     while True:
         previous = solution
         if steps or outage != Outage():
-            solution = find_equilibrium(case, mode, previous, shed_mw)
+            # Closing a breaker can join voltages that are far apart, so divergence then proves no collapse.
+            is_closing = bool((case.is_closed & ~was_closed).any())
+            solution = find_equilibrium(case, previous, relief, base.case.voltage_pu, is_closing)
         is_lost = previous.is_energized & ~solution.is_energized
-        lost_mw = np.maximum(case.load_mva.real[is_lost], 0).sum() + sum(shed_mw.values())
+        lost_mw = round(float(np.maximum(case.load_mva.real[is_lost], 0).sum() + sum(relief.shed_mw.values())), 3)
         opened_ids = grid.branches.id[(was_closed & ~case.is_closed).any(axis=0)].tolist()
-        shed = {name: round(amount, 3) for name, amount in shed_mw.items() if amount > 0}
-        steps.append(
-            Step(round(time_s, 3), cause, opened_ids, grid.buses.id[is_lost].tolist(), round(float(lost_mw), 3), shed)
-        )
+        shed = {name: round(amount, 3) for name, amount in relief.shed_mw.items() if amount > 0}
+        lost_ids = grid.buses.id[is_lost].tolist()
+        steps.append(Step(round(time_s, 3), cause, opened_ids, lost_ids, lost_mw, shed, round(relief.curtailed_mw, 3)))
         report_step()
-        flow_mva = base.get_flows(case, solution)
-        is_changed = (np.abs(flow_mva - base_mva).max(axis=0) > noticeable_mva) | (was_closed != case.is_closed).any(0)
-        is_affected[ends[:, is_changed]] = True
+        is_carrying = _find_carrying(case, solution)
+        apparent_mva, change_mva = _measure_branches(solution.flow_mva, base.offset_mva, is_carrying, base_mva)
+        is_changed |= (change_mva > noticeable_mva) | (was_closed != case.is_closed).any(axis=0)
         is_affected |= solution.is_energized != base.solution.is_energized
 
-        rate = np.nan_to_num(np.abs(flow_mva).max(axis=0) / pickup_mva - 1) / RELAY_CONSTANT_S
-        trip_in_s = np.where(rate > 0, (1 - travel) / np.maximum(rate, 1e-12), np.inf)
-        is_low = solution.is_energized & (np.abs(solution.voltage_pu) < voltage_pickup) & (case.load_mva.real > 0.01)
-        shed_in_s = np.where(is_low, UNDER_VOLTAGE_DELAY_S - low_voltage_s, np.inf)
-        first_trip_s, first_shed_s = trip_in_s.min(initial=np.inf), shed_in_s.min(initial=np.inf)
+        rate = (apparent_mva / pickup_mva - 1) / RELAY_CONSTANT_S
+        overloaded = np.flatnonzero(rate > 0)
+        trip_in_s = (1 - travel[overloaded]) / rate[overloaded]
+        is_low = solution.is_energized & (solution.magnitude_pu < voltage_pickup) & (case.load_mva.real > 0.01)
+        first_trip_s = trip_in_s.min(initial=np.inf)
+        first_shed_s = UNDER_VOLTAGE_DELAY_S - low_voltage_s[is_low].max(initial=-np.inf)
         delay_s = float(min(first_trip_s, first_shed_s))
         if time_s + delay_s > HORIZON_S or len(steps) >= MAX_STEP_COUNT:
-            return Outcome(case, solution, steps, is_affected, time_s + delay_s > HORIZON_S)
+            is_affected[ends[:, is_changed]] = True
+            is_affected |= case.load_mva != base.case.load_mva
+            trip_count = int(closed_count - case.is_closed.all(axis=0).sum())
+            return Outcome(case, solution, steps, trip_count, is_affected, time_s + delay_s > HORIZON_S)
         time_s += delay_s
         travel = np.clip(travel + rate * delay_s, 0, 1)
-        is_shed = shed_in_s <= delay_s + CLEARING_TIME_S
-        low_voltage_s = np.where(is_low & ~is_shed, low_voltage_s + delay_s, 0)
+        is_shed = is_low & (low_voltage_s >= UNDER_VOLTAGE_DELAY_S - delay_s - CLEARING_TIME_S)
+        low_voltage_s = (low_voltage_s + delay_s) * (is_low & ~is_shed)
         cause = "overload" if first_trip_s <= first_shed_s else "under_voltage"
-        was_closed, shed_mw = case.is_closed.copy(), defaultdict[str, float](float)
-        case.is_closed[:, trip_in_s <= delay_s + CLEARING_TIME_S] = False
-        shed_mw["under_voltage"] += shed_load(case, np.where(is_shed, UNDER_VOLTAGE_SHED_FRACTION, 0.0))
+        was_closed, relief = case.is_closed.copy(), Relief()
+        case.is_closed[:, overloaded[trip_in_s <= delay_s + CLEARING_TIME_S]] = False
+        relief.shed_mw["under_voltage"] += shed_load(case, is_shed, UNDER_VOLTAGE_SHED_FRACTION)
 
 
 def _apply_outage(case: Case, outage: Outage) -> None:

@@ -4,9 +4,9 @@ import copy
 from dataclasses import dataclass, replace
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray
-from gridtwin.model.chord import ChordSolver
 from gridtwin.model.graph import find_components
 from gridtwin.model.grid import Generators, Grid
 from gridtwin.model.power_flow import sum_by_index
@@ -14,6 +14,8 @@ from gridtwin.model.sensors import Position
 from gridtwin.model.state import Label, State
 from gridtwin.model.system import System
 from gridtwin.model.tables import concatenate_tables
+from gridtwin.protocol.what_if import Mode
+from gridtwin.whatif.network import Network
 
 EXTERNAL_GRID_CAPACITY_MW = 1e5
 
@@ -29,12 +31,20 @@ class Case:
     generators: Generators
     voltage_pu: ComplexArray
     """The start of the next power flow."""
-    chord: ChordSolver
+    network: Network
+    reactive_limit: NDArray[np.int8]
+    """For each generator: 1 at its upper reactive limit, -1 at its lower one, and 0 while it regulates."""
 
     def copy(self) -> "Case":
         generators = copy.deepcopy(self.generators)
         return Case(
-            self.grid, self.is_closed.copy(), self.load_mva.copy(), generators, self.voltage_pu.copy(), self.chord
+            self.grid,
+            self.is_closed.copy(),
+            self.load_mva.copy(),
+            generators,
+            self.voltage_pu.copy(),
+            self.network.copy(),
+            self.reactive_limit.copy(),
         )
 
 
@@ -43,6 +53,8 @@ class Assumptions:
     is_breaker_assumed: BoolArray
     is_breaker_reported: BoolArray
     """Where the last report, however old, supplies the assumed position."""
+    is_breaker_isolating: BoolArray
+    """Where the breaker is assumed open because one end of its branch is de-energized."""
     is_injection_assumed: BoolArray
     """Also true at a de-energized bus, whose load after restoration is not known."""
     injection_mva: ComplexArray
@@ -54,7 +66,7 @@ def get_published_flows(state: State) -> ComplexArray:
     return np.stack([value[:, 0] + 1j * value[:, 1], value[:, 2] + 1j * value[:, 3]])
 
 
-def build_case(system: System, state: State) -> tuple[Case, Assumptions]:
+def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumptions]:
     grid, breakers = system.grid, system.breakers
     buses, bus_count = grid.buses, len(grid.buses)
     is_closed = np.stack([grid.branches.is_from_closed, grid.branches.is_to_closed])
@@ -64,10 +76,14 @@ def build_case(system: System, state: State) -> tuple[Case, Assumptions]:
     is_closed[breakers.side[has_position], breakers.branch_index[has_position]] = (
         position[has_position] == Position.CLOSED
     )
+    # An unknown breaker cannot connect a bus that is known to be de-energized to the rest, whatever it last reported.
+    is_dead = (state.energized["label"] != Label.UNKNOWN) & (state.energized["value"] == 0)
+    is_dividing = (is_dead[grid.branches.from_bus_index] != is_dead[grid.branches.to_bus_index]) & is_closed.all(axis=0)
+    is_isolating = is_assumed & is_dividing[breakers.branch_index]
+    is_closed[breakers.side[is_isolating], breakers.branch_index[is_isolating]] = False
 
     generators = _add_external_grids(grid)
     bus = generators.bus_index
-    is_dead = (state.energized["label"] != Label.UNKNOWN) & (state.energized["value"] == 0)
     is_running = generators.is_in_service & ~is_dead[bus]
     scheduled_load = buses.load_p_mw + 1j * buses.load_q_mvar
     scheduled = sum_by_index(bus, (generators.p_mw + 1j * generators.q_mvar) * is_running, bus_count) - scheduled_load
@@ -103,9 +119,12 @@ def build_case(system: System, state: State) -> tuple[Case, Assumptions]:
         generation - injection,
         generators,
         _guess_voltages(grid, is_closed, state),
-        ChordSolver(bus_count),
+        Network(grid, is_closed, mode),
+        np.zeros(len(generators), np.int8),
     )
-    return case, Assumptions(is_assumed, is_assumed & has_position, is_unknown[:, 0] | is_unknown[:, 1], injection)
+    return case, Assumptions(
+        is_assumed, is_assumed & has_position, is_isolating, is_unknown[:, 0] | is_unknown[:, 1], injection
+    )
 
 
 def _add_external_grids(grid: Grid) -> Generators:

@@ -1,44 +1,73 @@
 """Finds the steady state of a case: rebalance each island, solve, and shed load where no solution exists."""
 
 from collections import defaultdict
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
+from functools import cached_property
 
 import numpy as np
 
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
-from gridtwin.model.graph import find_components
-from gridtwin.model.power_flow import solve_linear_flows, solve_power_flow, sum_by_index
-from gridtwin.protocol.what_if import Mode
+from gridtwin.model.graph import find_group_maxima
+from gridtwin.model.power_flow import solve_power_flow, sum_by_index
+from gridtwin.whatif import newton
 from gridtwin.whatif.case import Case
+from gridtwin.whatif.network import NodeSolution
 
-MIN_DC_REACTANCE_PU = 1e-5
 REACTIVE_TOLERANCE_MVAR = 1.0
-MAX_REACTIVE_ROUND_COUNT = 3
-COLLAPSE_SHEDDING = ((3, 0.5), (6, 0.5), (12, 0.5), (10**6, 0.25), (10**6, 0.5))
-"""Successive rounds of (radius in branches, fraction of load) around a collapse; then the island is lost."""
+RELEASE_TOLERANCE_PU = 0.002
+MAX_REACTIVE_ROUND_COUNT = 8
+COLLAPSE_RELIEF_FRACTION = 0.3
+POCKET_THRESHOLD = 0.4
+"""A bus collapses if its last Newton step exceeds this fraction of its island's largest."""
+MAX_RELIEF_COUNT = 3
+"""A pocket that still collapses after this many rounds of relief in one step is disconnected."""
+MAX_COLLAPSE_ROUND_COUNT = 100
+"""An island that has no solution after this many rounds of relief in one step is lost."""
+
+
+@dataclass
+class Relief:
+    """What protection did in one step."""
+
+    shed_mw: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
+    curtailed_mw: float = 0.0
+    """Generation removed from collapsing pockets."""
+
+
+@dataclass(frozen=True)
+class _Voltages:
+    """An AC solution before its flows are computed."""
+
+    nodes: NodeSolution
+    injection_mva: ComplexArray
+    generator_q_mvar: FloatArray
 
 
 @dataclass(frozen=True)
 class Solution:
     voltage_pu: ComplexArray
-    """0 at a de-energized bus, NaN in an island without a solution, and of magnitude 1 in DC mode."""
+    """0 at a de-energized bus, NaN in an island without a solution, and otherwise 1 in DC mode."""
     flow_mva: ComplexArray
     """Shape (2, branch_count)."""
     island_index: IndexArray
     generator_q_mvar: FloatArray
 
-    @property
+    @cached_property
     def is_energized(self) -> BoolArray:
         return np.asarray(self.voltage_pu != 0)
 
+    @cached_property
+    def magnitude_pu(self) -> FloatArray:
+        return np.abs(self.voltage_pu)
+
 
 def get_branch_ends(case: Case) -> IndexArray:
-    return np.stack([case.grid.branches.from_bus_index, case.grid.branches.to_bus_index])
+    return case.network.ends
 
 
 def expand_neighbourhood(case: Case, is_member: BoolArray, radius: int) -> BoolArray:
     """Add the buses that are at most `radius` closed branches away."""
-    ends = get_branch_ends(case)[:, case.is_closed.all(axis=0)]
+    ends = np.compress(case.is_closed.all(axis=0), get_branch_ends(case), axis=1)
     is_member = is_member.copy()
     for _ in range(radius):
         is_crossing = is_member[ends[0]] != is_member[ends[1]]
@@ -48,87 +77,148 @@ def expand_neighbourhood(case: Case, is_member: BoolArray, radius: int) -> BoolA
     return is_member
 
 
-def solve_case(case: Case, mode: Mode, *, allow_cold_start: bool = True) -> Solution:
-    """Solve once. Regulating generators share each island's imbalance in proportion to their capacity."""
-    if mode == "dc":
-        return _solve_dc(case)
-    generators, bus_count = case.generators, len(case.load_mva)
-    flow = solve_power_flow(
-        replace(case.grid, generators=generators),
+def solve_case(case: Case) -> Solution:
+    """Solve once. Generators share each island's imbalance in proportion to their capacity."""
+    case.network.set_topology(case.is_closed)
+    return _solve_dc(case) if case.network.mode == "dc" else _complete_solution(case, _solve_with_cold_start(case))
+
+
+def _solve_with_cold_start(case: Case) -> _Voltages:
+    """Solve from the case's voltages and, where that diverges, from those that the power flow library finds."""
+    voltages = _solve_ac(case)
+    if not voltages.nodes.is_diverged.any():
+        return voltages
+    start = solve_power_flow(
+        replace(case.grid, generators=case.generators),
         is_from_closed=case.is_closed[0],
         is_to_closed=case.is_closed[1],
         load_p_mw=case.load_mva.real,
         load_q_mvar=case.load_mva.imag,
         initial_voltage=case.voltage_pu,
-        allow_cold_start=allow_cold_start,
-        chord=case.chord,
-    )
-    is_solved = np.abs(flow.voltage_pu) > 0
-    case.voltage_pu[is_solved] = flow.voltage_pu[is_solved]
-    bus = generators.bus_index
-    generators.p_mw[is_solved[bus]] = flow.generator_p_mw[is_solved[bus]]
-    is_regulating = _find_regulating(case)
-    fixed_mvar = generators.q_mvar * (generators.is_in_service & ~is_regulating)
-    regulated_mvar = (flow.injection_mva + case.load_mva).imag - np.bincount(bus, fixed_mvar, bus_count)
-    weight = np.clip(generators.max_q_mvar - generators.min_q_mvar, 1e-3, 1e5) * is_regulating
-    share = weight / np.maximum(np.bincount(bus, weight, bus_count), 1e-12)[bus]
-    q_mvar = np.where(is_regulating & is_solved[bus], regulated_mvar[bus] * share, fixed_mvar)
-    return Solution(flow.voltage_pu, np.stack([flow.from_power_mva, flow.to_power_mva]), flow.island_index, q_mvar)
+    ).voltage_pu
+    np.copyto(case.voltage_pu, start, where=voltages.nodes.is_diverged[case.network.bus_island] & (np.abs(start) > 0))
+    return _solve_ac(case)
 
 
-def find_equilibrium(case: Case, mode: Mode, previous: Solution, shed_mw: defaultdict[str, float]) -> Solution:
-    """Solve `case` within generator limits, changing it as protection would. Adds shed load to `shed_mw`."""
-    is_excluded = np.isnan(previous.voltage_pu)
-    collapse_rounds = iter(COLLAPSE_SHEDDING)
-    reactive_round_count = 0
-    is_epicentre = None
+def _solve_ac(case: Case) -> _Voltages:
+    """Solve from `case.voltage_pu`, and update it and the generators' output in the islands that converge."""
+    generators, network, base_mva = case.generators, case.network, case.grid.base_mva
+    bus_node, node_bus = network.structure.bus_node, network.structure.node_bus
+    node_count, island = len(node_bus), network.bus_island
+    is_source, generator_island = _find_sources(case), island[generators.bus_index]
+    # In an island whose sources are all at a reactive limit, they regulate again.
+    regulator_count = np.bincount(generator_island, is_source & (case.reactive_limit == 0))
+    case.reactive_limit[regulator_count[generator_island] == 0] = 0
+    is_regulating = is_source & (case.reactive_limit == 0)
+    q_mvar = generators.q_mvar * (generators.is_in_service & ~is_regulating)
+    injection_mva = -case.load_mva
+    np.add.at(injection_mva, generators.bus_index, generators.p_mw * generators.is_in_service + 1j * q_mvar)
+
+    rows = np.flatnonzero(is_regulating)
+    bus = generators.bus_index[rows]
+    node, capacity_mw = bus_node[bus], np.clip(generators.max_p_mw[rows], 1e-3, 1e5)
+    island_capacity_mw = np.bincount(island[bus], capacity_mw, network.island_count)
+    share = np.bincount(node, capacity_mw / island_capacity_mw[island[bus]], node_count).astype(np.float64)
+    references, node_island = node[find_group_maxima(island[bus], capacity_mw)], island.take(node_bus)
+    flags = (island_capacity_mw > 0).take(node_island).astype(np.uint8)
+    node_start = case.voltage_pu.take(node_bus) * flags
+    node_start[node] *= generators.voltage_setpoint_pu[rows] / np.abs(node_start[node])
+    flags[node] |= newton.REGULATED
+    flags[references] |= newton.REFERENCE
+    power = sum_by_index(bus_node, injection_mva, node_count) * (1 / base_mva)
+    result = network.solve_nodes(newton.Problem(power, share, node_island, flags), references, node_start)
+
+    # A node's generators share its P in proportion to capacity, and its Q in proportion to their reactive ranges.
+    balancing_mva = -base_mva * result.mismatch_pu[node] * ~result.is_diverged[island[bus]]
+    range_mvar = np.clip(generators.max_q_mvar[rows] - generators.min_q_mvar[rows], 1e-3, 1e5)
+    change_mw = balancing_mva.real * capacity_mw / np.bincount(node, capacity_mw)[node]
+    q_mvar[rows] = balancing_mva.imag * range_mvar / np.bincount(node, range_mvar)[node]
+    generators.p_mw[rows] += change_mw
+    np.add.at(injection_mva, bus, change_mw + 1j * q_mvar[rows])
+    voltage = result.voltage_pu.take(bus_node)
+    is_solved = ((island_capacity_mw > 0) & ~result.is_diverged).take(island)
+    np.copyto(case.voltage_pu, voltage, where=is_solved)
+    return _Voltages(result, injection_mva * is_solved, q_mvar)
+
+
+def _complete_solution(case: Case, voltages: _Voltages) -> Solution:
+    network, nodes = case.network, voltages.nodes
+    voltage = nodes.voltage_pu.take(network.structure.bus_node)
+    flow_mva = network.compute_flows(nodes.voltage_pu, voltage, voltages.injection_mva)
+    if nodes.is_diverged.any():
+        is_failed = nodes.is_diverged[network.bus_island]
+        voltage[is_failed] = flow_mva[is_failed[network.ends] & case.is_closed] = np.nan
+    return Solution(voltage, flow_mva, network.bus_island, voltages.generator_q_mvar)
+
+
+def find_equilibrium(
+    case: Case, previous: Solution, relief: Relief, base_voltage_pu: ComplexArray, allow_cold_start: bool
+) -> Solution:
+    """Solve `case` within generator limits, changing it as protection would. Adds those changes to `relief`.
+
+    Newton's method can diverge from a start close to a collapse although a solution exists, so only divergence from
+    `base_voltage_pu` counts as a collapse.
+    """
+    _rebalance_islands(case, previous, relief)
+    if case.network.mode == "dc":
+        return _solve_dc(case)
+    network, is_included = case.network, ~np.isnan(previous.magnitude_pu)
+    relief_count = np.zeros(len(is_included), np.int32)
+    reactive_round_count = collapse_round_count = 0
+    voltages = _solve_with_cold_start(case) if allow_cold_start else _solve_ac(case)
     while True:
-        _rebalance_islands(case, previous, shed_mw)
-        solution = solve_case(case, mode, allow_cold_start=is_epicentre is None and reactive_round_count == 0)
-        is_collapsed = np.isnan(solution.voltage_pu) & ~is_excluded
+        is_collapsed = voltages.nodes.is_diverged.take(network.bus_island) & is_included
         if not is_collapsed.any():
             reactive_round_count += 1
-            if mode == "dc" or reactive_round_count > MAX_REACTIVE_ROUND_COUNT or not _limit_reactive(case, solution):
-                return solution
-            previous = solution
-            continue
-        if is_epicentre is None or not (is_epicentre & is_collapsed).any():
-            is_epicentre = _locate_collapse(case, previous, solution.island_index, is_collapsed)
-        if (shedding := next(collapse_rounds, None)) is None:
-            case.generators.is_in_service[is_collapsed[case.generators.bus_index]] = False
+            if reactive_round_count > MAX_REACTIVE_ROUND_COUNT or not _limit_reactive(case, voltages):
+                return _complete_solution(case, voltages)
+        elif ((case.voltage_pu != base_voltage_pu) & is_collapsed).any():
+            np.copyto(case.voltage_pu, base_voltage_pu, where=is_collapsed)
         else:
-            is_near = expand_neighbourhood(case, is_epicentre & is_collapsed, shedding[0])
-            shed_mw["voltage_collapse"] += shed_load(case, np.where(is_near, shedding[1], 0.0))
+            reactive_round_count, collapse_round_count = 0, collapse_round_count + 1
+            if collapse_round_count > MAX_COLLAPSE_ROUND_COUNT:
+                case.generators.is_in_service[is_collapsed[case.generators.bus_index]] = False
+            else:
+                divergence = voltages.nodes.divergence[network.structure.bus_node]
+                _relieve_collapse(case, is_collapsed, divergence, relief_count, relief)
+            _rebalance_islands(case, previous, relief)
+        voltages = _solve_ac(case)
 
 
-def shed_load(case: Case, fraction: FloatArray) -> float:
-    """Remove `fraction` of each bus's load, and return its total in MW."""
-    shed_mva = case.load_mva * fraction * (case.load_mva.real > 0)
-    case.load_mva -= shed_mva
+def shed_load(case: Case, is_shed: BoolArray, fraction: FloatArray | float) -> float:
+    """Remove `fraction`, a number or one for each island, of the selected buses' load. Return its total in MW."""
+    rows = np.flatnonzero(is_shed & (case.load_mva.real > 0))
+    shed_mva = case.load_mva[rows] * (
+        fraction if isinstance(fraction, float) else fraction[case.network.bus_island[rows]]
+    )
+    case.load_mva[rows] -= shed_mva
     return float(shed_mva.real.sum())
 
 
-def _find_regulating(case: Case) -> BoolArray:
+def _find_sources(case: Case) -> BoolArray:
+    """Return the generators that can hold an island's voltage, including those now at a reactive limit."""
     return case.generators.is_in_service & ~np.isnan(case.generators.voltage_setpoint_pu)
 
 
 def _find_islands(case: Case) -> tuple[IndexArray, BoolArray]:
     """Return each bus's island, and whether that has a generator that can hold its voltage."""
-    ends = get_branch_ends(case)[:, case.is_closed.all(axis=0)]
-    island_count, island = find_components(len(case.load_mva), ends[0], ends[1])
-    has_source = np.bincount(island[case.generators.bus_index], _find_regulating(case), island_count) > 0
-    return island, has_source[island]
+    case.network.set_topology(case.is_closed)
+    island_count, island = case.network.island_count, case.network.bus_island
+    has_source = np.bincount(island[case.generators.bus_index], _find_sources(case), island_count) > 0
+    return island, has_source.take(island)
 
 
-def _rebalance_islands(case: Case, previous: Solution, shed_mw: defaultdict[str, float]) -> None:
-    """Match generation to load plus the last known losses, within limits; shed a deficit, and trip a surplus."""
-    generators = case.generators
+def _rebalance_islands(case: Case, previous: Solution, relief: Relief) -> None:
+    """Match generation to load plus the last known losses, within limits; shed a deficit, and curtail a surplus."""
+    generators, network = case.generators, case.network
     island, is_energized = _find_islands(case)
-    island_count, generator_island = island.max() + 1, island[generators.bus_index]
-    loss_mw = np.nan_to_num(previous.flow_mva.real.sum(axis=0)) * case.is_closed.all(axis=0)
-    shunt_mw = np.nan_to_num(np.abs(previous.voltage_pu)) ** 2 * case.grid.buses.shunt_conductance_pu
-    demand_mw = np.bincount(island, case.load_mva.real + shunt_mw * case.grid.base_mva)
-    demand_mw += np.bincount(island[case.grid.branches.from_bus_index], loss_mw, island_count)
+    island_count, generator_island = network.island_count, island[generators.bus_index]
+    loss_mw = (previous.flow_mva[0].real + previous.flow_mva[1].real) * network.is_conducting
+    shunt_mw = previous.magnitude_pu**2 * (case.grid.buses.shunt_conductance_pu * case.grid.base_mva)
+    if np.isnan(previous.magnitude_pu).any():
+        loss_mw, shunt_mw = np.nan_to_num(loss_mw), np.nan_to_num(shunt_mw)
+    demand_mw = np.bincount(island, case.load_mva.real + shunt_mw)
+    demand_mw += np.bincount(island.take(network.ends[0]), loss_mw, island_count)
     is_running = generators.is_in_service & is_energized[generators.bus_index]
     lowest_mw = np.bincount(generator_island, generators.min_p_mw * is_running, island_count)
     # Units go below their minimum output, down to 0, only in an island that has no other way to balance.
@@ -146,57 +236,80 @@ def _rebalance_islands(case: Case, previous: Solution, shed_mw: defaultdict[str,
             break
         generators.p_mw[:] = np.clip(generators.p_mw + change_mw, minimum_mw, generators.max_p_mw)
     deficit_mw = demand_mw - np.bincount(generator_island, generators.p_mw * is_running, island_count)
-    consumption_mw = np.bincount(island, np.maximum(case.load_mva.real, 0))
-    fraction = np.clip(deficit_mw / np.maximum(consumption_mw, 1e-9), 0, 1) * (deficit_mw > 1e-3)
-    shed_mw["generation_deficit"] += shed_load(case, fraction[island] * is_energized)
-    production_mw = np.bincount(island, np.maximum(-case.load_mva.real, 0))
-    curtailed = np.clip(-deficit_mw / np.maximum(production_mw, 1e-9), 0, 1) * (deficit_mw < -1e-3)
-    case.load_mva *= 1 - curtailed[island] * (is_energized & (case.load_mva.real < 0))
+    deficit_mw *= np.bincount(generator_island, is_running, island_count) > 0
+    if (deficit_mw > 1e-3).any():
+        consumption_mw = np.bincount(island, np.maximum(case.load_mva.real, 0))
+        fraction = np.clip(deficit_mw / np.maximum(consumption_mw, 1e-9), 0, 1)
+        relief.shed_mw["generation_deficit"] += shed_load(case, (deficit_mw > 1e-3).take(island), fraction)
+    if (deficit_mw < -1e-3).any():
+        production_mw = np.bincount(island, np.maximum(-case.load_mva.real, 0))
+        curtailed = np.clip(-deficit_mw / np.maximum(production_mw, 1e-9), 0, 1) * (deficit_mw < -1e-3)
+        case.load_mva *= 1 - curtailed[island] * (case.load_mva.real < 0)
 
 
-def _limit_reactive(case: Case, solution: Solution) -> bool:
-    """Fix generators that passed a reactive limit at that limit. Each island keeps its largest regulator."""
-    generators = case.generators
-    limited_mvar = np.clip(solution.generator_q_mvar, generators.min_q_mvar, generators.max_q_mvar)
-    is_regulating = _find_regulating(case)
-    is_limited = is_regulating & (np.abs(limited_mvar - solution.generator_q_mvar) > REACTIVE_TOLERANCE_MVAR)
-    island = solution.island_index[generators.bus_index]
-    for index in np.setdiff1d(island[is_limited], island[is_regulating & ~is_limited]):
+def _limit_reactive(case: Case, voltages: _Voltages) -> bool:
+    """Fix generators at a reactive limit that they passed, and release those whose voltage has passed its setpoint.
+
+    Return whether any changed. Each island keeps one regulator.
+    """
+    generators, limit = case.generators, case.reactive_limit
+    limited_mvar = np.clip(voltages.generator_q_mvar, generators.min_q_mvar, generators.max_q_mvar)
+    excess_mvar = voltages.generator_q_mvar - limited_mvar
+    island, voltage_pu = case.network.bus_island[generators.bus_index], np.abs(case.voltage_pu[generators.bus_index])
+    is_source = _find_sources(case) & ~voltages.nodes.is_diverged[island]
+    is_released = is_source & (limit * (voltage_pu - generators.voltage_setpoint_pu) > RELEASE_TOLERANCE_PU)
+    is_regulating = is_source & (limit == 0)
+    is_limited = is_regulating & (np.abs(excess_mvar) > REACTIVE_TOLERANCE_MVAR)
+    for index in np.setdiff1d(island[is_limited], island[is_released | (is_regulating & ~is_limited)]):
         is_limited[np.argmax(np.where(is_limited & (island == index), generators.max_p_mw, -np.inf))] = False
     generators.q_mvar[is_limited] = limited_mvar[is_limited]
-    generators.voltage_setpoint_pu[is_limited] = np.nan
-    return bool(is_limited.any())
+    limit[is_limited], limit[is_released] = np.sign(excess_mvar[is_limited]), 0
+    return bool((is_limited | is_released).any())
 
 
-def _locate_collapse(case: Case, previous: Solution, island: IndexArray, is_collapsed: BoolArray) -> BoolArray:
-    """Return the ends of the branches whose DC angle difference grew most, in each collapsed island."""
+def _relieve_collapse(
+    case: Case, is_collapsed: BoolArray, divergence: FloatArray, relief_count: IndexArray, relief: Relief
+) -> None:
+    """In each island without a solution, reduce the exchange between the collapsing pocket and the rest.
+
+    Close to a collapse, Newton's step is the Jacobian's singular vector, so the pocket is where that step is large. A
+    pocket that imports sheds load, one that exports curtails generation, and one that keeps collapsing is lost.
+    """
+    generators, island, island_count = case.generators, case.network.bus_island, case.network.island_count
+    bus, peak = generators.bus_index, np.zeros(island_count)
+    np.maximum.at(peak, island, divergence)
+    is_pocket = is_collapsed & (divergence >= POCKET_THRESHOLD * peak[island])
+    is_exhausted = is_pocket & (divergence == peak[island]) & (relief_count >= MAX_RELIEF_COUNT)
+    is_lost = is_pocket & np.isin(island, island[is_exhausted])
     ends = get_branch_ends(case)
-    growth_mw = np.abs(_solve_dc(case).flow_mva[0].real) - np.abs(np.nan_to_num(previous.flow_mva[0].real))
-    stress = np.maximum(growth_mw, 0) * np.abs(case.grid.branches.reactance_pu) * is_collapsed[ends[0]]
-    peak = np.zeros(island.max() + 1)
-    np.maximum.at(peak, island[ends[0]], stress)
-    is_epicentre = np.zeros(len(island), np.bool_)
-    is_epicentre[ends[:, stress >= 0.5 * peak[island[ends[0]]]]] = True
-    return is_epicentre & is_collapsed
+    case.is_closed[:, is_lost[ends[0]] != is_lost[ends[1]]] = False
+    generators.is_in_service[is_lost[bus]] = False
+
+    is_pocket &= ~is_lost
+    relief_count += is_pocket
+    case.reactive_limit[is_pocket[bus]] = 0
+    is_running = generators.is_in_service & is_pocket[bus]
+    export_mw = np.bincount(island[bus], generators.p_mw * is_running, island_count)
+    export_mw = export_mw - np.bincount(island[is_pocket], case.load_mva.real[is_pocket], island_count)
+    is_exporting = is_pocket & (export_mw > 0)[island]
+    relief.shed_mw["voltage_collapse"] += shed_load(case, is_pocket & ~is_exporting, COLLAPSE_RELIEF_FRACTION)
+    rows = np.flatnonzero(is_running & is_exporting[bus] & (generators.p_mw > 0))
+    is_producing = is_exporting & (case.load_mva.real < 0)
+    production_mw = generators.p_mw[rows].sum() - case.load_mva.real[is_producing].sum()
+    relief.curtailed_mw += float(COLLAPSE_RELIEF_FRACTION * production_mw)
+    case.load_mva[is_producing] *= 1 - COLLAPSE_RELIEF_FRACTION
+    generators.max_p_mw[rows] = generators.p_mw[rows] = generators.p_mw[rows] * (1 - COLLAPSE_RELIEF_FRACTION)
+    generators.min_p_mw[rows] = np.minimum(generators.min_p_mw[rows], generators.p_mw[rows])
 
 
 def _solve_dc(case: Case) -> Solution:
-    generators, branches, bus_count = case.generators, case.grid.branches, len(case.load_mva)
+    generators, bus_count = case.generators, len(case.load_mva)
     island, is_energized = _find_islands(case)
     bus = generators.bus_index
-    injection_mw = (sum_by_index(bus, generators.p_mw * generators.is_in_service, bus_count) - case.load_mva).real
-    weight = generators.max_p_mw * _find_regulating(case)
-    island_weight = np.maximum(np.bincount(island[bus], weight, island.max() + 1), 1e-12)
+    injection_mw = np.bincount(bus, generators.p_mw * generators.is_in_service, bus_count) - case.load_mva.real
+    weight = generators.max_p_mw * _find_sources(case)
+    island_weight = np.maximum(np.bincount(island[bus], weight, case.network.island_count), 1e-12)
     change_mw = -weight * (np.bincount(island, injection_mw) / island_weight)[island[bus]]
     injection_mw = (injection_mw + np.bincount(bus, change_mw, bus_count)) * is_energized
-    rows = np.flatnonzero(case.is_closed.all(axis=0) & is_energized[branches.from_bus_index])
-    first, second = get_branch_ends(case)[:, rows]
-    reactance = branches.reactance_pu[rows] * branches.ratio[rows]
-    susceptance = case.grid.base_mva / np.where(np.abs(reactance) < MIN_DC_REACTANCE_PU, MIN_DC_REACTANCE_PU, reactance)
-    shift_mw = susceptance * np.deg2rad(branches.shift_deg[rows])
-    injection_mw += np.bincount(first, shift_mw, bus_count) - np.bincount(second, shift_mw, bus_count)
-    angle = solve_linear_flows(first, second, susceptance, injection_mw)
-    flow_mva = np.zeros((2, len(branches)), np.complex128)
-    flow_mva[0, rows] = susceptance * (angle[first] - angle[second]) - shift_mw
-    flow_mva[1] = -flow_mva[0]
-    return Solution(np.exp(1j * angle) * is_energized, flow_mva, island, generators.q_mvar)
+    flow_mva = case.network.solve_linear_flows(injection_mw, is_energized)
+    return Solution(is_energized.astype(np.complex128), flow_mva, island, generators.q_mvar)

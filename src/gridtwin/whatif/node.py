@@ -11,6 +11,7 @@ import structlog
 import zstandard
 from prometheus_client import Histogram
 
+from gridtwin.arrays import ByteArray
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
@@ -18,10 +19,12 @@ from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import State, concatenate_states
 from gridtwin.protocol.what_if import JobStatus, WhatIfRequest
 from gridtwin.runtime.context import NodeContext
+from gridtwin.runtime.process import retain_freed_memory
 from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.manifest import Manifest
 from gridtwin.versions.reader import VersionReader
 from gridtwin.versions.warmup import warm_up_kernels
+from gridtwin.whatif import warmup
 from gridtwin.whatif.actions import ActionResolver, Outage
 from gridtwin.whatif.messages import (
     CancelWhatIf,
@@ -35,6 +38,7 @@ from gridtwin.whatif.queue import FairQueue
 from gridtwin.whatif.study import run_study
 
 MAX_REMEMBERED_JOB_COUNT = 4096
+MAX_REMEMBERED_VERSION_COUNT = 64
 JOB_SECONDS = Histogram("gridtwin_what_if_seconds", "Time that a worker spent on one what-if")
 
 logger = structlog.get_logger()
@@ -44,7 +48,7 @@ class _CancelledJobError(Exception):
     pass
 
 
-@dataclass
+@dataclass(eq=False)
 class _Job:
     id: str
     request: WhatIfRequest | None = None
@@ -54,9 +58,12 @@ class _Job:
     error: str | None = None
 
     def report_step(self) -> None:
+        self.raise_if_cancelled()
+        self.step_count += 1
+
+    def raise_if_cancelled(self) -> None:
         if self.status == "cancelled":
             raise _CancelledJobError
-        self.step_count += 1
 
 
 class WhatIfWorker:
@@ -67,7 +74,8 @@ class WhatIfWorker:
         self._resolver = ActionResolver(context.system)
         self._jobs: OrderedDict[str, _Job] = OrderedDict()
         self._queue = FairQueue[_Job]()
-        self._queued_count = asyncio.Semaphore(0)
+        self._has_job = asyncio.Event()
+        self._positions: OrderedDict[int, ByteArray] = OrderedDict()
         self._is_running = False
         context.server.register(SubmitWhatIf, self._submit_job)
         context.server.register(GetWhatIfProgress, lambda request: self._get_progress(request.job_id))
@@ -77,10 +85,10 @@ class WhatIfWorker:
 
     async def run(self) -> None:
         while True:
-            await self._queued_count.acquire()
+            while len(self._queue) == 0:
+                self._has_job.clear()
+                await self._has_job.wait()
             job = self._queue.take_job()
-            if job.status == "cancelled":
-                continue
             job.status, self._is_running, started_at_s = "running", True, time.monotonic()
             try:
                 await self._run_job(job)
@@ -89,7 +97,8 @@ class WhatIfWorker:
                 pass
             except UnavailableError:
                 # The next request for the job's status submits it again.
-                self._jobs.pop(job.id, None)
+                if job.status == "running":
+                    self._jobs.pop(job.id, None)
             except Exception as error:
                 logger.exception("what_if_failed", job_id=job.id)
                 job.status, job.error = "failed", str(error) if isinstance(error, GridtwinError) else repr(error)
@@ -113,17 +122,26 @@ class WhatIfWorker:
         records = await self._reader.read_areas(manifest, range(self._system.partition.area_count))
         if stale_areas := [record.area for record in records if not record.has_frame]:
             result.warnings.append(f"The version was stale in areas {stale_areas}, which had no telemetry.")
+        job.raise_if_cancelled()
         await self._answers.put_answer(get_result_key(job.id), zstandard.compress(msgspec.json.encode(result), 1))
 
     async def _read_state(self, manifest: Manifest) -> State:
-        return concatenate_states(await self._reader.read_states(manifest, range(self._system.partition.area_count)))
+        state = concatenate_states(await self._reader.read_states(manifest, range(self._system.partition.area_count)))
+        self._positions[manifest.version] = state.breakers["position"].copy()
+        if len(self._positions) > MAX_REMEMBERED_VERSION_COUNT:
+            self._positions.popitem(last=False)
+        return state
+
+    async def _read_positions(self, manifest: Manifest) -> ByteArray:
+        positions = self._positions.get(manifest.version)
+        return (await self._read_state(manifest)).breakers["position"] if positions is None else positions
 
     def _submit_job(self, message: SubmitWhatIf) -> WhatIfProgress:
         job_id = message.request.compute_id()
         if job_id not in self._jobs or self._jobs[job_id].status in ("cancelled", "failed"):
             job = _Job(job_id, message.request, self._resolver.resolve_actions(message.request.actions))
             self._queue.add_job(message.owner, job)
-            self._queued_count.release()
+            self._has_job.set()
             self._remember_job(job)
         return self._get_progress(job_id)
 
@@ -131,6 +149,7 @@ class WhatIfWorker:
         job = self._jobs.get(message.job_id) or _Job(message.job_id)
         if job.status in ("queued", "running"):
             job.status = "cancelled"
+            self._queue.remove_job(job)
             self._remember_job(job)
         return self._get_progress(job.id)
 
@@ -147,13 +166,15 @@ class WhatIfWorker:
 
     async def _list_switched_breakers(self, message: ListSwitchedBreakers) -> list[str]:
         manifests = await self._reader.get_manifest(message.version), await self._reader.get_head()
-        before, after = [(await self._read_state(manifest)).breakers["position"] for manifest in manifests]
+        before, after = [await self._read_positions(manifest) for manifest in manifests]
         rows = np.flatnonzero((before != after) & (before != 0) & (after != 0))
         return [breaker_id.decode() for breaker_id in self._resolver.breaker_ids[rows]]
 
 
 async def run_node(context: NodeContext) -> None:
+    retain_freed_memory()
     warm_up_kernels()
+    warmup.warm_up_kernels()
     blob_store = BlobStore(ShardClient(context))
     worker = WhatIfWorker(context, VersionReader(context, blob_store), AnswerStore(context.metadata, blob_store))
     context.set_ready()

@@ -25,6 +25,13 @@ class FairQueue(Generic[Job]):
             )
         self._jobs.setdefault(owner, deque()).append(job)
 
+    def remove_job(self, job: Job) -> None:
+        for owner, jobs in list(self._jobs.items()):
+            if job in jobs:
+                jobs.remove(job)
+            if not jobs:
+                del self._jobs[owner]
+
     def take_job(self) -> Job:
         owner = next(iter(self._jobs))
         jobs = self._jobs.pop(owner)

@@ -1,7 +1,9 @@
 """One what-if on one state: the cascade, its variants for unknown inputs, and the result."""
 
 import hashlib
+import math
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import msgspec
@@ -51,30 +53,33 @@ def run_study(
         label="simulated",
         base_state_sha256=hash_state(state),
     )
-    case, assumed = build_case(system, state)
+    case, assumed = build_case(system, state, mode)
     published_mva = get_published_flows(state)
-    base = solve_base_case(case, mode, published_mva)
+    base = solve_base_case(case, published_mva)
     is_target = _find_targets(case, outage)
     if (obstacle := _find_obstacle(state, base, is_target)) is not None:
         return msgspec.structs.replace(result, cannot_answer=obstacle)
-    outcome = run_cascade(base, outage, mode, report_step)
+    outcome = run_cascade(base, outage, report_step)
     _describe_outcome(result, state, base, outcome)
 
     ends, breakers = get_branch_ends(case), system.breakers
     is_near = expand_neighbourhood(case, outcome.is_affected | is_target, 1)
-    is_supplied = base.solution.is_energized | outcome.solution.is_energized
+    # A bus that is restored and then lost again is affected, and its assumed load is part of the loss.
+    is_supplied = base.solution.is_energized | outcome.is_affected
     is_load_relevant = assumed.is_injection_assumed & is_near & is_supplied
     is_breaker_relevant = assumed.is_breaker_assumed & is_near[ends[:, breakers.branch_index]].any(axis=0)
     _describe_assumptions(result, system, case, assumed, is_supplied, is_load_relevant, is_breaker_relevant)
 
-    variants = []
-    for description, variant_case in _create_variants(system, base, outcome, is_load_relevant, is_breaker_relevant):
-        variant_base = solve_base_case(variant_case, mode, published_mva)
-        if np.isnan(variant_base.solution.voltage_pu[is_near]).any():
-            variants.append(wire.Variant(description, None, 0))
-        else:
-            variant = run_cascade(variant_base, outage, mode, report_step)
-            variants.append(wire.Variant(description, variant.lost_mw, len(variant.steps) - 1))
+    def run_variant(description: str, variant_case: Case) -> wire.Variant:
+        variant_base = solve_base_case(variant_case, published_mva)
+        if (np.isnan(variant_base.solution.voltage_pu) & ~np.isnan(base.solution.voltage_pu)).any():
+            return wire.Variant(description, None, 0)
+        variant = run_cascade(variant_base, outage, report_step)
+        return wire.Variant(description, variant.lost_mw, variant.trip_count)
+
+    with ThreadPoolExecutor() as pool:
+        cases = _create_variants(system, base, outcome, is_load_relevant, is_breaker_relevant)
+        variants = [future.result() for future in [pool.submit(run_variant, *item) for item in cases]]
     if variants:
         losses_mw = [outcome.lost_mw, *(item.lost_mw for item in variants if item.lost_mw is not None)]
         result.outcome_range = wire.OutcomeRange(min(losses_mw), max(losses_mw), variants)
@@ -82,6 +87,8 @@ def run_study(
             f"The outcome depends on {is_load_relevant.sum()} unknown injections and {is_breaker_relevant.sum()} "
             f"unknown breakers. The range covers {len(variants)} variants of them, and is not a bound."
         )
+        if len(losses_mw) <= len(variants):
+            result.warnings.append("A variant has no base power flow, so the loss may lie well outside the range.")
     return result
 
 
@@ -160,6 +167,8 @@ def _describe_outcome(result: wire.WhatIfResult, state: State, base: BaseCase, o
     flow_mva = base.get_flows(outcome.case, solution)
     result.steps, result.lost_mw = outcome.steps, outcome.lost_mw
     result.lost_bus_count = int((base.solution.is_energized & ~solution.is_energized).sum())
+    restored_mw = outcome.case.load_mva.real[solution.is_energized & ~base.solution.is_energized]
+    result.restored_mw = round(float(np.maximum(restored_mw, 0).sum()), 3)
     rows = np.flatnonzero(solution.is_energized)
     rows = rows[np.argsort(grid.buses.id[rows])]
     islands, first_rows, bus_counts = np.unique(solution.island_index[rows], return_index=True, return_counts=True)
@@ -175,12 +184,14 @@ def _describe_outcome(result: wire.WhatIfResult, state: State, base: BaseCase, o
     final = _list_violations(grid, 100 * np.abs(flow_mva).max(axis=0) / grid.branches.rating_mva, magnitude, None)
     existing = {(item.kind, item.element_id): item.value for item in result.existing_violations}
     result.violations = [
-        item for item in final if not np.isclose(item.value, existing.get((item.kind, item.element_id), 0), rtol=0.005)
+        item
+        for item in final
+        if not math.isclose(item.value, existing.get((item.kind, item.element_id), 0), rel_tol=0.005)
     ]
 
     change_mw = np.nan_to_num(np.abs(flow_mva[0].real - base.get_flows(base.case, base.solution)[0].real))
-    rows = np.argsort(-change_mw, kind="stable")[: min(MAX_FLOW_CHANGE_COUNT, (change_mw > MIN_FLOW_CHANGE_MW).sum())]
-    for row in rows:
+    rows = np.flatnonzero(change_mw > MIN_FLOW_CHANGE_MW)
+    for row in rows[np.argsort(-change_mw[rows], kind="stable")[:MAX_FLOW_CHANGE_COUNT]]:
         item = state.branches[row, 0]
         base_mw = None if item["label"] == Label.UNKNOWN else float(item["value"])
         p_mw = round(float(flow_mva[0, row].real), 3)
@@ -208,7 +219,11 @@ def _describe_assumptions(
         wire.AssumedBreaker(
             system.sensors.id[breakers.sensor_index[row]].decode(),
             "closed" if case.is_closed[breakers.side[row], breakers.branch_index[row]] else "open",
-            "last_report" if assumed.is_breaker_reported[row] else "model",
+            "de_energized_bus"
+            if assumed.is_breaker_isolating[row]
+            else "last_report"
+            if assumed.is_breaker_reported[row]
+            else "model",
             bool(is_breaker_relevant[row]),
         )
         for row in np.flatnonzero(assumed.is_breaker_assumed)
@@ -222,7 +237,7 @@ def _describe_assumptions(
     if result.assumed_breakers:
         result.assumptions.append(
             f"{len(result.assumed_breakers)} unknown breakers are in their last reported position, or else the "
-            f"model's; {is_breaker_relevant.sum()} are near the change."
+            f"model's, or open beside a de-energized bus; {is_breaker_relevant.sum()} are near the change."
         )
     if result.assumed_injections:
         result.assumptions.append(

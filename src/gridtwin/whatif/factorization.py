@@ -1,0 +1,149 @@
+"""Sparse LU factorization with 2x2 blocks on a fixed, symmetric pattern, which can redo a subset of its columns.
+
+Blocks are stored by row as (a00, a01, a10, a11). Entry p of column k holds both L[row[p], k] and U[k, row[p]].
+There is no pivoting: the caller accepts a solution only on its true residual.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.sparse import csc_matrix, diags_array
+from scipy.sparse.linalg import splu
+
+from gridtwin.arrays import BoolArray, FloatArray, IndexArray
+from gridtwin.jit import compile_kernel, compile_leaf_kernel
+from gridtwin.model.graph import build_adjacency
+from gridtwin.whatif.blocks import subtract_times_left, subtract_times_right
+
+UnsignedArray = NDArray[np.uint32]
+"""Unsigned indices spare a kernel the check for negative ones."""
+
+
+class Pattern(NamedTuple):
+    column_start: UnsignedArray
+    row: UnsignedArray
+    """Increasing within a column, so the first is the column's parent in the elimination tree."""
+    update_start: UnsignedArray
+    updates: UnsignedArray
+    """For each row k: the entries in that row, and the ends of their columns."""
+
+
+class Factor(NamedTuple):
+    inverse_diagonal: FloatArray
+    lower: FloatArray
+    upper: FloatArray
+
+
+def order_vertices(vertex_count: int, first: IndexArray, second: IndexArray) -> IndexArray:
+    """Return each vertex's position in a minimum-degree elimination order."""
+    adjacency = build_adjacency(vertex_count, first, second)
+    matrix = csc_matrix(diags_array(adjacency.sum(axis=1) + 1.0) - adjacency)
+    return np.asarray(splu(matrix, "MMD_AT_PLUS_A", 0.0, 1, 1, {"SymmetricMode": True}).perm_c, np.int32)
+
+
+def create_pattern(neighbour_start: UnsignedArray, neighbours: UnsignedArray) -> Pattern:
+    """Return the factor's pattern for a graph whose vertices are numbered in elimination order."""
+    return Pattern(*_analyze_graph(neighbour_start, neighbours))
+
+
+def create_factor(pattern: Pattern) -> Factor:
+    return Factor(np.zeros((len(pattern.column_start) - 1, 4)), *np.zeros((2, len(pattern.row), 4)))
+
+
+@compile_kernel
+def _analyze_graph(
+    neighbour_start: UnsignedArray, neighbours: UnsignedArray
+) -> tuple[UnsignedArray, UnsignedArray, UnsignedArray, UnsignedArray]:
+    count = len(neighbour_start) - 1
+    parent, cursor = np.full(count, -1), np.zeros(count, np.uint32)
+    column_start, update_start = np.zeros(count + 1, np.uint32), np.zeros(count + 1, np.uint32)
+    row, updates = np.zeros(0, np.uint32), np.zeros((0, 2), np.uint32)
+    # Row k has an entry in each column on the tree paths from its earlier neighbours. The first pass counts them.
+    for is_filling in (False, True):
+        mark, entry_count = np.full(count, -1), 0
+        for vertex in range(count):
+            for neighbour in neighbours[neighbour_start[vertex] : neighbour_start[vertex + 1]]:
+                column = np.int64(neighbour)
+                while column < vertex and mark[column] != vertex:
+                    mark[column] = vertex
+                    if is_filling:
+                        row[cursor[column]] = vertex
+                        updates[entry_count, 0], updates[entry_count, 1] = cursor[column], column_start[column + 1]
+                    elif parent[column] < 0:
+                        parent[column] = vertex
+                    cursor[column] += 1
+                    entry_count += 1
+                    column = parent[column]
+            update_start[vertex + 1] = entry_count
+        if not is_filling:
+            column_start[1:] = np.cumsum(cursor)
+            cursor[:] = column_start[:-1]
+            row, updates = np.zeros(entry_count, np.uint32), np.zeros((entry_count, 2), np.uint32)
+    return column_start, row, update_start, updates
+
+
+@compile_leaf_kernel
+def mark_ancestors(pattern: Pattern, is_outdated: BoolArray) -> None:
+    """Add the columns that depend on the marked ones."""
+    for column in range(len(is_outdated)):
+        if is_outdated[column] and pattern.column_start[column] < pattern.column_start[column + 1]:
+            is_outdated[pattern.row[pattern.column_start[column]]] = True
+
+
+@compile_kernel
+def factorize_columns(pattern: Pattern, factor: Factor, is_outdated: BoolArray) -> None:
+    """Factorize the marked columns, which hold the matrix's own blocks, and clear the marks."""
+    column_start, row, update_start, updates = pattern
+    diagonal, lower, upper = factor
+    position = np.empty(len(is_outdated), np.uint32)
+    for column in range(len(is_outdated)):
+        if not is_outdated[column]:
+            continue
+        is_outdated[column] = False
+        for entry in range(column_start[column], column_start[column + 1]):
+            position[row[entry]] = entry
+        d0, d1, d2, d3 = diagonal[column, 0], diagonal[column, 1], diagonal[column, 2], diagonal[column, 3]
+        for update in range(update_start[column], update_start[column + 1]):
+            first = updates[update, 0]
+            l0, l1, l2, l3 = lower[first, 0], lower[first, 1], lower[first, 2], lower[first, 3]
+            u0, u1, u2, u3 = upper[first, 0], upper[first, 1], upper[first, 2], upper[first, 3]
+            d0 -= l0 * u0 + l1 * u2
+            d1 -= l0 * u1 + l1 * u3
+            d2 -= l2 * u0 + l3 * u2
+            d3 -= l2 * u1 + l3 * u3
+            for entry in range(np.uint32(first + 1), updates[update, 1]):
+                target = position[row[entry]]
+                subtract_times_right(lower, target, entry, (u0, u1, u2, u3))
+                subtract_times_left(upper, target, entry, (l0, l1, l2, l3))
+        determinant = d0 * d3 - d1 * d2
+        # A singular pivot holds its unknowns fixed. An infinity would reach other islands through structural zeros.
+        inverse = 1 / determinant if abs(determinant) > 1e-30 else 0.0
+        d0, d1, d2, d3 = d3 * inverse, -d1 * inverse, -d2 * inverse, d0 * inverse
+        diagonal[column, 0], diagonal[column, 1], diagonal[column, 2], diagonal[column, 3] = d0, d1, d2, d3
+        for entry in range(column_start[column], column_start[column + 1]):
+            a0, a1, a2, a3 = lower[entry, 0], lower[entry, 1], lower[entry, 2], lower[entry, 3]
+            lower[entry, 0], lower[entry, 1] = a0 * d0 + a1 * d2, a0 * d1 + a1 * d3
+            lower[entry, 2], lower[entry, 3] = a2 * d0 + a3 * d2, a2 * d1 + a3 * d3
+
+
+@compile_leaf_kernel
+def solve_factorized(pattern: Pattern, factor: Factor, vector: FloatArray) -> None:
+    """Replace the right-hand side `vector`, of shape (column_count, 2), by the solution."""
+    column_start, row = pattern.column_start, pattern.row
+    diagonal, lower, upper = factor
+    for column in range(len(vector)):
+        x0, x1 = vector[column, 0], vector[column, 1]
+        if x0 != 0.0 or x1 != 0.0:
+            for entry in range(column_start[column], column_start[column + 1]):
+                target = row[entry]
+                vector[target, 0] -= lower[entry, 0] * x0 + lower[entry, 1] * x1
+                vector[target, 1] -= lower[entry, 2] * x0 + lower[entry, 3] * x1
+    for column in range(len(vector) - 1, -1, -1):
+        y0, y1 = vector[column, 0], vector[column, 1]
+        for entry in range(column_start[column], column_start[column + 1]):
+            x0, x1 = vector[row[entry], 0], vector[row[entry], 1]
+            y0 -= upper[entry, 0] * x0 + upper[entry, 1] * x1
+            y1 -= upper[entry, 2] * x0 + upper[entry, 3] * x1
+        vector[column, 0] = diagonal[column, 0] * y0 + diagonal[column, 1] * y1
+        vector[column, 1] = diagonal[column, 2] * y0 + diagonal[column, 3] * y1

@@ -1,0 +1,20 @@
+"""Compiles or loads the what-if's kernels."""
+
+import numpy as np
+
+from gridtwin.model.grid import Branches, Buses, Generators, Grid, Substations
+from gridtwin.model.tables import create_filled_table
+from gridtwin.whatif.actions import Outage
+from gridtwin.whatif.cascade import run_cascade, solve_base_case
+from gridtwin.whatif.case import Case
+from gridtwin.whatif.network import Network
+
+
+def warm_up_kernels() -> None:
+    """Simulate one generator that supplies one load over one line."""
+    branches = create_filled_table(Branches, 1, to_bus_index=1, reactance_pu=0.1, ratio=1)
+    generators = create_filled_table(Generators, 1, max_p_mw=100, voltage_setpoint_pu=1, is_in_service=True)
+    grid = Grid(100.0, create_filled_table(Buses, 2), branches, generators, create_filled_table(Substations, 0))
+    is_closed, load_mva, start = np.ones((2, 1), np.bool_), np.array([0, 50 + 0j]), np.ones(2, np.complex128)
+    case = Case(grid, is_closed, load_mva, generators, start, Network(grid, is_closed, "ac"), np.zeros(1, np.int8))
+    run_cascade(solve_base_case(case, np.zeros((2, 1), np.complex128)), Outage(), lambda: None)

@@ -1,0 +1,82 @@
+"""The worker's queue and cancellation, with real cascades that the test holds between two steps."""
+
+import asyncio
+import threading
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, MagicMock
+
+import pytest
+
+from gridtwin.protocol.what_if import Action, WhatIfRequest
+from gridtwin.whatif import node
+from gridtwin.whatif.messages import CancelWhatIf, GetWhatIfProgress, SubmitWhatIf, get_result_key
+from gridtwin.whatif.queue import MAX_JOBS_PER_OWNER
+from gridtwin.whatif.study import run_study
+from tests.whatif.cases import create_exact_state, load_unlimited_system
+
+TIMEOUT_S = 300
+
+
+@pytest.fixture
+async def worker(monkeypatch):
+    """Run a worker whose jobs each wait for `is_released`, before their first step is reported or after their last."""
+    system, handlers = load_unlimited_system("case14"), {}
+    context, reader, answers = MagicMock(system=system), AsyncMock(), AsyncMock()
+    context.server.register = handlers.__setitem__
+    reader.get_manifest.return_value = SimpleNamespace(version=1, as_of_us=0, committed_at_us=0)
+    reader.read_states.return_value, reader.read_areas.return_value = [create_exact_state(system)], []
+    control = SimpleNamespace(is_held=threading.Event(), is_released=threading.Event(), holds_result=False)
+    control.send, control.result_count = lambda message: handlers[type(message)](message), 0
+    control.get_stored_keys = lambda: [call.args[0] for call in answers.put_answer.call_args_list]
+
+    def hold_job():
+        control.is_held.set()
+        assert control.is_released.wait(TIMEOUT_S)
+
+    def run_held_study(*arguments):
+        if not control.holds_result:
+            hold_job()
+        result = run_study(*arguments)
+        control.result_count += 1
+        hold_job()
+        return result
+
+    monkeypatch.setattr(node, "run_study", run_held_study)
+    task = asyncio.create_task(node.WhatIfWorker(context, reader, answers).run())
+    yield control
+    control.is_released.set()
+    task.cancel()
+
+
+def submit_job(worker, branch_id, version=1):
+    request = WhatIfRequest([Action("lose_branch", branch_id)], version)
+    worker.send(SubmitWhatIf(request, "operator"))
+    return request.compute_id()
+
+
+async def wait_until_done(worker, job_id):
+    async with asyncio.timeout(TIMEOUT_S):
+        while (status := worker.send(GetWhatIfProgress(job_id)).status) in ("queued", "running"):
+            await asyncio.sleep(0.01)
+    assert status == "done"
+
+
+@pytest.mark.parametrize("holds_result", [False, True])
+async def test_cancelled_running_job_stores_nothing_and_can_be_submitted_again(worker, holds_result):
+    worker.holds_result = holds_result
+    cancelled_id, next_id = submit_job(worker, 3), submit_job(worker, 4)
+    assert await asyncio.to_thread(worker.is_held.wait, TIMEOUT_S)
+    assert worker.send(GetWhatIfProgress(cancelled_id)).status == "running"
+    assert worker.send(CancelWhatIf(cancelled_id)).status == "cancelled"
+    worker.is_released.set()
+    await wait_until_done(worker, next_id)
+    assert worker.send(GetWhatIfProgress(cancelled_id)).status == "cancelled"
+    assert (worker.get_stored_keys(), worker.result_count) == ([get_result_key(next_id)], 1 + holds_result)
+    await wait_until_done(worker, submit_job(worker, 3))
+    assert worker.get_stored_keys()[-1] == get_result_key(cancelled_id)
+
+
+async def test_cancelled_jobs_leave_the_queue(worker):
+    for version in range(2 * MAX_JOBS_PER_OWNER):
+        progress = worker.send(CancelWhatIf(submit_job(worker, 3, version)))
+    assert (progress.status, progress.open_job_count) == ("cancelled", 0)
