@@ -10,8 +10,11 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+import typer
 from msgspec.structs import replace
+from typer.testing import CliRunner
 
+from gridtwin.cli import history
 from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.errors import InvalidInputError, NotFoundError, UnavailableError
 from gridtwin.model.sensors import SensorKind
@@ -72,8 +75,13 @@ async def client(cluster):
 
 def run_command(cluster, *arguments):
     profile = get_profile_path(cluster.supervisor.config_path, "viewer")
-    command = [sys.executable, "-m", "gridtwin", "history", *map(str, arguments), "--profile", str(profile)]
-    return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S, check=True).stdout
+    app = typer.Typer()
+    history.register(app)
+    result = CliRunner().invoke(
+        app, ["history", *map(str, arguments), "--profile", str(profile)], catch_exceptions=False
+    )
+    assert result.exit_code == 0, result.output
+    return result.stdout
 
 
 async def test_late_readings_improve_a_later_version_and_never_reach_an_earlier_one(cluster, client):

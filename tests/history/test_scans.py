@@ -7,7 +7,7 @@ from collections import defaultdict
 import pytest
 
 from gridtwin.errors import UnavailableError
-from gridtwin.history import breaker_index
+from gridtwin.history import breaker_index, summaries
 from gridtwin.history.breaker_index import BreakerIndex
 from gridtwin.history.events import create_event_report
 from gridtwin.history.log_view import LogView
@@ -42,6 +42,7 @@ class Log:
     def __init__(self, directory):
         self.store = SegmentStore(directory)
         self.view = LogView(directory, None, None)
+        self.summaries = summaries.SummaryCache(get_layout(), self.view, [0, 1])
         self.streams = {stream_id: [] for stream_id in STREAM_IDS}
 
     def append_entry(self, stream_id, payload, times_s, readings=(), starts_segment=False):
@@ -68,17 +69,24 @@ def log(tmp_path):
     created.store.close()
 
 
-def fill_log(log, generator):
+def fill_log(log, generator, span_s):
     """Times lie on a coarse grid, so that copies and conflicts are common."""
     change_probability = generator.choice((0.1, 0.3))
     for _ in range(60):
-        gateway_id, start_s = generator.choice(list(GATEWAY_SENSORS)), generator.randrange(-80, 12) / 4
+        gateway_id, start_s = generator.choice(list(GATEWAY_SENSORS)), generator.randrange(-span_s * 4, 12) / 4
         readings = []
         for _ in range(generator.randrange(1, 10)):
             name = generator.choice(GATEWAY_SENSORS[gateway_id])
             is_change = generator.random() < change_probability
             value = (generator.choice((OPEN, OPEN, 0.0)) if is_change else CLOSED) if "cb" in name else is_change
-            readings.append((name, start_s + generator.randrange(16) / 4, float(value), int(generator.random() < 0.1)))
+            readings.append(
+                (
+                    name,
+                    start_s + generator.randrange(16) / generator.choice((4, 32)),
+                    float(value),
+                    int(generator.random() < 0.1),
+                )
+            )
         clock_lead_s = 5.0 if generator.random() < 0.05 else 0.0
         payload = create_payload(gateway_id, readings, (start_s, start_s + 4), clock_lead_s=clock_lead_s)
         good_readings = [] if clock_lead_s else [reading for reading in readings if not reading[3]]
@@ -122,14 +130,18 @@ def list_expected_changes(log, area_counts, start_us, end_us):
     return [change for change in changes if change[0] >= start_us]
 
 
+@pytest.mark.parametrize("has_summaries", [False, True])
 @pytest.mark.parametrize("seed", range(15))
-def test_thinned_entries_give_the_frames_of_all_entries(log, seed):
+def test_thinned_entries_give_the_frames_of_all_entries(log, seed, has_summaries, monkeypatch):
+    if has_summaries:
+        monkeypatch.setattr(summaries, "MIN_SEGMENT_BYTES", 0)
     generator = random.Random(seed)
-    fill_log(log, generator)
+    # No reading is older than the lookback, beyond which the reference uses whatever shares an entry.
+    fill_log(log, generator, 10)
     for _ in range(20):
         area_counts, time_us = choose_counts(log, generator), get_time_us(generator.randrange(-60, 40) / 8)
         cuts = {area: encode_cut(None, counts) for area, counts in enumerate(area_counts)}
-        table = read_past_table(get_layout(), log.view, cuts, time_us)
+        table = read_past_table(get_layout(), log.view, log.summaries, cuts, time_us)
         for area, counts in enumerate(area_counts):
 
             def scan_entries(start_us, end_us, areas, counts=counts):
@@ -137,13 +149,14 @@ def test_thinned_entries_give_the_frames_of_all_entries(log, seed):
 
             expected = rebuild_table(get_layout(), scan_entries, [area], time_us).build_frames([area], time_us)
             assert FrameView(table.build_frames([area], time_us)).encode() == FrameView(expected).encode()
+    assert bool(log.summaries._summaries) == has_summaries
 
 
 @pytest.mark.parametrize("seed", range(15))
 def test_cached_runs_give_the_changes_of_all_reports(log, seed, monkeypatch):
     monkeypatch.setattr(breaker_index, "OPEN_BLOCK_ENTRY_COUNT", 3)
     generator, index = random.Random(seed), BreakerIndex(get_layout(), log.view)
-    fill_log(log, generator)
+    fill_log(log, generator, 20)
     change_count = 0
     for _ in range(20):
         area_counts = choose_counts(log, generator)
@@ -179,5 +192,5 @@ def test_a_damaged_segment_gives_a_retry_signal_instead_of_a_partial_table(log):
         file.seek(100)
         file.write(b"\xff" * 8)
     with pytest.raises(UnavailableError, match="unreadable"):
-        read_past_table(get_layout(), log.view, log.get_cuts(), get_time_us(1))
+        read_past_table(get_layout(), log.view, log.summaries, log.get_cuts(), get_time_us(1))
     assert log.view.damaged_segments == {(STREAM_IDS[0], 0)}

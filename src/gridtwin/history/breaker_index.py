@@ -5,6 +5,7 @@ position between them in that block. Blocks are immutable, so a summary is valid
 A run that a report in another block interrupts is expanded into its readings, so the result is exact.
 """
 
+import math
 import time
 from collections import OrderedDict
 from collections.abc import Iterator, Mapping
@@ -18,7 +19,7 @@ from gridtwin.history.log_view import LogView, StreamCounts
 from gridtwin.history.messages import POSITION_CHANGE_DTYPE
 from gridtwin.jit import compile_kernel, compile_leaf_kernel
 from gridtwin.log.segment import Segment
-from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_EVENT_TIME_US, READING_DTYPE, READING_SIZE
+from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, READING_DTYPE, READING_SIZE
 from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.overrides import is_override
 from gridtwin.telemetry.table import LOOKBACK_US
@@ -57,13 +58,9 @@ class BreakerIndex:
         self._deadline_s = 0.0
         self._sensor_area = layout.gateway_area[layout.sensor_gateway]
 
-    def index_segments(self, start_us: int, deadline_s: float) -> None:
-        """Summarize the sealed segments with readings after `start_us`, while the cache has room for all of them."""
-        self._deadline_s, size_bytes = deadline_s, 0
-        for stream_id, first_index in self._view.catalog.find_overlapping_segments(start_us, MAX_EVENT_TIME_US)[::-1]:
-            if time.monotonic() >= deadline_s or size_bytes > MAX_CACHE_BYTES // 2:
-                return
-            size_bytes += self._get_block((stream_id, first_index, 0)).size_bytes
+    def index_segment(self, stream_id: int, first_index: int) -> None:
+        self._deadline_s = math.inf
+        self._get_block((stream_id, first_index, 0))
 
     def find_changes(
         self, cuts: Mapping[int, bytes], start_us: int, end_us: int, breaker_index: int | None, deadline_s: float

@@ -14,7 +14,7 @@ from gridtwin.log.entries import Entry
 from gridtwin.log.segment import Segment, SegmentFormat
 from gridtwin.log.store import SegmentCodec, SegmentStore
 
-RAW_CHUNK_ENTRY_COUNT = 4
+RAW_CHUNK_ENTRY_COUNT = 16
 
 StreamCounts = dict[int, Int64Array]
 """For each stream, the number of its entries that each area's cut contains; 0 for an area that is not selected."""
@@ -60,7 +60,7 @@ class LogView(SegmentStore):
 
     def read_segment_backwards(self, segment: Segment, indexes: list[int], areas: list[int]) -> Iterator[Entry]:
         """Yield the entries at the increasing `indexes`, last first."""
-        # A compacted file is decoded once. A raw file is read in chunks that fit the CPU cache.
-        chunk_size = RAW_CHUNK_ENTRY_COUNT if segment.format == SegmentFormat.RAW else len(indexes)
+        # A compacted file is decoded once. A raw file is read in chunks, which bounds memory.
+        chunk_size = RAW_CHUNK_ENTRY_COUNT if segment.format == SegmentFormat.RAW else max(len(indexes), 1)
         for end in range(len(indexes), 0, -chunk_size):
             yield from reversed(list(self.read_segment(segment, indexes[max(0, end - chunk_size) : end], areas)))

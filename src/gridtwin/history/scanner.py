@@ -10,30 +10,34 @@ from pathlib import Path
 import msgspec
 
 from gridtwin.compaction.codec import ParquetCodec
-from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.errors import GridtwinError
 from gridtwin.history import messages
 from gridtwin.history.breaker_index import BreakerIndex
 from gridtwin.history.log_view import LogView
 from gridtwin.history.scanner_process import ScanJob, ScannerSettings, ScanResult, read_message, write_message
+from gridtwin.history.summaries import MAX_CACHE_BYTES, SummaryCache
 from gridtwin.history.tables import find_late_readings, read_past_table
 from gridtwin.history.warmup import warm_up_kernels
 from gridtwin.log.archive import Archive, open_object_store
 from gridtwin.model.storage import load_system
+from gridtwin.protocol.batch import MAX_EVENT_TIME_US
 from gridtwin.protocol.operator import ErrorDetail
 from gridtwin.runtime.logs import configure_logging
-from gridtwin.runtime.process import lower_priority
+from gridtwin.runtime.process import lower_priority, retain_freed_memory
 from gridtwin.telemetry.columns import encode_columns, get_array_bytes
 from gridtwin.telemetry.layout import TableLayout
 
-BACKGROUND_INDEX_TIME_S = 0.1
+BACKGROUND_INDEX_TIME_S = 0.15
 QUERY_INDEX_TIME_S = 1.0
 """After these times, indexing lets other scans run."""
 
 
 class Scanner:
-    def __init__(self, layout: TableLayout, view: LogView) -> None:
+    def __init__(self, layout: TableLayout, view: LogView, summaries: SummaryCache) -> None:
         self._layout = layout
         self._view = view
+        self._summaries = summaries
+        self._indexed_keys: set[tuple[int, int]] = set()
         self._breakers = BreakerIndex(layout, view)
 
     def run_job(self, job: ScanJob) -> ScanResult:
@@ -49,19 +53,29 @@ class Scanner:
     def _run_scan(self, scan: messages.AnyScan) -> object:
         layout, view, now_s = self._layout, self._view, time.monotonic()
         if isinstance(scan, messages.IndexBreakerReports):
-            with contextlib.suppress(UnavailableError):
-                self._breakers.index_segments(scan.start_us, now_s + BACKGROUND_INDEX_TIME_S)
+            self._index_segments(scan.start_us, now_s + BACKGROUND_INDEX_TIME_S)
             return None
         if isinstance(scan, messages.ScanBreakerChanges):
             arguments = scan.cuts, scan.start_us, scan.end_us, scan.breaker_index
             return get_array_bytes(self._breakers.find_changes(*arguments, now_s + QUERY_INDEX_TIME_S))
-        table = read_past_table(layout, view, scan.cuts, scan.time_us)
+        table = read_past_table(layout, view, self._summaries, scan.cuts, scan.time_us)
         if isinstance(scan, messages.ScanFrames):
             columns = encode_columns(table.build_columns(sorted(scan.cuts), scan.time_us))
             return messages.ScannedFrames(columns, get_array_bytes(table.arrays.slots[scan.sensors]))
-        earlier = read_past_table(layout, view, scan.earlier_cuts, scan.time_us)
+        earlier = read_past_table(layout, view, self._summaries, scan.earlier_cuts, scan.time_us)
         late = find_late_readings(layout, earlier.arrays.slots, table.arrays.slots)
         return messages.ScannedLateReadings(len(late), get_array_bytes(late[: scan.limit]))
+
+    def _index_segments(self, start_us: int, deadline_s: float) -> None:
+        """Summarize each sealed segment with readings after `start_us` once, ahead of the queries that need it."""
+        keys = self._view.catalog.find_overlapping_segments(start_us, MAX_EVENT_TIME_US)
+        self._indexed_keys.intersection_update(keys)
+        self._summaries.evict_summaries()
+        for key in reversed(keys):
+            if key not in self._indexed_keys and time.monotonic() < deadline_s:
+                self._indexed_keys.add(key)
+                self._summaries.prepare_summary(self._view.find_segment(*key))
+                self._breakers.index_segment(*key)
 
 
 def serve_jobs(settings: ScannerSettings) -> None:
@@ -73,7 +87,10 @@ def serve_jobs(settings: ScannerSettings) -> None:
         objects = open_object_store(settings.archive, settings.archive_endpoint_url)
         archive = Archive(objects, settings.shard, directory / "history-archive-cache")
     view = LogView(directory, ParquetCodec(Path(settings.model_path)), archive)
-    scanner = Scanner(TableLayout(load_system(Path(settings.model_path))), view)
+    layout = TableLayout(load_system(Path(settings.model_path)))
+    areas = list(range(settings.shard, layout.system.partition.area_count, settings.shard_count))
+    max_bytes = MAX_CACHE_BYTES if settings.max_data_bytes is None else settings.max_data_bytes // 50
+    scanner = Scanner(layout, view, SummaryCache(layout, view, areas, min(max_bytes, MAX_CACHE_BYTES)))
     warm_up_kernels()
     with contextlib.suppress(EOFError, BrokenPipeError):
         while True:
@@ -84,5 +101,6 @@ def serve_jobs(settings: ScannerSettings) -> None:
 if __name__ == "__main__":
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     lower_priority()
+    retain_freed_memory()
     configure_logging("history-scanner")
     serve_jobs(msgspec.json.decode(sys.argv[1], type=ScannerSettings))

@@ -20,6 +20,8 @@ class ScannerSettings(msgspec.Struct):
     model_path: str
     store_directory: str
     shard: int
+    shard_count: int
+    max_data_bytes: int | None
     archive: str | None
     archive_endpoint_url: str | None
 

@@ -71,7 +71,14 @@ class ShardHistory:
         config, store = self._context.config, self._replica.store
         if self._process is None:
             archive = config.log.archive, config.log.archive_endpoint_url
-            settings = ScannerSettings(config.model_path, str(store.directory), self._replica.shard, *archive)
+            settings = ScannerSettings(
+                config.model_path,
+                str(store.directory),
+                self._replica.shard,
+                config.shard_count,
+                config.log.max_data_bytes,
+                *archive,
+            )
             self._process = ScannerProcess(settings)
         try:
             async with asyncio.timeout(SCAN_TIMEOUT_S):

@@ -11,6 +11,7 @@ import numpy as np
 from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array, RecordArray
 from gridtwin.history.log_view import LogView
 from gridtwin.history.messages import LATE_READING_DTYPE
+from gridtwin.history.summaries import SummaryCache
 from gridtwin.jit import compile_leaf_kernel
 from gridtwin.log.entries import Entry
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality
@@ -34,17 +35,22 @@ _OPEN = int(Position.OPEN)
 _CLOSED = int(Position.CLOSED)
 
 
-def read_past_table(layout: TableLayout, view: LogView, cuts: Mapping[int, bytes], time_us: int) -> TelemetryTable:
+def read_past_table(
+    layout: TableLayout, view: LogView, summaries: SummaryCache, cuts: Mapping[int, bytes], time_us: int
+) -> TelemetryTable:
     """Return a table that can build the frames of the areas in `cuts` at `time_us`."""
     areas = sorted(cuts)
     counts = view.resolve_cuts(cuts, layout.system.partition.area_count)
     start_us, end_us = time_us - LOOKBACK_US, time_us + MAX_CLOCK_LEAD_US
 
     def read_entries() -> Iterator[Entry]:
-        for stream_id, first_index, _ in view.find_segment_keys(start_us, end_us, counts):
+        for stream_id, first_index, is_open in view.find_segment_keys(start_us, end_us, counts):
             segment = view.find_segment(stream_id, first_index)
-            indexes = segment.find_overlapping_indexes(start_us, end_us, int(counts[stream_id].max()))
-            if indexes:
+            cut_ends = counts[stream_id][counts[stream_id] > first_index]
+            if not is_open and segment.end_index <= cut_ends.min():
+                yield from summaries.read_entries(segment, time_us, areas)
+            else:
+                indexes = segment.find_overlapping_indexes(start_us, end_us, int(cut_ends.max()))
                 yield from view.read_segment_backwards(segment, indexes, areas)
 
     return build_past_table(layout, read_entries(), counts, areas, time_us)
@@ -54,7 +60,7 @@ def build_past_table(
     layout: TableLayout, entries: Iterable[Entry], counts: Mapping[int, Int64Array], areas: list[int], time_us: int
 ) -> TelemetryTable:
     table = TelemetryTable(layout, areas, time_us)
-    min_time_us = np.where(layout.is_breaker, 0, time_us - MAX_READING_AGE_US)
+    min_time_us = time_us - np.where(layout.is_breaker, LOOKBACK_US, MAX_READING_AGE_US)
     buffer = np.empty(0, np.uint8)
     for entry in entries:
         area_counts = counts[entry.stream_id]
@@ -145,7 +151,9 @@ def _thin_payload(
                     sensor_min_us[wire_index] = time_us
             kept[count] = reading
             count += 1
-        has_claim = header["reported_until_us"] != 0 and header["reported_from_us"] <= as_of_us
+        has_claim = (
+            header["reported_until_us"] >= max(as_of_us - LOOKBACK_US, 1) and header["reported_from_us"] <= as_of_us
+        )
         if count or has_claim:
             headers = output[size : size + HEADER_SIZE].view(HEADER_DTYPE)
             headers[0] = header

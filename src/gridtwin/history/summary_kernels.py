@@ -1,0 +1,209 @@
+"""Reduces a segment to what a frame can use of each period of event time, in the ordinary batch format.
+
+A period is one bucket of the latest-value table. What remains of it is each sensor's newest reading, and each breaker
+sensor's first and last report of either position.
+"""
+
+import math
+import mmap
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from gridtwin.arrays import ByteArray, IndexArray, Int64Array, RecordArray
+from gridtwin.jit import compile_leaf_kernel
+from gridtwin.model.sensors import Position
+from gridtwin.protocol.batch import (
+    HAS_FUTURE_READINGS,
+    HEADER_DTYPE,
+    HEADER_SIZE,
+    MAX_READING_COUNT,
+    READING_DTYPE,
+    READING_SIZE,
+)
+from gridtwin.telemetry.layout import BUCKET_SHIFT, TableLayout
+
+PERIOD_COUNT = 64
+"""A set of periods is the bits of an int64."""
+MAX_READINGS_PER_SENSOR = 6
+BATCH_SENSOR_COUNT = MAX_READING_COUNT // MAX_READINGS_PER_SENSOR
+NOT_SUMMARIZED = -1
+"""The periods of a batch that has readings marked FUTURE or outside the summary's periods."""
+
+NEWEST_DTYPE = np.dtype([("stamp", "<u4"), ("low", "<f4"), ("high", "<f4")])
+"""`stamp` is (1 + the offset in the period) << 8 | quality, or 0. The two values differ in a conflict."""
+
+BATCH_DTYPE = np.dtype([("offset", "<i8"), ("periods", "<i8")])
+
+_OPEN = int(Position.OPEN)
+_CLOSED = int(Position.CLOSED)
+
+
+class Accumulator(NamedTuple):
+    """A gateway gets its rows when it first appears, so that only the memory of the segment's gateways is touched."""
+
+    first_period: int
+    gateway_sensor_start: IndexArray
+    gateway_status_start: IndexArray
+    status_index: IndexArray
+    gateway_rows: IndexArray
+    """For each gateway, its first row in `newest` and in `reports`, or -1. The last item has the next free rows."""
+    gateway_periods: Int64Array
+    newest: RecordArray
+    """Shape (PERIOD_COUNT, rows). Row 0 is the spare."""
+    reports: IndexArray
+    """Shape (PERIOD_COUNT, rows, 2, 2): for open and closed, 1 plus the first and the last offset, or 0."""
+
+
+class Workspace:
+    """The memory of one accumulator at a time. Once every period has been taken, it is ready for the next."""
+
+    def __init__(self, layout: TableLayout, areas: list[int]) -> None:
+        self._layout = layout
+        self._status_start = np.searchsorted(np.flatnonzero(layout.is_breaker), layout.gateway_sensor_start)
+        sensor_count = int(np.diff(layout.sensor_start)[areas].sum())
+        self._newest = _map_zeros((PERIOD_COUNT, 1 + sensor_count), NEWEST_DTYPE)
+        self._reports = _map_zeros((PERIOD_COUNT, 1 + sensor_count, 2, 2), np.dtype(np.int32))
+        output_size = sensor_count * (HEADER_SIZE + MAX_READINGS_PER_SENSOR * READING_SIZE)
+        self.analog, self.status = _map_zeros((2, 1 + output_size), np.dtype(np.uint8))
+
+    def create_accumulator(self, first_period: int) -> Accumulator:
+        layout, gateway_count = self._layout, len(self._layout.gateway_area)
+        gateway_rows = np.full((gateway_count + 1, 2), -1, np.int32)
+        gateway_rows[-1] = 1, 0
+        return Accumulator(
+            first_period,
+            layout.gateway_sensor_start,
+            self._status_start.astype(np.int32),
+            layout.status_index,
+            gateway_rows,
+            np.zeros(gateway_count, np.int64),
+            self._newest,
+            self._reports,
+        )
+
+
+def _map_zeros(shape: tuple[int, ...], dtype: np.dtype[Any]) -> RecordArray:
+    """Unlike `np.zeros`, this asks for no huge pages, of which each sparsely used row would fill one."""
+    return np.frombuffer(mmap.mmap(-1, math.prod(shape) * dtype.itemsize, mmap.MAP_PRIVATE), dtype).reshape(shape)
+
+
+@compile_leaf_kernel
+def _assign_rows(accumulator: Accumulator, gateway: int) -> bool:
+    rows = accumulator.gateway_rows
+    if rows[gateway, 0] < 0:
+        sensor_count = accumulator.gateway_sensor_start[gateway + 1] - accumulator.gateway_sensor_start[gateway]
+        if rows[-1, 0] + sensor_count > accumulator.newest.shape[1]:
+            return False
+        rows[gateway, 0], rows[gateway, 1] = rows[-1, 0], rows[-1, 1]
+        rows[-1, 0] += sensor_count
+        rows[-1, 1] += accumulator.gateway_status_start[gateway + 1] - accumulator.gateway_status_start[gateway]
+    return True
+
+
+@compile_leaf_kernel
+def accumulate_payload(accumulator: Accumulator, payload: ByteArray, batches: RecordArray, headers: RecordArray) -> int:
+    """Add the readings of `payload`, describe each batch in `batches` and `headers`, and return their count."""
+    newest, reports, origin_us = accumulator.newest, accumulator.reports, accumulator.first_period << BUCKET_SHIFT
+    offset = count = 0
+    while offset < len(payload):
+        header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
+        batch, gateway, start = batches[count], header["gateway_index"], offset + HEADER_SIZE
+        headers[count], batch["offset"] = header, offset
+        offset += header["size"]
+        count += 1
+        base_us = header["base_time_us"] - origin_us
+        first, last = base_us >> BUCKET_SHIFT, (base_us + max(header["newest_offset_us"], 0)) >> BUCKET_SHIFT
+        is_regular = first >= 0 and last < PERIOD_COUNT and not header["flags"] & HAS_FUTURE_READINGS
+        if not is_regular or not _assign_rows(accumulator, gateway):
+            batch["periods"] = NOT_SUMMARIZED
+            continue
+        periods = 0
+        first_row = accumulator.gateway_rows[gateway, 0]
+        status_shift = accumulator.gateway_rows[gateway, 1] - accumulator.gateway_status_start[gateway]
+        status_index = accumulator.status_index[accumulator.gateway_sensor_start[gateway] :]
+        for reading in payload[start : start + header["reading_count"] * READING_SIZE].view(READING_DTYPE):
+            time_us, value, quality = base_us + (reading["stamp"] >> 8), reading["value"], reading["stamp"] & 0xFF
+            period_index, time = np.uint64(time_us >> BUCKET_SHIFT), (time_us & ((1 << BUCKET_SHIFT) - 1)) + 1
+            row = np.uint64(first_row + reading["wire_index"])
+            slot = newest[period_index, row]
+            periods |= 1 << (time_us >> BUCKET_SHIFT)
+            if time == slot["stamp"] >> 8:
+                slot["stamp"] |= quality
+                slot["low"], slot["high"] = min(slot["low"], value), max(slot["high"], value)
+            else:
+                # Whether a reading is newer is unpredictable, so an older one is written to a spare row.
+                is_newer = np.uint64(time > slot["stamp"] >> 8)
+                target = newest[period_index * is_newer, row * is_newer]
+                target["stamp"] = time << 8 | quality
+                target["low"] = target["high"] = value
+            status = status_index[reading["wire_index"]]
+            if status >= 0 and quality == 0 and _OPEN <= value <= _CLOSED:
+                times = reports[period_index, np.uint64(status + status_shift), np.uint64(value == _CLOSED)]
+                times[0] = min(times[0], time) if times[0] else time
+                times[1] = max(times[1], time)
+        batch["periods"] = periods
+        accumulator.gateway_periods[gateway] |= periods
+    return count
+
+
+@compile_leaf_kernel
+def _write_reading(readings: RecordArray, count: int, wire_index: int, stamp: int, value: float) -> int:
+    """Return the number of readings written, which is 0 for an empty `stamp`."""
+    reading = readings[np.uint64(count)]
+    reading["wire_index"], reading["stamp"], reading["value"] = wire_index, stamp - 0x100, value
+    return int(stamp != 0)
+
+
+@compile_leaf_kernel
+def _write_header(output: ByteArray, size: int, gateway: int, base_time_us: int, reading_count: int) -> int:
+    """Complete the batch that starts at `size`, unless it is empty, and return the new size."""
+    if not reading_count:
+        return size
+    output[size : size + HEADER_SIZE] = 0
+    header = output[size : size + HEADER_SIZE].view(HEADER_DTYPE)[0]
+    header["size"] = HEADER_SIZE + reading_count * READING_SIZE
+    header["gateway_index"], header["reading_count"] = gateway, reading_count
+    header["base_time_us"], header["newest_offset_us"] = base_time_us, (1 << BUCKET_SHIFT) - 1
+    return size + HEADER_SIZE + reading_count * READING_SIZE
+
+
+@compile_leaf_kernel
+def take_period(accumulator: Accumulator, period: int, analog: ByteArray, status: ByteArray) -> tuple[int, int]:
+    """Move the period's analog and breaker readings to batches without claims, and return the size of each output."""
+    analog_size = status_size = 0
+    base_time_us = (accumulator.first_period + period) << BUCKET_SHIFT
+    for gateway in range(len(accumulator.gateway_periods)):
+        if not accumulator.gateway_periods[gateway] >> period & 1:
+            continue
+        first_sensor, end_sensor = accumulator.gateway_sensor_start[gateway : gateway + 2]
+        newest = accumulator.newest[period, accumulator.gateway_rows[gateway, 0] :]
+        status_shift = accumulator.gateway_rows[gateway, 1] - accumulator.gateway_status_start[gateway]
+        for start in range(0, end_sensor - first_sensor, BATCH_SENSOR_COUNT):
+            end = min(start + BATCH_SENSOR_COUNT, end_sensor - first_sensor)
+            max_size = (end - start) * MAX_READINGS_PER_SENSOR * READING_SIZE
+            analogs = analog[analog_size + HEADER_SIZE :][:max_size].view(READING_DTYPE)
+            statuses = status[status_size + HEADER_SIZE :][:max_size].view(READING_DTYPE)
+            analog_count = status_count = 0
+            for wire_index in range(start, end):
+                slot, status_index = newest[wire_index], accumulator.status_index[first_sensor + wire_index]
+                stamp, low, high = slot["stamp"], slot["low"], slot["high"]
+                slot["stamp"] = 0
+                if status_index < 0:
+                    analog_count += _write_reading(analogs, analog_count, wire_index, stamp, low)
+                    if (high != low) & (stamp != 0):
+                        analog_count += _write_reading(analogs, analog_count, wire_index, stamp, high)
+                elif stamp:
+                    status_count += _write_reading(statuses, status_count, wire_index, stamp, low)
+                    if high != low:
+                        status_count += _write_reading(statuses, status_count, wire_index, stamp, high)
+                    for position in (_OPEN, _CLOSED):
+                        times = accumulator.reports[period, status_index + status_shift, position - _OPEN]
+                        for number in range(int(times[0] == times[1]), 2):
+                            time = times[number]
+                            if time << 8 != stamp or position != low:
+                                status_count += _write_reading(statuses, status_count, wire_index, time << 8, position)
+                        times[0] = times[1] = 0
+            analog_size = _write_header(analog, analog_size, gateway, base_time_us, analog_count)
+            status_size = _write_header(status, status_size, gateway, base_time_us, status_count)
+    return analog_size, status_size
