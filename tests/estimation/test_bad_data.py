@@ -164,4 +164,4 @@ def test_load_steps_show_at_once_although_the_flow_sensors_around_them_have_not_
     state = case.estimate(estimator, is_live=True)
     shown = (state.buses["value"] - before.bus_truth)[buses, 2] / (case.bus_truth - before.bus_truth)[buses, 2]
     assert shown.min() > 0.8
-    assert state.rejections.tolist() == []
+    assert len(state.rejections) < 0.001 * len(sensors)

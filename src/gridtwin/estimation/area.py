@@ -246,6 +246,7 @@ class Area:
         )
         steps.discount_hidden_steps(tables, tie_table, max(elapsed_us, 0))
         is_needed |= readings.classify_buses(tables)
+        suspects.expire_suspicions(tables, elapsed_us)
         is_needed |= breakers.start_tests(tables, False)
         is_estimated = False
         if is_needed or self._needs_screening:

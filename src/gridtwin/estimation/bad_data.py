@@ -33,7 +33,7 @@ MIN_REDUNDANCY = 1e-3
 """A reading is critical if its residual shows less than this fraction of its error."""
 AMBIGUITY_MARGIN = 4.0
 """Two explanations whose objectives differ by less than this cannot be told apart."""
-MIN_QUARANTINE_COUNT = 2
+MIN_QUARANTINE_SHARE = 0.15
 SWITCHING_CHANGE_RATIO = 0.2
 SWITCHING_CHANGE_SIGMAS = 5.0
 STALE_PREFERENCE = 1.5
@@ -204,14 +204,17 @@ def _is_consistent(tables: Tables, index: int) -> bool:
 def _review_quarantine(tables: Tables, gateway: int) -> bool:
     """End a gateway's quarantine, except for its contradicted readings, if those are few. Return whether it ended."""
     rows, history = tables.rows, tables.history
-    contradicted_count = 0
+    contradicted_count = reading_count = 0
     for index in range(2 * tables.link_start):
         if history[index].gateway == gateway and rows[index].verdict == QUARANTINED:
-            contradicted_count += not _is_consistent(tables, index)
-    for index in range(2 * tables.link_start if contradicted_count < MIN_QUARANTINE_COUNT else 0):
+            is_checked = rows[index].reading_weight > 0 and is_determined(rows[index])
+            reading_count += is_checked
+            contradicted_count += is_checked and not _is_consistent(tables, index)
+    is_ended = contradicted_count < max(2, MIN_QUARANTINE_SHARE * reading_count)
+    for index in range(2 * tables.link_start if is_ended else 0):
         if history[index].gateway == gateway and rows[index].verdict == QUARANTINED:
             rows[index].verdict = ACCEPTED if _is_consistent(tables, index) else REJECTED
-    return contradicted_count < MIN_QUARANTINE_COUNT
+    return is_ended
 
 
 @compile_entry
@@ -236,7 +239,7 @@ def readmit_rows(tables: Tables, is_exact: bool) -> bool:
         spread = variance + row.variance + row.excess
         # A first rejection in this attempt may be the echo of an error that has since been removed elsewhere.
         is_checked = is_test_powerful(row, history[index]) or row.rejection_count == 1
-        if is_checked and _is_consistent(tables, index) and row.rejection_count < 4:
+        if is_checked and _is_consistent(tables, index) and row.rejection_count < (10 if spread < 4 * variance else 4):
             row.verdict = ACCEPTED
             is_changed |= is_exact or spread > 100 * variance
     return is_changed

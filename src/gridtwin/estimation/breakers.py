@@ -185,11 +185,6 @@ def start_tests(tables: Tables, is_screening: bool) -> bool:
     for index in range(len(tables.branches)):
         branch = tables.branches[index]
         branch.is_tested = False
-        if not is_screening and (branch.probation_count or branch.ambiguous_count):
-            branch.probation_count, branch.ambiguous_count = (
-                max(branch.probation_count - 1, 0),
-                max(branch.ambiguous_count - 1, 0),
-            )
         if not branch.is_tie:
             branch.accepted = check_energization(
                 buses[ends[2 * index].bus].reading, buses[ends[2 * index + 1].bus].reading

@@ -130,8 +130,8 @@ BRANCH_DTYPE = np.dtype(
         ("was_contradicted", "?"),  # In this attempt.
         ("is_idle", "?"),
         ("is_checked", "?"),  # The latest test determined the voltage across it.
-        ("probation_count", "u1"),  # In attempts, like the next.
-        ("ambiguous_count", "u1"),
+        ("probation_count", "u1"),  # In attempts.
+        ("ambiguous_count", "u1"),  # In ticks.
         ("accepted", "u1"),  # The hypotheses that no reading refutes.
         ("modelled", "u1"),  # Those of `accepted` that agree best with the reports.
         ("retained", "u1"),  # Those of `accepted` that the whole grid's estimate does not refute either.

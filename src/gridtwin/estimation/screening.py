@@ -24,6 +24,8 @@ GATEWAY_COST = 3.5
 """One faulty gateway is considered as unlikely as this many independent faulty quantities."""
 MAX_GATEWAY_TRIAL_COUNT = 4
 SQUARES_PER_FAULT = 100.0
+MIN_GATEWAY_SIGMAS = 30.0
+"""Smaller normalized residuals can come from errors in the parameters of the lines around a gateway."""
 STALE_COST = 0.5
 MAX_TRUSTED_SIGMAS = 50.0
 MAX_DEVIATION_PU = 0.65
@@ -46,7 +48,7 @@ class Screening:
         self._get_structure = get_structure
         self._components = np.zeros(tables.own_count, COMPONENT_DTYPE)
         self._is_suspicious = np.zeros(len(tables.rows), np.bool_)
-        self._remaining_count = self._score = self._error = 0.0
+        self._remaining_count = self._score = self._initial_score = self._error = 0.0
         self.is_trusted = True
         """Whether the latest run ended close enough to a consistent state for the neighbours to rely on it."""
         self.has_analyzed = False
@@ -76,6 +78,8 @@ class Screening:
         tables = self._tables
         breakers.start_tests(tables, True)
         residual = self._apply_topology(is_flat)
+        if self._error > MAX_TRUSTED_SIGMAS and not is_flat and self._remaining_count > 0:
+            residual = self._apply_topology(True)
         if residual < QUIET_RESIDUAL_SIGMAS and not tables.branches["is_tested"].any():
             return False
         has_searched = False
@@ -173,6 +177,7 @@ class Screening:
     def _choose_explanation(self) -> None:
         """Reject readings one by one, unless a whole gateway, or all stale readings, explain the residuals better."""
         tables, rows = self._tables, self._tables.rows
+        self._initial_score = self._score
         was_suspicious, initial = self._is_suspicious.copy(), self._save_verdicts()
         is_used = (rows["verdict"] == ACCEPTED) & (rows["reading_weight"] > 0)
         cost = float(bad_data.reject_rows(tables, self._structure, MIN_SCORE_RATIO))
@@ -219,6 +224,8 @@ class Screening:
         groups = []
         if is_stale[is_rejected].mean() >= MIN_STALE_SHARE:
             groups.append((is_used & is_stale, STALE_COST, DISCOUNTED))
+        if self._initial_score < MIN_GATEWAY_SIGMAS:
+            return groups
         votes = np.bincount(gateway[is_used], (4.0 * is_rejected + was_suspicious)[is_used])
         groups += [
             (is_used & (gateway == index), GATEWAY_COST, QUARANTINED)

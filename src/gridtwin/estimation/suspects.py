@@ -17,7 +17,8 @@ from gridtwin.estimation.layout import BOTH_CLOSED, CLOSED, OPEN, Tables
 from gridtwin.estimation.readings import is_determined, is_usable
 
 IDLE_SIGMAS = 4.0
-AMBIGUOUS_ATTEMPT_COUNT = 40
+AMBIGUOUS_TICK_COUNT = 40
+TICK_US = 50_000
 
 
 @compile_helper
@@ -87,13 +88,22 @@ def free_idle_branches(tables: Tables) -> bool:
 
 
 @compile_entry
+def expire_suspicions(tables: Tables, elapsed_us: int) -> None:
+    for index in range(len(tables.branches)):
+        branch = tables.branches[index]
+        if branch.probation_count or branch.ambiguous_count:
+            branch.probation_count = max(branch.probation_count - 1, 0)
+            branch.ambiguous_count = max(branch.ambiguous_count - max(elapsed_us // TICK_US, 1), 0)
+
+
+@compile_entry
 def escalate_probations(tables: Tables) -> bool:
     """Make the branches on probation ambiguous, because large residuals have returned. Return whether any."""
     is_found = False
     for index in range(len(tables.branches)):
         branch = tables.branches[index]
         if branch.probation_count > 0 and branch.is_idle and not branch.is_contradicted:
-            branch.probation_count, branch.ambiguous_count = 0, AMBIGUOUS_ATTEMPT_COUNT
+            branch.probation_count, branch.ambiguous_count = 0, AMBIGUOUS_TICK_COUNT
             branch.is_contradicted = branch.was_contradicted = is_found = True
     return is_found
 
