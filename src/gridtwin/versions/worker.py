@@ -32,7 +32,6 @@ from gridtwin.versions.parts import PartWriter
 from gridtwin.versions.reader import VersionReader, decode_area
 from gridtwin.versions.warmup import warm_up_kernels
 
-
 ADOPTION_TIMEOUT_S = 0.15
 STORE_WAIT_S = 0.015
 
