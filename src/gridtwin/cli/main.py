@@ -1,7 +1,6 @@
 """The `gridtwin` command. Each module in `COMMAND_MODULES` adds its commands through `register(app)`."""
 
 import importlib
-import importlib.util
 import sys
 from typing import Annotated
 
@@ -48,8 +47,7 @@ def create_app() -> typer.Typer:
     app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
     app.callback()(_parse_global_options)
     for name in COMMAND_MODULES:
-        if importlib.util.find_spec(f"gridtwin.cli.{name}"):
-            importlib.import_module(f"gridtwin.cli.{name}").register(app)
+        importlib.import_module(f"gridtwin.cli.{name}").register(app)
     return app
 
 

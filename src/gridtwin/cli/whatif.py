@@ -81,13 +81,15 @@ def _print_job(job: WhatIfJob, as_json: bool, expected_status: str) -> None:
 
 
 def _format_job(job: WhatIfJob) -> Iterator[str]:
-    yield f"What-if {job.id} on version {job.version}, as of {job.as_of} ({job.mode.upper()}): {job.error or job.status}"
+    outcome = job.error or job.status
+    yield f"What-if {job.id} on version {job.version}, as of {job.as_of} ({job.mode.upper()}): {outcome}"
     if (result := job.result) is None:
         return
     if result.cannot_answer:
         yield f"Cannot answer: {result.cannot_answer}"
     else:
-        yield f"Simulated: {result.lost_mw:.1f} MW and {result.lost_bus_count} buses lost; {result.island_count} islands"
+        yield f"Simulated: {result.lost_mw:.1f} MW and {result.lost_bus_count} buses lost"
+        yield f"Energized islands: {result.island_count}"
     if result.restored_mw:
         yield f"Restored: {result.restored_mw:.1f} MW of assumed load"
     if result.outcome_range:

@@ -1,6 +1,5 @@
 """How many nodes of each role a cluster has."""
 
-import importlib.util
 from typing import Literal
 
 import msgspec
@@ -13,10 +12,6 @@ FULL_SIZE_BUS_COUNT = 38_000
 FULL_SIZE_CORE_COUNT = 16
 
 
-def _get_default_count(role: str, count: int) -> int:
-    return count if importlib.util.find_spec(f"gridtwin.{role}.node") else 0
-
-
 class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The defaults are the full-size layout for one machine."""
 
@@ -24,8 +19,8 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     worker_count: int = 8
     sequencer_count: int = 2
     api_count: int = 2
-    history_count: int = _get_default_count("history", 2)
-    whatif_count: int = _get_default_count("whatif", 2)
+    history_count: int = 2
+    whatif_count: int = 2
     spare_count: int = 0
     """Log nodes without a shard, which replace a failed replica."""
     metadata: Literal["embedded", "etcd"] = "embedded"
@@ -56,8 +51,8 @@ def choose_layout(bus_count: int, core_count: int) -> Layout:
         worker_count=max(2, round(scale * full_size.worker_count)),
         sequencer_count=1 + standby_count,
         api_count=1 + standby_count,
-        history_count=_get_default_count("history", background_count),
-        whatif_count=_get_default_count("whatif", background_count),
+        history_count=background_count,
+        whatif_count=background_count,
     )
 
 

@@ -10,14 +10,14 @@ from gridtwin.simulator.scenario import Scenario
 
 
 def get_layout(scenario: Scenario) -> Layout:
-    cluster, defaults = scenario.cluster, Layout()
+    cluster = scenario.cluster
     return Layout(
         shard_count=cluster.shard_count,
         worker_count=cluster.worker_count,
         sequencer_count=cluster.sequencer_count,
         api_count=cluster.api_count,
-        history_count=cluster.history_count if defaults.history_count else 0,
-        whatif_count=cluster.whatif_count if defaults.whatif_count else 0,
+        history_count=cluster.history_count,
+        whatif_count=cluster.whatif_count,
         spare_count=cluster.spare_log_count,
         metadata=cluster.metadata,
     )
@@ -28,4 +28,6 @@ def get_cluster_settings(scenario: Scenario) -> dict[str, Any]:
     estimation = EstimationConfig(scheme=cluster.scheme)
     if cluster.version_interval_ms is not None:
         estimation = replace(estimation, version_interval_ms=cluster.version_interval_ms)
+    if cluster.as_of_lag_ms is not None:
+        estimation = replace(estimation, as_of_lag_ms=cluster.as_of_lag_ms)
     return {"tls": "always" if cluster.tls else "off_loopback", "estimation": estimation}

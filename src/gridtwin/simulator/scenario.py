@@ -61,7 +61,8 @@ class ClusterSpec(Section, frozen=True):
     tls: bool = False
     scheme: Literal["merge_tree", "admm"] = "merge_tree"
     version_interval_ms: Annotated[float, Meta(gt=0.0, le=60_000.0)] | None = None
-    """Replaces the cluster's default."""
+    """Replaces the cluster's default, as `as_of_lag_ms` does."""
+    as_of_lag_ms: Annotated[float, Meta(ge=0.0, le=1000.0)] | None = None
 
 
 class TrafficSpec(Section, frozen=True):
