@@ -18,7 +18,8 @@ from gridtwin.verification.clock import get_request_times_us, read_time_us, slee
 from gridtwin.verification.histogram import NEVER_MS, build_histogram
 from gridtwin.verification.summary import Findings
 
-JOB_TIMEOUT_S = 120.0
+JOB_TIMEOUT_S = 20.0
+"""Counted from the end of the run, plus one second for each job of a burst."""
 REPEAT_COUNT = 2
 
 
@@ -106,8 +107,10 @@ class WhatIfLoad:
             outcome.latency_ms = (read_time_us() - time_us) / 1000
 
     async def _request_job(self, actions: list[Action], version: int | None) -> WhatIfJob | None:
+        simulation = self._simulation
+        remaining_s = max(0.0, (simulation.end_us - read_time_us()) / 1e6)
         try:
-            async with asyncio.timeout(JOB_TIMEOUT_S):
+            async with asyncio.timeout(remaining_s + JOB_TIMEOUT_S + simulation.scenario.clients.what_if_burst_count):
                 job = await self._client.run_what_if(actions, version=version)
         except (GridtwinError, TimeoutError) as error:
             self._findings.add_note(f"a what-if failed: {error!r}")
@@ -126,6 +129,8 @@ class WhatIfLoad:
         findings.add_sum("what_if_count", len(self._outcomes))
         findings.add_sum("unanswered_what_if_count", sum(item.latency_ms == NEVER_MS for item in self._outcomes))
         finished = [(item.job, item.job.result) for item in self._outcomes if item.job and item.job.result]
+        # While unfinished jobs occupy the workers, a repetition would only time out.
+        repeat_count = REPEAT_COUNT if all(item.job for item in self._outcomes) else 0
         for index, (job, result) in enumerate(finished):
             findings.add_sum("cascading_what_if_count", len(result.steps) > 1)
             update = await self._client.get_update(version=job.version)
@@ -134,6 +139,6 @@ class WhatIfLoad:
             state = concatenate_states([update.get_state(area) for area in range(system.partition.area_count)])
             check_result(system, result, state, update.as_of_us, findings)
             # The order of the actions has no meaning, but another order is another job, which is computed again.
-            repeated = await self._request_job(job.actions[::-1], job.version) if index < REPEAT_COUNT else None
+            repeated = await self._request_job(job.actions[::-1], job.version) if index < repeat_count else None
             if repeated is not None and repeated.result not in (None, result):
                 findings.add_violation("P10", f"jobs {job.id} and {repeated.id} are the same, but their results differ")
