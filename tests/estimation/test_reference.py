@@ -80,6 +80,24 @@ def test_150_degree_shifts_converge_from_a_flat_start(has_angles):
     assert_matches_reference(case.estimate(), case.estimate_reference())
 
 
+def test_a_bus_behind_a_very_high_reactance_is_estimated():
+    grid = load_grid("case118")
+    end_bus = np.column_stack([grid.branches.from_bus_index, grid.branches.to_bus_index])
+    leaf = int(np.flatnonzero(grid.buses.id == 117)[0])
+    is_feeder, is_leaf = (end_bus == leaf).any(axis=1), np.arange(118) == leaf
+    grid = replace_branches(
+        grid,
+        reactance_pu=np.where(is_feeder, 60.0, grid.branches.reactance_pu),
+        to_susceptance_pu=grid.branches.to_susceptance_pu * ~is_feeder,
+    )
+    loads = {name: np.where(is_leaf, 0.05, getattr(grid.buses, name)) for name in ("load_p_mw", "load_q_mvar")}
+    grid = replace(grid, buses=replace(grid.buses, **loads))
+    case = create_case(build_system(grid, create_sensors(grid, 1200, 20, 1), 4))
+    state = case.estimate()
+    assert np.nanmax(state.buses["sigma"][:, 1]) > 2
+    assert_matches_reference(state, case.estimate_reference())
+
+
 @pytest.mark.parametrize("reactance_pu", [3e-4, 1e-4, 4e-5])
 def test_near_zero_impedances_lose_no_accuracy(reactance_pu):
     grid = load_grid("case118")

@@ -28,6 +28,8 @@ def _compile_cached(function: Function, **options: bool) -> Function:
     # Numba's own stamp covers only the kernel's file, so a changed callee would leave a stale kernel in use.
     kernel._cache._cache_file._source_stamp = _hash_sources(function.__module__.removeprefix("gridtwin."))
 
+    target: Callable[..., Any]
+
     def call_first(*arguments: Any) -> Any:
         nonlocal target
         # Dispatch on `Tables` takes 3 to 7 microseconds, ten times as long as a call of the compiled function.

@@ -95,6 +95,7 @@ def _write_row(
     variance = row["variance"] + tables.trends[index].lag_variance
     has_reading = row["reading_weight"] > 0
     if is_observed(row):
+        variance += min(row["excess"], max(1 / row["weight"] - row["variance"], 0.0))
         _write_value(target, value * scale, math.sqrt(variance) * scale, _OBSERVED, _MEASURED)
     elif is_determined(row) and (
         row["excess"] <= EXACT_EXCESS_RATIO * row["variance"] or _has_known_context(tables, index)

@@ -263,9 +263,8 @@ class Tables(NamedTuple):
     flow_start: int
     current_start: int
     link_start: int
-    voltage_pivot: float
-    """A bus variable with less conditional information than this is undetermined."""
-    flow_pivot: float
+    min_pivots: FloatArray
+    """For each row of `point`: an unknown with less conditional information than this is undetermined."""
     typical_sigma: float
     """Of the area's power sensors."""
     buses: RecordArray

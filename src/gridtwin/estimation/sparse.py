@@ -88,7 +88,6 @@ def factorize_gain(tables: Tables, structure: Structure, damping: float) -> floa
     column_start, block_row = structure.column_start, structure.block_row
     update_start, updates = structure.update_start, structure.updates
     variable_count = len(column_start) - 1
-    link_count = structure.element_count - tables.link_start
     position = np.empty(variable_count, np.uint32)
     # For each variable, the largest gain entry cancelled in its pivot, and the inverse of that pivot.
     scales = np.empty((variable_count, 2))
@@ -118,7 +117,7 @@ def factorize_gain(tables: Tables, structure: Structure, damping: float) -> floa
             boundary_scale = max(boundary_scale, scale)
             continue
 
-        threshold = tables.flow_pivot if column < link_count else tables.voltage_pivot
+        threshold = tables.min_pivots[structure.variable_slot[column]]
         shift = damping * threshold
         threshold = max(threshold if damping == 0.0 else 0.0, ROUNDING_RATIO * scale)
         major = 0 if factor[diagonal, 0] >= factor[diagonal, 3] else 1

@@ -15,6 +15,11 @@ MIN_IMPEDANCE_PU = 1e-6
 """A tie is always in admittance form, with at least this impedance."""
 MIN_VOLTAGE_SIGMA = 2e-8
 """No constraint is tighter than this in terms of voltage: gain entries stay near 1e15 and rounding errors below 1."""
+MAX_VOLTAGE_SIGMA = 1e-5
+HIGH_IMPEDANCE_SIGMA_PU = 1e-5
+"""A zero injection is tightened, down to this, until its sigma drops at most MAX_VOLTAGE_SIGMA across any branch."""
+MEASURED_PIVOT_RATIO = 0.1
+MIN_BUS_PIVOT = 1.0
 MAX_CONSTRAINT_SIGMA_PU = 1e-4
 CONSTRAINT_SIGMA_RATIO = 0.01
 """The sigma of a zero injection, relative to that of the most accurate power sensor nearby."""
@@ -166,20 +171,30 @@ class TableBuilder:
         np.minimum.at(bus_sigma, ends["bus"], bus_sigma[ends["far_bus"]])
         stiffness = np.bincount(ends["bus"], np.abs(ends["mutual_term"]), len(buses))
         constraint_sigma = np.minimum(CONSTRAINT_SIGMA_RATIO * bus_sigma, MAX_CONSTRAINT_SIGMA_PU)
+        softest = np.full(len(buses), np.inf)
+        np.minimum.at(softest, ends["bus"], MAX_VOLTAGE_SIGMA / np.maximum(np.abs(ends["drop_slope"]), 1e-9))
+        constraint_sigma = np.minimum(constraint_sigma, np.maximum(softest, HIGH_IMPEDANCE_SIGMA_PU))
         constraint_sigma = np.maximum(constraint_sigma, MIN_VOLTAGE_SIGMA * stiffness)[:own_count]
         own_buses["zero_injection_weight"] = grid.buses.is_zero_injection[own] / constraint_sigma**2
 
         point = np.zeros((len(buses) + len(ends), 2))
         point[: len(buses), 1] = 1.0
         flow_sigma = max(1000 * typical_sigma, 3 * sigma[is_power].max(initial=0.0))
+        # Behind a very high impedance, even a measured flow determines the angle only roughly.
+        end_sigma = history["sensor_sigma"][2 * flow_start : 2 * current_start : 2].astype(np.float64)
+        end_sigma = np.maximum(end_sigma, typical_sigma)
+        information = (np.maximum(np.abs(ends["drop_slope"]), 1e-9) * end_sigma) ** -2
+        bus_pivots = np.full(len(buses), boundary.voltage_pivot)
+        np.minimum.at(bus_pivots, ends["bus"], np.maximum(MEASURED_PIVOT_RATIO * information, MIN_BUS_PIVOT))
+        for _ in range(2):
+            np.minimum.at(bus_pivots, ends["bus"], bus_pivots[ends["far_bus"]])
         tables = Tables(
             own_count=own_count,
             injection_start=injection_start,
             flow_start=flow_start,
             current_start=current_start,
             link_start=link_start,
-            voltage_pivot=boundary.voltage_pivot,
-            flow_pivot=float(flow_sigma**-2),
+            min_pivots=np.concatenate([bus_pivots, np.full(len(ends), flow_sigma**-2)]),
             typical_sigma=typical_sigma,
             buses=buses,
             ends=ends,
