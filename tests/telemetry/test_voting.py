@@ -94,3 +94,11 @@ def test_a_noise_burst_gets_a_larger_variance_and_clean_gateways_keep_theirs(sma
     is_noisy = np.bincount(quantity_index, sensors.gateway_index[analog] == noisy_gateway) > 0
     assert factor[~is_noisy] == pytest.approx(1, rel=1e-5)
     assert 6 < np.nanmedian(factor[is_noisy]) < 12
+
+
+@pytest.mark.parametrize("biased_id", ["p1", "p2", "p4"])
+def test_a_bias_that_only_the_mean_of_the_others_reveals_is_outvoted(biased_id):
+    readings = [(name, -1, 17.5 if name == biased_id else 10) for name in ("p1", "p2", "p3", "p4")]
+    view = build_view(create_payload("gw-a", readings))
+    assert view.get_quantity("p1")["value"] == 10
+    assert view.excluded == {biased_id: RejectionReason.OUTVOTED}

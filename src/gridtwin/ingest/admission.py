@@ -26,9 +26,9 @@ SLOW_ROUND_S = 0.5
 MAX_SLOW_DURATION_S = 1.5
 """After rounds of reading have been slow for this long, the CPU is the limit and heavy gateways are refused too."""
 
-MIN_REPLAY_RATE = 100_000.0
-"""Replay rates are in readings per second and per log node."""
-INITIAL_REPLAY_RATE = 400_000.0
+MIN_REPLAY_RATE = 300_000.0
+"""In readings per second and per log node. With a minimum, replay also ends on a node that is never idle."""
+INITIAL_REPLAY_RATE = 500_000.0
 MAX_REPLAY_RATE = 20_000_000.0
 MIN_CREDIT = 8192
 MAX_CREDIT = 131_072
@@ -111,9 +111,9 @@ class ReplayRate:
             self._idle_delay_s += 0.1 * (min(delay_s, 0.05) - self._idle_delay_s)
             self.readings_per_s += 0.1 * (INITIAL_REPLAY_RATE - self.readings_per_s)
         elif delay_s > self._idle_delay_s + LIVE_DELAY_LIMIT_S:
-            self.readings_per_s = max(MIN_REPLAY_RATE, 0.7 * self.readings_per_s)
+            self.readings_per_s = max(MIN_REPLAY_RATE, 0.8 * self.readings_per_s)
         else:
-            self.readings_per_s = min(MAX_REPLAY_RATE, 1.05 * self.readings_per_s + 0.25 * MIN_REPLAY_RATE)
+            self.readings_per_s = min(MAX_REPLAY_RATE, 1.05 * self.readings_per_s + 0.1 * MIN_REPLAY_RATE)
 
 
 class Admission(Generic[Waiter]):

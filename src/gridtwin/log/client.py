@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import functools
 import time
-import zlib
 from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
@@ -34,7 +33,8 @@ class ShardClient:
         self.shard_count = context.config.shard_count
         self._context = context
         self._memberships = [get_initial_membership(context.config, shard) for shard in range(self.shard_count)]
-        self._name_hash = zlib.crc32(context.node.name.encode())
+        names = [node.name for node in context.config.nodes]
+        self._node_index = names.index(context.node.name) if context.node.name in names else 0
         self._preferred_names: dict[tuple[int, str], str] = {}
         self._ping_due_s: dict[tuple[int, str], float] = {}
         self._refresh_task: asyncio.Task[None] | None = None
@@ -96,7 +96,7 @@ class ShardClient:
                 self._context.peers.get(member.rpc_address, channel).notify(LogPing())
         names = [member.name for member in members]
         preferred_name = self._preferred_names.get((shard, channel))
-        first = names.index(preferred_name) if preferred_name in names else (self._name_hash + shard) % len(members)
+        first = names.index(preferred_name) if preferred_name in names else (self._node_index + shard) % len(members)
         return [*members[first:], *members[:first]]
 
     def prefer_member(self, shard: int, channel: str, member: NodeConfig) -> None:

@@ -283,6 +283,7 @@ def _assign_clusters(candidates: RecordArray, count: int) -> int:
             index -= 1
         candidates[index] = candidates[count]
     cluster_count = 0
+    mean = variance = 0.0
     for seed in range(count):
         if candidates[seed]["cluster"] != _NO_CLUSTER:
             continue
@@ -296,6 +297,18 @@ def _assign_clusters(candidates: RecordArray, count: int) -> int:
                 mean += difference * variance / total_variance
                 variance *= other["variance"] / total_variance
         cluster_count += 1
+    if cluster_count == 1 and count > 2:
+        # The first readings were compared with few others, so test each against the mean of all the rest.
+        max_square, worst = AGREEMENT_SIGMAS**2, -1
+        for index in range(count):
+            own_variance = candidates[index]["variance"]
+            square = (candidates[index]["value"] - mean) ** 2 / max(own_variance - variance, 0.1 * own_variance)
+            if square > max_square:
+                max_square, worst = square, index
+        if worst >= 0:
+            for index in range(count):
+                candidates[index]["cluster"] = (index == worst) != (worst == 0)
+            return 2
     return cluster_count
 
 

@@ -1,0 +1,52 @@
+# Admission control for overload and replay
+
+## Problem
+
+A log node must refuse what it cannot store without losing throughput, and must give replay only the capacity that live
+readings leave. In the prototype, unthrottled replay raised the p99 of live acknowledgements from 40 to 615 ms.
+
+Figures are from `experiments/measure_ingest.py`, with TLS and frame requests, on a shared machine. They are single runs.
+
+## Overload
+
+| Rule | Result |
+|---|---|
+| Refuse heavy gateways when reading all sockets takes over 50 to 100 ms | A failure. On a starved machine a node acknowledged 8 to 11M readings where it should have 27M, refused 90,000 to 150,000 batches, and never recovered. A refusal costs more CPU than an acceptance, and each made the client resend up to 30 batches. |
+| Refuse only after rounds of 0.5 s; one write for a connection's refusals; the client restarts with one batch in flight | Similar starvation, with one replica paused: every reading was acknowledged, after 157 retries instead of 350,000. Longer rounds need no refusals, because several batches then share each read and write. |
+| Fixed limits of 16 and 24 MiB pending | Throughput held, but the queue stood at its limit, replicas lagged and declined frames |
+| The limits shrink while the queue stands, as in CoDel | Chosen |
+
+One shard with 600 gateways, half of which ignore retry delays:
+
+| Offered | Limits | Stored per replica | Resident memory per node | Frame wait p50 / p99 |
+|---|---|---|---|---|
+| 24M readings/s | Fixed | All | 1,430 MiB | 21 / 642 ms |
+| 24M | Shrinking | All (238 MB/s) | 524 MiB | 12 / 22 ms |
+| 100M | Fixed | Not recorded | 2,230 MiB | 561 / 925 ms |
+| 120M | Shrinking | 287 MB/s | 655 MiB | 12 / 25 ms |
+
+The shrinking rows include a second change, which probably accounts for most of the memory. A replica used to keep 4 s
+of waiting readings after any frame request, even one hedge, and then applied them all in one call; that also showed as
+a 300 ms acknowledgement spike every 4 s. The lag now follows the requests' own lateness and decays slowly. These runs
+shrank the limits to a sixth at 2 MiB pending. The busiest gateway of a storm could reach that, so it is now a quarter
+at 10 MiB.
+
+A refused connection is not read during its retry delay, so ignoring the delay fills only the gateway's own socket.
+
+## Replay
+
+A fixed rate cannot suit both a one-core machine and a large one, and disk, network or CPU can each be the limit. So the
+rate follows the one signal that matters: it grows by 5% every 200 ms, and falls by 20% when the third quartile of live
+commit delays is 15 ms above its value without replay. Credits go round-robin, with deficits, so large batches gain
+nothing. A batch without credit is accepted only from what the waiting gateways leave.
+
+Classification is by event time, on any connection. Replay is sorted by time before it is cut into entries, because the
+log indexes one time range per entry, and one old batch in a live entry would make every history query read it.
+
+| Run | Replay rate | Live again after | Live acknowledgement p99 by second, before / during |
+|---|---|---|---|
+| One shard, 1,500 gateways, load average 25 | 3.0M readings/s | 1.4 s | 27 to 85 / 46 to 108 ms |
+| Four shards, 6,000 gateways, load average 55 | 4.45M readings/s | 1.5 s | 31 to 220 / 63 to 360 ms |
+
+In the second run other programs caused most of the delays, and the controller cannot tell. It then backed off by 30%, to
+a minimum of 100,000 readings/s per node; the minimum is now 300,000.

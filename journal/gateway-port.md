@@ -1,0 +1,51 @@
+# The gateway port: 60,000 batches per second over TLS
+
+## Problem
+
+The prototype took 3.4 cores for 6,000 TLS gateways. The first product version put all twelve log nodes at 0.95 cores,
+with a normal day nearly as expensive as the storm: the cost follows batches and log entries, not readings. Worse, a
+stall of 1.5 s took 12 s to decay, and on a starved machine throughput fell to a tenth.
+
+All figures are from a shared virtual machine with a load average of 15 to 70. Pairs ran side by side.
+
+## CPU per batch
+
+One node with 500 connections and 5,000 batches/s, doing nothing but receiving and acknowledging, two runs each:
+
+| Variant | Cores | Kept |
+|---|---|---|
+| uvloop with its own TLS | 0.271, 0.268 | |
+| uvloop with our TLS layer on memory buffers | 0.249, 0.252 | Yes |
+| The same, with all sockets polled once per group commit | 0.227, 0.216 | Yes |
+| The same, acknowledging every fourth batch | 0.164, against 0.209 | No: a reading would be on screens before its acknowledgement, and failover would take 0.5 s |
+| All reads, then all decryptions; likewise for writes | 0.182 to 0.197, against 0.185 to 0.189 | No gain |
+
+That leaves about 37 microseconds per batch, or 2.2 cores for the storm. About half is the kernel, mostly the send of the
+acknowledgement, which on loopback includes waking the gateway's process. Validation is one kernel call per group and
+costs 0.02 cores per shard. I expected Python to dominate; it is a fifth.
+
+| Whole node, one shard of the storm (`experiments/measure_ingest.py`) | Cores of three nodes | Frame wait p50 / p99, ms | Acknowledgement p99, ms |
+|---|---|---|---|
+| Group commit every 10 ms | 2.83 | 14.1 / 32.7 | 200 |
+| Every 20 ms (chosen) | 2.48 | 11.1 / 30.1 | 184 |
+| Another pair: table on the event loop (chosen) | 2.49 | 9.9 / 25.2 | 119 |
+| Table on its own thread (`experiments/table_thread.patch`) | 2.69 | 15.7 / 40.7 | 65 |
+
+The thread helps acknowledgements, but every GIL handover needs the scheduler, and frames are what freshness waits for.
+
+## Handshakes
+
+A handshake costs 4.4 ms on each side here, because the host's OpenSSL configuration prefers P-384. Pinning X25519 would
+take 0.55 ms on the server, but would override the host's policy, so the product avoids handshakes instead. With a plain
+200 ms timeout, every stall made all gateways reconnect, and handshakes were half of a log node's CPU. These changes were
+made together and not measured singly:
+
+- Handshakes run in threads, so they never stall frames or replication.
+- A client tells silence (200 ms) from slowness (1 s), discounts its own event loop's lag, and doubles the timeouts.
+- It cancels an attempt when the old connection recovers, and keeps a connection that it leaves as a standby.
+- A second attempt joins the first after 2.5 s, not 0.25 s. In a reconnection storm every handshake is slow.
+- It opens no replay connection while the live one is delayed.
+
+Standbys that are opened in advance were not built: they would double the handshakes of a reconnection storm.
+
+They were not enough. The rest of the collapse was caused by refusals; see [admission control](admission-control.md).
