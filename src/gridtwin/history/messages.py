@@ -135,10 +135,10 @@ class ScanBreakerChanges(Scan, frozen=True):
     breaker_index: int | None
 
 
-class IndexBreakerReports(Scan, frozen=True):
+class IndexSegments(Scan, frozen=True):
     """Keeps the scanner running and lets it summarize the segments after `start_us`. It is dropped by a busy one."""
 
     start_us: int
 
 
-AnyScan = ScanFrames | ScanLateReadings | ScanBreakerChanges | IndexBreakerReports
+AnyScan = ScanFrames | ScanLateReadings | ScanBreakerChanges | IndexSegments

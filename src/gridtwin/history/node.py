@@ -29,7 +29,7 @@ from gridtwin.versions.warmup import warm_up_kernels
 MAX_OPEN_QUERY_COUNT = 64
 INDEX_INTERVAL_S = 1.0
 INDEX_WINDOW_US = 630_000_000
-"""Breaker reports are indexed ahead of queries for the 10 minutes that the console shows, and their lookback."""
+"""Segments are summarized ahead of queries for the 10 minutes of events that the console shows, and their lookback."""
 
 Query = TypeVar("Query", bound=messages.HistoryQuery)
 

@@ -52,7 +52,7 @@ class Scanner:
 
     def _run_scan(self, scan: messages.AnyScan) -> object:
         layout, view, now_s = self._layout, self._view, time.monotonic()
-        if isinstance(scan, messages.IndexBreakerReports):
+        if isinstance(scan, messages.IndexSegments):
             self._index_segments(scan.start_us, now_s + BACKGROUND_INDEX_TIME_S)
             return None
         if isinstance(scan, messages.ScanBreakerChanges):

@@ -24,7 +24,10 @@ from gridtwin.versions.manifest import Manifest
 
 CHANNEL = "history"
 PROBE_HEDGE_DELAY_S = 0.5
-PROBE_TIMEOUT_S = 3.0
+INDEX_PROBE_HEDGE_DELAY_S = 2.0
+"""Longer, so that a brief stall does not start a second scanner."""
+PROBE_TIMEOUT_S = 5.0
+INDEX_TIMEOUT_S = 5.0
 SCAN_HEDGE_DELAY_S = 15.0
 
 Response = TypeVar("Response")
@@ -76,8 +79,9 @@ class ScanClient:
 
     async def request_indexing(self, shard: int, start_us: int) -> None:
         with contextlib.suppress(UnavailableError):
-            member = (await self._order_members(shard))[0]
-            await self._call_member(member, messages.IndexBreakerReports({}, start_us), types.NoneType)
+            member = (await self._order_members(shard, INDEX_PROBE_HEDGE_DELAY_S))[0]
+            request, deadline_s = messages.IndexSegments({}, start_us), time.monotonic() + INDEX_TIMEOUT_S
+            await self._shards.call_member(member, request, types.NoneType, deadline_s, CHANNEL)
 
     async def _scan_shards(
         self,
@@ -95,7 +99,7 @@ class ScanClient:
 
     async def _scan_shard(self, shard: int, scan: messages.Scan, response_type: type[Response]) -> Response:
         try:
-            members = await self._order_members(shard)
+            members = await self._order_members(shard, PROBE_HEDGE_DELAY_S)
             attempts = [partial(self._call_member, member, scan, response_type) for member in members]
             return (await call_hedged(attempts, SCAN_HEDGE_DELAY_S))[1]
         except UnavailableError as error:
@@ -106,14 +110,14 @@ class ScanClient:
     ) -> asyncio.Future[Response]:
         return self._shards.call_member(member, scan, response_type, time.monotonic() + SCAN_TIMEOUT_S, CHANNEL)
 
-    async def _order_members(self, shard: int) -> list[NodeConfig]:
+    async def _order_members(self, shard: int, hedge_delay_s: float) -> list[NodeConfig]:
         """Return the replicas, starting with the first that answers a probe."""
         members, deadline_s = self._shards.get_members(shard), time.monotonic() + PROBE_TIMEOUT_S
         probe = messages.ProbeScanner()
         probes = [
             partial(self._shards.call_member, member, probe, types.NoneType, deadline_s, CHANNEL) for member in members
         ]
-        first, _ = await call_hedged(probes, PROBE_HEDGE_DELAY_S)
+        first, _ = await call_hedged(probes, hedge_delay_s)
         return [*members[first:], *members[:first]]
 
 

@@ -37,9 +37,7 @@ class ShardHistory:
         server.register(messages.ScanFrames, self._run_scan)
         server.register(messages.ScanLateReadings, self._run_scan)
         server.register(messages.ScanBreakerChanges, self._run_scan)
-        server.register(
-            messages.IndexBreakerReports, lambda scan: None if self._lock.locked() else self._run_scan(scan)
-        )
+        server.register(messages.IndexSegments, lambda scan: None if self._lock.locked() else self._run_scan(scan))
         try:
             while True:
                 await asyncio.sleep(IDLE_TIMEOUT_S / 4)

@@ -38,6 +38,7 @@ class PastEstimator:
         self._system = system
         self._estimator = Estimator(system)
         self._estimator.prepare(range(system.partition.area_count))
+        self._estimator.reset()  # The first call is slow.
 
     def estimate_state(self, frames: dict[int, Frame], time_us: int) -> EncodedAreas:
         self._estimator.reset()

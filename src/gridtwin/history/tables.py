@@ -4,7 +4,10 @@ In a storm, 99% of the readings near that time are replaced by newer ones. Entri
 before they reach the table. Thinning does not change the frames, in any order of entries.
 """
 
+import itertools
+from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import numpy as np
 
@@ -14,6 +17,7 @@ from gridtwin.history.messages import LATE_READING_DTYPE
 from gridtwin.history.summaries import SummaryCache
 from gridtwin.jit import compile_leaf_kernel
 from gridtwin.log.entries import Entry
+from gridtwin.log.segment import SegmentFormat
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality
 from gridtwin.protocol.batch import (
     HAS_FUTURE_READINGS,
@@ -23,10 +27,13 @@ from gridtwin.protocol.batch import (
     READING_DTYPE,
     READING_SIZE,
 )
+from gridtwin.runtime.process import get_core_count
 from gridtwin.telemetry.layout import BUCKET_SHIFT, TableLayout
 from gridtwin.telemetry.overrides import decode_override, is_override
 from gridtwin.telemetry.table import LOOKBACK_US, TelemetryTable
 
+MAX_DECODING_THREAD_COUNT = 4
+"""Each holds one decoded segment in memory."""
 NEW_READING_SIGMAS = 10.0
 """The significance of a late reading whose sensor had no recent one. Otherwise it is the change, in sigmas."""
 
@@ -42,18 +49,31 @@ def read_past_table(
     areas = sorted(cuts)
     counts = view.resolve_cuts(cuts, layout.system.partition.area_count)
     start_us, end_us = time_us - LOOKBACK_US, time_us + MAX_CLOCK_LEAD_US
+    raw: list[Iterator[Entry]] = []
+    compacted: list[Iterator[Entry]] = []
+    for stream_id, first_index, is_open in view.find_segment_keys(start_us, end_us, counts):
+        segment = view.find_segment(stream_id, first_index)
+        cut_ends = counts[stream_id][counts[stream_id] > first_index]
+        if not is_open and segment.end_index <= cut_ends.min():
+            entries = summaries.read_entries(segment, time_us, areas)
+        else:
+            indexes = segment.find_overlapping_indexes(start_us, end_us, int(cut_ends.max()))
+            entries = view.read_segment_backwards(segment, indexes, areas)
+        (raw if segment.format == SegmentFormat.RAW else compacted).append(entries)
+    # Summaries are created and evicted only while raw segments are read, so never beside the decoding threads.
+    return build_past_table(layout, itertools.chain(*raw, _read_in_threads(compacted)), counts, areas, time_us)
 
-    def read_entries() -> Iterator[Entry]:
-        for stream_id, first_index, is_open in view.find_segment_keys(start_us, end_us, counts):
-            segment = view.find_segment(stream_id, first_index)
-            cut_ends = counts[stream_id][counts[stream_id] > first_index]
-            if not is_open and segment.end_index <= cut_ends.min():
-                yield from summaries.read_entries(segment, time_us, areas)
-            else:
-                indexes = segment.find_overlapping_indexes(start_us, end_us, int(cut_ends.max()))
-                yield from view.read_segment_backwards(segment, indexes, areas)
 
-    return build_past_table(layout, read_entries(), counts, areas, time_us)
+def _read_in_threads(sources: list[Iterator[Entry]]) -> Iterator[Entry]:
+    thread_count = min(MAX_DECODING_THREAD_COUNT, get_core_count())
+    with ThreadPoolExecutor(thread_count) as executor:
+        futures: deque[Future[list[Entry]]] = deque()
+        for source in sources:
+            futures.append(executor.submit(list, source))
+            if len(futures) >= thread_count:
+                yield from futures.popleft().result()
+        while futures:
+            yield from futures.popleft().result()
 
 
 def build_past_table(
