@@ -42,16 +42,17 @@ def main():
     run_actions(system, state, [])
     durations_s = []
     for seed in range(int(sys.argv[2])):
-        started_at_s = time.process_time()
+        started_at_s, cpu_started_at_s = time.monotonic(), time.process_time()
         result = run_actions(system, state, choose_actions(system, flow_mw, seed))
-        durations_s.append(time.process_time() - started_at_s)
+        durations_s.append((time.monotonic() - started_at_s, time.process_time() - cpu_started_at_s))
         causes = sorted({cause for step in result.steps for cause in step.shed_mw})
         variants = (
             [(item.lost_mw, item.trip_count) for item in result.outcome_range.variants] if result.outcome_range else []
         )
         outcome = f"steps={len(result.steps)} lost_mw={result.lost_mw} lost_buses={result.lost_bus_count}"
-        print(f"seed={seed} cpu_s={durations_s[-1]:.2f} {outcome} {causes} {variants}", flush=True)
-    print(f"cpu_s: mean {np.mean(durations_s):.2f}, p50 p95 max {np.percentile(durations_s, [50, 95, 100]).round(2)}")
+        print(f"seed={seed} wall_and_cpu_s={np.round(durations_s[-1], 2)} {outcome} {causes} {variants}", flush=True)
+    for name, values in zip(("wall_s", "cpu_s"), np.transpose(durations_s), strict=True):
+        print(f"{name}: mean {values.mean():.2f}, p50 p95 max {np.percentile(values, [50, 95, 100]).round(2)}")
 
 
 if __name__ == "__main__":

@@ -10,6 +10,7 @@ from gridtwin.model.sensors import Position
 from gridtwin.model.state import Label, create_unknown_state
 from gridtwin.protocol.what_if import Action
 from gridtwin.simulator.synthetic import create_synthetic_grid
+from gridtwin.whatif import variants
 from gridtwin.whatif.actions import ActionResolver
 from gridtwin.whatif.cascade import run_cascade, solve_base_case
 from gridtwin.whatif.case import build_case, get_published_flows
@@ -125,7 +126,7 @@ def test_generator_at_its_reactive_limit_still_supplies_an_island(create_paralle
     base = solve_base_case(case, get_published_flows(state))
     case.reactive_limit[case.generators.id == 2] = 1
     outage = ActionResolver(system).resolve_actions([Action("lose_branch", 4)])
-    outcome = run_cascade(base, outage, lambda: None)
+    *_, outcome = run_cascade(base, outage)
     assert outcome.solution.is_energized.all()
     assert outcome.lost_mw == pytest.approx(15, abs=0.01)
 
@@ -178,6 +179,28 @@ def test_local_collapse_does_not_black_out_the_grid(synthetic_system):
     ]
     assert any("voltage_collapse" in step.shed_mw for result in results for step in result.steps)
     assert max(result.lost_bus_count for result in results) < 0.25 * len(system.grid.buses)
+
+
+def test_screened_variants_equal_fully_simulated_ones(synthetic_system, monkeypatch):
+    system, state, grid = synthetic_system, create_exact_state(synthetic_system), synthetic_system.grid
+    x_km = grid.substations.x_km[grid.buses.substation_index]
+    hide_buses(system, state, x_km < np.quantile(x_km, 0.03))
+    generator, verdicts, follows_main_cascade = np.random.default_rng(1), [], variants._follows_main_cascade
+    jobs = [[("lose_branch", int(item)) for item in generator.choice(grid.branches.id, 20, False)] for _ in range(30)]
+
+    def record_verdict(*arguments):
+        verdicts.append(follows_main_cascade(*arguments))
+        return verdicts[-1]
+
+    def list_losses():
+        ranges = [run_actions(system, state, actions).outcome_range for actions in jobs]
+        return [variant.lost_mw for item in ranges if item for variant in item.variants]
+
+    monkeypatch.setattr(variants, "_follows_main_cascade", record_verdict)
+    actual = list_losses()
+    assert set(verdicts) == {False, True}
+    monkeypatch.setattr(variants, "_follows_main_cascade", lambda *_: False)
+    assert actual == pytest.approx(list_losses(), abs=0.5)
 
 
 def create_pandapower_network(grid, state):

@@ -2,7 +2,7 @@
 
 import hashlib
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -19,8 +19,8 @@ from gridtwin.whatif.actions import Outage
 from gridtwin.whatif.cascade import MAX_STEP_COUNT, BaseCase, Outcome, run_cascade, solve_base_case
 from gridtwin.whatif.case import Assumptions, Case, build_case, get_published_flows
 from gridtwin.whatif.equilibrium import expand_neighbourhood, get_branch_ends
+from gridtwin.whatif.variants import plan_variants, run_variant
 
-LOAD_UNCERTAINTY = 0.25
 MAX_FLOW_CHANGE_COUNT = 1000
 MIN_FLOW_CHANGE_MW = 0.05
 _LABEL_NAMES: dict[int, Any] = {label.value: label.name.lower() for label in Label}
@@ -54,32 +54,28 @@ def run_study(
         base_state_sha256=hash_state(state),
     )
     case, assumed = build_case(system, state, mode)
-    published_mva = get_published_flows(state)
-    base = solve_base_case(case, published_mva)
+    base = solve_base_case(case, get_published_flows(state))
     is_target = _find_targets(case, outage)
     if (obstacle := _find_obstacle(state, base, is_target)) is not None:
         return msgspec.structs.replace(result, cannot_answer=obstacle)
-    outcome = run_cascade(base, outage, report_step)
+    first = None
+    for outcome in run_cascade(base, outage):
+        first = first or outcome
+        report_step()
+    assert first is not None
     _describe_outcome(result, state, base, outcome)
 
-    ends, breakers = get_branch_ends(case), system.breakers
     is_near = expand_neighbourhood(case, outcome.is_affected | is_target, 1)
     # A bus that is restored and then lost again is affected, and its assumed load is part of the loss.
     is_supplied = base.solution.is_energized | outcome.is_affected
     is_load_relevant = assumed.is_injection_assumed & is_near & is_supplied
-    is_breaker_relevant = assumed.is_breaker_assumed & is_near[ends[:, breakers.branch_index]].any(axis=0)
+    is_breaker_near = is_near[get_branch_ends(case)[:, system.breakers.branch_index]].any(axis=0)
+    is_breaker_relevant = assumed.is_breaker_assumed & is_breaker_near
     _describe_assumptions(result, system, case, assumed, is_supplied, is_load_relevant, is_breaker_relevant)
-
-    def run_variant(description: str, variant_case: Case) -> wire.Variant:
-        variant_base = solve_base_case(variant_case, published_mva)
-        if (np.isnan(variant_base.solution.voltage_pu) & ~np.isnan(base.solution.voltage_pu)).any():
-            return wire.Variant(description, None, 0)
-        variant = run_cascade(variant_base, outage, report_step)
-        return wire.Variant(description, variant.lost_mw, variant.trip_count)
-
     with ThreadPoolExecutor() as pool:
-        cases = _create_variants(system, base, outcome, is_load_relevant, is_breaker_relevant)
-        variants = [future.result() for future in [pool.submit(run_variant, *item) for item in cases]]
+        plans = plan_variants(system, base, outcome, is_load_relevant, is_breaker_relevant)
+        futures = [pool.submit(run_variant, plan, base, outage, (first, outcome), report_step) for plan in plans]
+        variants = [future.result() for future in futures]
     if variants:
         losses_mw = [outcome.lost_mw, *(item.lost_mw for item in variants if item.lost_mw is not None)]
         result.outcome_range = wire.OutcomeRange(min(losses_mw), max(losses_mw), variants)
@@ -114,33 +110,6 @@ def _find_obstacle(state: State, base: BaseCase, is_target: BoolArray) -> str | 
     return None
 
 
-def _create_variants(
-    system: System, base: BaseCase, outcome: Outcome, is_load_relevant: BoolArray, is_breaker_relevant: BoolArray
-) -> Iterator[tuple[str, Case]]:
-    """Yield a lighter and a heavier case. Each changes both the unknown loads and the unknown breakers."""
-    if not (is_load_relevant.any() or is_breaker_relevant.any()):
-        return
-    breakers = system.breakers
-    sides, branches = breakers.side[is_breaker_relevant], breakers.branch_index[is_breaker_relevant]
-    is_closed = base.case.is_closed[sides, branches]
-    for sign in (-1, 1):
-        case, changes = base.case.copy(), []
-        if is_load_relevant.any():
-            case.load_mva[is_load_relevant] *= 1 + sign * LOAD_UNCERTAINTY
-            changes.append(f"unknown loads {sign * LOAD_UNCERTAINTY:+.0%}")
-        if sign < 0 and not is_closed.all():
-            case.is_closed[sides, branches] = True
-            changes.append("every unknown breaker closed")
-        elif sign > 0 and is_closed.any():
-            pickup_mva = np.abs(outcome.solution.flow_mva[0]) - np.abs(base.solution.flow_mva[0])
-            row = int(np.argmax(np.where(is_closed, np.nan_to_num(pickup_mva[branches]), -np.inf)))
-            case.is_closed[sides[row], branches[row]] = False
-            breaker_id = system.sensors.id[breakers.sensor_index[is_breaker_relevant][row]].decode()
-            changes.append(f"breaker {breaker_id} open")
-        if changes:
-            yield ", ".join(changes), case
-
-
 def _list_violations(
     grid: Grid, loading_percent: FloatArray, voltage_pu: FloatArray, state: State | None
 ) -> list[wire.LimitViolation]:
@@ -164,15 +133,15 @@ def _list_violations(
 
 def _describe_outcome(result: wire.WhatIfResult, state: State, base: BaseCase, outcome: Outcome) -> None:
     grid, solution = base.case.grid, outcome.solution
-    flow_mva = base.get_flows(outcome.case, solution)
+    flow_mva = outcome.flow_mva
     result.steps, result.lost_mw = outcome.steps, outcome.lost_mw
     result.lost_bus_count = int((base.solution.is_energized & ~solution.is_energized).sum())
-    restored_mw = outcome.case.load_mva.real[solution.is_energized & ~base.solution.is_energized]
+    restored_mw = outcome.supplied_mw[solution.is_energized & ~base.solution.is_energized]
     result.restored_mw = round(float(np.maximum(restored_mw, 0).sum()), 3)
     rows = np.flatnonzero(solution.is_energized)
     rows = rows[np.argsort(grid.buses.id[rows])]
     islands, first_rows, bus_counts = np.unique(solution.island_index[rows], return_index=True, return_counts=True)
-    load_mw = np.bincount(solution.island_index, np.maximum(outcome.case.load_mva.real, 0))[islands].round(3)
+    load_mw = np.bincount(solution.island_index, np.maximum(outcome.supplied_mw, 0))[islands].round(3)
     columns = (grid.buses.id[rows[first_rows]].tolist(), bus_counts.tolist(), load_mw.tolist())
     result.islands = [wire.Island(*island) for island in zip(*columns, strict=True)]
     result.island_count = len(islands)
@@ -189,7 +158,7 @@ def _describe_outcome(result: wire.WhatIfResult, state: State, base: BaseCase, o
         if not math.isclose(item.value, existing.get((item.kind, item.element_id), 0), rel_tol=0.005)
     ]
 
-    change_mw = np.nan_to_num(np.abs(flow_mva[0].real - base.get_flows(base.case, base.solution)[0].real))
+    change_mw = np.nan_to_num(np.abs(flow_mva[0].real - base.flow_mva[0].real))
     rows = np.flatnonzero(change_mw > MIN_FLOW_CHANGE_MW)
     for row in rows[np.argsort(-change_mw[rows], kind="stable")[:MAX_FLOW_CHANGE_COUNT]]:
         item = state.branches[row, 0]

@@ -17,4 +17,4 @@ def warm_up_kernels() -> None:
     grid = Grid(100.0, create_filled_table(Buses, 2), branches, generators, create_filled_table(Substations, 0))
     is_closed, load_mva, start = np.ones((2, 1), np.bool_), np.array([0, 50 + 0j]), np.ones(2, np.complex128)
     case = Case(grid, is_closed, load_mva, generators, start, Network(grid, is_closed, "ac"), np.zeros(1, np.int8))
-    run_cascade(solve_base_case(case, np.zeros((2, 1), np.complex128)), Outage(), lambda: None)
+    next(run_cascade(solve_base_case(case, np.zeros((2, 1), np.complex128)), Outage()))

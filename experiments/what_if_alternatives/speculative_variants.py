@@ -1,0 +1,94 @@
+"""Rejected: vary every unknown load, so that variants can start beside the main cascade. See journal/what-if.md."""
+
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, ComplexArray, FloatArray
+from gridtwin.model.system import System
+from gridtwin.protocol.what_if import Variant
+from gridtwin.whatif.actions import Outage
+from gridtwin.whatif.cascade import BaseCase, run_cascade, solve_base_case
+
+LOAD_UNCERTAINTY = 0.25
+
+
+class _DiscardedVariantError(Exception):
+    pass
+
+
+@dataclass(frozen=True)
+class VariantPlan:
+    description: str
+    load_scale: float
+    """For every unknown load."""
+    switched_ends: tuple[tuple[int, int], ...]
+    """Each (side, branch) whose assumed position is reversed."""
+
+
+def plan_variants(
+    system: System, base: BaseCase, has_relevant_load: bool, is_breaker_relevant: BoolArray, pickup_mva: FloatArray
+) -> list[VariantPlan]:
+    """Plan a lighter and a heavier case. `pickup_mva` is the flow that each branch takes over from the actions."""
+    breakers, rows = system.breakers, np.flatnonzero(is_breaker_relevant)
+    sides, branches = breakers.side[rows], breakers.branch_index[rows]
+    is_closed, plans = base.case.is_closed[sides, branches], []
+    for sign in (-1, 1):
+        load_change = sign * LOAD_UNCERTAINTY * has_relevant_load
+        changes = [f"unknown loads {load_change:+.0%}"] if has_relevant_load else []
+        switched = np.flatnonzero(~is_closed & (sign < 0))
+        if len(switched):
+            changes.append("every relevant unknown breaker closed")
+        elif sign > 0 and is_closed.any():
+            switched = np.argmax(np.where(is_closed, pickup_mva[branches], -np.inf), keepdims=True)
+            changes.append(f"breaker {system.sensors.id[breakers.sensor_index[rows[switched[0]]]].decode()} open")
+        if changes:
+            ends = tuple(zip(sides[switched].tolist(), branches[switched].tolist(), strict=True))
+            plans.append(VariantPlan(", ".join(changes), 1 + load_change, ends))
+    return plans
+
+
+class VariantRunner:
+    """Runs each planned variant in a thread. A result depends only on its plan, not on when that was first given."""
+
+    def __init__(
+        self,
+        base: BaseCase,
+        outage: Outage,
+        published_mva: ComplexArray,
+        is_load_unknown: BoolArray,
+        report_step: Callable[[], None],
+    ) -> None:
+        self._base, self._outage, self._published_mva = base, outage, published_mva
+        self._is_load_unknown, self._report_step = is_load_unknown, report_step
+        self._pool = ThreadPoolExecutor()
+        self._plans: list[VariantPlan] = []
+        self._futures: dict[VariantPlan, Future[Variant]] = {}
+
+    def set_plans(self, plans: list[VariantPlan]) -> None:
+        """Start the new plans, and stop the others at their next step."""
+        self._plans = plans
+        self._futures = {plan: self._futures.get(plan) or self._pool.submit(self._run_variant, plan) for plan in plans}
+
+    def wait_for_variants(self) -> list[Variant]:
+        return [future.result() for future in self._futures.values()]
+
+    def close(self) -> None:
+        self.set_plans([])
+        self._pool.shutdown()
+
+    def _run_variant(self, plan: VariantPlan) -> Variant:
+        case = self._base.case.copy()
+        case.load_mva[self._is_load_unknown] *= plan.load_scale
+        for end in plan.switched_ends:
+            case.is_closed[end] = not case.is_closed[end]
+        base = solve_base_case(case, self._published_mva)
+        if (np.isnan(base.solution.magnitude_pu) & ~np.isnan(self._base.solution.magnitude_pu)).any():
+            return Variant(plan.description, None, 0)
+        for outcome in run_cascade(base, self._outage):  # noqa: B007
+            self._report_step()
+            if plan not in self._plans:
+                raise _DiscardedVariantError
+        return Variant(plan.description, outcome.lost_mw, outcome.trip_count)
