@@ -185,8 +185,8 @@ class NodeFaultSpec(Section, frozen=True):
     role: Role
     start_s: Seconds
     duration_s: Seconds = 5.0
-    index: Count = 0
-    """Among the nodes of `role`, in the order of the cluster configuration."""
+    index: Count | Literal["leader"] = 0
+    """Among the nodes of `role`, in the order of the cluster configuration; or the sequencers' or etcd's leader."""
 
 
 class Scenario(Section, frozen=True):

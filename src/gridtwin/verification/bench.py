@@ -45,7 +45,7 @@ from gridtwin.verification.resources import (
     measure_compaction,
     sample_processes,
 )
-from gridtwin.verification.summary import Findings, Participant
+from gridtwin.verification.summary import Findings, Part, Participant
 
 REPLICA_COUNT = 3
 START_DELAY_S = 1.0
@@ -54,6 +54,7 @@ CONNECT_TIME_S = 0.008
 FIRST_VERSION_TIMEOUT_S = 120.0
 CHECK_TIMEOUT_S = 1800.0
 LOG_TAIL_LENGTH = 3000
+CHECK_DESCRIPTIONS = {"gateways": "read-back", "prober": "what-ifs and history", "inspector": "accuracy"}
 
 
 def prepare_run(scenario: Scenario, seed: int, report_progress: ProgressCallback) -> None:
@@ -130,10 +131,11 @@ class Benchmark:
             servers = self._record_servers(simulation, supervisor) if supervisor else None
             self._wait_until(simulation.end_us)
             self._report_progress("Reading back and checking")
-            self._wait_for_participants(excluded_name=Participant("inspector").name)
+            self._wait_for_checks(simulation.end_us, ["gateways", "prober"])
             if supervisor and servers and not skips_compaction:
                 asyncio.run(measure_compaction(supervisor.config, supervisor.security, servers.findings))
-            self._wait_for_participants()
+                self._report_progress(f"  {(read_time_us() - simulation.end_us) / 1e6:3.0f} s, finished: compaction")
+            self._wait_for_checks(simulation.end_us, ["clients", "inspector", "servers"])
             if supervisor and servers:
                 servers.findings.add_sum("node_crash_count", sum(supervisor.processes.get_crash_counts().values()))
                 record = Record(run, Participant("servers"), servers=servers)
@@ -209,25 +211,33 @@ class Benchmark:
         asyncio.run(_fetch_node_details(supervisor.config_path, findings))
         return log.build_record(findings)
 
-    def _have_participants_finished(self, excluded_name: str = "") -> bool:
+    def _require_no_failure(self) -> None:
         for name, process in self._processes.items():
             if process.poll():
                 log_tail = (self.output_directory / f"{name}.log").read_text(errors="replace")[-LOG_TAIL_LENGTH:]
                 self._report_progress(log_tail)
                 raise GridtwinError(f"participant {name} failed with exit code {process.returncode}")
-        return all(process.returncode == 0 for name, process in self._processes.items() if name != excluded_name)
 
     def _wait_until(self, time_us: int) -> None:
         while (remaining_s := (time_us - read_time_us()) / 1e6) > 0:
-            self._have_participants_finished()
+            self._require_no_failure()
             time.sleep(min(remaining_s, 0.25))
 
-    def _wait_for_participants(self, excluded_name: str = "") -> None:
-        deadline_s = time.monotonic() + CHECK_TIMEOUT_S
-        while not self._have_participants_finished(excluded_name):
-            if time.monotonic() > deadline_s:
-                names = [name for name, process in self._processes.items() if process.returncode is None]
-                raise GridtwinError(f"participants {names} had not finished {CHECK_TIMEOUT_S:g} s after the run")
+    def _wait_for_checks(self, end_us: int, parts: Sequence[Part]) -> None:
+        """Wait for the participants of `parts`, and report how long after `end_us` each part finished."""
+        pending = set(parts)
+        while pending:
+            self._require_no_failure()
+            elapsed_s = (read_time_us() - end_us) / 1e6
+            running = {
+                name.partition("-")[0] for name, process in self._processes.items() if process.returncode is None
+            }
+            for part in sorted(pending - running):
+                pending.remove(part)
+                if part in CHECK_DESCRIPTIONS:
+                    self._report_progress(f"  {elapsed_s:3.0f} s, finished: {CHECK_DESCRIPTIONS[part]}")
+            if elapsed_s > CHECK_TIMEOUT_S:
+                raise GridtwinError(f"the parts {sorted(pending)} had not finished {CHECK_TIMEOUT_S:g} s after the run")
             time.sleep(0.1)
 
     def _stop_participants(self) -> None:

@@ -128,6 +128,6 @@ def check_inspector(simulation: Simulation, record: InspectorRecord, findings: F
         if (fault_index := evaluation.sample.fault_index) is None:
             evaluation.measure(findings)
         else:
-            areas = find_worker_areas(simulation, simulation.scenario.node_faults[fault_index].index)
+            areas = find_worker_areas(simulation, int(simulation.scenario.node_faults[fault_index].index))
             findings.add_maximum("faulted_area_error_ratio", evaluation.compute_error_ratio(areas))
     measure_detection(simulation, record, evaluations, findings)

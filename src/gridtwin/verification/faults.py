@@ -1,5 +1,7 @@
 """Applies a scenario's node faults to a cluster on this machine."""
 
+import asyncio
+import contextlib
 import ctypes
 import os
 import shutil
@@ -8,8 +10,12 @@ import threading
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 
 from gridtwin.cluster.supervisor import Supervisor
-from gridtwin.errors import GridtwinError, InvalidInputError
+from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
+from gridtwin.metadata.etcd import EtcdStore
+from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
+from gridtwin.runtime.security import Security
+from gridtwin.runtime.status import fetch_node_status
 from gridtwin.simulator.scenario import NodeFaultSpec, Scenario
 from gridtwin.verification.clock import read_time_us
 from gridtwin.verification.summary import Findings
@@ -21,11 +27,38 @@ READINESS_INTERVAL_S = 0.2
 ISOLATION_TOOLS = ("ip", "nft", "setpriv")
 
 
-def find_fault_node(config: ClusterConfig, fault: NodeFaultSpec) -> NodeConfig:
+def find_candidate_nodes(config: ClusterConfig, fault: NodeFaultSpec) -> list[NodeConfig]:
+    """Return the fault's node or, if it is for the leader, every node that may be the leader."""
     nodes = config.get_nodes(fault.role)
-    if fault.index >= len(nodes):
-        raise InvalidInputError(f"a node fault has index={fault.index}, but there are {len(nodes)} {fault.role} nodes")
-    return nodes[fault.index]
+    if fault.index != "leader":
+        candidates = nodes[fault.index : fault.index + 1]
+    else:
+        candidates = nodes if fault.role in ("sequencer", "etcd") else []
+    if not candidates:
+        raise InvalidInputError(
+            f"a node fault has index={fault.index!r}, which none of the {len(nodes)} {fault.role} nodes has"
+        )
+    return candidates
+
+
+async def _is_leader(node: NodeConfig, security: Security) -> bool:
+    if node.role == "sequencer":
+        with contextlib.closing(RpcPool(security)) as peers:
+            process = (await fetch_node_status(node, peers)).process
+        return bool(process and process.details.get("sequencer", {}).get("is_leader"))
+    store = EtcdStore([node.public_address], security.mutual_client_context)
+    try:
+        status = await store.post(0, "maintenance/status", {})
+    except UnavailableError:
+        return False
+    finally:
+        await store.close()
+    return bool(status.get("leader") == status["header"]["member_id"])
+
+
+async def find_leader(nodes: list[NodeConfig], security: Security) -> NodeConfig | None:
+    verdicts = await asyncio.gather(*(_is_leader(node, security) for node in nodes))
+    return nodes[verdicts.index(True)] if any(verdicts) else None
 
 
 def enter_network_namespace(scenario: Scenario) -> None:
@@ -47,7 +80,7 @@ def get_group_id(config: ClusterConfig, node: NodeConfig) -> int:
 
 
 def build_command_prefixes(scenario: Scenario, config: ClusterConfig) -> dict[str, list[str]]:
-    faults = [(fault.action, find_fault_node(config, fault)) for fault in scenario.node_faults]
+    faults = [(fault.action, node) for fault in scenario.node_faults for node in find_candidate_nodes(config, fault)]
     return {
         node.name: ["setpriv", "--regid", str(get_group_id(config, node)), "--keep-groups"]
         for action, node in faults
@@ -80,11 +113,15 @@ class FaultInjector:
             future.result()
 
     def _run_fault(self, fault: NodeFaultSpec, start_us: int, predecessors: list[Future[None]]) -> None:
-        node = find_fault_node(self._supervisor.config, fault)
         wait(predecessors)
         if self._is_cancelled.wait((start_us - read_time_us()) / 1e6):
             return
+        nodes = find_candidate_nodes(self._supervisor.config, fault)
+        node = nodes[0] if len(nodes) == 1 else asyncio.run(find_leader(nodes, self._supervisor.security))
         with self._lock:
+            if node is None:
+                self._findings.add_note(f"the fault at start_s={fault.start_s} was skipped: no {fault.role} was leader")
+                return
             self._findings.add_sum("node_fault_count", 1)
             has_impaired_peer = any(
                 (other.role, other.shard) == (node.role, node.shard) for other in self._impaired_nodes
