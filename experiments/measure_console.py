@@ -90,7 +90,7 @@ async def measure_main_thread(page):
     thread = (marks[0]["pid"], marks[0]["tid"])
     events = sorted((e for e in page.trace_events if (e["pid"], e["tid"]) == thread), key=lambda event: event["ts"])
     starts, durations = np.array([(e["ts"], e["dur"]) for e in events if e["name"] == "RunTask" and "dur" in e]).T
-    mark_times = np.sort([mark["ts"] for mark in marks])
+    mark_times = np.sort([mark["ts"] for mark in marks])[1:]  # The trace may lack the task of the first.
     paint_times = np.array([event["ts"] for event in events if event["name"] == "PrePaint"])
     apply_tasks = np.searchsorted(starts, mark_times, side="right") - 1
     paint_tasks = np.searchsorted(starts, paint_times[np.searchsorted(paint_times, mark_times[:-1])], side="right") - 1

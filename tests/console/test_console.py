@@ -179,6 +179,22 @@ def test_each_map_layer_draws_another_image(page):
     expect(page.get_by_text("needs WebGL")).to_have_count(0)
 
 
+def test_page_decodes_the_values_that_the_api_serves(page, system):
+    freeze_normal_version(page)
+    state = page.evaluate(f"fetch('/v1/state?version={read_version(page)}').then((response) => response.json())")
+    branch_id = system.grid.branches.id[find_branch(system, TRIGGER_NAME)]
+    (branch,) = (item for item in state["branches"] if item["id"] == branch_id)
+    select_element(page, TRIGGER_NAME)
+    rows = get_section(page, "Flows").get_by_role("row")
+    expect(rows).to_have_count(5)
+    for index, name in enumerate(("p_from_mw", "q_from_mvar", "p_to_mw", "q_to_mvar"), start=1):
+        value_text, label = rows.nth(index).locator("td").all_inner_texts()
+        value, _, sigma, _ = value_text.replace("\N{MINUS SIGN}", "-").split()
+        assert float(value) == pytest.approx(branch[name]["value"], abs=0.051)
+        assert float(sigma) == pytest.approx(branch[name]["sigma"], rel=0.4)
+        assert label == branch[name]["label"]
+
+
 def test_search_map_and_diagram_tell_known_from_de_energized_and_unknown(page, field, system):
     branches = system.grid.branches
     degree = np.bincount(np.concatenate([branches.from_bus_index, branches.to_bus_index]))

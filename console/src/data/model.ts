@@ -168,7 +168,7 @@ export class GridModel {
     const home: ElementRef = isInternal
       ? { kind: "bus", index: this.getHomeBus({ kind, index }) }
       : { kind: "substation", index: this.getSubstation({ kind, index }) };
-    return `${branchName} at ${this.getName(home)}`;
+    return `${this.getName(home)}: ${branchName}`;
   }
 
   /** Returns the identifier that the API and links use. */

@@ -54,7 +54,7 @@ const LINE_VERTEX_SHADER = `${PROJECTION}
     int segment = gl_VertexID / 6, corner = gl_VertexID % 6;
     vec2 start = fetchPoint(segment), end = fetchPoint(segmentCount + segment);
     vec2 direction = (end - start) / max(distance(start, end), 1e-6);
-    zoomedWidth = width + 0.8 * min(sizeFraction, 1.0);
+    zoomedWidth = width + 1.0 * min(sizeFraction, 1.0);
     offset = (float(corner & 1) - 0.5) * (zoomedWidth + 1.0 / pixelRatio);
     bool isAtEnd = corner == 2 || corner == 4 || corner == 5;
     travel = isAtEnd ? distance(start, end) : 0.0;
@@ -78,16 +78,21 @@ const LINE_FRAGMENT_SHADER = `
 const MARKER_VERTEX_SHADER = `${PROJECTION}
   uniform vec2 sizeRange;
   in vec2 location;
+  out float opacity;
   void main() {
     gl_Position = vec4(projectToPixels(location) / halfViewport, 0.0, 1.0);
-    gl_PointSize = pixelRatio * clamp(sizeFraction * sizeRange.y, sizeRange.x, sizeRange.y);
+    float size = clamp(sizeFraction * sizeRange.y, sizeRange.x, sizeRange.y);
+    gl_PointSize = pixelRatio * size;
+    // Thousands of normal buses must not compete with an alarm when the whole grid is in view.
+    opacity = min(1.0, 0.3 + 0.18 * size);
   }`;
 
 const MARKER_FRAGMENT_SHADER = `
   precision mediump float;
   uniform sampler2D icon;
+  in float opacity;
   out vec4 fragment;
-  void main() { fragment = texture(icon, gl_PointCoord, -0.5); }`;
+  void main() { fragment = opacity * texture(icon, gl_PointCoord, -0.5); }`;
 
 function parseColor(color: string): Vector3 {
   const number = parseInt(color.slice(1), 16);

@@ -2,13 +2,13 @@
 
 import { useRef } from "preact/hooks";
 import { computeProbability, type Violation } from "../data/analysis";
-import { MAX_LIST_LENGTH } from "../data/messages";
 import { BranchColumn, BusColumn, getAnalog, Label, LABEL_NAMES, POSITION_NAMES } from "../data/state";
 import { formatCount, formatNumber } from "../format";
 import type { MarkerName } from "../map/symbols";
 import { AnalogValue, describePosition, Marker, Note, Remainder, Row, Section, type ViewProps } from "./common";
 
-const MAX_VISIBLE_VIOLATIONS = 40;
+const MAX_VISIBLE_VIOLATIONS = 30;
+const MAX_VISIBLE_CONFLICTS = 8;
 const MAX_VISIBLE_AREAS = 3;
 
 function ViolationRow({
@@ -55,7 +55,6 @@ function BusGroupSection(
         while (!isMember(index)) index++;
         return (
           <Row
-            key={area}
             store={store}
             element={{ kind: "bus", index }}
             icon={<Marker name={marker} size={16} />}
@@ -119,11 +118,10 @@ export function AlarmPanel(view: ViewProps) {
       />
       {summary.conflictBreakers.length > 0 && (
         <Section title="Breakers that contradict flows" count={summary.conflictBreakers.length}>
-          {summary.conflictBreakers.slice(0, MAX_LIST_LENGTH).map((index) => {
+          {summary.conflictBreakers.slice(0, MAX_VISIBLE_CONFLICTS).map((index) => {
             const breaker = state.getBreaker(index, store.ageS);
             return (
               <Row
-                key={index}
                 store={store}
                 element={{ kind: "breaker", index }}
                 icon={<Marker name="conflict" size={16} />}
@@ -134,6 +132,7 @@ export function AlarmPanel(view: ViewProps) {
               </Row>
             );
           })}
+          <Remainder count={summary.conflictBreakers.length} shownCount={MAX_VISIBLE_CONFLICTS} />
         </Section>
       )}
       <Section title="Limit violations" count={violations.count}>
@@ -142,7 +141,7 @@ export function AlarmPanel(view: ViewProps) {
           onPointerLeave={() => (heldOrder.current = undefined)}
         >
           {shown.map((violation) => (
-            <ViolationRow key={`${violation.kind} ${violation.element.index}`} {...view} violation={violation} />
+            <ViolationRow {...view} violation={violation} />
           ))}
         </div>
         <Remainder count={violations.count} shownCount={shown.length} />

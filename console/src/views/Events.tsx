@@ -50,7 +50,7 @@ export function EventPanel({ store, picture: { header, mode } }: ViewProps) {
     <Section title="Breaker events">
       <LoadStatus loaded={loaded} />
       {endMs && (
-        <Note>{`${groups.length ? "Reported changes" : "No change was reported"} in the 10 minutes up to ${formatClock(endMs)} UTC.`}</Note>
+        <Note>{`${groups.length ? "Reported changes" : "No change was reported"} in the 10 min up to ${formatClock(endMs)} UTC.`}</Note>
       )}
       {groups.map((group) => (
         <Row

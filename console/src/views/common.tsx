@@ -1,7 +1,7 @@
 /** Small components and hooks that several views use. Names are always rendered as text nodes. */
 
 import type { ComponentChildren } from "preact";
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { ElementRef } from "../data/model";
 import { type Analog, type Breaker, Flag, Label, LABEL_NAMES, Position } from "../data/state";
 import { formatCount, formatNumber, formatSigma, REASON_TEXTS, type Unit } from "../format";
@@ -14,6 +14,10 @@ export interface ViewProps {
 }
 
 export function Marker({ name, size = 14 }: { name: MarkerName; size?: number }) {
+  return useMemo(() => drawMarker(name, size), [name, size]);
+}
+
+function drawMarker(name: MarkerName, size: number) {
   const { color, outline, isHollow, glyph }: MarkerStyle = MARKER_STYLES[name];
   return (
     <svg class="marker" width={size} height={size} viewBox="-1 -1 26 26" aria-hidden="true">
