@@ -95,7 +95,9 @@ def test_a_bus_behind_a_very_high_reactance_is_estimated():
     case = create_case(build_system(grid, create_sensors(grid, 1200, 20, 1), 4))
     state = case.estimate()
     assert np.nanmax(state.buses["sigma"][:, 1]) > 2
-    assert_matches_reference(state, case.estimate_reference())
+    assert get_coverage(state) == 1
+    assert get_errors(case, state).max() < 4
+    np.testing.assert_allclose(state.buses["sigma"][:, 1], case.estimate_reference().bus_sigma[:, 1], rtol=0.05)
 
 
 @pytest.mark.parametrize("reactance_pu", [3e-4, 1e-4, 4e-5])

@@ -26,7 +26,7 @@ from gridtwin.estimation import (
 from gridtwin.estimation.boundary import Boundary, BoundaryBlock
 from gridtwin.estimation.layout import Structure
 from gridtwin.estimation.rejections import SensorIndex, list_rejections
-from gridtwin.estimation.screening import MIN_SCORE_RATIO, Budget, Screening
+from gridtwin.estimation.screening import GROSS_ERROR_SIGMAS, MAX_TRUSTED_SIGMAS, MIN_SCORE_RATIO, Budget, Screening
 from gridtwin.estimation.structure import create_structure, order_buses
 from gridtwin.estimation.tables import TableBuilder
 from gridtwin.model.frame import (
@@ -106,6 +106,7 @@ class Area:
         partition = system.partition
         self.index = area
         self._builder = builder
+        self._max_residual = MAX_TRUSTED_SIGMAS if rejects_bad_data else np.inf
         self._rejects_bad_data = rejects_bad_data
         self.tables, self._quantity_map, self._boundary_buses = builder.create_tables(area)
         self.block = BoundaryBlock(boundary.get_variables(area))
@@ -340,12 +341,14 @@ class Area:
         # The last step is never shortened: all areas must publish the same boundary voltages.
         fraction = physics.take_step(tables, structure, current.remaining_count > 0)
         physics.evaluate_rows(tables, structure, False)
-        error, step, _ = convergence.measure_step(tables)
+        error, step, residual = convergence.measure_step(tables)
         if error == np.inf:
             self._has_failed = True
             return Change.MODEL
         breakers.retest_free_branches(tables, structure)
         score = bad_data.find_suspicious_rows(tables, self._row_marks) if self._rejects_bad_data else 0.0
+        if score == 0 and residual > self._max_residual:
+            error = max(error, residual)  # No single reading is to blame, so this is a false solution.
         is_converged = fraction == 1 and error < LIVE_TOLERANCE_SIGMAS
         if 0 < score < URGENT_SIGMAS and current.is_live:
             if is_converged:
@@ -382,7 +385,7 @@ class Area:
         if error < 0.2 * score and (current.is_settled or current.remaining_count < UNSETTLED_ROUND_COUNT):
             if score > URGENT_SIGMAS and current.may_search:
                 return Change.SEARCH
-            is_escalated = score > URGENT_SIGMAS and suspects.escalate_probations(tables)
+            is_escalated = score > GROSS_ERROR_SIGMAS and suspects.escalate_probations(tables)
             if is_escalated or (current.remaining_count > 1 and suspects.find_suspects(tables, self._row_marks, False)):
                 self._has_contradicted = True
                 return Change.TOPOLOGY
@@ -439,6 +442,11 @@ class Area:
         self._needs_retest = False
         is_distorted = self._is_unsettled and self._previous_error > DISTORTION_SIGMAS
         self._failure_count = self._failure_count + 1 if self._has_failed or is_distorted else 0
+        convergence.mark_unsettled_buses(
+            tables, self._row_marks, self._is_unsettled, self._has_suspicious_rows, self._max_residual
+        )
+        if self._has_failed:
+            tables.buses["is_unsettled"] = True
         breaker_states = np.zeros(self._breaker_count, BREAKER_DTYPE)
         labels.label_breakers(tables, tie_table, frame.breakers, breaker_states)
         self._rejections = list_rejections(
@@ -455,7 +463,6 @@ class Area:
         is_continued = 0 <= interval_s < lag.VOLATILITY_TIME_S
         self._published_at_us, self._history_s = as_of_us, self._history_s + interval_s if is_continued else 0.0
         lag.update_lag_variances(tables, interval_s if is_continued else 0.0, self._history_s)
-        convergence.mark_unsettled_buses(tables, self._row_marks, self._is_unsettled, self._has_suspicious_rows)
         if self._has_suspicious_rows:
             bad_data.defer_rejection(tables, self._row_marks)
         if self._variance_age == 0:

@@ -8,7 +8,7 @@ from gridtwin.arrays import BoolArray, IndexArray
 from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper, compile_inline
 from gridtwin.estimation.layout import DIVERGED, Tables
 from gridtwin.estimation.physics import MAX_MAGNITUDE_PU, MIN_MAGNITUDE_PU
-from gridtwin.estimation.readings import is_observed
+from gridtwin.estimation.readings import is_determined, is_observed
 
 CONSTRAINT_WEIGHT_RATIO = 1e-4
 MIN_CONSTRAINT_WEIGHT = 1e5
@@ -16,6 +16,8 @@ CURRENT_WEIGHT_RATIO = 0.005
 MAX_IMBALANCE_PU = 8e-4
 """Below the limit of promise P11, by a margin for the rounding of published values."""
 SETTLED_SIGMAS = 1.0
+MAX_VOLTAGE_SPREAD_PU = 0.25
+"""A voltage this far beyond all measured ones is probably the other solution of a quadratic equation."""
 
 
 @compile_inline
@@ -91,10 +93,20 @@ def drop_diverging_rows(tables: Tables, tolerance: float) -> None:
 
 
 @compile_allocating
-def mark_unsettled_buses(tables: Tables, is_suspicious: BoolArray, is_unsettled: bool, has_suspicious: bool) -> None:
+def mark_unsettled_buses(
+    tables: Tables, is_suspicious: BoolArray, is_unsettled: bool, has_suspicious: bool, max_residual: float
+) -> None:
     """Set `is_unsettled` at buses whose power does not balance, and around the last round's unresolved rows."""
     buses, estimates = tables.buses, tables.estimates
     hop_count = np.zeros(len(buses), np.int32)
+    lowest = highest = 1.0
+    for index in range(tables.own_count):
+        if is_observed(tables.rows[2 * index + 1]):
+            lowest, highest = min(lowest, estimates[2 * index + 1]), max(highest, estimates[2 * index + 1])
+    for index in range(tables.own_count):
+        is_outlier = not lowest - MAX_VOLTAGE_SPREAD_PU < estimates[2 * index + 1] < highest + MAX_VOLTAGE_SPREAD_PU
+        if is_outlier and buses[index].is_solved and is_determined(tables.rows[2 * index + 1]):
+            hop_count[index], is_unsettled = 2, True
     if is_unsettled:
         home = np.empty(tables.link_start, np.int32)
         _list_home_buses(tables, home)
@@ -102,6 +114,8 @@ def mark_unsettled_buses(tables: Tables, is_suspicious: BoolArray, is_unsettled:
             error = _get_squared_error(tables, index) / SETTLED_SIGMAS**2
             count = int(error > 1) + int(error > 3**2) + int(error > 10**2) + int(error > 100**2)
             count = max(count, 2 * int(has_suspicious and is_suspicious[index]))
+            misfit = (tables.rows[index].measured - estimates[index]) ** 2 * _get_step_weight(tables, index)
+            count = max(count, 3 * int(misfit > max_residual**2))
             hop_count[home[index // 2]] = max(hop_count[home[index // 2]], count)
         for index in range(len(buses)):
             if not MIN_MAGNITUDE_PU < estimates[2 * index + 1] < MAX_MAGNITUDE_PU:

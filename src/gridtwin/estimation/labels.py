@@ -256,7 +256,8 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
         target.evidence, target.evidence_age_us = report.evidence, NO_AGE_US
         closed_here = TO_CLOSED if index % 2 else FROM_CLOSED
         may_be_closed, may_be_open = published & closed_here != 0, published & ~closed_here != 0
-        if may_be_closed == may_be_open:
+        is_inferred = (CLOSED if may_be_closed else OPEN) != end.report
+        if may_be_closed == may_be_open or (is_inferred and tables.buses[end.bus].is_unsettled):
             is_contradicted = end.report != UNREPORTED
             target.reason, target.flags = (_CONTRADICTED, _CONFLICT) if is_contradicted else (_NO_EVIDENCE, 0)
             continue

@@ -24,8 +24,8 @@ GATEWAY_COST = 3.5
 """One faulty gateway is considered as unlikely as this many independent faulty quantities."""
 MAX_GATEWAY_TRIAL_COUNT = 4
 SQUARES_PER_FAULT = 100.0
-MIN_GATEWAY_SIGMAS = 30.0
-"""Smaller normalized residuals can come from errors in the parameters of the lines around a gateway."""
+GROSS_ERROR_SIGMAS = 30.0
+"""Smaller normalized residuals can come from errors in line parameters, so they implicate no gateway or breaker."""
 STALE_COST = 0.5
 MAX_TRUSTED_SIGMAS = 50.0
 MAX_DEVIATION_PU = 0.65
@@ -48,7 +48,7 @@ class Screening:
         self._get_structure = get_structure
         self._components = np.zeros(tables.own_count, COMPONENT_DTYPE)
         self._is_suspicious = np.zeros(len(tables.rows), np.bool_)
-        self._remaining_count = self._score = self._initial_score = self._error = 0.0
+        self._remaining_count = self._score = self._initial_score = self._error = self._residual = 0.0
         self.is_trusted = True
         """Whether the latest run ended close enough to a consistent state for the neighbours to rely on it."""
         self.has_analyzed = False
@@ -70,7 +70,9 @@ class Screening:
         ]
         is_plausible = bool(np.abs(magnitude - 1).max(initial=0.0) < MAX_DEVIATION_PU)
         is_plausible &= bad_data.measure_rejected_share(self._tables) < MAX_REJECTED_SHARE
-        self.is_trusted = not rejects_bad_data or (is_plausible and max(self._score, self._error) < MAX_TRUSTED_SIGMAS)
+        self.is_trusted = not rejects_bad_data or (
+            is_plausible and max(self._score, self._error, self._residual) < MAX_TRUSTED_SIGMAS
+        )
         budget.solve_count -= 0 if is_flat else granted - self._remaining_count
         return is_estimated
 
@@ -102,7 +104,7 @@ class Screening:
         breakers.assign_modes(tables, True)
         if self._get_structure() is not self._structure and self._remaining_count > 0:
             self._apply_topology(False)
-            if self._analyze() > 0 and rejects_bad_data and suspects.escalate_probations(tables):
+            if self._analyze() > GROSS_ERROR_SIGMAS and rejects_bad_data and suspects.escalate_probations(tables):
                 self._apply_topology(False)
                 self._analyze()
             if self._score > 0 and rejects_bad_data:
@@ -148,6 +150,7 @@ class Screening:
             tables.point[:] = tables.estimate_point
             if fraction == 1 and error < max(LINEARIZATION_SIGMAS, 0.02 * residual):
                 break
+        self._residual = residual
         return residual
 
     def _analyze(self) -> float:
@@ -224,7 +227,7 @@ class Screening:
         groups = []
         if is_stale[is_rejected].mean() >= MIN_STALE_SHARE:
             groups.append((is_used & is_stale, STALE_COST, DISCOUNTED))
-        if self._initial_score < MIN_GATEWAY_SIGMAS:
+        if self._initial_score < GROSS_ERROR_SIGMAS:
             return groups
         votes = np.bincount(gateway[is_used], (4.0 * is_rejected + was_suspicious)[is_used])
         groups += [
