@@ -35,6 +35,13 @@ pauses the others when one delivers. A false alarm costs one duplicate update.
 instead, and goes to the next node only if that fails. The first draft then abandoned the first request. With one node briefly
 slow and the other paused, it would have waited on the paused one for the whole timeout. Now no attempt is abandoned.
 
+Measured on a small running cluster with a version every 50 ms, four times each:
+
+| The client's API node is | Longest time without a version | An HTTP request sent at that moment |
+|---|---|---|
+| killed | 53 to 59 ms | 4 to 6 ms |
+| paused | 252 to 253 ms | 405 to 408 ms |
+
 **Exports in child processes.** A whole-grid export takes 0.4 to 1.4 s, and in a thread it would compete with
 subscribers for the interpreter lock (not measured). Two low-priority children do it. They exit when their input closes, so a killed node leaves none
 behind. Their output is kept in 256 kB chunks and never joined.
