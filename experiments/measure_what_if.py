@@ -13,6 +13,7 @@ import numpy as np
 from gridtwin.model.assembly import build_system
 from gridtwin.model.grid import BranchKind
 from gridtwin.model.storage import load_system, save_system
+from gridtwin.runtime.process import retain_freed_memory
 from gridtwin.simulator.placement import create_sensors
 from gridtwin.simulator.synthetic import create_synthetic_grid
 from tests.whatif.cases import create_exact_state, hide_buses, run_actions
@@ -33,6 +34,7 @@ def choose_actions(system, flow_mw, seed):
 
 
 def main():
+    retain_freed_memory()
     system = load_cached_system(Path(sys.argv[1]))
     grid, state = system.grid, create_exact_state(system)
     flow_mw = np.abs(state.branches["value"][:, 0]) * (grid.branches.kind != BranchKind.COUPLER)

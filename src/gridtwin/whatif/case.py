@@ -34,18 +34,12 @@ class Case:
     network: Network
     reactive_limit: NDArray[np.int8]
     """For each generator: 1 at its upper reactive limit, -1 at its lower one, and 0 while it regulates."""
+    release_count: NDArray[np.int8]
+    """How often each generator has left a reactive limit."""
 
     def copy(self) -> "Case":
-        generators = copy.deepcopy(self.generators)
-        return Case(
-            self.grid,
-            self.is_closed.copy(),
-            self.load_mva.copy(),
-            generators,
-            self.voltage_pu.copy(),
-            self.network.copy(),
-            self.reactive_limit.copy(),
-        )
+        shared = {id(self.grid): self.grid, id(self.network): self.network.copy()}
+        return copy.deepcopy(self, shared)
 
 
 @dataclass(frozen=True)
@@ -120,7 +114,7 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         generators,
         _guess_voltages(grid, is_closed, state),
         Network(grid, is_closed, mode),
-        np.zeros(len(generators), np.int8),
+        *np.zeros((2, len(generators)), np.int8),
     )
     return case, Assumptions(
         is_assumed, is_assumed & has_position, is_isolating, is_unknown[:, 0] | is_unknown[:, 1], injection

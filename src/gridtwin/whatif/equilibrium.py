@@ -15,6 +15,8 @@ from gridtwin.whatif.network import NodeSolution
 
 REACTIVE_TOLERANCE_MVAR = 1.0
 RELEASE_TOLERANCE_PU = 0.002
+RELEASE_BACKOFF = 8.0
+"""Each release of a generator multiplies its tolerance by this, so that it cannot alternate between limits forever."""
 MAX_REACTIVE_ROUND_COUNT = 8
 COLLAPSE_RELIEF_FRACTION = 0.3
 POCKET_THRESHOLD = 0.4
@@ -257,7 +259,9 @@ def _limit_reactive(case: Case, voltages: _Voltages) -> bool:
     excess_mvar = voltages.generator_q_mvar - limited_mvar
     island, voltage_pu = case.network.bus_island[generators.bus_index], np.abs(case.voltage_pu[generators.bus_index])
     is_source = _find_sources(case) & ~voltages.nodes.is_diverged[island]
-    is_released = is_source & (limit * (voltage_pu - generators.voltage_setpoint_pu) > RELEASE_TOLERANCE_PU)
+    tolerance_pu = RELEASE_TOLERANCE_PU * RELEASE_BACKOFF**case.release_count
+    is_released = is_source & (limit * (voltage_pu - generators.voltage_setpoint_pu) > tolerance_pu)
+    case.release_count += is_released
     is_regulating = is_source & (limit == 0)
     is_limited = is_regulating & (np.abs(excess_mvar) > REACTIVE_TOLERANCE_MVAR)
     for index in np.setdiff1d(island[is_limited], island[is_released | (is_regulating & ~is_limited)]):

@@ -29,8 +29,8 @@ MAX_OUTDATED_RESPONSE = 0.002
 MAX_ITERATION_COUNT = 30
 MAX_STEP = 1.5
 """In radians or per unit. A larger step means that the island has no solution near its start."""
-MIN_DIVERGING_STEP = 0.02
-"""So does a step that is larger than both this and the step before it."""
+SMALL_STEP = 0.02
+"""So does a step above both this and the step before it. After a smaller step the Jacobian is kept."""
 
 
 @dataclass(frozen=True)
@@ -147,7 +147,8 @@ class Network:
             is_moving = (residual > self._tolerance_pu) & ~is_diverged
             if not is_moving.any():
                 break
-            self._renew_factor(problem.flags, voltage, renewal_tolerance)
+            if needs_response or previous_size[is_moving].max() > SMALL_STEP:
+                self._renew_factor(problem.flags, voltage, renewal_tolerance)
             factorization.solve_factorized(pattern, self._factor, step)
             if needs_response or np.abs(step[references, 0]).max() * self._response_gain > MAX_OUTDATED_RESPONSE:
                 self._renew_response(problem.share, references)
@@ -155,7 +156,7 @@ class Network:
             slack_step[problem.island[references]] = -step[references, 0] / self._response[references, 0]
             size = newton.complete_step(problem, step, self._response, slack_step)
 
-            is_growing = (size > MAX_STEP) | ((size > previous_size) & (size > MIN_DIVERGING_STEP))
+            is_growing = (size > MAX_STEP) | ((size > previous_size) & (size > SMALL_STEP))
             is_failing = is_moving & (is_growing | (iteration == MAX_ITERATION_COUNT))
             is_moving &= ~is_failing
             lowest_square = np.ones(island_count)
