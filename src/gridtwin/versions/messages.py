@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from gridtwin.log.blobs import BlobRef
 from gridtwin.versions.manifest import Manifest, PartRef
 
 HEARTBEAT_INTERVAL_S = 0.05
@@ -61,6 +62,13 @@ class WorkerHeartbeat(msgspec.Struct):
 
 class SequencerHeartbeat(msgspec.Struct):
     term: int
+
+
+class PartStored(msgspec.Struct):
+    """Saves API nodes a read from the log after the commit. They show nothing before a manifest names the part."""
+
+    blob: BlobRef
+    data: bytes
 
 
 class VersionCommitted(msgspec.Struct):

@@ -1,13 +1,15 @@
 """Encodes a worker's states and stores them in the log."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.model.frame import Frame
 from gridtwin.model.state import State
+from gridtwin.protocol.rpc import RpcClient
 from gridtwin.versions.codec import Keyframe, encode_delta, encode_keyframe
 from gridtwin.versions.manifest import Part, PartArea, PartRef, encode_record
+from gridtwin.versions.messages import PartStored
 
 KEYFRAME_INTERVAL = 64
 """In attempts. Measurement noise makes a delta reach its full size within a second, so more keyframes gain little."""
@@ -22,7 +24,8 @@ class _StoredKeyframes:
 class PartWriter:
     """Serves one generation, whose areas are fixed. `phase` staggers the keyframes of different workers."""
 
-    def __init__(self, blob_store: BlobStore, base_mva: float, phase: float) -> None:
+    def __init__(self, blob_store: BlobStore, readers: Sequence[RpcClient], base_mva: float, phase: float) -> None:
+        self._readers = readers
         self._blob_store = blob_store
         self._base_mva = base_mva
         self._part_count = int(phase * KEYFRAME_INTERVAL)
@@ -41,7 +44,11 @@ class PartWriter:
             PartArea(encode_delta(keyframe, states[area]), frames[area] is not None)
             for area, keyframe in zip(areas, keyframes, strict=True)
         ]
-        blob = await self._blob_store.put(encode_record(Part(items, [data for _, data in encoded])))
+        data = encode_record(Part(items, [keyframe_data for _, keyframe_data in encoded]))
+        blob = await self._blob_store.put(data)
+        for reader in self._readers:
+            if reader.unsent_bytes == 0:
+                reader.notify(PartStored(blob, data))
         if stored is None:
             self._stored = stored = _StoredKeyframes(keyframes, blob)
         return PartRef(areas, blob, stored.blob, tuple(cut_index), tuple(cut_index[cuts[area]] for area in areas))

@@ -12,7 +12,7 @@ from gridtwin.model.state import State
 from gridtwin.model.times import format_time
 from gridtwin.runtime.context import NodeContext
 from gridtwin.versions.manifest import HEAD_KEY, Ancestor, Head, Manifest, Part, PartRef, Record, decode_record
-from gridtwin.versions.messages import VersionCommitted
+from gridtwin.versions.messages import PartStored, VersionCommitted
 
 HEAD_POLL_INTERVAL_S = 0.2
 """`follow` reads the head after this long without a notification from the sequencer."""
@@ -79,6 +79,7 @@ class VersionReader:
     async def follow(self) -> AsyncIterator[Manifest]:
         """Yield committed manifests in increasing order, skipping those that a slow caller missed."""
         self._context.server.register(VersionCommitted, lambda message: self._observe(message.manifest))
+        self._context.server.register(PartStored, lambda message: self._cache_record(message.blob, message.data, Part))
         poll_task = asyncio.create_task(self._poll_head())
         version = 0
         try:
@@ -141,12 +142,14 @@ class VersionReader:
 
     async def _read_record(self, blob: BlobRef, record_type: type[Record]) -> Record:
         if blob not in self._cache:
-            data = await self._blob_store.get(blob)
-            if blob not in self._cache:
-                self._cache[blob] = (decode_record(data, record_type), len(data))
-                self._cache_bytes += len(data)
+            self._cache_record(blob, await self._blob_store.get(blob), record_type)
         self._cache.move_to_end(blob)
         record: Record = self._cache[blob][0]
-        while self._cache_bytes > MAX_CACHE_BYTES:
-            self._cache_bytes -= self._cache.popitem(last=False)[1][1]
         return record
+
+    def _cache_record(self, blob: BlobRef, data: bytes, record_type: type[Record]) -> None:
+        if blob not in self._cache:
+            while self._cache and self._cache_bytes + len(data) > MAX_CACHE_BYTES:
+                self._cache_bytes -= self._cache.popitem(last=False)[1][1]
+            self._cache[blob] = (decode_record(data, record_type), len(data))
+            self._cache_bytes += len(data)

@@ -64,6 +64,7 @@ class Worker:
         self._reader = VersionReader(context, blob_store)
         self._router = MessageRouter()
         self._addresses = {node.name: node.rpc_address for node in context.config.nodes}
+        self._api_clients = [context.peers.get(node.rpc_address) for node in context.config.get_nodes("api")]
         self._solve_lock = asyncio.Lock()
         self._generation: _Generation | None = None
         self._recent_blobs: deque[BlobRef] = deque(maxlen=16)
@@ -89,7 +90,9 @@ class Worker:
                 area: cut for part in (base.parts if base else ()) for area, cut in part.get_area_cuts().items()
             }
             cuts = {area: known_cuts.get(area, b"") for area in np.flatnonzero(area_worker == index).tolist()}
-            writer = PartWriter(self._blob_store, self._context.system.grid.base_mva, index / len(workers))
+            writer = PartWriter(
+                self._blob_store, self._api_clients, self._context.system.grid.base_mva, index / len(workers)
+            )
             self._generation = _Generation(key, workers, index, area_worker, base, cuts, writer)
         generation = self._generation
         if generation is None or generation.key != key:
