@@ -179,3 +179,24 @@ def test_a_crew_override_is_never_observed_and_yields_to_flows(system, position)
     breaker = estimate_frames(system, frames, case.as_of_us).breakers[case.find_breaker(branch, 0)]
     assert (breaker["position"], breaker["label"]) == (Position.CLOSED, Label.INFERRED)
     assert breaker["flags"] == (ValueFlag.OVERRIDE if position == Position.CLOSED else ValueFlag.CONFLICT)
+
+
+@pytest.mark.parametrize("is_tie", [False, True])
+def test_a_silent_gateway_does_not_vouch_for_a_branch_whose_far_end_has_operated_since(system, is_tie):
+    branches, sensors = system.grid.branches, system.sensors
+    before = create_case(system, 1, time_s=-2.0)
+    for branch in find_meshed_branches(system, is_tie, 20):
+        gateways = sensors.gateway_index[[before.find_sensors(SensorKind.BREAKER, branch, side)[0] for side in (0, 1)]]
+        if gateways[0] != gateways[1] and branches.from_susceptance_pu[branch] > 0:
+            break
+    estimator, is_silent = Estimator(system), sensors.gateway_index == gateways[1]
+    before.estimate(estimator)
+    case = create_case(system, open_ends=get_ends([branch]))
+    case.value[is_silent], case.time_us[is_silent] = before.value[is_silent], before.time_us[is_silent]
+    frames = case.get_frames()
+    area, row = case.find_breaker_row(branch, 0)
+    frames[area].breakers["change_age_us"][row] = 100_000
+    for _ in range(1 + is_tie):  # A neighbour's operation is known from the next attempt on.
+        state = estimate_frames(system, frames, case.as_of_us, estimator, is_live=True)
+    assert_no_wrong_position(case, state)
+    assert state.branches["label"][branch, 3] != Label.OBSERVED

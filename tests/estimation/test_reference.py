@@ -88,6 +88,7 @@ def test_a_bus_behind_a_very_high_reactance_is_estimated():
     grid = replace_branches(
         grid,
         reactance_pu=np.where(is_feeder, 60.0, grid.branches.reactance_pu),
+        from_susceptance_pu=grid.branches.from_susceptance_pu * ~is_feeder,
         to_susceptance_pu=grid.branches.to_susceptance_pu * ~is_feeder,
     )
     loads = {name: np.where(is_leaf, 0.05, getattr(grid.buses, name)) for name in ("load_p_mw", "load_q_mvar")}
@@ -95,9 +96,7 @@ def test_a_bus_behind_a_very_high_reactance_is_estimated():
     case = create_case(build_system(grid, create_sensors(grid, 1200, 20, 1), 4))
     state = case.estimate()
     assert np.nanmax(state.buses["sigma"][:, 1]) > 2
-    assert get_coverage(state) == 1
-    assert get_errors(case, state).max() < 4
-    np.testing.assert_allclose(state.buses["sigma"][:, 1], case.estimate_reference().bus_sigma[:, 1], rtol=0.05)
+    assert_matches_reference(state, case.estimate_reference())
 
 
 @pytest.mark.parametrize("reactance_pu", [3e-4, 1e-4, 4e-5])

@@ -59,6 +59,8 @@ URGENT_SIGMAS = 12.0
 INTERIOR_WEIGHT_CHANGE = 0.15
 BOUNDARY_WEIGHT_CHANGE = 0.6
 """Variances are reused until a changed weight moves one by such a fraction, or for VARIANCE_PERIOD attempts."""
+URGENT_WEIGHT_CHANGE = 30.0
+COVARIANCE_BATCH_US = 250_000
 VARIANCE_PERIOD = 16
 VARIANCE_ERROR = 0.1
 UNSETTLED_ROUND_COUNT = 4
@@ -148,6 +150,7 @@ class Area:
         self._is_unsettled = self._has_suspicious_rows = self._needs_retest = False
         self._loaded_at_us = self._published_at_us = 0
         self._history_s = 0.0
+        self._is_covariance_queued = self._is_batch_due = False
         self._modes, self._variance_age = b"", 0
         self._variance_structure: Structure | None = None
         self._needs_variances = self.block.needs_covariance = True
@@ -237,8 +240,9 @@ class Area:
         tables.point[:] = tables.estimate_point
         if self._failure_count >= MAX_FAILURE_COUNT:
             self._forget_verdicts()
-        is_needed, self.switching_age_us = readings.load_reports(tables, frame.breakers)
+        is_needed, self.switching_age_us = readings.load_reports(tables, frame.breakers, frame.gateway_age_us)
         elapsed_us = -1 if self._is_cold else min(max(as_of_us - self._loaded_at_us, 0), NO_AGE_US)
+        self._is_batch_due = as_of_us // COVARIANCE_BATCH_US != self._loaded_at_us // COVARIANCE_BATCH_US
         self._loaded_at_us = as_of_us
         self._known_switching_age_us = min(self.switching_age_us, neighbour_switching_age_us)
         times_us = as_of_us, self._known_switching_age_us, elapsed_us
@@ -300,7 +304,7 @@ class Area:
         self._structure = self._get_structure(False)
         ties.place_ghosts(tables, self._boundary_buses, self.block.variables, base)
 
-    def condense_model(self, base: FloatArray, is_exact: bool) -> None:
+    def condense_model(self, base: FloatArray, is_exact: bool, is_live: bool) -> None:
         """Linearize at the point, and write the block's information."""
         tables, structure = self.tables, self._structure
         ties.compute_offsets(tables.point, self._boundary_buses, self.block.variables, base, self._offsets)
@@ -312,10 +316,15 @@ class Area:
         modes = tables.ends["mode"].tobytes()
         self.block.needs_covariance |= (
             is_exact
-            or change > BOUNDARY_WEIGHT_CHANGE
+            or change > URGENT_WEIGHT_CHANGE
             or modes != self._modes
             or structure is not self._variance_structure
         )
+        # Other requests are made by all areas in the same attempts, so that most attempts carry none.
+        self._is_covariance_queued |= change > BOUNDARY_WEIGHT_CHANGE
+        if self._is_batch_due or not is_live:
+            self.block.needs_covariance |= self._is_covariance_queued
+            self._is_covariance_queued = False
         self._needs_variances |= change > INTERIOR_WEIGHT_CHANGE or self._screening.has_analyzed
         self._modes, self._screening.has_analyzed = modes, False
         sparse.assemble_gain(tables, structure)

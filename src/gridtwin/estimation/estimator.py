@@ -155,7 +155,7 @@ class Estimator:
                 if is_topology_new:
                     apply_topology(area)
                 if is_changed[area.index]:
-                    area.condense_model(self._base, is_exact)
+                    area.condense_model(self._base, is_exact, is_live)
             await self._solver.solve(blocks, is_changed, attempt, 2 * round_index)
             remaining_count = round_limit - 1 - round_index
             current = Round(

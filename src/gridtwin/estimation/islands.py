@@ -81,10 +81,11 @@ def summarize_components(tables: Tables, components: RecordArray) -> int:
             component.live_count = component.dead_count = component.angle_count = component.oldest_angle_age_us = 0
             component.angle_cosine = component.angle_sine = 0.0
             component.rate_count, component.rate_sum, component.rate_square_sum = 0, 0.0, 0.0
-            component.has_angle_sensor = component.had_slack = False
+            component.has_angle_sensor = component.had_slack = component.has_current_voltage = False
             component.newest_angle_age_us = NO_AGE_US
             component.has_slack = component.has_source = component.has_readings = component.has_conflict = False
         component.live_count += bus.reading == LIVE
+        component.has_current_voltage |= bus.reading == LIVE and not rows[2 * index + 1].is_stale
         component.dead_count += bus.dead_sensor_count
         component.has_slack |= bus.is_slack
         component.has_source |= bus.is_source
@@ -241,7 +242,7 @@ def resolve_islands(
         component, total, group = components[index], totals[roots[index]], _find_root(possible, index)
         if total.dead_count > total.live_count:
             continue
-        may_be_live[group] |= component.has_source or component.live_count > 0
+        may_be_live[group] |= component.has_source or component.has_current_voltage
         has_slack[group] |= component.has_slack
         had_slack[group] |= component.had_slack
         has_sensor[group] |= component.has_angle_sensor
@@ -260,7 +261,7 @@ def resolve_islands(
         if total.dead_count > total.live_count:
             island.energization = DISPUTED if total.has_conflict and total.dead_count < 2 else DEAD
         else:
-            island.energization = LIVE if total.live_count > 0 else (UNDETERMINED if may_be_live[group] else DEAD)
+            island.energization = (LIVE if total.live_count > 0 else UNDETERMINED) if may_be_live[group] else DEAD
         island.is_solved = total.has_readings and island.energization in (LIVE, UNDETERMINED)
         # Angles of different times can be combined only at a known frequency. An island that has just lost its slack
         # bus has a new one; with a slack bus, it is nominal unless the readings agree that it is not.

@@ -47,7 +47,7 @@ _NO_EVIDENCE, _CONTRADICTED, _OVERRIDE = int(Reason.NO_EVIDENCE), int(Reason.CON
 _CRITICAL, _CONFLICT, _OVERRIDE_FLAG = int(ValueFlag.CRITICAL), int(ValueFlag.CONFLICT), int(ValueFlag.OVERRIDE)
 _OVERRIDE_EVIDENCE = int(Evidence.OVERRIDE)
 EXACT_EXCESS_RATIO = 1e-4
-"""A power depends only weakly on an undetermined voltage or other component, so it then needs a stricter test."""
+"""A value can depend very weakly on an undetermined one at the same bus, so it then needs a stricter test."""
 
 
 @compile_allocating
@@ -75,10 +75,10 @@ def _write_value(target: RecordArray, value: float, sigma: float, label: int, re
 
 @compile_helper
 def _has_known_context(tables: Tables, index: int) -> bool:
-    """Return whether the other component of a power, and the voltage at its bus, are determined."""
+    """Return whether the other row of the element, and the voltage at its bus, are determined."""
     element = index // 2
     if element < tables.injection_start:
-        return True
+        return index % 2 == 0 or is_determined(tables.rows[index - 1])
     bus = (
         element - tables.injection_start
         if element < tables.flow_start

@@ -13,11 +13,11 @@ from gridtwin.estimation.layout import Tables
 from gridtwin.estimation.physics import wrap_angle
 from gridtwin.estimation.readings import AVERAGE_TIME_S, is_determined
 
-NOISE_MARGIN = 0.2
-ANGLE_GAIN = 0.5
+NOISE_MARGIN = 0.3
+ANGLE_GAIN = 0.6
 """Old angle readings have less weight, so angles lag less."""
 VOLATILITY_TIME_S = 5.0
-VOLATILITY_GAIN_PER_S = 4.0
+VOLATILITY_GAIN_PER_S = 3.0
 DEVIATION_GAIN_PER_S = 1.5
 REPORTED_CHANGE_SIGMAS = 3.0
 """Sensors report a larger change at once, so it leaves no lag."""

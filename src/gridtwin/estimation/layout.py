@@ -107,6 +107,7 @@ END_DTYPE = np.dtype(
         ("drop_slope", "c16"),
         ("drop_offset", "c16"),
         ("breaker", "i4"),  # The row in the frame; -1 without one.
+        ("gateway", "i4"),  # Of the breaker's sensor, within the area.
         ("change_age_us", "i4"),  # Since the breaker last operated.
         ("step_size", "f4"),  # Of the latest step in an injection nearby; 0 without one.
         ("step_age_us", "i4"),
@@ -227,6 +228,7 @@ COMPONENT_DTYPE = np.dtype(
         ("rate_count", "<i4"),
         ("rate_sum", "<f4"),
         ("rate_square_sum", "<f4"),
+        ("has_current_voltage", "?"),  # Evidence of energization that is not stale.
         ("has_angle_sensor", "?"),
         ("had_slack", "?"),
         ("has_slack", "?"),

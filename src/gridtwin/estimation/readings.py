@@ -94,7 +94,7 @@ def is_test_powerful(row: RecordArray, past: RecordArray) -> bool:
 
 
 @compile_entry
-def load_reports(tables: Tables, breakers: RecordArray) -> tuple[bool, int]:
+def load_reports(tables: Tables, breakers: RecordArray, gateway_age_us: RecordArray) -> tuple[bool, int]:
     """Return whether a breaker's report changed, and the age of the area's latest switching event."""
     is_changed, switching_age_us = False, NO_AGE_US
     for index in range(len(tables.ends)):
@@ -103,6 +103,12 @@ def load_reports(tables: Tables, breakers: RecordArray) -> tuple[bool, int]:
             continue
         breaker = breakers[end.breaker]
         has_position = breaker.evidence in (_FRESH, _OVERRIDE) and breaker.position in (OPEN, CLOSED)
+        # Both ends of a branch usually operate together, so a report from before the far end's operation is void.
+        is_silent = gateway_age_us[end.gateway] > SILENT_GATEWAY_AGE_US and breaker.evidence == _FRESH
+        if is_silent:
+            far_end = tables.ends[index ^ 1]
+            far_age_us = breakers[far_end.breaker].change_age_us if far_end.breaker >= 0 else far_end.change_age_us
+            has_position &= breaker.evidence_age_us <= far_age_us
         report = breaker.position if has_position else UNREPORTED
         end.change_age_us = breaker.change_age_us if has_position else NO_AGE_US
         switching_age_us = min(switching_age_us, end.change_age_us)

@@ -19,6 +19,7 @@ from gridtwin.estimation.compilation import (
 )
 from gridtwin.estimation.layout import SIDE_COUNT, Structure, Tables
 
+MAX_REMOVED_LEVERAGE = 0.97
 ROUNDING_RATIO = 1e-13
 """A pivot below this fraction of the largest entry that was cancelled to obtain it is a rounding error."""
 
@@ -259,6 +260,8 @@ def measure_weight_change(tables: Tables) -> float:
     for index in range(2 * tables.link_start):
         row = rows[index]
         is_added = weights[index] == 0 and row.weight > 0
+        if row.weight == 0 and weights[index] * row.variance > MAX_REMOVED_LEVERAGE:
+            return math.inf
         largest = max(largest, abs(row.weight - weights[index]) * (row.variance + (row.excess if is_added else 0.0)))
     return largest
 

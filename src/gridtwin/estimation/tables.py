@@ -119,6 +119,8 @@ class TableBuilder:
         breakers = slice(*partition.breaker_start[area : area + 2])
         breaker_ends = find_ends(system.breakers.branch_index[breakers], system.breakers.side[breakers])
         ends["breaker"][breaker_ends] = np.arange(len(breaker_ends))
+        breaker_gateway = system.sensors.gateway_index[system.breakers.sensor_index[breakers]]
+        ends["gateway"][breaker_ends] = breaker_gateway - partition.gateway_start[area]
 
         buses = np.zeros(own_count + len(ghosts), layout.BUS_DTYPE)
         own_buses, own = buses[:own_count], slice(first_bus, bus_stop)

@@ -1,0 +1,43 @@
+# Bad data
+
+## Problem
+
+The largest-normalized-residual test is the accurate one, but needed 29 to 120 iterations in the prototype, and an attempt
+has time for about one sweep.
+
+## Options
+
+Prototype, errors of 10 to 100 sigma; RMS error in MW (0.36 without errors) and iterations:
+
+| Errors | Mean | Vote | Vote and Huber | Residual test per sensor | Vote and residual test |
+|---|---|---|---|---|---|
+| 5% of sensors | 5.01, 3 | 0.44, 3 | 0.39, 4 | 0.38, 319 | 0.38, 4 |
+| 5% of sensors, 35% lost | 6.85, 3 | 4.37, 3 | 2.62, 15 | 1.08, 226 | 0.94, 29 |
+| 5% of quantities, all sensors alike | 9.37, 3 | 9.38, 3 | 5.58, 32 | 4.66, 329 | 1.39, 120 |
+
+The last column was chosen, with three changes that remove its iterations from the critical path:
+
+- Tests run inside the area, before the sweep. Running them once per sweep was refuted on paper: one area that needs 120
+  iterations would make every attempt late.
+- A removal is a rank-one update of all residuals and variances, so up to 24 readings go per factorization.
+- Verdicts carry over, and are retested against the previous estimate at no cost. "A rejected sensor stays rejected" was
+  refuted too: a repaired sensor must return, and a moved area must keep its verdicts.
+
+## What failed
+
+- **A fixed threshold.** With readings of different ages, 350 to 750 good sensors were listed as rejected and attempts took
+  up to 19 rounds. The tolerance now grows with the reading's age and with the uncertainty of the others' prediction. The
+  normal day then took one round in nearly every version, with 0 to 2 rejections.
+- **Parameter errors of 2%** rejected 495 of 20,000 sensors. Scaling the threshold by the area's residuals before rejection
+  was dropped on paper, because several moderate errors would protect each other. It is scaled by the misfit that remains
+  after rejection; 6 sensors stay rejected.
+- **One reading at a time for a faulty gateway.** Its readings agree with each other, so the test removed good neighbours
+  and left unpaired P and Q that never converged; 400 of 2,650 corrupt sensors were missed. Up to four gateways are now
+  tried as a whole, also in place of one already in quarantine; 20 to 90 are missed.
+- **Ending a quarantine** when under 12% of the gateway's readings were contradicted ended it at once, because most cannot be
+  checked. The share is now of those that can.
+- **Currents near zero** caused a second round in a quarter of the storm's versions. A live attempt uses a current only
+  above 12 sigma, and tests the others against the estimate.
+- **Protecting voltage readings.** A lone voltage sensor was rejected with a contradictory pair of powers, so one that is
+  more plausible than its replacement is now kept. That alone let a false solution stand, with 0.3 per unit labelled observed.
+  A reading far from its own estimate now makes its surroundings unknown.

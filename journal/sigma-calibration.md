@@ -1,0 +1,43 @@
+# Sigmas when readings have different ages
+
+## Problem
+
+With simultaneous readings, WLS sigmas are exact. On the normal day, however, 11% of the published values were more than
+3 sigma from truth: 74% of the angles and 9% of the active flows. A sensor reports at once only if it moved by 3 sigma. The
+others keep an old value for up to 2 s, all with errors of the same sign, and the estimate is up to ten times more precise
+than any one sensor. The centralized reference has the same fault. The target is 99% within 3 sigma, with at most 76%
+within 1.
+
+## Options
+
+Replays of `scenarios/normal.toml`; the first five rows are six versions, the others fifty.
+
+| Option | Within 1 sigma | Beyond 3 sigma | RMS error of injections / flows, MW |
+|---|---|---|---|
+| Plain WLS | 55% | 11.5% | 0.071 / 0.112 |
+| Less weight for old angles | 57% | 7.7% | 0.071 / 0.122 |
+| Also for old active flows | 64% | 4.7% | 0.080 / 0.118 |
+| Much less for readings before the last change, whose time was given | 70% | 3.5% | 0.094 / 0.112 |
+| A little less for all kinds | 62% | 7.9% | 0.074 / 0.115 |
+| Add 0.15 of the sensor's sigma to the published sigma | 66% | 2.7% | unchanged |
+| Add 0.3 | 75% | 0.7% | unchanged |
+| **Add each value's measured volatility** | 72% | 0.7% | unchanged |
+
+Weights were the first guess, and were wrong: they cost accuracy and do not remove a common error. A fixed addition barely
+fits both limits, and inflates sigmas on a steady grid.
+
+An estimate that follows truth with a delay T is wrong by T times its slope. So each value keeps the mean square of its
+deviation from its own 0.5 s average, less what noise explains, over 5 s. That, times the readings' mean age, is added to
+the variance. Changes above the reporting threshold are left out. The gains were fitted on seed 1. Old angles keep a lower
+weight, because they also biased voltages (4.8% beyond 3 sigma instead of 1.0%).
+
+Limits: the term needs a few seconds of history, so it is absent from a single estimate, and too small just after a start or
+a move of the area. It is an average over time: just after a power flow about 1.5% of values lie beyond 3 sigma, and half a
+second later about 0.3%.
+
+## Steps must show at once
+
+A step of 22 sigma in a small load can be below the threshold of the coarser flow sensors around it. Their old readings held
+the estimate at 70% of the step, or got the new reading rejected. Old flow readings within three branches of a surprising
+reading, across ties too, now get the part of the step that they could hide as extra variance. Discounting a whole area
+instead cost 31 to 69% of its values in the prototype.
