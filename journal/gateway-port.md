@@ -49,3 +49,10 @@ made together and not measured singly:
 Standbys that are opened in advance were not built: they would double the handshakes of a reconnection storm.
 
 They were not enough. The rest of the collapse was caused by refusals; see [admission control](admission-control.md).
+
+## What remains
+
+One shard of the storm takes 2.5 cores, so four take about 10, where the design allowed 4. On a normal day a node's 0.65
+cores are roughly 0.26 for the port, 0.17 for the table and frames at 20 per second, and 0.2 for replication and disk.
+With the machine at a load average of 68, twelve nodes received only 5.9 cores between them and acknowledged 46% of the
+storm, with refusals for the rest. The untried gains are smaller frame rows, and rebuilding only the changed quantities.

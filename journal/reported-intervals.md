@@ -31,3 +31,9 @@ change may have been lost, and the estimator can still infer the position from f
 The table keeps 32 disjoint intervals per gateway, so beyond that the result depends on arrival order, always towards a
 gap. A clock that is set back across a reboot by more than the reboot takes hides that gap; a boot ID would not. The
 positions that a gateway reports on starting bound the damage to the size of the step.
+
+## Found in review
+
+The client sends readings that are over 5 s old, or from the future, apart from the batch that claims the present. Both
+cases could confirm an old position: a change that a stalled process flushed late, and a change with a wrong timestamp.
+The first now triggers a repetition of the positions, and the second opens a gap.

@@ -4,14 +4,15 @@ import numpy as np
 import pytest
 
 from gridtwin.client.gateway import get_system_time_us
+from gridtwin.client.gateway_readings import ReadingBuffer
 from gridtwin.client.spool import Spool
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.ingest.admission import MAX_PENDING_BYTES
 from gridtwin.model.frame import Evidence
-from gridtwin.protocol.batch import MAX_READING_COUNT, Batch, create_batches
+from gridtwin.protocol.batch import MAX_READING_COUNT, READING_DTYPE, Batch, create_batches
 from gridtwin.protocol.gateway import SensorTable
 from tests.ingest.harness import TIMEOUT_S, wait_until
-from tests.telemetry.support import CLOSED, OPEN, get_wire_index
+from tests.telemetry.support import CLOSED, NOW_US, OPEN, get_wire_index
 
 
 class CountingBacklog:
@@ -212,3 +213,27 @@ def test_a_damaged_spool_yields_its_intact_batches_and_is_kept(tmp_path):
         spool.release_batch(location)
     spool.close()
     assert (len(list(tmp_path.glob("*.spool"))), len(list(tmp_path.glob("*.corrupt")))) == (0, 1)
+
+
+async def test_draining_does_not_wait_for_heartbeats(shard):
+    async with shard.create_client() as client:
+        for log in shard.logs:
+            log.is_stalled = True
+        await wait_until(lambda: client.unacknowledged_count)
+        await client.drain(TIMEOUT_S)
+
+
+async def test_a_change_with_a_future_time_ends_the_use_of_the_previous_position(shard):
+    async with shard.create_client() as client:
+        client.report("cb-change", "closed")
+        await wait_until(lambda: has_position(shard, CLOSED))
+        client.report("cb-change", "open", get_system_time_us() + 3600 * 10**6)
+        await wait_until(lambda: shard.build_view().get_breaker("cb-change")["evidence"] == Evidence.SEQUENCE_GAP)
+
+
+def test_a_change_that_a_stall_made_old_is_repeated_in_the_batch_that_claims_its_time():
+    buffer = ReadingBuffer(SensorTable(["cb"], [0], [0]), NOW_US)
+    buffer.add_reading("cb", "open", NOW_US + 1, 0, NOW_US + 1)
+    recent, other = buffer.take_batches(NOW_US + 6_000_000)
+    assert [np.frombuffer(batch.body, READING_DTYPE)["value"].tolist() for batch in recent + other] == [[OPEN], [OPEN]]
+    assert recent[0].base_time_us == NOW_US + 6_000_000

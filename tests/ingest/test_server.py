@@ -1,11 +1,14 @@
 import asyncio
+import contextlib
 import random
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from gridtwin.client.gateway import get_system_time_us
 from gridtwin.errors import AuthenticationError, NotFoundError, PermissionDeniedError
+from gridtwin.ingest import polling
 from gridtwin.ingest.admission import MAX_PENDING_BYTES
 from gridtwin.log.entries import StreamKind
 from gridtwin.model.sensors import Quality
@@ -192,9 +195,10 @@ async def test_a_failed_append_is_a_refusal_that_names_the_cause(shard):
     assert (refusal.batch_id, refusal.cause, refusal.message) == (5, "unavailable", "the disk is full")
 
 
-async def test_mutated_streams_crash_nothing_and_store_only_valid_entries(shard):
+async def test_mutated_streams_crash_nothing_and_store_only_valid_entries(shard, monkeypatch):
     generator = random.Random(1)
     errors = []
+    monkeypatch.setattr(polling, "logger", SimpleNamespace(exception=errors.append))
     asyncio.get_running_loop().set_exception_handler(lambda _, context: errors.append(context))
     hello = wire.encode_control(wire.Hello("gw-a", shard.get_credential("gw-a")))
     for trial in range(300):
@@ -225,7 +229,8 @@ async def test_tls_carries_large_batches_and_survives_a_client_without_tls(tmp_p
     async with start_shard(tmp_path, tls="always") as shard:
         plain = await shard.connect(has_greeting=False)
         plain.writer.write(create_message(1))
-        await plain.reader.read()
+        with contextlib.suppress(ConnectionError):
+            await plain.reader.read()
         client = shard.create_client(flush_interval_s=None)
         client.start()
         now_us = get_system_time_us()

@@ -38,7 +38,7 @@ async def retry_until(get_result, is_expected=lambda _: True):
         try:
             if is_expected(result := await get_result()):
                 return result
-        except UnavailableError as error:
+        except (UnavailableError, OSError) as error:
             result = error
         assert time.monotonic() < deadline_s, f"the last result was {result!r}"
         await asyncio.sleep(0.05)
@@ -165,6 +165,7 @@ async def test_an_override_reaches_the_frames_and_survives_a_restart(cluster):
 async def test_health_shows_the_connection_the_gaps_and_the_backlog(cluster):
     backlog = SimpleNamespace(remaining_reading_count=10**6, read_batch=lambda _: None)
     async with cluster.create_client("gw-b", backlog=backlog) as client:
+        client.report("p5", 1.0)
         client.flush()
         gap_end_us = get_system_time_us() + 1000
         client.report_gap(gap_end_us)
@@ -173,11 +174,10 @@ async def test_health_shows_the_connection_the_gaps_and_the_backlog(cluster):
             cluster.queries.list_gateway_health,
             lambda records: (
                 records[gateway].is_connected
-                and records[gateway].backlog_reading_count
+                and records[gateway].backlog_reading_count == 10**6
                 and [end_us for _, end_us in records[gateway].gaps] == [gap_end_us]
             ),
         )
-    assert health[gateway].backlog_reading_count == 10**6
     assert health[gateway].expected_completion_us > gap_end_us
     assert not health[get_gateway("gw-far")].is_connected
 

@@ -186,7 +186,8 @@ class GatewayClient:
         except UnavailableError:
             self.report_gap(now_us)  # The caller may drop this reading.
             raise
-        buffer.add_reading(sensor_id, value, now_us if event_time_us is None else event_time_us, quality, now_us)
+        if buffer.add_reading(sensor_id, value, now_us if event_time_us is None else event_time_us, quality, now_us):
+            self._reported_until_us = max(self._reported_until_us + 1, now_us)
 
     def report_gap(self, time_us: int) -> None:
         """Declare that on-change reports up to `time_us` may be missing. Report every position again afterwards."""
@@ -271,7 +272,8 @@ class GatewayClient:
             self._spool.close()
 
     def _is_drained(self) -> bool:
-        return not self._delivery.unacknowledged_count and not self._delivery.replay.remaining_reading_count
+        # Heartbeats do not count: on a slow link one is always in flight.
+        return not self._delivery.unacknowledged_reading_count and not self._delivery.replay.remaining_reading_count
 
     def _submit_parts(self, parts: list[Batch], reported_until_us: int) -> None:
         """All parts but the last claim one microsecond, so that the loss of any part is a sequence gap."""

@@ -288,12 +288,14 @@ class Delivery:
         self.buffered_bytes = 0
         """Of the unacknowledged batches that are in memory."""
         self.unacknowledged_count = 0
+        self.unacknowledged_reading_count = 0
         self._spool = spool
         self._unspooled: deque[_Item] = deque()
         self._spool_task: asyncio.Task[None] | None = None
         self._next_spool_s = 0.0
         for location in spool.recovered if spool else ():
             self.unacknowledged_count += 1
+            self.unacknowledged_reading_count += location.reading_count
             self.replay.enqueue_item(_Item(None, location.reading_count, 0.0, location=location))
 
     def submit_live(self, batch: Batch) -> None:
@@ -338,6 +340,7 @@ class Delivery:
         item = _Item(batch, batch.reading_count, now_s, batch.token)
         self.buffered_bytes += HEADER_SIZE + len(batch.body)
         self.unacknowledged_count += 1
+        self.unacknowledged_reading_count += item.reading_count
         if self._spool is not None:
             self._unspooled.append(item)
         return item
@@ -345,6 +348,7 @@ class Delivery:
     def finish_item(self, item: _Item) -> None:
         item.is_done = True
         self.unacknowledged_count -= 1
+        self.unacknowledged_reading_count -= item.reading_count
         if item.batch is not None:
             self.buffered_bytes -= HEADER_SIZE + len(item.batch.body)
             item.batch = None

@@ -41,11 +41,13 @@ class ReadingBuffer:
         self._readings: list[_Reading] = []
         self._positions: dict[int, _Reading] = {}
         self._integrity_time_us = now_us
+        self._oldest_change_us = MAX_EVENT_TIME_US
 
     def __len__(self) -> int:
         return len(self._readings)
 
-    def add_reading(self, sensor_id: str, value: float | str, event_time_us: int, quality: int, now_us: int) -> None:
+    def add_reading(self, sensor_id: str, value: float | str, event_time_us: int, quality: int, now_us: int) -> bool:
+        """Return whether the reading is an on-change report that cannot be used, and so a sequence gap."""
         wire_index = self._wire_indices.get(sensor_id)
         if wire_index is None:
             raise InvalidInputError(f"sensor_id={sensor_id!r} is not one of this gateway's sensors")
@@ -57,7 +59,11 @@ class ReadingBuffer:
             raise InvalidInputError(f"quality={quality!r} is invalid; expected a combination of Quality flags")
         reading = _Reading(wire_index, event_time_us, self._convert_value(wire_index, value), quality)
         self._readings.append(reading)
-        if wire_index in self._on_change_breakers and event_time_us <= now_us + MAX_CLOCK_LEAD_US:
+        if wire_index in self._on_change_breakers:
+            if event_time_us > now_us + MAX_CLOCK_LEAD_US:
+                self._positions.pop(wire_index, None)
+                self.is_integrity_due = True
+                return True
             known = self._positions.get(wire_index)
             if known is not None and known.event_time_us > now_us + MAX_CLOCK_LEAD_US:
                 known = None  # The clock was set back.
@@ -66,12 +72,17 @@ class ReadingBuffer:
                 self._positions[wire_index] = reading
                 # The last integrity report has a later event time and would otherwise hide this change.
                 self.is_integrity_due |= event_time_us <= self._integrity_time_us
+                self._oldest_change_us = min(self._oldest_change_us, event_time_us)
+        return False
 
     def forget_positions(self) -> None:
         self._positions.clear()
 
     def take_batches(self, now_us: int) -> tuple[list[Batch], list[Batch]]:
         """Empty the buffer, and return the batches of recent readings and those of all other readings."""
+        # After a stall of the process, a buffered change is not recent, and so not in the batch that claims its time.
+        self.is_integrity_due |= self._oldest_change_us < now_us - MAX_READING_AGE_US
+        self._oldest_change_us = MAX_EVENT_TIME_US
         if self.is_integrity_due or not 0 <= now_us - self._integrity_time_us < _INTEGRITY_PERIOD_US:
             self._readings += [
                 reading._replace(event_time_us=now_us)
