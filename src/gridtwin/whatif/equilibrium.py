@@ -159,13 +159,14 @@ def find_equilibrium(
     """Solve `case` within generator limits, changing it as protection would. Adds those changes to `relief`.
 
     Newton's method can diverge from a start close to a collapse although a solution exists, so only divergence from
-    `base_voltage_pu` counts as a collapse.
+    the magnitudes of `base_voltage_pu` counts as a collapse. Its angles are not used: they drift across a large grid
+    by over a radian, and undoing that would look like a collapse of half the grid.
     """
     _rebalance_islands(case, previous, relief)
     if case.network.mode == "dc":
         return _solve_dc(case)
     network, is_included = case.network, ~np.isnan(previous.magnitude_pu)
-    relief_count = np.zeros(len(is_included), np.int32)
+    relief_count, is_restarted = np.zeros(len(is_included), np.int32), np.zeros_like(is_included)
     reactive_round_count = collapse_round_count = 0
     voltages = _solve_with_cold_start(case) if allow_cold_start else _solve_ac(case)
     while True:
@@ -174,8 +175,9 @@ def find_equilibrium(
             reactive_round_count += 1
             if reactive_round_count > MAX_REACTIVE_ROUND_COUNT or not _limit_reactive(case, voltages):
                 return _complete_solution(case, voltages)
-        elif ((case.voltage_pu != base_voltage_pu) & is_collapsed).any():
-            np.copyto(case.voltage_pu, base_voltage_pu, where=is_collapsed)
+        elif (is_collapsed & ~is_restarted).any():
+            scale = np.abs(base_voltage_pu / case.voltage_pu)
+            np.multiply(case.voltage_pu, scale, out=case.voltage_pu, where=is_collapsed)
         else:
             reactive_round_count, collapse_round_count = 0, collapse_round_count + 1
             if collapse_round_count > MAX_COLLAPSE_ROUND_COUNT:
@@ -184,6 +186,7 @@ def find_equilibrium(
                 divergence = voltages.nodes.divergence[network.structure.bus_node]
                 _relieve_collapse(case, is_collapsed, divergence, relief_count, relief)
             _rebalance_islands(case, previous, relief)
+        is_restarted = is_collapsed
         voltages = _solve_ac(case)
 
 
