@@ -1,6 +1,7 @@
 """History queries through the API of a running cluster. The tests share it, and the last one restarts it."""
 
 import asyncio
+import contextlib
 import hashlib
 import json
 import random
@@ -9,6 +10,7 @@ import sys
 from types import SimpleNamespace
 
 import numpy as np
+import psutil
 import pytest
 import typer
 from msgspec.structs import replace
@@ -237,6 +239,27 @@ async def test_an_unreachable_shard_gives_a_retry_signal_and_stores_nothing(clus
         for name in names:
             supervisor.resume_node(name)
     assert (state.buses["label"][:, 0] != Label.UNKNOWN).all()
+
+
+async def test_queries_outlast_a_killed_scanner_and_a_paused_history_node(cluster, client):
+    supervisor = cluster.supervisor
+    expected = await client.export_past_state(cluster.time_us, cluster.late)
+    await client.export_past_state(cluster.time_us + 3, cluster.late)
+    log_nodes = [psutil.Process(pid) for name, pid in supervisor.get_pids().items() if name.startswith("log")]
+    scanners = [
+        child for node in log_nodes for child in node.children() if "gridtwin.history.scanner" in child.cmdline()
+    ]
+    assert scanners
+    for scanner in scanners:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            scanner.kill()
+    supervisor.pause_node("history-0")
+    try:
+        assert await client.export_past_state(cluster.time_us, cluster.late) == expected
+        state = get_whole_state(await client.get_past_update(cluster.time_us + 2, cluster.late))
+    finally:
+        supervisor.resume_node("history-0")
+    assert state.branches["value"][cluster.trip.branch, 0] == 0
 
 
 async def ask_questions(supervisor, questions, node_index):

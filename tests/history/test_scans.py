@@ -194,3 +194,18 @@ def test_a_damaged_segment_gives_a_retry_signal_instead_of_a_partial_table(log):
     with pytest.raises(UnavailableError, match="unreadable"):
         read_past_table(get_layout(), log.view, log.summaries, log.get_cuts(), get_time_us(1))
     assert log.view.damaged_segments == {(STREAM_IDS[0], 0)}
+
+
+def test_a_damaged_summary_is_replaced_by_the_log(log, monkeypatch):
+    monkeypatch.setattr(summaries, "MIN_SEGMENT_BYTES", 0)
+    fill_log(log, random.Random(1), 10)
+
+    def build_frames():
+        table = read_past_table(get_layout(), log.view, log.summaries, log.get_cuts(), get_time_us(0))
+        return FrameView(table.build_frames([0, 1], get_time_us(0))).encode()
+
+    expected = build_frames()
+    assert log.summaries._summaries
+    for summary in log.summaries._summaries.values():
+        summary.file.truncate(summary.size_bytes // 2)
+    assert build_frames() == expected

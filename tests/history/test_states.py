@@ -1,0 +1,78 @@
+"""A past estimate depends on its frames alone, and the queue in front of it is bounded."""
+
+import asyncio
+from dataclasses import replace
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.history.states import MAX_OPEN_STATE_COUNT, MAX_OPEN_STATES_PER_OWNER, PastEstimator, PastStates
+from gridtwin.model.sensors import SensorKind
+from gridtwin.model.state import concatenate_states
+from gridtwin.versions.codec import decode_keyframe, decode_state
+from tests.estimation.support import create_case
+
+
+def estimate_case(estimator, case):
+    return estimator.estimate_state(dict(enumerate(case.get_frames())), case.as_of_us)
+
+
+def test_an_earlier_query_and_a_failed_one_leave_no_trace(small_system):
+    estimator, case = PastEstimator(small_system), create_case(small_system)
+    first = estimate_case(estimator, case)
+    other = create_case(small_system, seed=1, time_s=1.0)
+    other.value[other.find_sensors([SensorKind.P_FLOW_MW], [3, 40])] += 200.0
+    assert estimate_case(estimator, other) != first
+    frames = dict(enumerate(case.get_frames()))
+    frames[3] = replace(frames[3], quantities=frames[3].quantities[1:])
+    with pytest.raises(InvalidInputError, match="area=3"):
+        estimator.estimate_state(frames, case.as_of_us)
+    assert estimate_case(estimator, case) == first
+
+    pairs = zip(first.keyframes, first.deltas, strict=True)
+    state = concatenate_states([decode_state(decode_keyframe(keyframe), delta) for keyframe, delta in pairs])
+    np.testing.assert_allclose(state.branches["value"], case.estimate().branches["value"], atol=0.02)
+
+
+class StoredAnswers(dict):
+    async def get_answer(self, key):
+        return self.get(key)
+
+    async def put_answer(self, key, answer):
+        return self.setdefault(key, answer)
+
+
+async def test_the_queue_refuses_beyond_its_limits_and_a_failed_scan_stores_nothing(small_system):
+    case, answers, is_released, scanned_times_us = create_case(small_system), StoredAnswers(), asyncio.Event(), []
+
+    async def fetch_frames(manifest, time_us, areas):
+        scanned_times_us.append(time_us)
+        await is_released.wait()
+        if time_us == 1:
+            raise UnavailableError("shard=0 cannot be read")
+        return dict(enumerate(case.get_frames())), None
+
+    states = PastStates(small_system, None, answers, SimpleNamespace(fetch_frames=fetch_frames))
+
+    def read_state(owner, time_us):
+        return states.read_encoded_areas(owner, SimpleNamespace(version=1, as_of_us=10**6), time_us, [0])
+
+    owners = [f"person-{number // MAX_OPEN_STATES_PER_OWNER}" for number in range(MAX_OPEN_STATE_COUNT)]
+    tasks = []
+    for time_us, owner in enumerate(owners, 1):
+        tasks.append(asyncio.create_task(read_state(owner, time_us)))
+        await asyncio.sleep(0)
+        if time_us == MAX_OPEN_STATES_PER_OWNER:
+            with pytest.raises(UnavailableError, match="person-0 has 8 past states queued"):
+                await read_state(owner, 100)
+    with pytest.raises(UnavailableError, match="16 past states are queued"):
+        await read_state("another", 100)
+    repeated = asyncio.create_task(read_state("another", 2))
+    is_released.set()
+    failure, *results = await asyncio.gather(*tasks, return_exceptions=True)
+    assert isinstance(failure, UnavailableError)
+    assert await repeated == results[0] == await read_state("another", 2)
+    assert sorted(scanned_times_us) == list(range(1, MAX_OPEN_STATE_COUNT + 1))
+    assert (len(answers), states.open_count) == (MAX_OPEN_STATE_COUNT - 1, 0)
