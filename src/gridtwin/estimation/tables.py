@@ -4,7 +4,7 @@ import numpy as np
 
 from gridtwin.arrays import IndexArray, RecordArray
 from gridtwin.estimation import layout
-from gridtwin.estimation.boundary import Boundary
+from gridtwin.estimation.boundary import MAX_CONDITIONAL_SIGMA, Boundary
 from gridtwin.estimation.layout import Tables
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.sensors import FIRST_BRANCH_KIND, SensorKind
@@ -40,7 +40,6 @@ def create_ends(system: System, branch_index: IndexArray, is_tie: RecordArray) -
     branches["rating"] = model.rating_mva[branch_index] / system.grid.base_mva
     branches["is_tie"] = is_tie
     branches["is_short"] = (np.abs(impedance) < SHORT_IMPEDANCE_PU) & ~is_tie
-    branches["link_weight"] = MIN_VOLTAGE_SIGMA**-2
     branches["accepted"] = layout.ALL_HYPOTHESES
     series = np.where(branches["is_short"], 0, 1 / np.where(impedance == 0, 1, impedance))
     ends = np.zeros((len(branch_index), 2), layout.END_DTYPE)
@@ -62,6 +61,8 @@ class TableBuilder:
         self._system = system
         self._boundary = boundary
         grid = system.grid
+        # Rounding errors must stay below the information of a single voltage sensor, however coarse that is.
+        self._min_voltage_sigma = MIN_VOLTAGE_SIGMA / (MAX_CONDITIONAL_SIGMA * np.sqrt(boundary.voltage_pivot))
         self._is_source = np.array(grid.buses.is_slack)
         self._is_source[grid.generators.bus_index[grid.generators.is_in_service]] = True
         self._is_source |= grid.buses.load_p_mw < 0
@@ -76,6 +77,7 @@ class TableBuilder:
 
     def _create_branches(self, branch_index: RecordArray, is_tie: RecordArray) -> tuple[RecordArray, RecordArray]:
         ends, branches = create_ends(self._system, branch_index, is_tie)
+        branches["link_weight"] = self._min_voltage_sigma**-2
         ends["is_fixed"] = self._is_fixed[branch_index]
         ends["report"][~ends["is_fixed"]] = layout.UNREPORTED
         ends["tie_slot"] = self._boundary.end_slot[branch_index]
@@ -176,7 +178,7 @@ class TableBuilder:
         softest = np.full(len(buses), np.inf)
         np.minimum.at(softest, ends["bus"], MAX_VOLTAGE_SIGMA / np.maximum(np.abs(ends["drop_slope"]), 1e-9))
         constraint_sigma = np.minimum(constraint_sigma, np.maximum(softest, HIGH_IMPEDANCE_SIGMA_PU))
-        constraint_sigma = np.maximum(constraint_sigma, MIN_VOLTAGE_SIGMA * stiffness)[:own_count]
+        constraint_sigma = np.maximum(constraint_sigma, self._min_voltage_sigma * stiffness)[:own_count]
         own_buses["zero_injection_weight"] = grid.buses.is_zero_injection[own] / constraint_sigma**2
 
         point = np.zeros((len(buses) + len(ends), 2))
