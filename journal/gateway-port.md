@@ -55,4 +55,6 @@ They were not enough. The rest of the collapse was caused by refusals; see [admi
 One shard of the storm takes 2.5 cores, so four take about 10, where the design allowed 4. On a normal day a node's 0.65
 cores are roughly 0.26 for the port, 0.17 for the table and frames at 20 per second, and 0.2 for replication and disk.
 With the machine at a load average of 68, twelve nodes received only 5.9 cores between them and acknowledged 46% of the
-storm, with refusals for the rest. The untried gains are smaller frame rows, and rebuilding only the changed quantities.
+storm, with refusals for the rest. In a later run of the whole system, also on a busy machine and with fewer frame
+requests, they acknowledged all 19.9M readings/s on 6.1 cores, with 27 retries and a p50 / p99 of 81 / 748 ms. The
+untried gains are smaller frame rows, and rebuilding only the changed quantities.
