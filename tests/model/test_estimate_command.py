@@ -1,10 +1,13 @@
 import json
 
+import numba
 import numpy as np
 import pytest
 from typer.testing import CliRunner
 
+from gridtwin.cli.compilation_progress import report_compilation
 from gridtwin.cli.main import create_app
+from gridtwin.cluster.kernels import COMPILATION_MESSAGE
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.importers import load_model
 from gridtwin.model.power_flow import solve_power_flow
@@ -61,3 +64,11 @@ def test_flagged_and_far_future_readings_do_not_set_the_as_of_time():
     quality = np.array([0, 0, Quality.CLOCK_UNSYNCHRONIZED, 0], np.uint8)
     readings = Readings(np.zeros(4, np.int32), np.array([10, 20, 30, 10**15]), np.ones(4), quality)
     assert find_newest_valid_time(readings, now_us=0) == 20
+
+
+def test_only_a_compilation_is_reported():
+    kernel, messages = numba.njit(lambda value: value + 1), []
+    for _ in range(2):
+        with report_compilation(messages.append):
+            assert kernel(1) == 2
+    assert messages.count(COMPILATION_MESSAGE) == 1

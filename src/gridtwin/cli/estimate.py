@@ -1,5 +1,6 @@
 """`gridtwin estimate` and `gridtwin model import`."""
 
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -45,9 +46,11 @@ def estimate_state(
         path and path.exists() and output.samefile(path) for path in (model, sensors, readings)
     ):
         raise InvalidInputError(f"output={str(output)!r} is also an input file; expected another path")
+    from gridtwin.cli.compilation_progress import report_compilation
     from gridtwin.offline import estimate_files
 
-    result = estimate_files(model, sensors, readings, as_of_us, areas)
+    with report_compilation(partial(typer.echo, err=True)):
+        result = estimate_files(model, sensors, readings, as_of_us, areas)
     state = result.state
     content = export_state(result.system, state, None, 1, result.as_of_us, file_format)
     if str(output) == "-":

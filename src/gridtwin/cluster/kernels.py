@@ -22,6 +22,7 @@ from gridtwin.runtime.process import (
 )
 
 PROGRESS_INTERVAL_S = 10.0
+COMPILATION_MESSAGE = "Compiling numerical kernels (a minute or two, only after an installation or upgrade)"
 
 ProgressCallback = Callable[[str], None]
 
@@ -57,7 +58,7 @@ def _compute_fingerprint() -> str:
 
 def _run_warmups(report_progress: ProgressCallback) -> bool:
     packages = sorted(path.parent.name for path in PACKAGE_DIRECTORY.glob("*/warmup.py"))
-    report_progress("Compiling numerical kernels (about a minute, only after an installation or upgrade)")
+    report_progress(COMPILATION_MESSAGE)
     start_time_s = report_time_s = time.monotonic()
     has_succeeded = True
     processes: list[subprocess.Popen[str]] = []

@@ -1,0 +1,115 @@
+"""Cluster directories that releases wrote, which every later version must open. Never rewrite an archive."""
+
+import asyncio
+import json
+import tarfile
+from pathlib import Path
+from types import SimpleNamespace
+
+import aiohttp
+import pytest
+from msgspec.structs import replace
+
+from gridtwin.client.operator import OperatorClient
+from gridtwin.cluster.initialization import create_profile
+from gridtwin.cluster.placement import place_nodes
+from gridtwin.cluster.supervisor import Supervisor
+from gridtwin.model.times import parse_time
+from gridtwin.runtime.certificates import create_secrets
+from gridtwin.runtime.config import ClusterConfig
+from gridtwin.runtime.config_file import save_config
+from gridtwin.runtime.credentials import Principal
+from gridtwin.runtime.files import read_toml
+from tests.compatibility.write_cluster_fixture import LAYOUT
+from tests.polling import TIMEOUT_S
+
+ARCHIVE_NAMES = ["cluster-0.1.0.tar.xz"]
+
+
+@pytest.fixture(scope="module", params=ARCHIVE_NAMES)
+def cluster(request, tmp_path_factory):
+    """The stored cluster, running with new secrets and on free ports."""
+    directory = tmp_path_factory.mktemp("stored")
+    with tarfile.open(Path(__file__).with_name(request.param)) as archive:
+        archive.extractall(directory, filter="data")
+    config_path = directory / "cluster.toml"
+    config = read_toml(config_path, ClusterConfig)
+    ports = {node.name: node.port for node in place_nodes(LAYOUT, (), None)}
+    nodes = tuple(replace(node, port=ports[node.name]) for node in config.nodes)
+    save_config(replace(config, nodes=nodes), config_path)
+    create_secrets(directory / config.secrets_directory, (node.host for node in nodes))
+    with Supervisor(config_path) as supervisor:
+        supervisor.wait_until_ready()
+        credential = supervisor.security.credentials.sign(Principal("viewer", "viewer"))
+        yield SimpleNamespace(
+            config=supervisor.config,
+            profile=create_profile(supervisor.config, credential),
+            **json.loads((directory / "expected.json").read_text()),
+        )
+
+
+@pytest.fixture
+async def client(cluster):
+    async with OperatorClient(cluster.profile, timeout_s=TIMEOUT_S) as operator:
+        yield operator
+
+
+def assert_contains(actual, expected, path="response"):
+    """A later version may add fields to a response, but not change or remove one."""
+    if isinstance(expected, dict):
+        for key, value in expected.items():
+            assert_contains(actual[key], value, f"{path}.{key}")
+    elif isinstance(expected, list):
+        for index, pair in enumerate(zip(actual, expected, strict=True)):
+            assert_contains(*pair, f"{path}[{index}]")
+    else:
+        assert actual == expected, path
+
+
+async def test_every_acknowledged_reading_is_read_back(cluster, client):
+    start_us, end_us = cluster.readings[0][0], cluster.readings[-1][0] + 1
+    sent = {tuple(reading) for reading in cluster.readings}
+    stored = set()
+    for gateway_id in (await client.get_model()).gateway_ids:
+        rows = await client.read_readings(start_us, end_us, gateway_id=gateway_id)
+        assert not rows["quality"].any()
+        stored.update(rows[["event_time_us", "sensor_index", "value"]].tolist())
+    assert stored == sent
+
+
+async def test_a_stored_version_is_unchanged(cluster, client):
+    version = cluster.state["version"]
+    assert_contains(await client.get_state(version=version), cluster.state)
+    assert (await client.find_version_at(parse_time(cluster.committed_at))).version == version
+
+
+async def test_a_stored_history_answer_is_returned_without_a_new_estimate(cluster, client):
+    expected = cluster.past_state
+    time_us = parse_time(expected["as_of"])
+    assert_contains(json.loads(await client.export_past_state(time_us, expected["version"])), expected)
+    assert not await has_estimated_past_state(cluster)
+
+    # A question without a stored answer is estimated from the stored readings and cuts.
+    new_answer = json.loads(await client.export_past_state(time_us + 1, expected["version"]))
+    assert await has_estimated_past_state(cluster)
+    assert get_voltages(new_answer) == pytest.approx(get_voltages(expected), abs=0.005)
+
+
+async def test_new_versions_continue_the_stored_ones(cluster, client):
+    stored_as_of_us = parse_time(cluster.state["as_of"])
+    async with asyncio.timeout(TIMEOUT_S):
+        while (update := await client.get_update()).as_of_us < stored_as_of_us + 86_400 * 10**6:
+            await asyncio.sleep(0.1)
+    assert update.version > cluster.state["version"]
+    assert set(get_voltages(await client.get_state(version=update.version))) == {None}
+
+
+def get_voltages(state):
+    return [bus["voltage_pu"]["value"] for bus in state["buses"]]
+
+
+async def has_estimated_past_state(cluster):
+    url = f"http://{cluster.config.get_nodes('history')[0].monitoring_address}/metrics"
+    headers = {"Authorization": f"Bearer {cluster.profile.credential}"}
+    async with aiohttp.ClientSession(raise_for_status=True) as session, session.get(url, headers=headers) as response:
+        return 'gridtwin_history_stage_seconds_count{stage="estimate"}' in await response.text()
