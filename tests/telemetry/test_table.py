@@ -71,6 +71,13 @@ def test_a_future_reading_never_becomes_fresh_even_if_it_is_sent_again():
         assert view.excluded == {"v": RejectionReason.CLOCK_ERROR}
 
 
+def test_resending_an_earlier_future_reading_changes_nothing():
+    marked = create_payload("gw-a", [("v", 2, 1.0), ("v", 3, 1.0)], arrival_s=0)
+    view = build_view(marked, create_payload("gw-a", [("v", 2, 1.0)], arrival_s=2), as_of_s=4)
+    assert view.get_quantity("v")["sensor_count"] == 0
+    assert view.excluded == {"v": RejectionReason.CLOCK_ERROR}
+
+
 def test_a_gateway_with_a_fast_clock_is_not_heard_and_does_not_raise_the_watermark():
     table = create_table([create_payload("gw-a", [("v", -1, 1.0)], (-2, -1), arrival_s=0, clock_lead_s=3600)])
     view = view_table(table)

@@ -121,18 +121,20 @@ def exclude_unusable_readings(
                 continue
             value, age_us = slots[sensor]["value"], as_of_us - (stamp >> 8)
             marked_time_us = future_time_us[sensor] if has_future else 0
+            # Only the latest marked time is kept, so any reading shortly before it may be a copy of a marked one.
+            may_be_marked = 0 <= marked_time_us - (stamp >> 8) <= MAX_READING_AGE_US
             if stamp < min_stamp:
                 if marked_time_us << 8 >= min_stamp:
                     excluded_count = _exclude_reading(
                         excluded, excluded_count, sensor, np.nan, 0, RejectionReason.CLOCK_ERROR
                     )
-                is_excluded[sensor] |= stamp & 0xFF != 0 or (stamp != 0 and marked_time_us == stamp >> 8)
+                is_excluded[sensor] |= stamp & 0xFF != 0 or (stamp != 0 and may_be_marked)
                 continue
             if is_excluded[sensor]:
                 reason = RejectionReason.SUPPRESSED
             elif stamp & CONFLICT_BIT:
                 reason = RejectionReason.IDENTITY_CONFLICT
-            elif stamp & _CLOCK_UNSYNCHRONIZED or marked_time_us == stamp >> 8:
+            elif stamp & _CLOCK_UNSYNCHRONIZED or may_be_marked:
                 reason = RejectionReason.CLOCK_ERROR
             elif stamp & 0xFF:
                 reason = RejectionReason.BAD_QUALITY
