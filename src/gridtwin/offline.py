@@ -8,6 +8,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray
 from gridtwin.errors import InvalidInputError
+from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.assembly import build_system, choose_area_count
 from gridtwin.model.importers.measurements import CurrentPhasors
@@ -39,6 +40,7 @@ def estimate_files(
     readings_path: Path | None = None,
     as_of_us: int | None = None,
     area_count: int | None = None,
+    rejects_bad_data: bool = True,
 ) -> Estimate:
     model = read_model_with_sensors(model_path, sensors_path)
     assert model.sensors is not None
@@ -53,15 +55,17 @@ def estimate_files(
         raise InvalidInputError(f"model={str(model_path)!r} has no readings for these sensors; pass --readings")
     if as_of_us is None:
         as_of_us = find_newest_valid_time(readings, time.time_ns() // 1000)
+    estimator = Estimator(system, rejects_bad_data=rejects_bad_data)
     if readings_path is None and model.current_phasors is not None:
-        state = _estimate_with_current_phasors(system, readings, as_of_us, model.current_phasors)
+        state = _estimate_with_current_phasors(estimator, readings, as_of_us, model.current_phasors)
     else:
-        state = estimate_readings(system, readings, as_of_us)
+        state = estimate_readings(estimator, readings, as_of_us)
     return Estimate(system, state, as_of_us, _count_expired_sensors(system.sensors, readings, as_of_us))
 
 
-def estimate_readings(system: System, readings: Readings, as_of_us: int) -> State:
-    return estimate_frames(system, build_frames(system, readings, as_of_us), as_of_us)
+def estimate_readings(estimator: Estimator, readings: Readings, as_of_us: int) -> State:
+    estimator.reset()
+    return estimate_frames(estimator.system, build_frames(estimator.system, readings, as_of_us), as_of_us, estimator)
 
 
 def find_newest_valid_time(readings: Readings, now_us: int) -> int:
@@ -90,8 +94,11 @@ def _count_expired_sensors(sensors: Sensors, readings: Readings, as_of_us: int) 
     return int(np.count_nonzero(is_expired & ~sensors.is_on_change))
 
 
-def _estimate_with_current_phasors(system: System, readings: Readings, as_of_us: int, phasors: CurrentPhasors) -> State:
+def _estimate_with_current_phasors(
+    estimator: Estimator, readings: Readings, as_of_us: int, phasors: CurrentPhasors
+) -> State:
     """Iterate S = V * conj(I) with the estimated voltages. A phasor whose voltage is not determined is omitted."""
+    system = estimator.system
     bus, _ = find_rows(system.grid.buses.id, phasors.bus_id)
     reading_id = system.sensors.id[readings.sensor_index]
     p_row, has_p = find_rows(reading_id, phasors.p_sensor_id)
@@ -102,7 +109,7 @@ def _estimate_with_current_phasors(system: System, readings: Readings, as_of_us:
             factor[:] = np.nan
         value, power = readings.value.copy(), phasors.power_mva * factor
         value[p_row[has_p]], value[q_row[has_q]] = power.real[has_p], power.imag[has_q]
-        state = estimate_readings(system, select_rows(replace(readings, value=value), ~np.isnan(value)), as_of_us)
+        state = estimate_readings(estimator, select_rows(replace(readings, value=value), ~np.isnan(value)), as_of_us)
         magnitude, angle_deg = (
             state.buses["value"][bus, BUS_COLUMNS.index(name)] for name in ("voltage_pu", "angle_deg")
         )

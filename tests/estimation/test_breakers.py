@@ -1,14 +1,19 @@
 """Breaker positions: reported, missing, wrong and overridden."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
+from gridtwin.model.assembly import build_system
 from gridtwin.model.frame import Evidence, RejectionReason
 from gridtwin.model.grid import BranchKind
 from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.state import Label, Reason, ValueFlag
+from gridtwin.model.tables import select_rows
+from gridtwin.simulator.placement import create_sensors
 from tests.estimation.support import (
     assert_matches_reference,
     assert_power_balances,
@@ -18,6 +23,8 @@ from tests.estimation.support import (
     get_coverage,
     get_errors,
     get_region,
+    load_grid,
+    replace_branches,
 )
 
 
@@ -200,3 +207,23 @@ def test_a_silent_gateway_does_not_vouch_for_a_branch_whose_far_end_has_operated
         state = estimate_frames(system, frames, case.as_of_us, estimator, is_live=True)
     assert_no_wrong_position(case, state)
     assert state.branches["label"][branch, 3] != Label.OBSERVED
+
+
+@pytest.mark.parametrize("area_count", [1, 4])
+@pytest.mark.parametrize("is_really_open", [True, False])
+def test_readings_refute_the_model_status_of_a_branch_without_breaker_sensors(area_count, is_really_open):
+    grid = load_grid("case118")
+    sensors = create_sensors(grid, 2400, 20, 1)
+    sensors = select_rows(sensors, sensors.kind != SensorKind.BREAKER, gateway_id=sensors.gateway_id)
+    system = build_system(grid, sensors, area_count)
+    (branch,) = np.flatnonzero(system.grid.branches.id == 38)
+    case = create_case(system, open_ends=get_ends([branch]) if is_really_open else ())
+    if not is_really_open:
+        is_closed = np.arange(len(grid.branches)) != branch
+        case.system = replace(
+            system, grid=replace_branches(system.grid, is_from_closed=is_closed, is_to_closed=is_closed)
+        )
+    state = case.estimate()
+    assert len(state.rejections) == 0
+    assert get_errors(case, state).max() < 5
+    assert get_coverage(state) > 0.99

@@ -49,14 +49,14 @@ def compare_output(result, output):
     return len(errors), int(np.isnan(errors).sum()), float(np.fmax.reduce([0.0, *errors]))
 
 
-def run_case(directory, temporary_directory):
+def run_case(directory, temporary_directory, rejects_bad_data=True):
     """Yield the estimate and the expected output of the case, or of each of its batch scenarios."""
 
     def read_data(name):
         return json.loads((directory / name).read_text())["data"]
 
     if not (directory / "update_batch.json").exists():
-        yield estimate_files(directory / "input.json"), read_data("sym_output.json")
+        yield estimate_files(directory / "input.json", rejects_bad_data=rejects_bad_data), read_data("sym_output.json")
         return
     for update, output in zip(read_data("update_batch.json"), read_data("sym_output_batch.json"), strict=True):
         data = read_data("input.json")
@@ -64,7 +64,7 @@ def run_case(directory, temporary_directory):
             changes = {row["id"]: row for row in rows}
             data[table] = [row | changes.get(row["id"], {}) for row in data[table]]
         (temporary_directory / "input.json").write_text(json.dumps({"data": data}))
-        yield estimate_files(temporary_directory / "input.json"), output
+        yield estimate_files(temporary_directory / "input.json", rejects_bad_data=rejects_bad_data), output
 
 
 @pytest.mark.skipif(not CASES, reason=f"the external test data is not in {CASE_DIRECTORY}")

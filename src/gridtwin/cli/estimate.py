@@ -32,6 +32,10 @@ def estimate_state(
         str | None, typer.Option(show_default="the newest valid event time", help="An RFC 3339 time.")
     ] = None,
     areas: AreasOption = None,
+    keep_bad_data: Annotated[
+        bool,
+        typer.Option("--keep-bad-data", help="Average contradictory quantities (plain WLS) instead of rejecting any."),
+    ] = False,
 ) -> None:
     """Estimate the state once from files, in one process."""
     from gridtwin.errors import InvalidInputError
@@ -50,7 +54,7 @@ def estimate_state(
     from gridtwin.offline import estimate_files
 
     with report_compilation(partial(typer.echo, err=True)):
-        result = estimate_files(model, sensors, readings, as_of_us, areas)
+        result = estimate_files(model, sensors, readings, as_of_us, areas, not keep_bad_data)
     state = result.state
     content = export_state(result.system, state, None, 1, result.as_of_us, file_format)
     if str(output) == "-":

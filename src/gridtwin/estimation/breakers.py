@@ -92,21 +92,12 @@ def check_energization(first: int, second: int) -> int:
 @compile_helper
 def select_hypotheses(ends: RecordArray, index: int, accepted: int) -> int:
     """Return the `accepted` hypotheses about branch `index` that agree with the reports; without one, all of them."""
-    first, second = ends[2 * index], ends[2 * index + 1]
-    if accepted == ALL_HYPOTHESES and first.report != UNREPORTED and second.report != UNREPORTED:
-        return 1 << (int(first.report == CLOSED) + 2 * int(second.report == CLOSED))
-    selected, least_cost = 0, 3
-    for hypothesis in range(4):
-        cost = 0 if accepted >> hypothesis & 1 else 4
-        for side in range(2):
-            end = ends[2 * index + side]
-            if end.report != UNREPORTED and (end.report == CLOSED) != (hypothesis >> side & 1):
-                cost = cost + 4 if end.is_fixed else max(cost, 1)
-        if cost < least_cost:
-            selected, least_cost = 0, cost
-        if cost == least_cost and cost < 3:
-            selected |= 1 << hypothesis
-    return selected
+    agreeing = ALL_HYPOTHESES
+    for side in range(2):
+        end, closed_here = ends[2 * index + side], TO_CLOSED if side else FROM_CLOSED
+        if end.report != UNREPORTED:
+            agreeing &= closed_here if end.report == CLOSED else ~closed_here
+    return accepted & agreeing or accepted
 
 
 @compile_inline
@@ -166,7 +157,7 @@ def assign_modes(tables: Tables, is_isolated: bool) -> None:
             end, closed_here = ends[2 * index + side], TO_CLOSED if side else FROM_CLOSED
             if modelled == BOTH_CLOSED:
                 end.mode = MODE_SHORT if branch.is_short else MODE_SERIES
-            elif (end.is_fixed and end.report != CLOSED) or (modelled != 0 and modelled & closed_here == 0):
+            elif modelled != 0 and modelled & closed_here == 0:
                 end.mode = MODE_ZERO
             elif modelled != 0 and modelled & BOTH_CLOSED == 0 and (is_decided(modelled) or end.open_term == 0):
                 end.mode = MODE_SHUNT
@@ -189,8 +180,6 @@ def start_tests(tables: Tables, is_screening: bool) -> bool:
             branch.accepted = check_energization(
                 buses[ends[2 * index].bus].reading, buses[ends[2 * index + 1].bus].reading
             )
-            if ends[2 * index].is_fixed and ends[2 * index + 1].is_fixed:
-                branch.accepted = ALL_HYPOTHESES
         if is_unreported(ends, index):
             sent, received = get_measured_flow(tables, 2 * index), get_measured_flow(tables, 2 * index + 1)
             accepted = check_flows(ends, branch, index, sent, received)

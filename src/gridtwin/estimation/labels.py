@@ -170,9 +170,7 @@ def _is_withheld(tables: Tables, index: int) -> bool:
     if end.mode not in (MODE_FREE, MODE_REMOTE):
         return False
     is_open = branch.published != 0 and branch.published & (TO_CLOSED if index % 2 else FROM_CLOSED) == 0
-    is_disconnected = branch.published != 0 and branch.published & layout.BOTH_CLOSED == 0
-    may_disagree = branch.is_tie and not is_disconnected
-    return bool(is_open or may_disagree)
+    return bool(is_open or (branch.is_tie and tables.ends[index ^ 1].mode != MODE_ZERO))
 
 
 @compile_entry

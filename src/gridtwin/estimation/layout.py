@@ -96,8 +96,7 @@ END_DTYPE = np.dtype(
         ("far_bus", "i4"),
         ("current_element", "i4"),  # -1 without a current sensor.
         ("mode", "u1"),
-        ("report", "u1"),
-        ("is_fixed", "?"),  # Without a breaker sensor, `report` is the model's status.
+        ("report", "u1"),  # Without a breaker sensor, the model's status, which readings can refute too.
         ("is_own", "?"),
         # Closed at both ends: S = self_term * |V|^2 + mutual_term * V * conj(V_far).
         ("self_term", "c16"),

@@ -52,10 +52,8 @@ def mark_idle_branches(tables: Tables, frees_dropped: bool) -> None:
     ends = tables.ends
     queue, visits = np.empty(len(tables.buses), np.int32), np.zeros(len(tables.buses), np.int32)
     for index in range(len(tables.branches)):
-        branch, first, second = tables.branches[index], ends[2 * index], ends[2 * index + 1]
+        branch = tables.branches[index]
         branch.is_idle = has_dropped = False
-        if first.is_fixed and second.is_fixed:
-            continue
         is_idle = True
         for end_index in (2 * index, 2 * index + 1):
             # A far end's report is that of the previous attempt, if there was one.
@@ -114,7 +112,7 @@ def find_suspects(tables: Tables, is_suspicious: BoolArray, is_isolated: bool) -
     ends, is_found = tables.ends, False
     for index in range(len(tables.branches)):
         branch, first, second = tables.branches[index], ends[2 * index], ends[2 * index + 1]
-        if branch.modelled == 0 or (first.is_fixed and second.is_fixed):
+        if branch.modelled == 0:
             continue
         is_flow_suspicious = is_bus_suspicious = False
         for end_index in (2 * index, 2 * index + 1):

@@ -67,8 +67,8 @@ class TableBuilder:
         self._is_source[grid.generators.bus_index[grid.generators.is_in_service]] = True
         self._is_source |= grid.buses.load_p_mw < 0
         self._reference_rank = np.argsort(np.lexsort((grid.buses.id, ~grid.buses.is_slack)))
-        self._is_fixed = np.ones((len(grid.branches), 2), np.bool_)
-        self._is_fixed[system.breakers.branch_index, system.breakers.side] = False
+        self._has_breaker = np.zeros((len(grid.branches), 2), np.bool_)
+        self._has_breaker[system.breakers.branch_index, system.breakers.side] = True
         ends, self.tie_branches = self._create_branches(
             boundary.tie_branches, np.ones(len(boundary.tie_branches), bool)
         )
@@ -78,8 +78,7 @@ class TableBuilder:
     def _create_branches(self, branch_index: RecordArray, is_tie: RecordArray) -> tuple[RecordArray, RecordArray]:
         ends, branches = create_ends(self._system, branch_index, is_tie)
         branches["link_weight"] = self._min_voltage_sigma**-2
-        ends["is_fixed"] = self._is_fixed[branch_index]
-        ends["report"][~ends["is_fixed"]] = layout.UNREPORTED
+        ends["report"][self._has_breaker[branch_index]] = layout.UNREPORTED
         ends["tie_slot"] = self._boundary.end_slot[branch_index]
         ends["breaker"] = ends["current_element"] = -1
         ends["change_age_us"] = NO_AGE_US

@@ -108,9 +108,7 @@ def decide_ties(
         ends[2 * tie].report, ends[2 * tie + 1].report = first.report, second.report
         is_reported_closed = first.report == CLOSED and second.report == CLOSED
         accepted = check_energization(first.reading, second.reading)
-        if ends[2 * tie].is_fixed and ends[2 * tie + 1].is_fixed:
-            accepted = ALL_HYPOTHESES
-        elif not is_reported_closed:
+        if not is_reported_closed:
             change_age_us = min(first.change_age_us, second.change_age_us)
             sent, received = get_recorded_flow(first, change_age_us), get_recorded_flow(second, change_age_us)
             tested = check_flows(ends, branches[tie], tie, sent, received)
