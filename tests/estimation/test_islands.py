@@ -154,3 +154,15 @@ def test_a_voltage_sensor_that_reads_zero_does_not_de_energize_a_loaded_bus():
     assert state.rejections["sensor_index"].tolist() == sensors.tolist()
     case.is_present[sensors] = False
     assert_matches_reference(state, case.estimate_reference())
+
+
+def test_a_stuck_voltage_sensor_does_not_energize_a_disconnected_load():
+    system = create_system(300, 4)
+    before = create_case(system)
+    bus, branch, side = find_leaf(before, [SensorKind.P_FLOW_MW])
+    case = create_case(system, open_ends=[(branch, 1 - side)])
+    sensors = case.find_sensors(SensorKind.VOLTAGE_PU, bus)
+    case.value[sensors] = before.value[sensors]
+    state = case.estimate()
+    assert state.energized[bus][["label", "reason"]].tolist() == (Label.UNKNOWN, Reason.CONTRADICTED)
+    assert state.buses["label"][bus, 0] == Label.UNKNOWN

@@ -34,6 +34,8 @@ MAX_WARM_MAGNITUDE_PU = 0.2
 SIMULTANEOUS_US = 1_000
 RATE_TOLERANCE = 0.01
 """In radians per second: load changes alone make the rates of angle readings scatter less than this."""
+MIN_SOURCELESS_BUS_COUNT = 4
+"""Readings at fewer buses than this do not prove that an island is energized although the model has no source in it."""
 NO_RANK = np.iinfo(np.int64).max
 
 
@@ -237,11 +239,14 @@ def resolve_islands(
     may_be_live, has_slack = np.zeros(count, np.bool_), np.zeros(count, np.bool_)
     newest_us, oldest_us = np.full(count, NO_AGE_US, np.int64), np.full(count, -1, np.int64)
     reference = np.full(count, -1, np.int32)
+    has_source, live_counts = np.zeros(count, np.bool_), np.zeros(count, np.int64)
     has_sensor, had_slack, rates = np.zeros(count, np.bool_), np.zeros(count, np.bool_), np.zeros((count, 3))
     for index in range(count):
         component, total, group = components[index], totals[roots[index]], _find_root(possible, index)
         if total.dead_count > total.live_count:
             continue
+        has_source[group] |= component.has_source
+        live_counts[group] += component.live_count
         may_be_live[group] |= component.has_source or component.has_current_voltage
         has_slack[group] |= component.has_slack
         had_slack[group] |= component.had_slack
@@ -262,6 +267,8 @@ def resolve_islands(
             island.energization = DISPUTED if total.has_conflict and total.dead_count < 2 else DEAD
         else:
             island.energization = (LIVE if total.live_count > 0 else UNDETERMINED) if may_be_live[group] else DEAD
+        if island.energization == LIVE and not has_source[group] and live_counts[group] < MIN_SOURCELESS_BUS_COUNT:
+            island.energization = DISPUTED
         island.is_solved = total.has_readings and island.energization in (LIVE, UNDETERMINED)
         # Angles of different times can be combined only at a known frequency. An island that has just lost its slack
         # bus has a new one; with a slack bus, it is nominal unless the readings agree that it is not.

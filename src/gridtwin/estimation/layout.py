@@ -43,7 +43,7 @@ CLOSED = 2
 UNDETERMINED = 0
 LIVE = 1
 DEAD = 2
-DISPUTED = 3  # One sensor reads zero voltage behind closed breakers.
+DISPUTED = 3  # A lone zero voltage behind closed breakers, or a voltage without a source.
 
 # Why a reading is not used.
 ACCEPTED = 0

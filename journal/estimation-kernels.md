@@ -1,0 +1,64 @@
+# The estimator's kernels, and where its time goes
+
+## Problem
+
+A version of 38,000 buses is due every 50 ms, in Python, on about 6 cores. An area has only 170 buses, so the cost of a call
+matters as much as its arithmetic.
+
+## Options
+
+Prototype, microseconds per area for a factorization with its Schur complement: Numba with 2x2 blocks and a fixed pattern 30,
+CHOLMOD 243, dense LAPACK 396, SuperLU 490, QDLDL 526. For the boundary system, supernodal CHOLMOD took 27 ms and the same
+Numba code 69. So areas use Numba, and the merges call SciPy's BLAS from Numba, in place.
+
+Patterns are not quite fixed: a branch with a free flow adds variables. Reserving them for every end would double the work.
+The bus order is computed once, the symbolic analysis is compiled too, and each area keeps its last 8 patterns.
+
+## Roofline of one warm round
+
+Flops and bytes are estimates from the table sizes; times are from one core of a busy shared machine (AMD EPYC, Zen 5).
+
+| Stage | Needs | Bound | Takes, ms |
+|---|---|---|---|
+| Load frames, classify buses | 11 MB of frames, 60 MB of tables | 7 ms at 10 GB/s | 15 |
+| Topology and weights | 80 MB | 8 ms | 12 |
+| Evaluate twice, assemble | 60 Mflop, 90 MB | 9 ms | 16 |
+| Factorize areas, export | 110 Mflop, 30 MB | 4 ms | 14 |
+| Merges, up | 350 Mflop, 30 MB of messages | 10 ms | 22 |
+| Merges, down, with reused covariances | 30 MB | 3 ms | 9 |
+| Back-substitution and review | 90 MB | 9 ms | 22 |
+| Labels, lag, rejections | 80 MB | 8 ms | 17 |
+| Python | 45 calls per area | 5 ms | about 10 |
+| **Total** | | **63 ms** | **137** |
+
+An area's tables take about 0.7 MB and are read in four passes, so the estimator is bound by memory, not arithmetic.
+
+## What each change gained
+
+Warm estimate of the normal scenario's grid on one core. The machine's load varied between runs by up to 40%, so each gain is
+taken from the profile of the kernels concerned, not from the totals (239 ms before, 137 after all four).
+
+| Change | Gain, ms |
+|---|---|
+| Reuse variances, and update them along paths | 67: merges down 45 to 9, area variances 27 to 2, critical flags 5 to 0.4, import 3 to 1 |
+| Call compiled functions without Numba's dispatch: 0.4 instead of 3 to 7 microseconds | About 35, from the number of calls |
+| Visit only tie ends when describing ties; merge passes over the areas | About 5 |
+| Block the Cholesky factorization of the fronts | About 3 |
+
+Tail latency came from rounds, not kernels; see [bad data](bad-data.md) and [the exchange](boundary-exchange.md). In replays
+the normal day now takes one round in 98% of versions, and the bad-telemetry scenario two or three in most.
+
+With 8 workers, a replay with virtual clocks (each worker's CPU time, plus 0.2 ms and 2.4 ns per byte for a message) took
+24 to 47 ms per attempt. Of a 35 ms attempt, loading took 4, areas and subtrees 11, the top three merges 7 up and 5 down, and
+the review 8. On a real cluster the stage also includes waiting for the slowest worker's frames, and the frame and storage
+work on the same event loop; docs/performance.md has those figures.
+
+## What failed, and what is left
+
+- OpenBLAS selects its Haswell kernels on this processor. Forcing AVX-512 made no difference that the noise let us see, so
+  the merges are probably limited by copying.
+- Numba's cache does not notice a changed callee in another file. The cache key now hashes the imported modules.
+- Compilation takes about a minute on one core. Compiling helpers without Python wrappers shortened it by a quarter or so.
+  Eight processes take 15 to 30 s, but need each kernel's signature in advance; that is not built.
+- Untried: smaller separators, single precision for Jacobians, one evaluation per round instead of two, and keeping the
+  factorization of an area whose weights have not changed.
