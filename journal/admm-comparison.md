@@ -46,4 +46,29 @@ floor of 1e6 on the information behind the penalty fixed that (about 1,020 round
 
 Both publish the same number of values. Without angle sensors ADMM publishes 34,331 of 37,576.
 
-@@CLUSTER@@
+## On a cluster
+
+4,000 buses, 32 areas, three workers, TLS on loopback, 200,000 readings/s with load steps and breaker operations, 20 s per
+run, the schemes alternating. The shared machine was overloaded at times; in runs marked * even the gateways fell behind
+their schedule. No run had a promise violation.
+
+| Three runs each | Merge tree | ADMM |
+|---|---|---|
+| Versions | 341, 394, 393 | 2, 20, 16 |
+| Freshness p50, ms | 212, 145, 150 | 14,796, 3,462, 2,169 |
+| Freshness p99, ms | 369, 208, 248 | Never shown, never shown, 4,712 |
+| Coverage | 1, 1, 1 | 0.5, 0.2, 0.6 |
+| Error ratio of the published values | 1.02, 1.03, 1.01 | 1.29, 1.02, 1.03 |
+| Within 3 sigma | 0.995, 0.994, 0.997 | 0.901, 0.998, 0.986 |
+| **One worker paused for 10 s** | | |
+| Longest gap between covering versions, ms | 1,505*, 390, 1,149* | 3,634, 20,000*, 4,974 |
+| Freshness p99, ms | 1,674*, 216, 1,625* | 4,483, never shown*, 5,310 |
+| Error ratio | 1.59*, 1.00, 0.92* | 1.17, no values*, 1.10 |
+
+ADMM's coverage comes in fifths because whole sampled versions are unknown, as when the iteration limit is reached. Its
+attempts also outlast the sequencer's deadline, which abandoned 6 to 13 per run. It does not drift beside a paused worker;
+it is just as slow with or without one. A round trip of 3 to 10 ms between real machines would add 1 to 10 s per step.
+
+An earlier series, on an older estimator, gave ADMM 8 to 21 versions and a coverage of 0.6 to 1. In four of its six merge
+tree runs coverage fell below 0.07 for the whole run, with a fifth of the good sensors rejected in the one examined. That
+did not recur in the series above.

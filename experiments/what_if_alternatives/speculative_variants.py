@@ -6,13 +6,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, ComplexArray, FloatArray
-from gridtwin.model.system import System
+from gridtwin.arrays import BoolArray, ComplexArray
 from gridtwin.protocol.what_if import Variant
 from gridtwin.whatif.actions import Outage
 from gridtwin.whatif.cascade import BaseCase, run_cascade, solve_base_case
-
-LOAD_UNCERTAINTY = 0.25
 
 
 class _DiscardedVariantError(Exception):
@@ -26,28 +23,6 @@ class VariantPlan:
     """For every unknown load."""
     switched_ends: tuple[tuple[int, int], ...]
     """Each (side, branch) whose assumed position is reversed."""
-
-
-def plan_variants(
-    system: System, base: BaseCase, has_relevant_load: bool, is_breaker_relevant: BoolArray, pickup_mva: FloatArray
-) -> list[VariantPlan]:
-    """Plan a lighter and a heavier case. `pickup_mva` is the flow that each branch takes over from the actions."""
-    breakers, rows = system.breakers, np.flatnonzero(is_breaker_relevant)
-    sides, branches = breakers.side[rows], breakers.branch_index[rows]
-    is_closed, plans = base.case.is_closed[sides, branches], []
-    for sign in (-1, 1):
-        load_change = sign * LOAD_UNCERTAINTY * has_relevant_load
-        changes = [f"unknown loads {load_change:+.0%}"] if has_relevant_load else []
-        switched = np.flatnonzero(~is_closed & (sign < 0))
-        if len(switched):
-            changes.append("every relevant unknown breaker closed")
-        elif sign > 0 and is_closed.any():
-            switched = np.argmax(np.where(is_closed, pickup_mva[branches], -np.inf), keepdims=True)
-            changes.append(f"breaker {system.sensors.id[breakers.sensor_index[rows[switched[0]]]].decode()} open")
-        if changes:
-            ends = tuple(zip(sides[switched].tolist(), branches[switched].tolist(), strict=True))
-            plans.append(VariantPlan(", ".join(changes), 1 + load_change, ends))
-    return plans
 
 
 class VariantRunner:
