@@ -40,6 +40,14 @@ see a step up to 15 ms later than measured.
   the response's arrival, and its age with the request's departure.
 - A diverged estimate (1,587 +- 2 Mvar at a bus with -0.9) violated nothing: its neighbours were unknown, so no balance
   involved it, and the accuracy targets only count. A value far from all true values of the last 5 s is now a violation.
+- At 60M readings/s on one shard, two gateways had flushes "without any response". Both had received a retry signal,
+  held the following flushes back as they should, and were still waiting for replay credit when the process stopped,
+  10 s after the run; the refused flush itself had been acknowledged by then. Such a flush is now excused, but only if
+  acknowledgements were still arriving in the last second. The record does not say whether a flush was transmitted,
+  which would make this check exact.
+- `faults.toml` showed a gap of 6.7 s for one paused log node. Its peer, killed 6 s earlier, had needed 11 s to become
+  ready on a busy machine, so two of three replicas were down. The report now counts overlapping faults, and the
+  scenario's log faults hit three shards. On a tenth of the grid the longest gap of 21 faults was then 609 ms.
 
 ## Cutting a node off on one machine
 

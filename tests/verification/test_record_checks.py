@@ -190,6 +190,19 @@ def test_flush_without_any_response_is_found(simulation):
     assert findings.violation_counts == {"P3": 1}
 
 
+@pytest.mark.parametrize(
+    ("last_acknowledgement_s", "refusal_count", "expected"), [(9.9, 1, set()), (3, 1, {"P3"}), (9.9, 0, {"P3"})]
+)
+def test_held_back_flush_is_excused_only_by_a_retry_signal_and_an_unfinished_drain(
+    simulation, last_acknowledgement_s, refusal_count, expected
+):
+    flushes, findings = np.zeros((1, 2), FLUSH_RECORD_DTYPE), Findings()
+    flushes["sent_at_us"], flushes["refusal_count"][0, 0] = simulation.end_us, refusal_count
+    flushes["acknowledged_at_us"][0, 0] = simulation.end_us + round(last_acknowledgement_s * 1e6)
+    check_storage.check_responses(simulation, GatewayRecord(np.arange(1), flushes, None, None, None), findings)
+    assert get_violated(findings) == expected
+
+
 def test_percentiles_are_rounded_up_and_exact_at_targets():
     histogram = build_histogram([*[249.2] * 99, 250.1])
     assert (get_percentile_ms(histogram, 99), get_percentile_ms(histogram, 100)) == (250, 251)

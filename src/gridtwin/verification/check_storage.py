@@ -9,6 +9,9 @@ from gridtwin.verification.histogram import NEVER_MS, build_histogram
 from gridtwin.verification.records import RawSample, StorageRecord, StoredDigests
 from gridtwin.verification.summary import Findings, Promise
 
+BUSY_DRAIN_US = 9_000_000
+"""Gateways wait 10 s after the run. An acknowledgement in the last second shows that they were still sending."""
+
 
 def check_digests(
     simulation: Simulation, gateways: GatewayRecord, table: DigestTable, stored: StoredDigests, findings: Findings
@@ -52,13 +55,24 @@ def check_raw_sample(simulation: Simulation, sample: RawSample, findings: Findin
 
 
 def check_responses(simulation: Simulation, gateways: GatewayRecord, findings: Findings) -> None:
-    """P3. A client holds back its flushes after a retry signal, so one signal covers the flushes that follow it."""
+    """P3. After a retry signal a client holds its other flushes back, so the cluster cannot answer those.
+
+    That excuses a gateway whose refused flush is still open. If that flush has been acknowledged, it excuses the
+    gateway only while the cluster was still working off this process's queues when the process stopped waiting.
+    """
     flushes = gateways.flushes
     is_open = (flushes["sent_at_us"] > 0) & (flushes["acknowledged_at_us"] == 0) & ~flushes["is_discarded"]
     is_open &= flushes["rejected_count"] == 0
     is_ignored = is_open.any(axis=1) & ~(is_open & (flushes["refusal_count"] > 0)).any(axis=1)
+    is_draining = flushes["acknowledged_at_us"].max() > simulation.end_us + BUSY_DRAIN_US
     for row in np.flatnonzero(is_ignored):
         first_us = flushes["sent_at_us"][row, is_open[row].argmax()]
+        if (
+            is_draining
+            and ((flushes["refusal_count"][row] > 0) & (flushes["acknowledged_at_us"][row] > first_us)).any()
+        ):
+            findings.add_sum("held_back_flush_count", is_open[row].sum())
+            continue
         findings.add_violation(
             "P3",
             f"gateway index {gateways.gateway_index[row]} got no acknowledgement, retry signal or rejection for "
