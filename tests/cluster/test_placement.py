@@ -43,3 +43,10 @@ def test_layout_fits_the_grid_and_the_machine():
         assert (layout.shard_count, layout.worker_count) == (1, 2)
     with pytest.raises(InvalidInputError, match="worker_count=0"):
         Layout(worker_count=0)
+
+
+def test_spare_avoids_the_hosts_of_etcd():
+    layout = Layout(shard_count=1, worker_count=3, spare_count=1, metadata="etcd")
+    nodes = place_nodes(layout, [f"host-{index}" for index in range(14)])
+    log_hosts = {node.host for node in nodes if node.role == "log"}
+    assert log_hosts.isdisjoint(node.host for node in nodes if node.role == "etcd")

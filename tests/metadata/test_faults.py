@@ -4,11 +4,13 @@ import asyncio
 import ssl
 
 import pytest
+from aiohttp import web
 
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.metadata.database import Database
-from gridtwin.metadata.etcd import EtcdStore
+from gridtwin.metadata.etcd import MAX_MEMBER_REQUEST_COUNT, EtcdStore
 from gridtwin.metadata.factory import create_store
+from gridtwin.runtime.config import Address
 from tests.metadata.support import RetryingStore, run_store_nodes
 from tests.polling import retry_while_unavailable
 
@@ -90,6 +92,39 @@ async def test_write_whose_reply_is_lost_is_reported_as_its_own(etcd, store):
     key, revision = await retry_while_unavailable(write_next_key)
     await lossy_store.close()
     assert await store.get(key) == (b"a", revision)
+
+
+async def test_abandoned_requests_keep_their_connections_and_are_bounded(etcd, monkeypatch):
+    monkeypatch.setattr("gridtwin.metadata.etcd.RESPONSE_TIMEOUT_S", 600.0)
+    client_addresses, is_saturated, may_respond = set(), asyncio.Event(), asyncio.Event()
+
+    async def respond_late(request):
+        client_addresses.add(request.transport.get_extra_info("peername"))
+        if len(client_addresses) == MAX_MEMBER_REQUEST_COUNT:
+            is_saturated.set()
+        await request.read()
+        await may_respond.wait()
+        return web.json_response({})
+
+    server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    server_context.load_cert_chain(etcd.security.certificate_path)
+    runner = web.ServerRunner(web.Server(respond_late))
+    await runner.setup()
+    await web.TCPSite(runner, "127.0.0.1", 0, ssl_context=server_context).start()
+    slow_store = EtcdStore([Address(*runner.addresses[0])], etcd.security.mutual_client_context)
+    try:
+        reads = [slow_store.get("key") for _ in range(4 * MAX_MEMBER_REQUEST_COUNT)]
+        assert all(
+            isinstance(error, UnavailableError) for error in await asyncio.gather(*reads, return_exceptions=True)
+        )
+        await asyncio.wait_for(is_saturated.wait(), 60)
+        may_respond.set()
+        assert await retry_while_unavailable(slow_store.get, "key") is None
+        assert len(client_addresses) == MAX_MEMBER_REQUEST_COUNT
+    finally:
+        may_respond.set()
+        await slow_store.close()
+        await runner.cleanup()
 
 
 async def test_etcd_refuses_a_client_without_a_certificate(etcd, store):

@@ -71,16 +71,21 @@ def place_nodes(layout: Layout, hosts: Sequence[str] = (), base_port: int | None
     load = dict.fromkeys(parsed_hosts, 0)
     node_counts: Counter[Host] = Counter()
     log_hosts: set[Host] = set()
+    metadata_hosts: set[Host] = set()
     nodes = []
     for role, names, shard in groups:
         domain_counts = dict.fromkeys((host.domain for host in parsed_hosts), 0)
+        is_metadata = role in ("etcd", "metadata")
+        avoided_hosts = log_hosts if is_metadata else metadata_hosts if role == "log" else set()
         for name in names:
-            penalty = _SHARED_DISK_PENALTY if role in ("etcd", "metadata") else 0
             # Workers hold no data, so balance matters more for them than spreading over domains.
             spread = 0 if role == "worker" else 1
             host = min(
                 parsed_hosts,
-                key=lambda host: (spread * domain_counts[host.domain], load[host] + penalty * (host in log_hosts)),
+                key=lambda host: (
+                    spread * domain_counts[host.domain],
+                    load[host] + _SHARED_DISK_PENALTY * (host in avoided_hosts),
+                ),
             )
             port = base_port + PORTS_PER_NODE * node_counts[host]
             nodes.append(NodeConfig(name, role, port, host.name, shard, host.failure_domain))
@@ -89,6 +94,8 @@ def place_nodes(layout: Layout, hosts: Sequence[str] = (), base_port: int | None
             domain_counts[host.domain] += 1
             if role == "log":
                 log_hosts.add(host)
+            elif is_metadata:
+                metadata_hosts.add(host)
     return tuple(nodes)
 
 

@@ -2,6 +2,9 @@
 
 A request that is sent during an election is lost without an error, so every operation is hedged across the
 members. To make that safe for writes, each stored value starts with a header that identifies the write.
+
+Cancelling an HTTP/1.1 request closes its connection. An abandoned request therefore runs to its end: otherwise a slow
+member gets a TLS handshake for each hedge, which keeps it slow (journal/independent-fault-check.md).
 """
 
 import asyncio
@@ -24,6 +27,10 @@ from gridtwin.runtime.config import Address
 
 HEDGE_DELAY_S = 0.075
 MAX_ATTEMPT_COUNT = 24
+MAX_MEMBER_REQUEST_COUNT = 8
+"""Requests in flight to one member, and therefore connections."""
+RESPONSE_TIMEOUT_S = 8.0
+"""Longer than etcd's own request timeout (5 s and two election timeouts), so that a live member always responds."""
 VALUE_FORMAT_VERSION = 1
 VALUE_HEADER = struct.Struct("<B8sq")
 """Format version, random write ID, and the revision that the write replaced."""
@@ -51,6 +58,8 @@ class EtcdStore:
         self._ssl_context = ssl_context
         self._preferred_index = 0
         self._session: aiohttp.ClientSession | None = None
+        self._request_limits = [asyncio.Semaphore(MAX_MEMBER_REQUEST_COUNT) for _ in addresses]
+        self._requests: set[asyncio.Task[dict[str, Any]]] = set()
 
     async def get(self, key: str) -> Versioned | None:
         validate_entry(key)
@@ -90,19 +99,45 @@ class EtcdStore:
         raise UnavailableError(f"the write of key={key!r} was retried and may have succeeded", 0.0)
 
     async def close(self) -> None:
+        for task in self._requests:
+            task.cancel()
+        await asyncio.gather(*self._requests, return_exceptions=True)
         if self._session is not None:
             await self._session.close()
             self._session = None
 
     async def post(self, member_index: int, method: str, request: dict[str, Any]) -> dict[str, Any]:
         """Send one request to one member. The gateway omits fields that have their default value."""
+        limit = self._request_limits[member_index]
+
+        def finish_request(task: asyncio.Task[dict[str, Any]]) -> None:
+            limit.release()
+            self._requests.discard(task)
+            if not task.cancelled():
+                task.exception()
+
+        try:
+            async with asyncio.timeout(OPERATION_TIMEOUT_S):
+                await limit.acquire()
+                task = asyncio.create_task(self._send_request(self._addresses[member_index], method, request))
+                self._requests.add(task)
+                task.add_done_callback(finish_request)
+                await asyncio.wait([task])
+        except TimeoutError:
+            raise UnavailableError(
+                f"etcd member {self._addresses[member_index]} did not answer within timeout_s={OPERATION_TIMEOUT_S:g}"
+            ) from None
+        if task.cancelled():
+            raise UnavailableError("the metadata store's client is closed")
+        return task.result()
+
+    async def _send_request(self, address: Address, method: str, request: dict[str, Any]) -> dict[str, Any]:
         if self._session is None:
             connector = aiohttp.TCPConnector(ssl=self._ssl_context, limit=0, keepalive_timeout=120)
             self._session = aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
-        address = self._addresses[member_index]
         try:
             async with (
-                asyncio.timeout(OPERATION_TIMEOUT_S),
+                asyncio.timeout(RESPONSE_TIMEOUT_S),
                 self._session.post(f"https://{address}/v3/{method}", data=msgspec.json.encode(request)) as response,
             ):
                 body = await response.read()
