@@ -75,7 +75,7 @@ Two variants triple a job's work. With 2 to 4% of the buses hidden:
 | Skip a variant whose first step differs only far from every pickup | Equal losses within 0.01 MW; halves 4 of 16 jobs, but saves only 8% of the mean. Chosen |
 | Run the two variants in threads | Kept; it shortens the wait only where cores are free |
 
-## Result: the 3 s target is not shown on a cluster
+## Result: the 3 s target is missed
 
 | 38,000 buses, one process, 60 jobs, no queue | Mean CPU, s | Wall p50 / p95 / max, s |
 |---|---|---|
@@ -92,6 +92,9 @@ cores, where what-if workers, at niceness 15, got under half a core each:
 | `torn_snapshot.toml` (6,000 buses, nodes killed), twice | All 80 answered and no violation in either; p95 25 s, then 2.6 s with the later changes |
 | Burst of 90 at 38,000 buses | 55 answered within 120 s |
 | Burst of 90 at 4,000 buses, three times | 87, 90 and 90 answered, p95 70, 24 and 12 s; the three others named versions without voltages |
+
+Three full storms on a quiet machine, with the new solver but before variant screening and the fix for cycling reactive
+limits, gave p95 23, 29 and 71 s on 1.4 cores. The live path was overloaded in those runs too.
 
 The burst's effect on freshness is not established. In the only run that held its schedule, p99 rose from 433 to 756 ms,
 over the limit of 25%; in the others it went from 595 ms to never shown, and fell from 4,308 to 1,049 ms.
