@@ -16,6 +16,8 @@ versions per second would take 2.3 cores before any check, and checking one whol
 | Record the bytes and check afterwards | Gigabytes for a five-minute run |
 | One inspector checks everything; clients hash each area and decode only those with a pending step | Chosen. The inspector took 42 ms per version, of which 15 ms was NumPy copying padded records field by field. |
 
+On `normal.toml` at 9 versions per second, the 90 clients then cost 0.39 cores and the inspector 0.46.
+
 The hashes tie every client's content to what the inspector checked. A whole-grid client that decoded all areas would
 see a step up to 15 ms later than measured.
 
@@ -45,6 +47,9 @@ see a step up to 15 ms later than measured.
   10 s after the run; the refused flush itself had been acknowledged by then. Such a flush is now excused, but only if
   acknowledgements were still arriving in the last second. The record does not say whether a flush was transmitted,
   which would make this check exact.
+- A wrong status was exempt as undetectable if the flow was below 10 sigmas of one sensor. That excused 25 s of a live
+  bus shown as de-energized beside three voltage readings of 1.03 per unit, and a flow of 0.65 MW that ten sensors
+  measured. The rule now fuses the branch's sensors and considers voltages behind it.
 - `faults.toml` showed a gap of 6.7 s for one paused log node. Its peer, killed 6 s earlier, had needed 11 s to become
   ready on a busy machine, so two of three replicas were down. The report now counts overlapping faults, and the
   scenario's log faults hit three shards. On a tenth of the grid the longest gap of 21 faults was then 609 ms.

@@ -6,7 +6,8 @@ import numpy as np
 
 from gridtwin.arrays import Int64Array, RecordArray
 from gridtwin.model.sensors import Position, SensorKind
-from gridtwin.simulator.simulation import CorruptionKind, Simulation, StepKind
+from gridtwin.model.system import System
+from gridtwin.simulator.simulation import CorruptionKind, Simulation, StepKind, Truth
 from gridtwin.verification.histogram import NEVER_MS, build_histogram
 from gridtwin.verification.records import SubscriberRecord
 from gridtwin.verification.summary import Findings
@@ -19,6 +20,7 @@ CERTAINLY_CURRENT_US = 2_000_000
 MAX_FUTURE_US = 1_000_000
 MAX_WRONG_BREAKER_S = 5.0
 CONTRADICTING_FLOW_SIGMAS = 10.0
+"""In sigmas of the mean of all active power readings on the branch."""
 
 
 def format_offset(simulation: Simulation, time_us: int | np.integer) -> str:
@@ -100,11 +102,23 @@ def check_staleness(
             )
 
 
+def _supplies_voltage_sensor(system: System, truth: Truth, branch: int) -> bool:
+    """Return whether opening `branch` would de-energize a bus that has a voltage sensor."""
+    from gridtwin.verification.network import find_components
+
+    grid, is_connected = system.grid, truth.is_closed[:, 0] & truth.is_closed[:, 1]
+    is_connected[branch] = False
+    island = find_components(grid, is_connected)
+    is_supplied = np.isin(island, island[grid.generators.bus_index[grid.generators.is_in_service]])
+    measured_bus = system.sensors.element_index[system.sensors.kind == SensorKind.VOLTAGE_PU]
+    return bool((truth.is_energized & ~is_supplied)[measured_bus].any())
+
+
 def is_wrong_status_undetectable(simulation: Simulation, period: np.void) -> bool:
     """Return whether the breaker reports a wrong position that no other reading contradicts.
 
-    That holds for a closed breaker without a significant measured flow, and for an open one whose branch is open at
-    the other end too, or has no voltage difference that would drive such a flow.
+    That holds for a closed breaker without a significant measured flow and without a measured voltage that depends on
+    it, and for an open one whose branch is open at the other end too or has no voltage difference to drive such a flow.
     """
     system, breaker = simulation.system, int(period["breaker_index"])
     corruptions = simulation.get_corruptions()
@@ -113,17 +127,19 @@ def is_wrong_status_undetectable(simulation: Simulation, period: np.void) -> boo
     if breaker not in system.sensor_target_index[corruptions["sensor_index"][is_cause]]:
         return False
     sensors, branches, branch = system.sensors, system.grid.branches, system.breakers.branch_index[breaker]
-    is_flow_sensor = np.isin(sensors.kind, (SensorKind.P_FLOW_MW, SensorKind.Q_FLOW_MVAR))
-    sigma_mva = sensors.sigma[is_flow_sensor & (sensors.element_index == branch)].min(initial=np.inf)
+    is_flow_sensor = (sensors.kind == SensorKind.P_FLOW_MW) & (sensors.element_index == branch)
+    fused_sigma_mw = max(np.sum(sensors.sigma[is_flow_sensor] ** -2.0), 1e-30) ** -0.5
     truth = simulation.get_truth(int(period["start_us"] + period["end_us"]) // 2)
-    flow_mva = np.abs(truth.branches[branch, :4].reshape(2, 2)[system.breakers.side[breaker]]).max()
+    flow_mva = abs(truth.branches[branch, 2 * system.breakers.side[breaker]])
+    if truth.is_closed[branch].all() and _supplies_voltage_sensor(system, truth, branch):
+        return False
     if truth.breaker_positions[breaker] == Position.OPEN and truth.is_closed[branch].any():
         ends = truth.buses[[branches.from_bus_index[branch], branches.to_bus_index[branch]]]
         voltage = ends[:, 0] * np.exp(1j * np.radians(np.nan_to_num(ends[:, 1])))
         tap = branches.ratio[branch] * np.exp(1j * np.radians(branches.shift_deg[branch]))
         impedance = max(np.hypot(branches.resistance_pu[branch], branches.reactance_pu[branch]), 1e-3)
         flow_mva = abs(voltage[0] / tap - voltage[1]) / impedance * system.grid.base_mva
-    return bool(flow_mva < CONTRADICTING_FLOW_SIGMAS * sigma_mva)
+    return bool(flow_mva < CONTRADICTING_FLOW_SIGMAS * fused_sigma_mw)
 
 
 def check_wrong_breakers(simulation: Simulation, record: SubscriberRecord, findings: Findings) -> None:

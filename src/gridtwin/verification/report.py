@@ -138,6 +138,7 @@ def build_report(simulation: Simulation, findings: Findings) -> Report:
     for name, (numerator, denominator) in RATIOS.items():
         report[name] = figures.pop(numerator, 0) / figures[denominator] if figures.get(denominator) else None
     if count := figures.pop("error_ratio_count", 0):
+        report["accuracy_version_count"] = count
         report["error_ratio"] = math.sqrt(figures.pop("error_ratio_square_sum") / count)
     if scenario.backlog:
         report["backlog_readings_per_s"] = figures["backlog_reading_count"] / figures.get(
