@@ -1,6 +1,6 @@
 """Measures how two etcd members that are short of CPU recover from a pause while 18 clients keep reading.
 
-The third member is down. The other two share one core with two busy processes.
+The third member is down. The other two share one core with some busy processes.
 Usage: python experiments/etcd_failover/overload.py
 """
 
@@ -27,6 +27,7 @@ from gridtwin.simulator.placement import create_sensors
 from gridtwin.simulator.synthetic import create_synthetic_grid
 
 CLIENT_COUNT = 18
+BUSY_PROCESS_COUNT = 6
 DURATION_S = 15.0
 
 
@@ -71,7 +72,9 @@ def main():
     core = int(np.random.default_rng().choice(sorted(os.sched_getaffinity(0))))
     with tempfile.TemporaryDirectory() as directory:
         supervisor = Supervisor(initialize_cluster(Path(directory), system, Layout(metadata="etcd")))
-        busy_processes = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(2)]
+        busy_processes = [
+            subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(BUSY_PROCESS_COUNT)
+        ]
         try:
             supervisor.start(["etcd-0", "etcd-1", "etcd-2"])
             supervisor.wait_until_ready()

@@ -113,11 +113,12 @@ async def test_abandoned_requests_keep_their_connections_and_are_bounded(etcd, m
     await web.TCPSite(runner, "127.0.0.1", 0, ssl_context=server_context).start()
     slow_store = EtcdStore([Address(*runner.addresses[0])], etcd.security.mutual_client_context)
     try:
-        reads = [slow_store.get("key") for _ in range(4 * MAX_MEMBER_REQUEST_COUNT)]
-        assert all(
-            isinstance(error, UnavailableError) for error in await asyncio.gather(*reads, return_exceptions=True)
-        )
-        await asyncio.wait_for(is_saturated.wait(), 60)
+        async with asyncio.timeout(120):
+            is_complete = False
+            while not is_complete:
+                is_complete = is_saturated.is_set()
+                with pytest.raises(UnavailableError):
+                    await slow_store.get("key")
         may_respond.set()
         assert await retry_while_unavailable(slow_store.get, "key") is None
         assert len(client_addresses) == MAX_MEMBER_REQUEST_COUNT

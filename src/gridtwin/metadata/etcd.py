@@ -50,16 +50,86 @@ def _decode_entry(entry: dict[str, Any]) -> tuple[bytes, int, Versioned]:
     return write_id, replaced_revision, Versioned(data[VALUE_HEADER.size :], int(entry["mod_revision"]))
 
 
+class _MemberClient:
+    """Sends requests to one member, on a bounded number of connections that it opens one at a time."""
+
+    def __init__(self, address: Address, ssl_context: ssl.SSLContext) -> None:
+        self._address = address
+        self._ssl_context = ssl_context
+        self._session: aiohttp.ClientSession | None = None
+        self._requests: set[asyncio.Task[bytes]] = set()
+        self._connecting_request: asyncio.Task[bytes] | None = None
+        """The request that has no established connection yet."""
+        self._has_changed = asyncio.Event()
+
+    async def post(self, method: str, body: bytes) -> bytes:
+        """Return the response body. A request that has been started continues after a timeout or cancellation."""
+        try:
+            async with asyncio.timeout(OPERATION_TIMEOUT_S):
+                while self._connecting_request is not None or len(self._requests) >= MAX_MEMBER_REQUEST_COUNT:
+                    self._has_changed.clear()
+                    await self._has_changed.wait()
+                task = self._connecting_request = asyncio.create_task(self._send_request(method, body))
+                self._requests.add(task)
+                task.add_done_callback(self._finish_request)
+                await asyncio.wait([task])
+        except TimeoutError:
+            message = f"etcd member {self._address} did not answer within timeout_s={OPERATION_TIMEOUT_S:g}"
+            raise UnavailableError(message) from None
+        if task.cancelled():
+            raise UnavailableError(f"the client of etcd member {self._address} was closed")
+        return task.result()
+
+    async def close(self) -> None:
+        for task in self._requests:
+            task.cancel()
+        await asyncio.gather(*self._requests, return_exceptions=True)
+        if self._session is not None:
+            await self._session.close()
+            self._session = None
+
+    async def _record_connection(self, *_: object) -> None:
+        if self._connecting_request is asyncio.current_task():
+            self._connecting_request = None
+            self._has_changed.set()
+
+    def _finish_request(self, task: asyncio.Task[bytes]) -> None:
+        self._requests.discard(task)
+        if self._connecting_request is task:
+            self._connecting_request = None
+        self._has_changed.set()
+        if not task.cancelled():
+            task.exception()
+
+    async def _send_request(self, method: str, body: bytes) -> bytes:
+        if self._session is None:
+            trace = aiohttp.TraceConfig()
+            trace.on_connection_create_end.append(self._record_connection)
+            trace.on_connection_reuseconn.append(self._record_connection)
+            self._session = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(ssl=self._ssl_context, limit=0, keepalive_timeout=120),
+                cookie_jar=aiohttp.DummyCookieJar(),
+                trace_configs=[trace],
+            )
+        try:
+            async with (
+                asyncio.timeout(RESPONSE_TIMEOUT_S),
+                self._session.post(f"https://{self._address}/v3/{method}", data=body) as response,
+            ):
+                reply = await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            raise UnavailableError(f"etcd member {self._address} is unreachable: {type(error).__name__}") from error
+        if response.status != 200:
+            raise UnavailableError(f"etcd member {self._address} answered {response.status}: {reply[:200]!r}")
+        return reply
+
+
 class EtcdStore:
     """A delayed copy of a creating write can recreate a key that was deleted meanwhile, with the same value."""
 
     def __init__(self, addresses: Sequence[Address], ssl_context: ssl.SSLContext) -> None:
-        self._addresses = list(addresses)
-        self._ssl_context = ssl_context
+        self._members = [_MemberClient(address, ssl_context) for address in addresses]
         self._preferred_index = 0
-        self._session: aiohttp.ClientSession | None = None
-        self._request_limits = [asyncio.Semaphore(MAX_MEMBER_REQUEST_COUNT) for _ in addresses]
-        self._requests: set[asyncio.Task[dict[str, Any]]] = set()
 
     async def get(self, key: str) -> Versioned | None:
         validate_entry(key)
@@ -99,53 +169,13 @@ class EtcdStore:
         raise UnavailableError(f"the write of key={key!r} was retried and may have succeeded", 0.0)
 
     async def close(self) -> None:
-        for task in self._requests:
-            task.cancel()
-        await asyncio.gather(*self._requests, return_exceptions=True)
-        if self._session is not None:
-            await self._session.close()
-            self._session = None
+        for member in self._members:
+            await member.close()
 
     async def post(self, member_index: int, method: str, request: dict[str, Any]) -> dict[str, Any]:
         """Send one request to one member. The gateway omits fields that have their default value."""
-        limit = self._request_limits[member_index]
-
-        def finish_request(task: asyncio.Task[dict[str, Any]]) -> None:
-            limit.release()
-            self._requests.discard(task)
-            if not task.cancelled():
-                task.exception()
-
-        try:
-            async with asyncio.timeout(OPERATION_TIMEOUT_S):
-                await limit.acquire()
-                task = asyncio.create_task(self._send_request(self._addresses[member_index], method, request))
-                self._requests.add(task)
-                task.add_done_callback(finish_request)
-                await asyncio.wait([task])
-        except TimeoutError:
-            raise UnavailableError(
-                f"etcd member {self._addresses[member_index]} did not answer within timeout_s={OPERATION_TIMEOUT_S:g}"
-            ) from None
-        if task.cancelled():
-            raise UnavailableError("the metadata store's client is closed")
-        return task.result()
-
-    async def _send_request(self, address: Address, method: str, request: dict[str, Any]) -> dict[str, Any]:
-        if self._session is None:
-            connector = aiohttp.TCPConnector(ssl=self._ssl_context, limit=0, keepalive_timeout=120)
-            self._session = aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
-        try:
-            async with (
-                asyncio.timeout(RESPONSE_TIMEOUT_S),
-                self._session.post(f"https://{address}/v3/{method}", data=msgspec.json.encode(request)) as response,
-            ):
-                body = await response.read()
-        except (aiohttp.ClientError, OSError) as error:
-            raise UnavailableError(f"etcd member {address} is unreachable: {type(error).__name__}") from error
-        if response.status != 200:
-            raise UnavailableError(f"etcd member {address} answered {response.status}: {body[:200]!r}")
-        return msgspec.json.decode(body, type=dict[str, Any])
+        reply = await self._members[member_index].post(method, msgspec.json.encode(request))
+        return msgspec.json.decode(reply, type=dict[str, Any])
 
     async def _post_hedged(self, method: str, request: dict[str, Any]) -> tuple[dict[str, Any], int]:
         """Return the first successful reply, and the number of copies of `request` that were sent."""
@@ -156,7 +186,7 @@ class EtcdStore:
             sent_count += 1
             return await self.post(member_index, method, request)
 
-        indices = [(self._preferred_index + offset) % len(self._addresses) for offset in range(MAX_ATTEMPT_COUNT)]
+        indices = [(self._preferred_index + offset) % len(self._members) for offset in range(MAX_ATTEMPT_COUNT)]
         try:
             async with asyncio.timeout(OPERATION_TIMEOUT_S):
                 attempts = [functools.partial(post_copy, index) for index in indices]
