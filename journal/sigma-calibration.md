@@ -28,7 +28,11 @@ fits both limits, and inflates sigmas on a steady grid.
 
 An estimate that follows truth with a delay T is wrong by T times its slope. So each value keeps the mean square of its
 deviation from its own 0.5 s average, less what noise explains, over 5 s. That, times the readings' mean age, is added to
-the variance. Changes above the reporting threshold are left out. The gains were fitted on seed 1. Old angles keep a lower
+the variance. Changes above the reporting threshold are left out. The gains were fitted on seed 1, between two limits. One gain for
+all kinds gave 77.5% within 1 sigma on the normal day; lowered to 72%, it left 1.2% beyond 3 sigma with bad telemetry, mostly
+active flows on lines with parameter errors. Active flows now have twice the gain of the rest: 74% and 0.4% on the normal day,
+71% and about 1.0% with bad telemetry (replays, counting values that the benchmark exempts). That margin is thin.
+ Old angles keep a lower
 weight, because they also biased voltages (4.8% beyond 3 sigma instead of 1.0%).
 
 Limits: the term needs a few seconds of history, so it is absent from a single estimate, and too small just after a start or

@@ -10,7 +10,7 @@ from gridtwin.arrays import BoolArray, IndexArray
 from gridtwin.errors import InvalidInputError
 from gridtwin.estimation.area import Area, Change, Round
 from gridtwin.estimation.boundary import Attempt, Boundary, BoundarySolver
-from gridtwin.estimation.exchange import Exchange, create_tag, gather_all
+from gridtwin.estimation.exchange import Exchange, create_tag
 from gridtwin.estimation.islands import resolve_islands
 from gridtwin.estimation.layout import COMPONENT_DTYPE, ISLAND_DTYPE, TIE_END_DTYPE
 from gridtwin.estimation.merge_tree import MergeTreeSolver
@@ -39,6 +39,8 @@ class _Assignment:
     key: bytes
     worker_areas: dict[int, IndexArray]
     worker_slots: dict[int, IndexArray]
+    shared_slots: dict[tuple[int, int], IndexArray]
+    """For (sender, receiver): the sender's ends of the ties between the two."""
 
 
 def create_solver(scheme: str, boundary: Boundary) -> BoundarySolver:
@@ -69,7 +71,7 @@ class Estimator:
         self._solver = create_solver(scheme, boundary)
         self._attempt_count = 0
         self._areas: dict[int, Area] = {}
-        self._assignment = _Assignment(b"", {}, {})
+        self._assignment = _Assignment(b"", {}, {}, {})
         self._summaries = np.zeros(boundary.area_count, SUMMARY_DTYPE)
         self._summaries["switching_age_us"] = NO_AGE_US
         self._tie_table = np.zeros(len(boundary.slot_area), TIE_END_DTYPE)
@@ -201,17 +203,32 @@ class Estimator:
         if area_worker.tobytes() != self._assignment.key:
             workers = np.unique(area_worker).tolist()
             slot_worker = area_worker[self._boundary.slot_area]
+            far_worker = slot_worker[self._boundary.far_slot]
             self._assignment = _Assignment(
                 area_worker.tobytes(),
                 {worker: np.flatnonzero(area_worker == worker).astype(np.int32) for worker in workers},
                 {worker: np.flatnonzero(slot_worker == worker).astype(np.int32) for worker in workers},
+                {
+                    (sender, receiver): np.flatnonzero((slot_worker == sender) & (far_worker == receiver)).astype(
+                        np.int32
+                    )
+                    for sender in workers
+                    for receiver in workers
+                },
             )
 
     async def _exchange_summaries(
         self, attempt: Attempt, areas: list[Area], changes: list[Change], round_index: int, suffix: bytes = b""
     ) -> dict[int, memoryview]:
-        """Complete the tables of summaries and tie ends, and return every worker's `suffix`."""
+        """Complete the tables of summaries and tie ends, and return every worker's `suffix`.
+
+        Without a suffix, which only the topology has, a worker gets just the far ends of its own ties.
+        """
         assignment, worker = self._assignment, attempt.worker_index
+
+        def get_slots(sender: int, receiver: int) -> IndexArray:
+            return assignment.worker_slots[sender] if suffix else assignment.shared_slots[sender, receiver]
+
         tie_table = self._tie_table.view(_TIE_END_BYTES)
         rows = [
             (a.switching_age_us, len(a.components), change, a.is_cold) for a, change in zip(areas, changes, strict=True)
@@ -220,10 +237,13 @@ class Estimator:
         suffixes = {worker: memoryview(suffix)}
         peers = [peer for peer in assignment.worker_areas if peer != worker]
         if peers:
-            payload = b"".join([summaries.tobytes(), tie_table[assignment.worker_slots[worker]].tobytes(), suffix])
-            payloads = await gather_all(attempt.exchange, peers, create_tag(round_index, 0), payload)
-            for peer, received in zip(peers, payloads, strict=True):
-                peer_areas, slots = assignment.worker_areas[peer], assignment.worker_slots[peer]
+            tag = create_tag(round_index, 0)
+            for peer in peers:
+                ends = tie_table[get_slots(worker, peer)]
+                attempt.exchange.send(peer, tag, b"".join([summaries.tobytes(), ends.tobytes(), suffix]))
+            for peer in peers:
+                received = await attempt.exchange.receive(peer, tag)
+                peer_areas, slots = assignment.worker_areas[peer], get_slots(peer, worker)
                 self._summaries[peer_areas] = np.frombuffer(received, SUMMARY_DTYPE, len(peer_areas))
                 offset = len(peer_areas) * SUMMARY_DTYPE.itemsize
                 tie_table[slots] = np.frombuffer(received, _TIE_END_BYTES, len(slots), offset)

@@ -13,9 +13,9 @@ from gridtwin.estimation.layout import Tables
 from gridtwin.estimation.physics import wrap_angle
 from gridtwin.estimation.readings import AVERAGE_TIME_S, is_determined
 
-NOISE_MARGIN = 0.3
-ANGLE_GAIN = 0.6
-"""Old angle readings have less weight, so angles lag less."""
+NOISE_MARGINS = (0.4, 0.4, 0.1)
+GAINS = (0.4, 0.9, 1.9)
+"""For angles, for most values, and for active flows, whose errors have long tails."""
 VOLATILITY_TIME_S = 5.0
 VOLATILITY_GAIN_PER_S = 3.0
 DEVIATION_GAIN_PER_S = 1.5
@@ -34,7 +34,6 @@ def update_lag_variances(tables: Tables, interval_s: float, history_s: float) ->
     age_s = tables.reading_age_s[0]
     decay = math.exp(-interval_s / AVERAGE_TIME_S)
     rate = -math.expm1(-interval_s / VOLATILITY_TIME_S) / max(-math.expm1(-history_s / VOLATILITY_TIME_S), 1e-9)
-    noise_share = tables.noise_share[0] + NOISE_MARGIN
     for index in range(2 * tables.current_start):
         row, trend = rows[index], trends[index]
         change = estimates[index] - trend.previous
@@ -44,6 +43,8 @@ def update_lag_variances(tables: Tables, interval_s: float, history_s: float) ->
             sigma = max(sigma, history[2 * tables.flow_start + ((index - 2 * tables.flow_start) ^ 2)].sensor_sigma)
         limit = max((REPORTED_CHANGE_SIGMAS * sigma) ** 2, 100 * row.variance if sigma == 0 else 0.0)
         is_angle = index < 2 * tables.injection_start and index % 2 == 0
+        kind = 0 if is_angle else (2 if index >= 2 * tables.flow_start and index % 2 == 0 else 1)
+        noise_share = tables.noise_share[0] + NOISE_MARGINS[kind]
         if is_angle:
             change, limit = wrap_angle(change) if math.isfinite(change) else change, MAX_ANGLE_CHANGE_RAD**2
         deviation = trend.deviation + change if change**2 <= limit and is_determined(row) else 0.0
@@ -53,7 +54,5 @@ def update_lag_variances(tables: Tables, interval_s: float, history_s: float) ->
         trend.volatility += rate * (deviation**2 - noise_share * row.variance - trend.volatility)
         recent = max(deviation**2 - 4 * noise_share * row.variance, 0.0)
         trend.lag_variance = (
-            age_s
-            * (ANGLE_GAIN if is_angle else 1.0)
-            * (VOLATILITY_GAIN_PER_S * max(trend.volatility, 0.0) + DEVIATION_GAIN_PER_S * recent)
+            age_s * GAINS[kind] * (VOLATILITY_GAIN_PER_S * max(trend.volatility, 0.0) + DEVIATION_GAIN_PER_S * recent)
         )
