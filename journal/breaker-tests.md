@@ -38,5 +38,9 @@ Every test yields a set of the four hypotheses. Sets from both areas of a tie in
 ## Not solved
 
 A trip wholly inside a region that has been silent for under 5 s shows only if it disturbs fresh readings at the region's
-border. Until the old readings expire, they are published as observed, and this dominates the storm's error ratio.
-Withholding a region as soon as it falls silent would fix that, at the cost of coverage that the labels' definition grants.
+border. Until the old readings expire, they are published as observed. One bus shown at 1 per unit after it lost its supply
+is enough for an error ratio of 25 to 42 in the storm. Withholding the whole region would cost 1.9% of coverage in those
+seconds, so only its voltages are withheld, from 1 s of silence on. Wrong flows remain, and so does the first second.
+
+Declaring an island without a source de-energized when its voltage readings preceded a nearby switching event was wrong: behind
+a false `open`, live buses were shown at 0 for 20 s. Such an island is now unknown.

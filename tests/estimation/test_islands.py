@@ -6,8 +6,10 @@ import numpy as np
 import pytest
 
 from gridtwin.estimation.estimator import Estimator
+from gridtwin.estimation.local import estimate_frames
+from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.power_flow import solve_power_flow
-from gridtwin.model.sensors import SensorKind
+from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.state import Label, Reason
 from tests.estimation.support import (
     assert_matches_reference,
@@ -166,3 +168,30 @@ def test_a_stuck_voltage_sensor_does_not_energize_a_disconnected_load():
     state = case.estimate()
     assert state.energized[bus][["label", "reason"]].tolist() == (Label.UNKNOWN, Reason.CONTRADICTED)
     assert state.buses["label"][bus, 0] == Label.UNKNOWN
+
+
+@pytest.mark.parametrize("nearby_switching_age_us", [100_000, NO_AGE_US])
+def test_a_false_open_report_does_not_de_energize_a_bus_that_shows_a_voltage(nearby_switching_age_us):
+    case = create_case(create_system(300, 1))
+    bus, branch, side = find_leaf(case, [SensorKind.P_FLOW_MW])
+    case = create_case(
+        case.system, load_p_mw=case.system.grid.buses.load_p_mw * (np.arange(300) != bus), load_q_mvar=np.zeros(300)
+    )
+    case.is_present[case.find_sensors(range(4, 7), branch)] = False
+    case.is_present[case.find_sensors((2, 3), np.arange(300))] = False
+    case.value[case.find_sensors(SensorKind.BREAKER, branch, 1 - side)] = Position.OPEN
+    case.time_us[case.find_sensors(SensorKind.VOLTAGE_PU, bus)] -= 500_000
+    frames = case.get_frames()
+    frames[0].breakers["change_age_us"][0] = nearby_switching_age_us
+    state = estimate_frames(case.system, frames, case.as_of_us)
+    assert state.energized["label"][bus] == Label.UNKNOWN
+    assert state.breakers["label"][case.find_breaker(branch, 1 - side)] == Label.UNKNOWN
+
+
+def test_a_live_version_withholds_the_voltages_of_a_gateway_that_has_fallen_silent():
+    case = create_case(create_system(300, 4))
+    is_silent = case.system.sensors.gateway_index == 7
+    case.time_us[is_silent] -= 2_000_000
+    voltages = case.estimate(is_live=True).buses[:, 0]
+    assert np.flatnonzero(voltages["label"] == Label.UNKNOWN).tolist() == np.unique(case.home_bus[is_silent]).tolist()
+    assert get_coverage(case.estimate()) == 1

@@ -441,7 +441,7 @@ class Area:
             self.tables.estimate_point[:] = np.nan_to_num(self.tables.point)
         ties.describe_tie_ends(self.tables, True, True, tie_table)
 
-    def create_state(self, as_of_us: int, tie_table: RecordArray) -> State:
+    def create_state(self, as_of_us: int, tie_table: RecordArray, is_live: bool) -> State:
         tables, frame = self.tables, self._frame
         counts = tables.own_count, self._branch_count, self._breaker_count
         if not self._has_frame:
@@ -479,6 +479,8 @@ class Area:
         self._variance_age += 1
         self._needs_variances |= self._variance_age >= VARIANCE_PERIOD - self.index % 5
         labels.label_buses(tables, self._is_critical, self._base_mva, buses, energized)
+        if is_live:
+            labels.withhold_silent_voltages(tables, frame.gateway_age_us, buses)
         labels.label_branches(tables, self._is_critical, tie_table, self._base_mva, branches)
         if is_distorted:
             tables.estimate_point[:] = tables.point

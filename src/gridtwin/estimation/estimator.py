@@ -189,7 +189,7 @@ class Estimator:
                     area.restart_from_estimate(self._tie_table)
                 apply_topology = await self._exchange_topology(attempt, areas, 2 * round_index + 2)
                 is_changed[:] = True
-        return {area.index: area.create_state(int(as_of_us), self._tie_table) for area in areas}
+        return {area.index: area.create_state(int(as_of_us), self._tie_table, is_live) for area in areas}
 
     def _get_switching_ages(self) -> list[int]:
         """Return, for each area, the age of the latest switching event in a neighbouring area."""

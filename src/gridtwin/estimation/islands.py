@@ -267,7 +267,8 @@ def resolve_islands(
             island.energization = DISPUTED if total.has_conflict and total.dead_count < 2 else DEAD
         else:
             island.energization = (LIVE if total.live_count > 0 else UNDETERMINED) if may_be_live[group] else DEAD
-        if island.energization == LIVE and not has_source[group] and live_counts[group] < MIN_SOURCELESS_BUS_COUNT:
+        is_unproven = not may_be_live[group] or live_counts[group] < MIN_SOURCELESS_BUS_COUNT
+        if total.live_count > 0 and total.live_count >= total.dead_count and not has_source[group] and is_unproven:
             island.energization = DISPUTED
         island.is_solved = total.has_readings and island.energization in (LIVE, UNDETERMINED)
         # Angles of different times can be combined only at a known frequency. An island that has just lost its slack

@@ -35,6 +35,7 @@ from gridtwin.estimation.readings import DEAD_VOLTAGE_PU, is_determined, is_obse
 from gridtwin.estimation.sparse import compute_probe, multiply_covariance
 from gridtwin.estimation.ties import get_evidence_age
 from gridtwin.model.frame import NO_AGE_US, Evidence
+from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import Label, Reason, ValueFlag
 
 _UNKNOWN, _OBSERVED, _INFERRED = int(Label.UNKNOWN), int(Label.OBSERVED), int(Label.INFERRED)
@@ -46,6 +47,7 @@ _NO_ANGLE_REFERENCE, _FROM_FLOWS = int(Reason.NO_ANGLE_REFERENCE), int(Reason.IN
 _NO_EVIDENCE, _CONTRADICTED, _OVERRIDE = int(Reason.NO_EVIDENCE), int(Reason.CONTRADICTED), int(Reason.OVERRIDE)
 _CRITICAL, _CONFLICT, _OVERRIDE_FLAG = int(ValueFlag.CRITICAL), int(ValueFlag.CONFLICT), int(ValueFlag.OVERRIDE)
 _OVERRIDE_EVIDENCE = int(Evidence.OVERRIDE)
+MAX_SILENCE_US = 1_000_000
 EXACT_EXCESS_RATIO = 1e-4
 """A value can depend very weakly on an undetermined one at the same bus, so it then needs a stricter test."""
 
@@ -154,6 +156,17 @@ def label_buses(
             state.reason = _CONTRADICTED if bus.energization == DISPUTED else _UNOBSERVABLE
 
 
+@compile_entry
+def withhold_silent_voltages(tables: Tables, gateway_age_us: RecordArray, values: RecordArray) -> None:
+    """Withhold the voltage of a bus whose gateway has fallen silent: an unreported trip may have cut it off."""
+    for index in range(tables.own_count):
+        bus = tables.buses[index]
+        if bus.gateway >= 0 and MAX_SILENCE_US < gateway_age_us[bus.gateway] <= MAX_READING_AGE_US and bus.is_solved:
+            for column in range(2):
+                _write_value(values[index, column], 0.0, 0.0, _UNKNOWN, _NO_EVIDENCE)
+                values[index, column].flags = 0
+
+
 @compile_helper
 def _write_far_flow(target: RecordArray, record: RecordArray, part: int, base_mva: float) -> None:
     value, variance = (record["q"], record["q_variance"]) if part else (record["p"], record["p_variance"])
@@ -238,6 +251,21 @@ def label_branches(
             )
 
 
+@compile_helper
+def _is_opening_disputed(tables: Tables, index: int) -> bool:
+    """Return whether only end `index` cuts off a bus that has shown a voltage or a flow since it reported open."""
+    end = tables.ends[index]
+    if end.report != OPEN or tables.ends[index ^ 1].report != CLOSED:
+        return False
+    is_disputed = False
+    for end_index in (index, index ^ 1):
+        bus_index = tables.ends[end_index].bus
+        bus, voltage = tables.buses[bus_index], tables.rows[2 * bus_index + 1]
+        age_us = voltage.age_us if voltage.reading_weight > 0 else get_evidence_age(tables, end_index)
+        is_disputed |= bus.energization == DISPUTED and bus.reading == LIVE and age_us <= end.change_age_us
+    return is_disputed
+
+
 @compile_entry
 def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray, breakers: RecordArray) -> None:
     ends = tables.ends
@@ -255,7 +283,11 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
         closed_here = TO_CLOSED if index % 2 else FROM_CLOSED
         may_be_closed, may_be_open = published & closed_here != 0, published & ~closed_here != 0
         is_inferred = (CLOSED if may_be_closed else OPEN) != end.report
-        if may_be_closed == may_be_open or (is_inferred and tables.buses[end.bus].is_unsettled):
+        if (
+            may_be_closed == may_be_open
+            or _is_opening_disputed(tables, index)
+            or (is_inferred and tables.buses[end.bus].is_unsettled)
+        ):
             is_contradicted = end.report != UNREPORTED
             target.reason, target.flags = (_CONTRADICTED, _CONFLICT) if is_contradicted else (_NO_EVIDENCE, 0)
             continue

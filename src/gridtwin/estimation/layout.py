@@ -73,6 +73,7 @@ BUS_DTYPE = np.dtype(
         ("incident_start", "i4"),
         ("incident_stop", "i4"),
         ("component", "i4"),
+        ("gateway", "i4"),  # Of its analog sensors, within the area; -1 without any.
         ("step_size", "f4"),  # Of a step in its injection or flows that this frame shows first; otherwise 0.
         ("step_age_us", "i4"),
         ("is_slack", "?"),

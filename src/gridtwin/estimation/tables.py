@@ -158,6 +158,8 @@ class TableBuilder:
 
         sensors, sensor_quantity = self.get_analog_sensors(area)
         quantity_map["gateway"][sensor_quantity] = system.sensors.gateway_index[sensors] - partition.gateway_start[area]
+        buses["gateway"] = -1
+        buses["gateway"][home_bus] = quantity_map["gateway"]
         sigma = np.full(len(kind), np.inf)
         np.minimum.at(sigma, sensor_quantity, system.sensors.sigma[sensors])
         sigma *= quantity_map["scale"]

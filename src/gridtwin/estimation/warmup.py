@@ -41,5 +41,5 @@ def warm_up_kernels() -> None:
     quantities["value"] = quantities["variance"] = 1.0
     frame = Frame(quantities, np.zeros(0, BREAKER_EVIDENCE_DTYPE), np.zeros(0, EXCLUDED_DTYPE), np.zeros(1, np.int32))
     estimator = Estimator(system)
-    estimate_frames(system, [frame, frame], 1, estimator)
+    estimate_frames(system, [frame, frame], 1, estimator, is_live=True)
     estimator.get_area(0).load_fault_kernels()
