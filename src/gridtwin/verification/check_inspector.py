@@ -130,4 +130,7 @@ def check_inspector(simulation: Simulation, record: InspectorRecord, findings: F
         else:
             areas = find_worker_areas(simulation, int(simulation.scenario.node_faults[fault_index].index))
             findings.add_maximum("faulted_area_error_ratio", evaluation.compute_error_ratio(areas))
+    ratios = [item.compute_error_ratio() for item in evaluations if item.sample.fault_index is None]
+    if known_ratios := [ratio for ratio in ratios if ratio is not None]:
+        findings.add_maximum("median_error_ratio", np.median(known_ratios))
     measure_detection(simulation, record, evaluations, findings)
