@@ -93,11 +93,11 @@ async def test_late_readings_improve_a_later_version_and_never_reach_an_earlier_
         get_whole_state(await client.get_past_update(cluster.time_us, version)).branches[:, 0]
         for version in (cluster.late, cluster.early, cluster.empty)
     ]
-    is_correct = [np.abs(flows["value"] - truth) <= 4 * flows["sigma"] + 1e-3 for flows in (early, late)]
-    assert is_correct[1].mean() > 0.98
-    assert is_correct[1][cluster.trip.branch]
-    assert not is_correct[0][cluster.trip.branch]
-    assert is_correct[0].mean() < is_correct[1].mean()
+    early_error_mw, late_error_mw = (np.fmin(np.abs(flows["value"] - truth), 10.0) for flows in (early, late))
+    assert (late_error_mw <= 4 * late["sigma"] + 1e-3).mean() > 0.98
+    assert late_error_mw.mean() < early_error_mw.mean()
+    assert late[["value", "label"]][cluster.trip.branch].tolist() == (0, Label.OBSERVED)
+    assert early[["value", "label"]][cluster.trip.branch].tolist() != (0, Label.OBSERVED)
     assert not (empty["label"] == Label.OBSERVED).any()
 
 
