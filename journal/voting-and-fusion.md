@@ -33,7 +33,8 @@ quantities, 60 frames):
 | The same, vote at 6 (chosen) | 1.036 | 32.3% | 0.61% | 20 | 0.003% |
 
 A factor from each quantity's own scatter was not built: with 3.5 degrees of freedom it would miss most bursts and
-inflate clean sigmas. A gateway has about 180. The factor is applied only at five standard deviations of its chi-square,
+inflate clean sigmas. A gateway has about 180. The factor is applied only at eight standard deviations of its chi-square
+(five still raised 51 clean variances of ACTIVSg25k by up to 3.6 times, which moved the estimate by 1.4 sigma),
 so clean data keeps its stated sigmas, and it is computed only for gateways whose total scatter is suspicious. It costs
 about 0.05 cores per shard.
 

@@ -152,9 +152,9 @@ def _get_age_factor(age_us: int) -> float:
 
 @compile_leaf_kernel
 def _is_noisy(scatter: Any) -> bool:
-    """Whether a chi-square sum exceeds its mean by five standard deviations, plus a margin for its skew."""
+    """Whether a chi-square sum exceeds its mean by eight standard deviations, plus a margin for its skew."""
     count = scatter["count"]
-    return bool(count >= MIN_NOISE_SAMPLE_COUNT and scatter["square_sum"] > count + 5.0 * (2.0 * count) ** 0.5 + 10.0)
+    return bool(count >= MIN_NOISE_SAMPLE_COUNT and scatter["square_sum"] > count + 8.0 * (2.0 * count) ** 0.5 + 15.0)
 
 
 @compile_leaf_kernel
