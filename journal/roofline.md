@@ -1,0 +1,40 @@
+# What each stage of the storm needs, and what it takes
+
+"Needs" is arithmetic from the workload: 20M readings/s of 10 bytes in 60,000 batches/s, three replicas, and the planned 20
+versions/s. Bounds are estimates, at 10 GB/s of memory bandwidth per core, 5 microseconds per system call and 0.2 ms per hop.
+Stage latencies are medians of one storm at commit `788ab31`, on a quiet 32-core AMD EPYC virtual machine with the data on
+`/dev/shm`. That run made 9 versions/s. Figures with a link are from that entry, and from a busy shared machine.
+
+| Stage | Needs | Bound | Takes |
+|---|---|---|---|
+| Receive | 200 MB/s decrypted; a read and a write per batch, 120,000 calls/s; 1 hop each way | 0.7 cores | [2.2 cores](gateway-port.md); acknowledgement in 20 ms, of which 10 wait for the group commit |
+| Sync | 600 MB/s; 600 entries/s written three times, 1,800 calls/s | [0.5 cores](log-write-path.md) | [3.6 cores](log-write-path.md) with replication; more than [the disk sustains](baseline.md) |
+| Replicate | 400 MB/s; 2 pushes and 4 statuses per entry, 7,200 calls/s; 2 hops | 0.2 cores, 0.4 ms | [4.6 ms](log-write-path.md) with the sync |
+| Apply | 60M slot updates/s, one cache line each: 3.8 GB/s | 0.4 cores | [28 ns a reading](latest-value-table.md) on a serving replica, 10 to 15 on the others: about 1 core |
+| Frame | 1.4M slots voted into 11 MB; a request per worker and shard, 2 hops | 3 ms on 4 shards | 27 ms |
+| Sweeps | 520 Mflop, 270 MB; 3 hops up and 3 down | 7 ms on 8 workers | [83 ms of CPU](estimation-kernels.md) |
+| Variances | Reused, and updated along changed paths; no further hop | Under 1 ms | [About 12 ms of CPU](estimation-kernels.md), 79 without reuse |
+| Bad data, labels | 220 MB over three passes; a further round when a verdict crosses areas | 3 ms on 8 workers | [44 ms of CPU](estimation-kernels.md) |
+| The whole solve | The three rows above | 10 ms | 86 ms |
+| Store | About 400 kB in 8 parts, synced on two nodes; 4 hops | 2 ms | 40 ms |
+| Commit | One compare-and-swap of 10 kB; 4 hops and a sync | 2 ms | 5 ms |
+| Fan-out | 400 kB to 5 clients and 13 kB to 85: 3 MB, 90 writes; 2 hops | 2 ms | [18 ms](subscriptions.md); 0.4 cores |
+
+## Where 331 ms of median freshness go
+
+Medians do not add exactly.
+
+| Part | ms |
+|---|---|
+| From the step to the as-of time of the first version that shows it | 58 |
+| [The as-of time's lag](as-of-lag.md) | 120 |
+| The attempt: frames, solve, store | 157 |
+| Commit and fan-out | 23 |
+
+The lag is fixed, and a step waits up to one version interval. A p99 of 250 ms therefore needs a p99 attempt of about 55 ms. The
+attempt's bound is 15 ms, and it takes ten times that.
+
+The largest gap is in the solve: 86 ms, where a replay of the same work with virtual clocks took 24 to 47. The stage includes
+waiting for the slowest worker's frames, and the frame and storage work on the same event loop; these were not separated. The store takes 20 times its
+bound, probably because parts queue behind gateway traffic on log nodes that are 70% busy. No stage is bound by arithmetic. The log nodes take 8.3
+cores for a bound of about 2, and 5.8 on a normal day with a tenth of the bytes, so their cost is per batch and per entry.
