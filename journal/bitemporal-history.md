@@ -97,16 +97,24 @@ history nodes and a stored storm, with the gateways and workers stopped. The 32-
 A history node levels off at 1.3 GiB and a scanner at 0.3 GiB. The slowest estimates, 3 s, were of times at which all
 gateways had just fallen silent.
 
-Beside live traffic (`gridtwin bench`), none of which showed a P8 or P9 violation:
+Beside live traffic (`gridtwin bench`), none of which reported a P8 or P9 violation:
 
 | Run | `history_p95_s` | `late_reading_delay_s` |
 |---|---|---|
 | 4,000 buses, 1M readings/s | 0.76 | 0.41 |
 | The storm, before summaries | 4.8 | 3.1 |
+| The storm on a quiet machine, with the log in memory | 2.7 | 1.7 |
+| The storm on a quiet machine whose one disk could not sustain the writes (three seeds) | 7.5 to 11.5 | 3.8 to 8.8 |
 | The storm, twice, on a machine so saturated that the live estimate missed its own targets | 26 and 27 | 5.9 and 15.5 |
 
-Low priority does what it should on a saturated machine: history starves first. The storm with summaries on a quiet
-machine, and a whole cluster with ten times the history, were not measured for this entry.
+Low priority does what it should on a saturated machine: history starves first. Writes bypass the page cache, so
+summarizing reads the storm back from the disk, about 200 MB/s, which a disk at its limit cannot spare. In the
+reconnection scenario, the only run with ten times the history, queries timed out behind a full queue; the cause is not
+known.
+
+A slow request used to be hedged only by time. One test run then hung for 120 s with a history node paused. The likely
+cause is a transient refusal by the healthy node, after which the request waited for the paused one. Requests to history
+nodes and scanners now probe their node every second.
 
 Late readings matter where they carry news. For a trip whose gateways were late (120 buses), they took the flows at T from
 40 of 160 unknown and an RMS error of 6 MW to none unknown and 0.05 MW. In the storm's steady state they replace readings

@@ -7,7 +7,8 @@ from typing import TypeVar
 
 from gridtwin.errors import NotFoundError
 from gridtwin.history.messages import GetHistoryLoad, HistoryQuery
-from gridtwin.protocol.rpc import call_hedged
+from gridtwin.history.watchdog import wait_while_responsive
+from gridtwin.protocol.rpc import RpcClient, call_hedged
 from gridtwin.runtime.context import NodeContext
 
 LOAD_TIMEOUT_S = 0.2
@@ -21,10 +22,15 @@ async def dispatch_query(context: NodeContext, query: HistoryQuery, response_typ
     workers = [context.peers.get(node.rpc_address) for node in context.config.get_nodes("history")]
     if not workers:
         raise NotFoundError("the cluster has no history node; expected at least one in its configuration")
+    request = GetHistoryLoad(query.time_us, query.version)
+
+    async def ask_worker(worker: RpcClient) -> Response:
+        response = worker.send_request(query, response_type, QUERY_TIMEOUT_S)
+        return await wait_while_responsive(response, partial(worker.call, request, int))
+
     if len(workers) > 1:
-        request = GetHistoryLoad(query.time_us, query.version)
         calls = (worker.call(request, int, LOAD_TIMEOUT_S) for worker in workers)
         loads = dict(zip(workers, await asyncio.gather(*calls, return_exceptions=True), strict=True))
         workers.sort(key=lambda worker: load if isinstance(load := loads[worker], int) else math.inf)
-    attempts = [partial(worker.call, query, response_type, QUERY_TIMEOUT_S) for worker in workers]
+    attempts = [partial(ask_worker, worker) for worker in workers]
     return (await call_hedged(attempts, HEDGE_DELAY_S))[1]

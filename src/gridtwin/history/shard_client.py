@@ -14,6 +14,7 @@ from gridtwin.arrays import RecordArray
 from gridtwin.errors import UnavailableError
 from gridtwin.history import messages
 from gridtwin.history.shard_service import SCAN_TIMEOUT_S
+from gridtwin.history.watchdog import PROBE_TIMEOUT_S, wait_while_responsive
 from gridtwin.log.client import ShardClient
 from gridtwin.model.frame import Frame
 from gridtwin.protocol.rpc import call_hedged
@@ -26,7 +27,6 @@ CHANNEL = "history"
 PROBE_HEDGE_DELAY_S = 0.5
 INDEX_PROBE_HEDGE_DELAY_S = 2.0
 """Longer, so that a brief stall does not start a second scanner."""
-PROBE_TIMEOUT_S = 5.0
 INDEX_TIMEOUT_S = 5.0
 SCAN_HEDGE_DELAY_S = 15.0
 
@@ -105,18 +105,18 @@ class ScanClient:
         except UnavailableError as error:
             raise UnavailableError(f"shard={shard} cannot be read: {error}", max(error.retry_after_s, 0.2)) from error
 
-    def _call_member(
-        self, member: NodeConfig, scan: messages.Scan, response_type: type[Response]
-    ) -> asyncio.Future[Response]:
-        return self._shards.call_member(member, scan, response_type, time.monotonic() + SCAN_TIMEOUT_S, CHANNEL)
+    async def _call_member(self, member: NodeConfig, scan: messages.Scan, response_type: type[Response]) -> Response:
+        response = self._shards.call_member(member, scan, response_type, time.monotonic() + SCAN_TIMEOUT_S, CHANNEL)
+        return await wait_while_responsive(response, partial(self._probe_member, member))
+
+    def _probe_member(self, member: NodeConfig, timeout_s: float) -> asyncio.Future[None]:
+        deadline_s = time.monotonic() + timeout_s
+        return self._shards.call_member(member, messages.ProbeScanner(), types.NoneType, deadline_s, CHANNEL)
 
     async def _order_members(self, shard: int, hedge_delay_s: float) -> list[NodeConfig]:
         """Return the replicas, starting with the first that answers a probe."""
-        members, deadline_s = self._shards.get_members(shard), time.monotonic() + PROBE_TIMEOUT_S
-        probe = messages.ProbeScanner()
-        probes = [
-            partial(self._shards.call_member, member, probe, types.NoneType, deadline_s, CHANNEL) for member in members
-        ]
+        members = self._shards.get_members(shard)
+        probes = [partial(self._probe_member, member, PROBE_TIMEOUT_S) for member in members]
         first, _ = await call_hedged(probes, hedge_delay_s)
         return [*members[first:], *members[:first]]
 
