@@ -31,7 +31,10 @@ deviation from its own 0.5 s average, less what noise explains, over 5 s. That, 
 the variance. Changes above the reporting threshold are left out. The gains were fitted on seed 1, between two limits. One gain for
 all kinds gave 77.5% within 1 sigma on the normal day; lowered to 72%, it left 1.2% beyond 3 sigma with bad telemetry, mostly
 active flows on lines with parameter errors. Active flows now have twice the gain of the rest: 74% and 0.4% on the normal day,
-71% and about 1.0% with bad telemetry (replays, counting values that the benchmark exempts). That margin is thin.
+71% and about 1.0% with bad telemetry (replays, counting values that the benchmark exempts). That margin was too thin.
+Where sensors are being rejected, others have faults too small to detect, so a live variance grows by up to 70% with the share
+of its area's sensors that are rejected. By itself that took bad telemetry from 0.91% beyond 3 sigma to 0.35%, with 81% within
+1 sigma, and left the normal day unchanged. The constant was chosen once, on seed 1, and has no derivation.
  Old angles keep a lower
 weight, because they also biased voltages (4.8% beyond 3 sigma instead of 1.0%).
 

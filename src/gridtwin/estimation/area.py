@@ -471,7 +471,8 @@ class Area:
         interval_s = (as_of_us - self._published_at_us) / 1e6
         is_continued = 0 <= interval_s < lag.VOLATILITY_TIME_S
         self._published_at_us, self._history_s = as_of_us, self._history_s + interval_s if is_continued else 0.0
-        lag.update_lag_variances(tables, interval_s if is_continued else 0.0, self._history_s)
+        rejected_share = len(self._rejections) / max(len(self._sensor_index.sensor_quantity), 1) if is_live else 0.0
+        lag.update_lag_variances(tables, interval_s if is_continued else 0.0, self._history_s, rejected_share)
         if self._has_suspicious_rows:
             bad_data.defer_rejection(tables, self._row_marks)
         if self._variance_age == 0:

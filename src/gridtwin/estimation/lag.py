@@ -22,16 +22,21 @@ DEVIATION_GAIN_PER_S = 1.5
 REPORTED_CHANGE_SIGMAS = 3.0
 """Sensors report a larger change at once, so it leaves no lag."""
 MAX_ANGLE_CHANGE_RAD = 0.01
+FAULT_VARIANCE_RATIO = 0.7
+SATURATING_REJECTED_SHARE = 0.0015
+"""Where many sensors are rejected, others have faults that are still too small to detect, so variances grow."""
 
 
 @compile_entry
-def update_lag_variances(tables: Tables, interval_s: float, history_s: float) -> None:
+def update_lag_variances(tables: Tables, interval_s: float, history_s: float, rejected_share: float) -> None:
     """Add the current estimate to each row's trend, and set its `lag_variance`.
 
     `interval_s` is the time since the previous estimate, and `history_s` the time since the first one, 0 at first.
+    `rejected_share` is the share of the area's sensors that are listed as rejected.
     """
     rows, trends, history, estimates = tables.rows, tables.trends, tables.history, tables.estimates
     age_s = tables.reading_age_s[0]
+    fault_factor = FAULT_VARIANCE_RATIO * min(rejected_share / SATURATING_REJECTED_SHARE, 1.0)
     decay = math.exp(-interval_s / AVERAGE_TIME_S)
     rate = -math.expm1(-interval_s / VOLATILITY_TIME_S) / max(-math.expm1(-history_s / VOLATILITY_TIME_S), 1e-9)
     for index in range(2 * tables.current_start):
@@ -56,3 +61,4 @@ def update_lag_variances(tables: Tables, interval_s: float, history_s: float) ->
         trend.lag_variance = (
             age_s * GAINS[kind] * (VOLATILITY_GAIN_PER_S * max(trend.volatility, 0.0) + DEVIATION_GAIN_PER_S * recent)
         )
+        trend.lag_variance += fault_factor * (row.variance + trend.lag_variance)
