@@ -43,3 +43,8 @@ pays for two more columns and has no bias. LAPACK cannot skip a pivot, so the di
 With many unpaired readings, a weakly determined voltage can converge to the other root of its quadratic equation. In a
 replay with random single quantities missing, errors reached 0.5 per unit. Inferred voltages more than 0.25 per unit beyond
 all measured ones of their area are now withheld; smaller errors of this kind remain possible.
+
+The property tests do not cover everything. In one storm run, as a silent region's readings expired one by one, 8 values in
+two of five sampled versions were inferred although the reference finds them undeterminable (for example -12.6 MW with a sigma
+of 10, against a true -1.5). The benchmark counts that as a violation of P5. The likely cause is a direction that is weakly
+determined at our linearization point and not at the true one; it has not been diagnosed or fixed.
