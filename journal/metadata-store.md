@@ -58,3 +58,8 @@ A member that starts on an *old* copy of its data is not detected. The administr
 SQLite in WAL mode with full syncs, in its own process, with handlers that run to completion on the event loop, which
 makes it trivially linearizable. Revisions come from one counter, so a recreated key never reuses one. The in-memory
 store for tests is the same class without a file. All three pass `tests/metadata/test_contract.py`.
+
+## Hedging can overload a slow member
+
+Cancelled copies closed their connections, and the resulting TLS handshakes kept a busy etcd without a quorum.
+[The independent fault check](independent-fault-check.md) has the figures and the fix.

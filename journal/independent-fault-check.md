@@ -1,0 +1,107 @@
+# Independent fault check on separate machines
+
+The fault scenarios run on one machine, where a killed process keeps its page cache and no disk is ever lost. So they
+cannot show P1, and their schedules were chosen by people who knew the code. This check was run by an engineer who had
+written none of it.
+
+## What is promised, and what checked it
+
+| Promise | Check |
+|---|---|
+| P1 Durable, P2 Counted once, P3 Refused, not dropped | Each gateway's count and checksum for each second, read back after the last fault (`bench`) |
+| P4 Labelled, P5 Never invented, P9 Revisable, P11 Areas agree | Every version that a whole-grid client received (`bench`) |
+| P6 Monotonic, P7 Stale is shown | Subscribers and pollers (`bench`); a second set of pollers with their own checks (`audit.py`) |
+| P6: one version has one content, forever | `audit.py` hashes sampled versions, and reads them again from each API node during and after the faults. It always includes the last version before a gap. |
+| P8 Reproducible, P10 One snapshot | History queries and what-ifs during the faults, repeated afterwards (`bench`) |
+| P12 Isolated | Not checked: the faults dominate the freshness |
+| One wrong clock is harmless | `audit.py` compares `/v1/time` with its own clock |
+| A spare replaces a lost log node; an empty log node or etcd member rejoins; two replicas resume after a power loss on all | `gridtwin cluster status` after the run |
+| One fault pauses versions for at most 1 s | Version gaps, matched with the fault schedule |
+
+`audit.py` is in `experiments/independent_check/`. Not injected: full and corrupt disks, failed fsyncs, old disk images.
+
+## Method
+
+14 one-core virtual machines ran one shard with a spare, three workers, three etcd members, and two each of the
+sequencer, API, history and what-if nodes, with TLS. Three further machines, which got no faults, ran 200 gateways
+(2,000 buses, 83,000 readings/s, 20% impaired), six subscribers, a what-if every 5 s and a history query every 2 s.
+The network is tunnelled on the machines' own cores. The log machines were 57 to 99% busy, and saturated with one
+replica down.
+
+Faults were drawn at random, about one every 3 to 4 s, without waiting for recovery, so they overlap. A power loss drops
+the writes that were not synced. The run ends with a fixed sequence: power loss on all machines; a log, an etcd and a
+worker machine destroyed; power loss on all remaining machines; replacement of the log and etcd machines.
+
+## Results
+
+Run 2 has the fix described below, and other seeds. In run 1 the power loss on all machines hit two groups 0.6 s apart.
+
+| | Run 1, 560 s | Run 2, 375 s |
+|---|---|---|
+| Faults: 96 random and 5 fixed | 101 | 101 |
+| Kill; pause; power loss on one machine | 23; 11; 10 | 24; 13; 15 |
+| Partition, both ways; one way | 14; 17 | 5; 10 |
+| Disk limited to 20 operations/s; clock wrong by an hour | 15; 6 | 15; 14 |
+| Power loss on all machines; machines destroyed | 2; 3 | 2; 3 |
+| Distinct readings read back; acknowledged ones lost or changed | 45.2 million; 0 | 30.6 million; 0 |
+| Versions inspected; what-ifs; history queries | 7,993; 112; 280 | 5,302; 75; 188 |
+| `audit.py`: polls; versions hashed; reads after the run | 8,882; 1,315; 541 | 6,418; 926; 810 |
+| Violations of P1 to P11 | 1 (P8: history unreadable) | 0 |
+| `error_ratio`; `coverage`; `wrong_breaker_max_s` | 1.05; 1; 4.4 | 1.11; 1; 3.4 |
+| Largest error of the cluster's clock | 57 ms | 68 ms |
+| Freshness p50; p99, with the outages | 328 ms; 7.4 s | 306 ms; 4.9 s |
+| The lost log machine | The spare replaced it and copied 1.1 GB | Its empty replacement caught up |
+| The lost etcd machine | Rejoined once the quorum was back | Rejoined |
+
+Version gaps, the longest of both runs. The first figure is the time without any version, and the second the time
+without one that meets the coverage target. Gaps under 500 ms were not recorded.
+
+| Fault | Any version, ms | With coverage, ms |
+|---|---|---|
+| Kill | 696 | 699 |
+| Pause | 715 | 715 |
+| Power loss on one machine | 709 | 709 |
+| Partition, both ways | under 500 | 982 |
+| Partition, one way | 952 | **1,705** (a log node, once) |
+| Slow disk | 506 | 506 |
+| Wrong clock | under 500 | **1,675** (a log node, once) |
+| Machine destroyed | 698 | 698 |
+| The spare copies the shard from two saturated replicas | 528 | **2,173** |
+| Two etcd members at once | 2,174 | 2,174 |
+| Two replicas at once | 2,620 | 5,135 |
+| Power loss on all machines, with 1 to 3 s until the restart | 6,661 | about 10,500 |
+
+The three bold figures miss the 1,000 ms target for one fault, and are not fixed. Versions continued in each case, but
+did not meet the coverage target. Saturated log machines are the likely cause, since the other faults of the same kinds
+on log nodes left no such gap; during the clock fault, the command that set the clock itself took 2.1 s. That is not
+proven: the node logs are not synced, and the later power losses removed those lines.
+
+Run 2 does not by itself confirm the fix below, because its spare was on another machine and stayed idle. The evidence
+is the reproduction. Log nodes also logged uvloop's "Fatal error on SSL protocol", on connections that were already
+closed; no check was affected.
+
+## The violation: hedged requests kept etcd without a quorum for 107 s
+
+After run 1's last fault, etcd had two members left, and one shared its core with the spare, which had become a replica.
+The read-back made that core busy. etcd then answered almost nothing for 107 s, so no version was published and history
+was unreadable. Each member accepted about 70 connections per second, and one counted 23 leader changes.
+
+The client sent a copy of each request every 75 ms, up to 24, and cancelled the remaining ones at the first answer or
+after 2 s. Cancelling an HTTP/1.1 request closes its connection, so every copy cost a mutual TLS handshake. Once etcd was
+slow, the handshakes kept it slow. Tests on one machine missed it because etcd could use any idle core.
+
+`experiments/etcd_failover/overload.py` reproduces it: two members share a core with six busy processes, 18 clients read
+four times per second, and one member is paused for 2 s. The figures cover the next 15 s, on a busy shared machine.
+
+| Client | Runs that recovered | Reads | New connections | Longest gap |
+|---|---|---|---|---|
+| Cancels abandoned copies | 0 of 3 | 0 | 1,843 to 1,936 | 15 s |
+| Lets them finish; at most 8 in flight to a member | 2 of 3 | 0 to 848 | 0 to 540 | 1.0 to 15 s |
+| Also opens one connection at a time to a member (chosen) | 5 of 5 | 629 to 754 | 26 to 88 | 1.0 to 2.8 s |
+
+The second row looked like a fix with two busy processes, where no variant collapsed. With six, 288 concurrent handshakes
+all timed out together. A retry budget was considered and not built: a slow disk would spend it, and the next failover
+would then wait. Failover takes as long as before: 434 to 750 ms with the leader killed, and 410 to 627 ms with it paused.
+
+The trigger was a second bug. Placement kept etcd away from log hosts, but placed spares last and without that rule. It
+now applies in both directions.
