@@ -36,8 +36,26 @@ machine with the log. Three runs at commit `788ab31` settled it:
 | Twelve `dd` processes with `oflag=direct,dsync` | 1,500 MB/s for 9 s, then 450 MB/s |
 | The storm on `/dev/shm` | No collapse; freshness p99 483 ms |
 
-The log's own benchmark ran for 5 to 7 s, inside the burst, and so could not show this. The collapse was not the cause of the
-error ratio, which was still 33 on `/dev/shm`.
+The log's own benchmark ran for 5 to 7 s, inside the burst, and so could not show this. The collapse explains the error
+ratios of seeds 102 and 103, but not that of seed 101, which was still 33 on `/dev/shm`.
+
+## The storm, with the data in memory
+
+These runs on `/dev/shm` alternated with those of commit `5dc7953` in [performance](../docs/performance.md).
+
+| Seed | 101 | 102 | 103 |
+|---|---|---|---|
+| Freshness p50 / p99, ms | 351 / 539 | 294 / 469 | 297 / 425 |
+| Breaker p99 / worst area p95, ms | 523 / 940 | 478 / 572 | 446 / 756 |
+| Server cores | 18.0 | 15.7 | 16.2 |
+| Server memory, GiB | 16.2 | 16.8 | 16.8 |
+| Error ratio | 38 | 1.17 | 1.05 |
+| What-if p95 / history p95, s | 6.9 / 4.4 | 17 / 3.3 | 30 / 2.7 |
+| Violations | 0 | 1 of P11 | 0 |
+
+The later commit's p99 was lower in each pair, but the host was busier during the baseline's first run, and the other two
+pairs differ by 57 and 5 ms, which is less than the baseline's own range. Their cores are the same. So there is no clear gain in speed. The
+error ratio with seed 101 fell to 1.06; both the estimator and the checker changed in between.
 
 ## Before the baseline
 
