@@ -71,9 +71,7 @@ def test_each_planted_bug_violates_its_promise(tmp_path):
     assert result.returncode == 1
     report = json.loads(output.read_text())
     violated = {violation.split()[0] for violation in report["violations"]}
-    assert violated >= {"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P9", "P11"}, result.stdout
-    # History and what-ifs run at low priority, so on a busy machine they can time out, which the report notes.
-    assert violated >= {"P8", "P10"} or report["notes"], result.stdout
+    assert violated >= {"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9", "P10", "P11"}, result.stdout
     assert (report["error_ratio"], report["coverage"], report["stored_bytes_per_reading"]) == (None, None, None)
 
 
