@@ -25,8 +25,17 @@ whole batches, in one scan: 0.04 to 0.06 cores. A first request then applies tha
 ## Future readings
 
 A marked reading cannot simply wait: a gateway one hour fast would hold an hour of entries in memory, and would then
-displace good readings for another hour. Marked readings therefore never enter a slot. Each sensor remembers only the
-latest marked time, which recognizes an unmarked copy of that one reading.
+displace good readings for another hour. Marked readings therefore never enter a slot.
+
+A gateway can send a marked reading again after its clock was corrected, and that copy has no mark. It replaces the
+sensor's older reading, so the frame stays the same only if both are distrusted.
+
+| What a sensor remembers | Result |
+|---|---|
+| The latest marked time, distrusting the 5 s before it | Broke P2: a copy of a marked reading more than 5 s earlier was used |
+| The earliest and the latest marked time | Refuted on paper: one reading dated 2100 and one ordinary mark would disable the sensor for good |
+| Every marked time | Unbounded: a busy gateway that is one hour fast marks a billion readings before the first is due |
+| **Four intervals** | Chosen. Gaps of at most 5 s, and gaps before the as-of time, are closed without changing any frame, so an episode of a fast clock is one interval. A fifth interval closes the shortest gap, which can only add distrust. |
 
 ## Change times and chatter
 

@@ -6,6 +6,7 @@ from hypothesis import strategies as st
 from gridtwin.errors import UnavailableError
 from gridtwin.model.frame import NO_AGE_US, Evidence, RejectionReason
 from gridtwin.model.sensors import Readings
+from gridtwin.telemetry.marks import MARK_INTERVAL_COUNT, add_mark, create_marks, is_distrusted
 from gridtwin.telemetry.offline import build_frames
 from tests.telemetry.support import (
     CLOSED,
@@ -76,6 +77,30 @@ def test_resending_an_earlier_future_reading_changes_nothing():
     view = build_view(marked, create_payload("gw-a", [("v", 2, 1.0)], arrival_s=2), as_of_s=4)
     assert view.get_quantity("v")["sensor_count"] == 0
     assert view.excluded == {"v": RejectionReason.CLOCK_ERROR}
+
+
+@pytest.mark.parametrize("later_times_s", [[9], [3600], [20, 40, 60, 80, 100, 10**7]])
+@pytest.mark.parametrize("sensor_id", ["v", "cb-change"])
+def test_resending_a_future_reading_changes_no_value_whatever_was_marked_after_it(sensor_id, later_times_s):
+    payloads = [create_payload("gw-a", [(sensor_id, -4 if sensor_id == "cb-change" else 1, 1.0)], (-5, 4))]
+    payloads += [create_payload("gw-a", [(sensor_id, time_s, 2.0)], arrival_s=0) for time_s in [3, *later_times_s]]
+    for copies in ([], [create_payload("gw-a", [(sensor_id, 3, 2.0)], arrival_s=3)]):
+        view = build_view(*payloads, *copies, as_of_s=4)
+        assert view.get_quantity("v")["sensor_count"] == 0
+        assert view.get_breaker("cb-change")["evidence"] != Evidence.FRESH
+    good = create_payload("gw-a", [("v", 199, 1.0)], arrival_s=199)
+    assert build_view(*payloads, good, as_of_s=200).get_quantity("v")["value"] == 1
+
+
+@settings(max_examples=200, deadline=None, derandomize=True, database=None)
+@given(st.lists(st.integers(1, 90), min_size=1, max_size=12), st.integers(1, 90), st.integers(0, 16))
+def test_mark_intervals_never_forget_a_marked_time_and_are_exact_while_they_fit(times_s, time_s, age_s):
+    intervals, as_of_s = create_marks(1)[0], time_s + age_s
+    for marked_s in times_s:
+        add_mark(intervals, get_time_us(marked_s), get_time_us(time_s))
+    expected = any(time_s <= marked_s <= max(time_s + 5, as_of_s) for marked_s in times_s)
+    actual = is_distrusted(intervals, get_time_us(time_s), get_time_us(as_of_s))
+    assert actual == expected or (actual and len(times_s) > MARK_INTERVAL_COUNT)
 
 
 def test_a_gateway_with_a_fast_clock_is_not_heard_and_does_not_raise_the_watermark():

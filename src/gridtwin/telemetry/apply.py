@@ -11,6 +11,7 @@ from gridtwin.jit import compile_kernel, compile_leaf_kernel
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality
 from gridtwin.protocol.batch import HAS_FUTURE_READINGS, HEADER_DTYPE, HEADER_SIZE, READING_DTYPE, READING_SIZE
 from gridtwin.telemetry.layout import BUCKET_COUNT, BUCKET_SHIFT, CONFLICT_BIT, INTERVAL_COUNT, TableArrays
+from gridtwin.telemetry.marks import add_mark
 
 PENDING_DTYPE = np.dtype(
     [
@@ -70,13 +71,18 @@ def _record_position(buckets: RecordArray, seen_positions: ByteArray, row: int, 
 
 @compile_leaf_kernel
 def apply_columns(
-    table: TableArrays, sensor_index: IndexArray, time_us: Int64Array, value: FloatArray, quality: ByteArray
+    table: TableArrays,
+    sensor_index: IndexArray,
+    time_us: Int64Array,
+    value: FloatArray,
+    quality: ByteArray,
+    as_of_us: int,
 ) -> None:
     """Apply readings that are at or before the as-of time, or are marked FUTURE."""
     for index in range(len(sensor_index)):
         sensor = sensor_index[index]
         if quality[index] & _FUTURE:
-            table.future_time_us[sensor] = max(table.future_time_us[sensor], time_us[index])
+            add_mark(table.marks[sensor], time_us[index], as_of_us)
             continue
         _store_reading(table.slots[sensor], time_us[index] << 8 | quality[index], value[index])
         if table.is_breaker[sensor] and quality[index] == 0:
@@ -121,14 +127,13 @@ def _apply_batch(table: TableArrays, payload: ByteArray, offset: int, after_us: 
 
 
 @compile_leaf_kernel
-def _record_future_readings(table: TableArrays, payload: ByteArray, offset: int) -> None:
+def _record_future_readings(table: TableArrays, payload: ByteArray, offset: int, as_of_us: int) -> None:
     header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
     start = offset + HEADER_SIZE
     for reading in payload[start : start + header["reading_count"] * READING_SIZE].view(READING_DTYPE):
         if reading["stamp"] & _FUTURE:
             sensor = table.gateway_sensor_start[header["gateway_index"]] + reading["wire_index"]
-            time_us = header["base_time_us"] + (reading["stamp"] >> 8)
-            table.future_time_us[sensor] = max(table.future_time_us[sensor], time_us)
+            add_mark(table.marks[sensor], header["base_time_us"] + (reading["stamp"] >> 8), as_of_us)
 
 
 @compile_leaf_kernel
@@ -193,7 +198,7 @@ def add_payload(
                 )
             if header["flags"] & HAS_FUTURE_READINGS:
                 area_has_future[area] = True
-                _record_future_readings(table, payload, offset)
+                _record_future_readings(table, payload, offset, area_as_of_us[area])
             if header["newest_offset_us"] >= 0:
                 batch_time_us = header["base_time_us"] + header["newest_offset_us"]
                 newest_time_us = max(newest_time_us, batch_time_us)

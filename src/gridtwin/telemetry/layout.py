@@ -9,6 +9,7 @@ from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array, Record
 from gridtwin.model.sensors import Quality, SensorKind
 from gridtwin.model.system import System
 from gridtwin.protocol.batch import MAX_READING_COUNT
+from gridtwin.telemetry.marks import create_marks
 
 SLOT_DTYPE = np.dtype([("stamp", "<i8"), ("value", "<f8")])
 """A sensor's newest reading; `stamp` is event_time_us << 8 | quality, and 0 without a reading."""
@@ -34,8 +35,8 @@ class TableArrays(NamedTuple):
     """Everything that applying a reading reads or writes."""
 
     slots: RecordArray
-    future_time_us: Int64Array
-    """For each sensor, the highest event time of a reading that is marked FUTURE."""
+    marks: Int64Array
+    """From `create_marks`."""
     buckets: RecordArray
     """Shape (breaker_sensor_count, BUCKET_COUNT): the newest buckets that have a report, newest first."""
     seen_positions: ByteArray
@@ -85,7 +86,7 @@ class TableLayout:
         sensor_count, breaker_sensor_count = len(self.is_breaker), len(self.breaker_groups.members)
         return TableArrays(
             np.zeros(sensor_count, SLOT_DTYPE),
-            np.zeros(sensor_count, np.int64),
+            create_marks(sensor_count),
             np.zeros((breaker_sensor_count, BUCKET_COUNT), BUCKET_DTYPE),
             np.zeros(breaker_sensor_count, np.uint8),
             self.status_index,

@@ -87,6 +87,7 @@ class TelemetryTable:
             np.array(readings.event_time_us, np.int64),
             np.array(readings.value, np.float64),
             np.array(readings.quality, np.uint8),
+            int(self.area_as_of_us.min()),
         )
 
     def advance_time(self, as_of_us: int | Int64Array) -> None:
@@ -143,7 +144,7 @@ class TelemetryTable:
         suppressed = np.array([item.sensor_index for item in overrides if item.kind == "suppression"], np.int32)
         excluded_count = voting.exclude_unusable_readings(
             self.arrays.slots,
-            self.arrays.future_time_us,
+            self.arrays.marks,
             self._area_has_future,
             suppressed,
             layout.sensor_start,

@@ -17,6 +17,7 @@ from gridtwin.jit import compile_leaf_kernel
 from gridtwin.model.frame import NO_AGE_US, QuantityFlag, RejectionReason
 from gridtwin.model.sensors import MAX_READING_AGE_US, Quality
 from gridtwin.telemetry.layout import CONFLICT_BIT, TableLayout
+from gridtwin.telemetry.marks import is_distrusted
 
 AGREEMENT_SIGMAS = 6.0
 """Two estimates of one value agree within this many standard deviations of their difference."""
@@ -95,7 +96,7 @@ def _exclude_reading(
 @compile_leaf_kernel
 def exclude_unusable_readings(
     slots: RecordArray,
-    future_time_us: Int64Array,
+    marks: Int64Array,
     area_has_future: BoolArray,
     suppressed_sensors: IndexArray,
     sensor_start: IndexArray,
@@ -120,9 +121,8 @@ def exclude_unusable_readings(
             if not (stamp & 0xFF or has_future or is_excluded[sensor]):
                 continue
             value, age_us = slots[sensor]["value"], as_of_us - (stamp >> 8)
-            marked_time_us = future_time_us[sensor] if has_future else 0
-            # Only the latest marked time is kept, so any reading shortly before it may be a copy of a marked one.
-            may_be_marked = 0 <= marked_time_us - (stamp >> 8) <= MAX_READING_AGE_US
+            marked_time_us = marks[sensor, 0, 1] if has_future else 0
+            may_be_marked = marked_time_us != 0 and is_distrusted(marks[sensor], stamp >> 8, as_of_us)
             if stamp < min_stamp:
                 if marked_time_us << 8 >= min_stamp:
                     excluded_count = _exclude_reading(
