@@ -76,6 +76,18 @@ async def test_hedged_call_skips_a_hung_attempt(client):
     assert await call_hedged(attempts, 0.01) == (1, Echo(b"x"))
 
 
+async def test_hedged_call_repeats_a_declined_attempt_while_another_hangs(client):
+    declines = [UnavailableError("behind")] * 2
+
+    async def decline_twice():
+        if declines:
+            raise declines.pop()
+        return Echo(b"x")
+
+    attempts = [lambda: client.call(Fail("hang"), Echo, 60), decline_twice]
+    assert await call_hedged(attempts, 0.01, retry_delay_s=0.001) == (1, Echo(b"x"))
+
+
 @given(st.lists(st.binary(max_size=50), max_size=5), st.integers(1, 40))
 def test_chunk_boundaries_do_not_change_frames(bodies, chunk_size):
     data = b"".join(b"".join(encode_frame(FrameKind.REQUEST, 1, b"Name", body)) for body in bodies)

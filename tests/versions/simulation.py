@@ -14,6 +14,7 @@ from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log.blobs import BlobRef
 from gridtwin.metadata.store import Versioned
 from gridtwin.model.state import Label, create_unknown_state
+from gridtwin.runtime.clock import GetWallTime, WallTime
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.versions.heartbeat import send_heartbeats
 from gridtwin.versions.manifest import Head, decode_record
@@ -97,7 +98,8 @@ class Process:
             offset = max((int(cut) for cut in previous_cuts), default=0) + self.world.generator.randrange(2)
             return SimpleNamespace(frames=[as_of_us] * len(areas), cut=b"%d" % offset)
 
-        return await self.call_stores(create_frames, timeout_s)
+        await asyncio.sleep(min(self.world.frame_delay_s, timeout_s))
+        return await self.call_stores(create_frames, max(0, timeout_s - self.world.frame_delay_s))
 
 
 class Link:
@@ -140,6 +142,9 @@ class Link:
 
     call = send_request
 
+    def close(self):
+        pass
+
 
 class TracingEstimator:
     """Exchanges its as-of time with every other worker, and publishes the time of the data that it used."""
@@ -175,7 +180,7 @@ class World:
         self.processes = {STORES: Process(self, STORES)}
         self.blocked_links, self.lost_shards, self.solve_duration_s = set(), set(), {}
         self.delivery_time_s = defaultdict(float)
-        self.blobs, self.head = {}, None
+        self.blobs, self.head, self.frame_delay_s = {}, None, 0.0
         self.commits, self.failures, self.leader = [], [], SEQUENCERS[0]
         for name in WORKERS + SEQUENCERS:
             self.start_process(name)
@@ -218,7 +223,7 @@ class World:
             clock=SimpleNamespace(get_time_us=lambda: int((self.loop.time() + 1) * 1e6)),
             metadata=process,
             server=process,
-            peers=SimpleNamespace(get=lambda address: Link(process, address.host)),
+            peers=SimpleNamespace(get=lambda address: Link(process, address.host), find_clients=lambda addresses: []),
             add_status=lambda name, get_status: None,
             set_ready=lambda: None,
         )
@@ -235,6 +240,7 @@ class World:
             await asyncio.gather(*(send_heartbeats(Link(process, to), worker.create_heartbeat) for to in SEQUENCERS))
 
         process.handlers = defaultdict(lambda: lambda message: UnavailableError("starting"))
+        process.register(GetWallTime, lambda request: WallTime(0))
         process.task = self.loop.create_task(run_node(), context=process.variables.copy())
 
     def inject_fault(self, kind, name):

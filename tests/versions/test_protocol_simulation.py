@@ -104,6 +104,59 @@ def test_paused_worker_does_not_cause_a_takeover():
     assert len(world.commits[-1][1].parts) == 2
 
 
+def test_worker_returns_only_after_all_its_links_have_recovered():
+    """TCP retransmission backoff ends at a different time on each connection of a node that was cut off."""
+
+    async def run_scenario(world):
+        await asyncio.sleep(2)
+        name, other = world.generator.sample(WORKERS, 2)
+        end_fault = world.inject_fault("isolate", name)
+        world.frame_delay_s = 0.03
+        await asyncio.sleep(3)
+        end_fault()
+        world.blocked_links.add(world.generator.choice([(name, other), (other, name)]))
+        await asyncio.sleep(4)
+        world.blocked_links.clear()
+        await asyncio.sleep(2)
+
+    for seed in range(6):
+        world = run_simulation(run_scenario, seed)
+        check_safety(world)
+        assert get_max_gap_s(world, 3) < 0.2
+        assert len(world.commits[-1][1].parts) == len(WORKERS)
+        assert all(item[0] for _, manifest in world.commits for item in read_areas(world, manifest).values())
+
+
+def test_slow_log_costs_neither_a_frame_nor_a_worker():
+    async def run_scenario(world):
+        world.solve_duration_s = dict.fromkeys(WORKERS, 0.1)
+        await asyncio.sleep(3)
+        world.frame_delay_s = 0.48
+        await asyncio.sleep(3)
+
+    world = run_simulation(run_scenario, 0)
+    check_safety(world)
+    assert get_max_gap_s(world, 2) < 0.7
+    for manifest in (manifest for time_s, manifest in world.commits if time_s > 2):
+        assert len(manifest.parts) == len(WORKERS)
+        assert all(frame_time_ms for frame_time_ms, _ in read_areas(world, manifest).values())
+
+
+def test_slow_first_attempt_after_a_lost_worker_is_not_abandoned():
+    async def run_scenario(world):
+        await asyncio.sleep(2)
+        world.inject_fault("crash", WORKERS[1])
+        await asyncio.sleep(0.1)
+        world.solve_duration_s[WORKERS[0]] = 0.6
+        await asyncio.sleep(0.5)
+        world.solve_duration_s.clear()
+        await asyncio.sleep(1)
+
+    world = run_simulation(run_scenario, 0)
+    assert get_max_gap_s(world, 1.5) <= 1.0
+    assert len(world.commits[-1][1].parts) == 2
+
+
 def test_lost_shard_leaves_only_its_areas_without_frames():
     async def run_scenario(world):
         await asyncio.sleep(2)

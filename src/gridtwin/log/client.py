@@ -57,12 +57,14 @@ class ShardClient:
         timeout_s: float,
         *,
         hedge_delay_s: float | None = None,
+        retry_delay_s: float | None = None,
         channel: str = "",
     ) -> Response:
         """Return the first response from a replica of `shard`, or raise UnavailableError within `timeout_s`.
 
         The replica that last answered on `channel` is asked first; the next follows when it declines or after
-        `hedge_delay_s`. Each `channel` has its own connections, so give bulk responses their own.
+        `hedge_delay_s`. One that declined is asked again every `retry_delay_s` while another has not answered.
+        Each `channel` has its own connections, so give bulk responses their own.
         """
         members = self.order_members(shard, channel)
         deadline_s = time.monotonic() + timeout_s
@@ -71,7 +73,7 @@ class ShardClient:
             for member in members
         ]
         delay_s = HEDGE_FRACTION * timeout_s if hedge_delay_s is None else hedge_delay_s
-        position, response = await call_hedged(attempts, delay_s)
+        position, response = await call_hedged(attempts, delay_s, retry_delay_s)
         self.prefer_member(shard, channel, members[position])
         return response
 

@@ -5,12 +5,13 @@ connection, handlers start in the order in which the messages were sent.
 """
 
 import asyncio
+import contextlib
 import functools
 import hmac
 import socket
 import ssl
 import time
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Container, Coroutine, Sequence
 from typing import Any, Protocol, TypeVar, cast
 
 import msgspec
@@ -340,24 +341,38 @@ class RpcPool:
             self._clients[key] = RpcClient(address, self._security)
         return self._clients[key]
 
+    def find_clients(self, addresses: Container[Address]) -> list[RpcClient]:
+        """Return the clients, on any channel, that have been requested for one of `addresses`."""
+        return [client for client in self._clients.values() if client.address in addresses]
+
     def close(self) -> None:
         for client in self._clients.values():
             client.close()
 
 
 async def call_hedged(
-    attempts: Sequence[Callable[[], Coroutine[Any, Any, Response] | asyncio.Future[Response]]], hedge_delay_s: float
+    attempts: Sequence[Callable[[], Coroutine[Any, Any, Response] | asyncio.Future[Response]]],
+    hedge_delay_s: float,
+    retry_delay_s: float | None = None,
 ) -> tuple[int, Response]:
     """Start each attempt after the previous one was unavailable or took `hedge_delay_s`.
 
     Returns the index and result of the first success, and cancels the rest. Raises the last UnavailableError if all
-    are unavailable, and any other error at once.
+    have been unavailable, and any other error at once. With `retry_delay_s`, an unavailable attempt is repeated
+    until then, so that a node that declined once is not excluded for as long as a dead one takes to time out.
     """
+
+    async def repeat_attempt(index: int, delay_s: float) -> Response:
+        while True:
+            await asyncio.sleep(delay_s)
+            with contextlib.suppress(UnavailableError):
+                return await attempts[index]()
+
     running: dict[asyncio.Future[Response], int] = {}
     last_error = UnavailableError("no node is available for the request")
-    next_index = 0
+    next_index = unavailable_count = 0
     try:
-        while running or next_index < len(attempts):
+        while unavailable_count < len(attempts):
             if next_index < len(attempts):
                 running[asyncio.ensure_future(attempts[next_index]())] = next_index
                 next_index += 1
@@ -369,6 +384,9 @@ async def call_hedged(
                     return index, future.result()
                 except UnavailableError as error:
                     last_error = error
+                    unavailable_count += 1
+                    if retry_delay_s is not None and unavailable_count < len(attempts):
+                        running[asyncio.create_task(repeat_attempt(index, retry_delay_s))] = index
         raise last_error
     finally:
         for future in running:

@@ -1,5 +1,7 @@
 """Fetches frames and watermarks from whichever replica of a shard answers first."""
 
+import time
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -10,6 +12,8 @@ from gridtwin.telemetry.messages import FramesRequest, FramesResponse, Watermark
 
 HEDGE_DELAY_S = 0.05
 """A replica that has not served an area must first apply a second of its readings, so an earlier hedge rarely wins."""
+MAX_HEDGE_DELAY_S = 0.2
+RETRY_DELAY_S = 0.01
 
 
 class FrameSet(NamedTuple):
@@ -21,6 +25,8 @@ class FrameSet(NamedTuple):
 class FrameClient:
     def __init__(self, shard_client: ShardClient) -> None:
         self._shard_client = shard_client
+        self._latency_s: defaultdict[int, float] = defaultdict(float)
+        """For each shard, a moving average over successful requests."""
 
     async def fetch_frames(
         self, shard: int, areas: Sequence[int], as_of_us: int, previous_cuts: list[bytes], timeout_s: float
@@ -31,9 +37,19 @@ class FrameClient:
         (up to 4 s after earlier late requests). If no replica answers, this raises UnavailableError.
         """
         request = FramesRequest(list(areas), as_of_us, previous_cuts)
+        # With a fixed delay, saturated replicas would all build every frame, which keeps them saturated.
+        hedge_delay_s = min(max(HEDGE_DELAY_S, 2 * self._latency_s[shard]), MAX_HEDGE_DELAY_S)
+        start_s = time.monotonic()
         response = await self._shard_client.call(
-            shard, request, FramesResponse, timeout_s, hedge_delay_s=HEDGE_DELAY_S, channel="frames"
+            shard,
+            request,
+            FramesResponse,
+            timeout_s,
+            hedge_delay_s=hedge_delay_s,
+            retry_delay_s=RETRY_DELAY_S,
+            channel="frames",
         )
+        self._latency_s[shard] += 0.1 * (time.monotonic() - start_s - self._latency_s[shard])
         frames = split_frames(areas, decode_columns(response.columns))
         return FrameSet(frames, response.cut, response.newest_event_time_us)
 

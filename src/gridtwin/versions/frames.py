@@ -2,19 +2,19 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import structlog
 
 from gridtwin.errors import UnavailableError
 from gridtwin.model.frame import Frame
-from gridtwin.telemetry.client import FrameClient
+from gridtwin.telemetry.client import RETRY_DELAY_S, FrameClient
+from gridtwin.versions.messages import FRAME_TIMEOUT_S
 
-FRAME_TIMEOUT_S = 0.35
-"""Long enough for a shard to fail over, and below the sequencer's shortest attempt timeout."""
+DELAY_REPORT_S = 0.25
+"""A longer wait is reported, which must happen well before the sequencer's shortest attempt timeout."""
 FAILED_SHARD_WAIT_S = 0.02
 """How long an attempt waits for a shard whose last request failed, so that a lost shard slows nobody."""
-RETRY_DELAY_S = 0.01
 
 logger = structlog.get_logger()
 
@@ -27,15 +27,18 @@ class FrameFetcher:
         self._probes: dict[int, asyncio.Task[tuple[list[Frame], bytes] | None]] = {}
 
     async def fetch_frames(
-        self, as_of_us: int, previous_cuts: Mapping[int, bytes]
+        self, as_of_us: int, previous_cuts: Mapping[int, bytes], report_delay: Callable[[], object], is_first: bool
     ) -> tuple[dict[int, Frame | None], dict[int, bytes]]:
-        """Return the frame and cut of each area in `previous_cuts`. An area without a frame keeps its cut."""
+        """Return the frame and cut of each area in `previous_cuts`. An area without a frame keeps its cut.
+
+        The first attempt of a generation waits longer for failed shards: this worker may have been the one cut off.
+        """
         shard_areas: dict[int, list[int]] = defaultdict(list)
         for area in previous_cuts:
             shard_areas[area % self._shard_count].append(area)
         requests = {}
         for shard, areas in shard_areas.items():
-            if shard in self._failed_shards and not self._probes[shard].done():
+            if shard in self._failed_shards and not is_first and not self._probes[shard].done():
                 continue
             distinct_cuts = sorted({previous_cuts[area] for area in areas} - {b""})
             task = asyncio.create_task(self._fetch_shard(shard, areas, as_of_us, distinct_cuts))
@@ -43,9 +46,10 @@ class FrameFetcher:
         suspect = [task for shard, task in requests.items() if shard in self._failed_shards]
         healthy = [task for shard, task in requests.items() if shard not in self._failed_shards]
         if suspect:
-            await asyncio.wait(suspect, timeout=FAILED_SHARD_WAIT_S)
-        if healthy:
-            await asyncio.wait(healthy)
+            await asyncio.wait(suspect, timeout=DELAY_REPORT_S if is_first else FAILED_SHARD_WAIT_S)
+        if healthy and (delayed := (await asyncio.wait(healthy, timeout=DELAY_REPORT_S))[1]):
+            report_delay()
+            await asyncio.wait(delayed)
         frames: dict[int, Frame | None] = dict.fromkeys(previous_cuts)
         cuts = dict(previous_cuts)
         for shard, task in requests.items():

@@ -18,6 +18,7 @@ class _Worker:
     waiting_for: str | None = None
     quarantined_at_s: float = -1e9
     quarantine_s: float = 0.0
+    needs_link_check: bool = False
 
 
 class WorkerMonitor:
@@ -28,6 +29,7 @@ class WorkerMonitor:
         worker = self._workers[name]
         if not self.is_live(name, now_s):
             worker.live_since_s = now_s
+            worker.needs_link_check = worker.heard_at_s >= 0
         worker.heard_at_s, worker.waiting_for = now_s, waiting_for
 
     def is_live(self, name: str, now_s: float) -> bool:
@@ -39,6 +41,18 @@ class WorkerMonitor:
         is_repeated = now_s - worker.quarantined_at_s < worker.quarantine_s + MAX_QUARANTINE_S
         worker.quarantine_s = min(2 * worker.quarantine_s, MAX_QUARANTINE_S) if is_repeated else MIN_QUARANTINE_S
         worker.quarantined_at_s = now_s
+        worker.needs_link_check = True
+
+    def plan_link_checks(self, now_s: float) -> tuple[list[str], list[str]]:
+        """Return the live workers whose links are in doubt, and the other live workers, which they must reach."""
+        live = [name for name in self._workers if self.is_live(name, now_s)]
+        unchecked = [name for name in live if self._workers[name].needs_link_check]
+        return unchecked, [name for name in live if name not in unchecked]
+
+    def confirm_links(self, name: str, checked_at_s: float) -> None:
+        """Note a successful check that started at `checked_at_s`; it does not count if the worker has failed since."""
+        worker = self._workers[name]
+        worker.needs_link_check &= max(worker.live_since_s, worker.quarantined_at_s) > checked_at_s
 
     def select_workers(self, now_s: float) -> list[str]:
         """Return the workers that should have areas, in configuration order."""
@@ -48,7 +62,11 @@ class WorkerMonitor:
         # If many workers fail, the cause is not theirs, and excluding them would only overload the rest.
         excluded = set(quarantined[: min(len(live) - 1, max(1, len(live) // 4))])
         trusted = [name for name in live if name not in excluded]
-        established = [name for name in trusted if now_s - live[name].live_since_s >= PROBATION_S]
+        established = [
+            name
+            for name in trusted
+            if now_s - live[name].live_since_s >= PROBATION_S and not live[name].needs_link_check
+        ]
         return established if 2 * len(established) > len(trusted) else trusted
 
     def find_stalled_worker(self, unfinished: Collection[str]) -> str:

@@ -9,6 +9,8 @@ from gridtwin.versions.manifest import Manifest, PartRef
 
 HEARTBEAT_INTERVAL_S = 0.05
 MAX_ATTEMPT_TIMEOUT_S = 30.0
+FRAME_TIMEOUT_S = 0.55
+"""Then a shard's areas are left out. Long enough for two saturated replicas, and short enough for a gap below 1 s."""
 
 
 class AttemptId(NamedTuple):
@@ -44,6 +46,20 @@ class AttemptSolved(msgspec.Struct):
     """A worker has left the boundary exchange, so the next attempt can fetch its frames."""
 
     attempt: AttemptId
+
+
+class FramesDelayed(msgspec.Struct):
+    """A worker is waiting for the log. If another is too, neither is to blame for a late attempt."""
+
+    attempt: AttemptId
+    name: str
+
+
+class CheckLinks(msgspec.Struct):
+    """Asks a worker whether it reaches `workers`; see `links`."""
+
+    workers: list[str]
+    resets_log_links: bool
 
 
 class BoundaryMessage(msgspec.Struct):

@@ -17,13 +17,16 @@ from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
 from gridtwin.runtime.context import NodeContext
 from gridtwin.versions.head import HeadWriter, TermLostError
+from gridtwin.versions.links import check_worker_links
 from gridtwin.versions.membership import PROBATION_S, SUSPICION_TIMEOUT_S, WorkerMonitor, place_areas
 from gridtwin.versions.messages import (
+    FRAME_TIMEOUT_S,
     HEARTBEAT_INTERVAL_S,
     MAX_ATTEMPT_TIMEOUT_S,
     AttemptId,
     AttemptResult,
     AttemptSolved,
+    FramesDelayed,
     Generation,
     RunAttempt,
     SequencerHeartbeat,
@@ -39,6 +42,7 @@ INITIAL_DURATION_S = 0.3
 MAX_OPEN_ATTEMPTS = 3
 FAILURE_BACKOFF_S = 0.25
 """Between generations once several in a row have committed nothing, as when the whole log is down."""
+LINK_CHECK_INTERVAL_S = 0.25
 STALL_TIMEOUT_S = 0.2
 """A leader that hears no worker, or cannot commit, for this long stops its heartbeats and so yields to a standby."""
 
@@ -56,6 +60,7 @@ class _Attempt:
     results: dict[str, AttemptResult] = field(default_factory=dict)
     failed_worker: str | None = None
     is_solved: bool = False
+    delayed_workers: set[str] = field(default_factory=set)
 
 
 class Sequencer:
@@ -80,7 +85,7 @@ class Sequencer:
         self._attempts: deque[_Attempt] = deque()
         self._attempt_number = 0
         self._attempt_durations_s: deque[float] = deque(maxlen=21)
-        self._timeout_count = 0
+        self._abandoned_count = 0
         self._placement: dict[str, int] = {}
 
     async def run(self) -> None:
@@ -88,10 +93,12 @@ class Sequencer:
         server.register(WorkerHeartbeat, self._handle_worker_heartbeat)
         server.register(SequencerHeartbeat, self._handle_sequencer_heartbeat)
         server.register(AttemptSolved, self._handle_attempt_solved)
+        server.register(FramesDelayed, self._handle_frames_delayed)
         self._context.add_status("sequencer", self._get_status)
         self._context.set_ready()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._run_ticks())
+            tasks.create_task(self._check_returning_workers())
             while True:
                 try:
                     await self._wait_for_takeover()
@@ -116,6 +123,17 @@ class Sequencer:
                 heartbeat_at_s = self._running_s
                 for address in peers:
                     self._context.peers.get(address).notify(SequencerHeartbeat(self._writer.head.term))
+
+    async def _check_returning_workers(self) -> None:
+        """A standby checks too, so that it starts its term with the same workers."""
+        while True:
+            await asyncio.sleep(LINK_CHECK_INTERVAL_S)
+            unchecked, checked = self._monitor.plan_link_checks(self._running_s)
+            for name in unchecked:
+                started_at_s = self._running_s
+                if await check_worker_links(self._context.peers, self._addresses, name, checked):
+                    self._monitor.confirm_links(name, started_at_s)
+                    checked.append(name)
 
     async def _wait_for_takeover(self) -> None:
         """Return as the leader of a new term, once the last one has neither sent heartbeats nor committed."""
@@ -189,9 +207,9 @@ class Sequencer:
                 await self._wait_for_change()
 
     def _get_deadline_s(self) -> float:
-        """Allow a multiple of the usual duration, doubled by each consecutive timeout so that progress is certain."""
+        """Allow a multiple of the usual duration, doubled by each consecutive failure so that progress is certain."""
         usual_s = statistics.median(self._attempt_durations_s) if self._attempt_durations_s else INITIAL_DURATION_S
-        timeout_s = max(MIN_ATTEMPT_TIMEOUT_S, 4 * usual_s) * 2.0 ** min(self._timeout_count, 10)
+        timeout_s = max(MIN_ATTEMPT_TIMEOUT_S, 4 * usual_s) * 2.0 ** min(self._abandoned_count, 10)
         return self._running_s + min(timeout_s, MAX_ATTEMPT_TIMEOUT_S)
 
     async def _commit_attempts(self, workers: list[str]) -> None:
@@ -213,7 +231,6 @@ class Sequencer:
                     self._quarantine(silent[0], "silent")
                     return
                 if attempt is not None and self._running_s > attempt.deadline_s:
-                    self._timeout_count += 1
                     self._quarantine(self._monitor.find_stalled_worker(attempt.pending), "late")
                     return
             await self._wait_for_change()
@@ -235,7 +252,7 @@ class Sequencer:
             self._commit_started_at_s = math.inf
         for node in self._context.config.get_nodes("api"):
             self._context.peers.get(node.rpc_address).notify(VersionCommitted(manifest))
-        self._timeout_count = 0
+        self._abandoned_count = 0
         self._attempt_durations_s.append(finished_at_s - attempt.started_at_s)
         self._statistics.record_version(
             manifest.version,
@@ -247,6 +264,8 @@ class Sequencer:
     def _quarantine(self, name: str, reason: str) -> None:
         logger.warning("worker_quarantined", worker=name, reason=reason)
         self._monitor.quarantine(name, self._running_s)
+        # The workers that inherit the areas start them cold, so the next attempt needs a longer timeout.
+        self._abandoned_count += 1
         self._statistics.record_abandoned_attempt(reason)
 
     def _handle_result(self, attempt: _Attempt, name: str, reply: asyncio.Future[AttemptResult]) -> None:
@@ -264,6 +283,15 @@ class Sequencer:
         if self._attempts and self._attempts[-1].id == message.attempt:
             self._attempts[-1].is_solved = True
             self._changed.set()
+
+    def _handle_frames_delayed(self, message: FramesDelayed) -> None:
+        """Extend the deadlines once per attempt, when it is clear that the log and not one worker's link is slow."""
+        for index, attempt in enumerate(self._attempts):
+            if attempt.id == message.attempt:
+                attempt.delayed_workers.add(message.name)
+                if len(attempt.delayed_workers) == min(2, len(self._placement)):
+                    for affected in list(self._attempts)[index:]:
+                        affected.deadline_s += FRAME_TIMEOUT_S
 
     def _handle_worker_heartbeat(self, message: WorkerHeartbeat) -> None:
         model_hash = self._context.system.content_hash

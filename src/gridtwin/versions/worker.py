@@ -5,6 +5,7 @@ import contextlib
 import time
 from collections import deque
 from dataclasses import dataclass, field
+from functools import partial
 
 import numpy as np
 
@@ -19,12 +20,15 @@ from gridtwin.telemetry.client import FrameClient
 from gridtwin.versions.exchange import MessageRouter, SocketExchange
 from gridtwin.versions.frames import FrameFetcher
 from gridtwin.versions.heartbeat import start_heartbeat_thread
+from gridtwin.versions.links import check_links
 from gridtwin.versions.manifest import Manifest, PartRef
 from gridtwin.versions.messages import (
     MAX_ATTEMPT_TIMEOUT_S,
     AttemptResult,
     AttemptSolved,
     BoundaryMessage,
+    CheckLinks,
+    FramesDelayed,
     RunAttempt,
     WorkerHeartbeat,
 )
@@ -70,9 +74,15 @@ class Worker:
         self._recent_blobs: deque[BlobRef] = deque(maxlen=16)
         context.server.register(RunAttempt, self._start_attempt)
         context.server.register(BoundaryMessage, self._router.deliver_message)
+        context.server.register(CheckLinks, self._check_links)
 
     def create_heartbeat(self) -> WorkerHeartbeat:
         return WorkerHeartbeat(self._context.node.name, self._context.system.content_hash, self._router.awaited_worker)
+
+    def _check_links(self, request: CheckLinks) -> asyncio.Task[bool]:
+        log_nodes = self._context.config.get_nodes("log") if request.resets_log_links else []
+        required = [self._addresses[name] for name in request.workers]
+        return asyncio.create_task(check_links(self._context.peers, required, [node.rpc_address for node in log_nodes]))
 
     def _start_attempt(self, request: RunAttempt) -> asyncio.Task[AttemptResult]:
         key = request.attempt[:2]
@@ -105,12 +115,16 @@ class Worker:
     async def _run_attempt(self, request: RunAttempt, generation: _Generation) -> AttemptResult:
         started_at_s = time.monotonic()
         peers = self._context.peers
+        sequencer = peers.get(self._addresses[request.sequencer])
+        report_delay = partial(sequencer.notify, FramesDelayed(request.attempt, self._context.node.name))
         try:
             async with asyncio.timeout(MAX_ATTEMPT_TIMEOUT_S):
                 # Both locks are fair, so attempts fetch and solve in the order of their numbers.
                 async with generation.fetch_lock:
                     await self._adopt_base(generation)
-                    frames, cuts = await self._fetcher.fetch_frames(request.as_of_us, generation.cuts)
+                    frames, cuts = await self._fetcher.fetch_frames(
+                        request.as_of_us, generation.cuts, report_delay, is_first=request.generation is not None
+                    )
                     generation.cuts = cuts
                 async with self._solve_lock:
                     # Kernels hold the event loop, and would delay the previous attempt's result by a whole solve.
@@ -125,7 +139,7 @@ class Worker:
                     )
                     generation.storing = asyncio.current_task()
                 solved_at_s = time.monotonic()
-                peers.get(self._addresses[request.sequencer]).notify(AttemptSolved(request.attempt))
+                sequencer.notify(AttemptSolved(request.attempt))
                 part = await generation.writer.store_part(states, frames, cuts)
         except TimeoutError as error:
             raise UnavailableError(f"{request.attempt} took over {MAX_ATTEMPT_TIMEOUT_S} s") from error

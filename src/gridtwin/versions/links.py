@@ -1,0 +1,51 @@
+"""Tests a returning worker's connections before it gets areas.
+
+After a partition, each TCP connection stays in its own retransmission backoff for up to several seconds. Heartbeats
+that arrive therefore prove nothing about the connections that an attempt needs.
+"""
+
+import asyncio
+from collections.abc import Iterable, Mapping
+
+from gridtwin.errors import UnavailableError
+from gridtwin.protocol.rpc import RpcClient, RpcPool
+from gridtwin.runtime.clock import GetWallTime, WallTime
+from gridtwin.runtime.config import Address
+from gridtwin.versions.messages import CheckLinks
+
+LINK_TIMEOUT_S = 0.5
+
+
+async def _check_link(client: RpcClient) -> bool:
+    """Return whether the peer answers. If not, close the connection, so that the next message opens a new one."""
+    try:
+        await client.call(GetWallTime(), WallTime, LINK_TIMEOUT_S)
+    except UnavailableError:
+        client.close()
+        return False
+    return True
+
+
+async def check_links(peers: RpcPool, required: Iterable[Address], optional: Iterable[Address]) -> bool:
+    """Return whether every `required` node answers. Existing connections to `optional` nodes are only reset."""
+    required_clients = [peers.get(address) for address in required]
+    results = await asyncio.gather(*map(_check_link, [*required_clients, *peers.find_clients(set(optional))]))
+    return all(results[: len(required_clients)])
+
+
+async def check_worker_links(peers: RpcPool, addresses: Mapping[str, Address], name: str, others: list[str]) -> bool:
+    """Return whether this node reaches worker `name`, and that worker and `others` reach each other."""
+
+    async def send_request(worker: str, request: CheckLinks) -> bool | None:
+        client = peers.get(addresses[worker])
+        try:
+            return await client.call(request, bool, 2 * LINK_TIMEOUT_S)
+        except UnavailableError:
+            return None
+
+    own_result, *other_results = await asyncio.gather(
+        send_request(name, CheckLinks(others, resets_log_links=True)),
+        *(send_request(other, CheckLinks([name], resets_log_links=False)) for other in others),
+    )
+    # A worker of release 0.1.0 has no handler. Any other worker that does not answer fails the check of `name`.
+    return own_result is True and False not in other_results
