@@ -50,3 +50,14 @@ log indexes one time range per entry, and one old batch in a live entry would ma
 
 In the second run other programs caused most of the delays, and the controller cannot tell. It then backed off by 30%, to
 a minimum of 100,000 readings/s per node; the minimum is now 300,000.
+
+## Batches without an answer on a slow disk
+
+On a disk that could not keep up, the checker found 7 gateways with flushes that had no response 10 s after the run (P3).
+Reading the code gave two causes; a disk throttled to 25 MB/s for each node did not reproduce the violation itself, because
+there every gateway was also refused.
+
+- A client that left a silent replica ignored that replica's responses. With all three slow, it could move on before each
+  answer, store the batch three times, and end up waiting for replay credit without ever having seen a response. It now
+  accepts a late acknowledgement, which also cancels the copies that are still queued.
+- A node refused an unsynced batch only after 10 s, which is as long as the gateways wait. It now does so after 5 s.

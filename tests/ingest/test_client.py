@@ -72,6 +72,32 @@ async def test_the_client_switches_replica(shard, fault):
         await wait_until(lambda: shard.read_values("v") == [1.5])
 
 
+@pytest.mark.parametrize("is_waiting_for_credit", [False, True])
+async def test_a_late_acknowledgement_from_an_earlier_replica_counts(shard, monkeypatch, is_waiting_for_credit):
+    if is_waiting_for_credit:
+        monkeypatch.setattr("gridtwin.client.gateway_delivery.MAX_LIVE_AGE_S", 0.1)
+        monkeypatch.setattr("gridtwin.ingest.admission.MAX_REPLAY_PENDING_BYTES", 0)
+    for log in shard.logs:
+        log.is_stalled = True
+    acknowledged, now_us = [], get_system_time_us()
+    client = shard.create_client(flush_interval_s=None, on_acknowledged=acknowledged.append)
+    client.start()
+    await client.wait_until_connected()
+    client.submit_encoded(create_batches(get_wire_index("v"), now_us, 1.0)[0].body, now_us, now_us, "first")
+    await wait_until(lambda: any(log.append_count for log in shard.logs))
+    first_log = next(log for log in shard.logs if log.append_count)
+    first_connection = client._delivery.live.link.connection
+    await wait_until(lambda: client._delivery.live.link.connection is not first_connection)
+    monkeypatch.setattr("gridtwin.client.gateway_link.Link._switch_replica", lambda *_: None)
+    first_log.resume()
+    await client.drain(TIMEOUT_S)
+    for log in shard.logs:
+        log.resume()
+    await wait_until(lambda: not client._delivery.live.in_flight)
+    assert [batch.token for batch in acknowledged] == ["first"]
+    assert (client.unacknowledged_count, client.buffered_bytes, client._delivery.live.in_flight_bytes) == (0, 0, 0)
+
+
 async def test_a_refused_batch_is_sent_again(shard):
     refusals = []
     async with shard.create_client(on_refused=lambda _, refusal: refusals.append(refusal)) as client:

@@ -14,7 +14,7 @@ import structlog
 from gridtwin.client.gateway_link import Link, SslContextSource
 from gridtwin.client.spool import Location, Spool
 from gridtwin.protocol import gateway as wire
-from gridtwin.protocol.batch import HEADER_SIZE, MAX_READING_COUNT, Batch, encode_batch
+from gridtwin.protocol.batch import HEADER_SIZE, MAX_READING_COUNT, READING_SIZE, Batch, encode_batch
 from gridtwin.runtime.config import Address
 
 LIVE_TIMEOUT_S = 0.2
@@ -64,6 +64,10 @@ class _Item(msgspec.Struct, gc=False, eq=False):
     is_done: bool = False
     is_waiting_for_credit: bool = False
 
+    @property
+    def message_size(self) -> int:
+        return HEADER_SIZE + self.reading_count * READING_SIZE
+
 
 class _Channel:
     """The batches in flight on one link."""
@@ -79,6 +83,8 @@ class _Channel:
         self.in_flight_bytes = 0
         self.retry_time_s = 0.0
         self.lag_s = 0.0
+        self._abandoned: dict[int, _Item] = {}
+        """By batch ID, what was in flight on a connection when the link left it. That node can still answer."""
         self._batch_id = 0
         self._window = MAX_IN_FLIGHT_COUNT
         self._response_time_s = 0.0
@@ -120,7 +126,13 @@ class _Channel:
 
     def handle_disconnection(self) -> None:
         for item in self.in_flight.values():
-            self.enqueue_item(item)
+            if not item.is_done:
+                self.enqueue_item(item)
+        self._abandoned = {
+            batch_id: item
+            for batch_id, item in [*self._abandoned.items(), *self.in_flight.items()][-MAX_IN_FLIGHT_COUNT:]
+            if not item.is_done
+        }
         self.in_flight.clear()
         self.in_flight_bytes = 0
 
@@ -128,24 +140,34 @@ class _Channel:
         raise NotImplementedError
 
     def handle_acknowledgement(self, batch_id: int) -> None:
-        self._response_time_s = time.monotonic()
-        self._window += self._window < MAX_IN_FLIGHT_COUNT
         item = self.in_flight.pop(batch_id, None)
+        if item is None:
+            item = self._abandoned.pop(batch_id, None)
+        else:
+            self._response_time_s = time.monotonic()
+            self._window += self._window < MAX_IN_FLIGHT_COUNT
+            self.in_flight_bytes -= item.message_size
         if item is not None and (batch := item.batch) is not None:
-            self.in_flight_bytes -= HEADER_SIZE + len(batch.body)
             self.delivery.finish_item(item)
             if self.delivery.callbacks.on_acknowledged is not None:
                 self.delivery.callbacks.on_acknowledged(batch)
 
     def handle_control(self, message: wire.Refusal | wire.Rejection | wire.Credit) -> None:
-        if isinstance(message, wire.Credit) or (item := self.in_flight.get(message.batch_id)) is None:
+        if isinstance(message, wire.Credit):
+            return
+        callbacks = self.delivery.callbacks
+        if (item := self.in_flight.get(message.batch_id)) is None:
+            # The batch is being sent again already, and that copy gets the same rejection.
+            item = self._abandoned.pop(message.batch_id, None)
+            if item and item.batch and isinstance(message, wire.Refusal) and callbacks.on_refused is not None:
+                callbacks.on_refused(item.batch, message)
             return
         self._response_time_s = time.monotonic()
-        batch, callbacks = item.batch, self.delivery.callbacks
-        assert batch is not None
         if isinstance(message, wire.Refusal) or message.is_whole_batch:
             del self.in_flight[message.batch_id]
-            self.in_flight_bytes -= HEADER_SIZE + len(batch.body)
+            self.in_flight_bytes -= item.message_size
+        if (batch := item.batch) is None:  # Another node has acknowledged it.
+            return
         if isinstance(message, wire.Refusal):
             self._schedule_retry(item, message)
             if callbacks.on_refused is not None:
@@ -190,10 +212,12 @@ class _LiveChannel(_Channel):
             self.queue, self._is_queue_sorted = deque(sorted(self.queue, key=lambda item: item.submitted_s)), True
         queue = self.queue
         while queue and now_s - queue[0].submitted_s > MAX_LIVE_AGE_S:
-            self.delivery.replay.enqueue_item(queue.popleft())
+            if not (item := queue.popleft()).is_done:
+                self.delivery.replay.enqueue_item(item)
         messages = []
         while queue and self.can_send(now_s):
-            messages.append(self.encode_item(queue.pop(), now_s))
+            if not (item := queue.pop()).is_done:
+                messages.append(self.encode_item(item, now_s))
         if messages:
             self.write_message(b"".join(messages))
 
@@ -223,6 +247,13 @@ class _ReplayChannel(_Channel):
         self._queued_reading_count += item.reading_count or 1
         item.is_waiting_for_credit = True
         self.delivery.unload_item(item)
+
+    def discount_item(self, item: _Item) -> None:
+        """`item` no longer waits for credit."""
+        self._queued_reading_count -= item.reading_count or 1
+        item.is_waiting_for_credit = False
+        if not self._queued_reading_count:
+            self.queue.clear()
 
     def handle_connection(self, welcome: wire.Welcome) -> None:
         self._request_time_s = None
@@ -270,10 +301,10 @@ class _ReplayChannel(_Channel):
     def _take_item(self, credit: int, now_s: float) -> _Item | None:
         while self.queue:
             item = self.queue.popleft()
-            self._queued_reading_count -= item.reading_count or 1
-            item.is_waiting_for_credit = False
-            if self.delivery.load_item(item):
-                return item
+            if not item.is_done:
+                self.discount_item(item)
+                if self.delivery.load_item(item):
+                    return item
         batch = self.source.read_batch(min(credit, MAX_READING_COUNT)) if self.source else None
         return None if batch is None else self.delivery.create_item(batch, now_s)
 
@@ -347,6 +378,8 @@ class Delivery:
 
     def finish_item(self, item: _Item) -> None:
         item.is_done = True
+        if item.is_waiting_for_credit:
+            self.replay.discount_item(item)
         self.unacknowledged_count -= 1
         self.unacknowledged_reading_count -= item.reading_count
         if item.batch is not None:

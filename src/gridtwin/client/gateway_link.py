@@ -32,7 +32,7 @@ class LinkOwner(Protocol):
     def create_hello(self) -> wire.Hello: ...
 
     def handle_connection(self, welcome: wire.Welcome) -> None:
-        """Another connection is in use; responses to what was sent earlier are ignored."""
+        """Another connection is in use; what was sent earlier can still get a late response."""
 
     def handle_disconnection(self) -> None: ...
 
@@ -84,15 +84,13 @@ class _Connection(asyncio.Protocol):
                 self.greeting.set_result(wire.decode_control(message, wire.Redirect))
             else:
                 self.greeting.set_result(wire.decode_control(message, wire.Welcome))
-        elif self._link.connection is not self:
-            return
         elif message_type == MessageType.ACKNOWLEDGEMENT and len(message) == wire.ACKNOWLEDGEMENT.size:
             owner.handle_acknowledgement(wire.ACKNOWLEDGEMENT.unpack(message)[3])
         elif message_type == MessageType.REFUSAL:
             owner.handle_control(wire.decode_control(message, wire.Refusal))
         elif message_type == MessageType.REJECTION:
             owner.handle_control(wire.decode_control(message, wire.Rejection))
-        elif message_type == MessageType.CREDIT:
+        elif message_type == MessageType.CREDIT and self._link.connection is self:
             owner.handle_control(wire.decode_control(message, wire.Credit))
 
     def _fail(self, error: GridtwinError) -> None:

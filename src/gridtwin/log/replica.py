@@ -34,7 +34,7 @@ from gridtwin.protocol.rpc import RpcClient, RpcPool, RpcServer
 from gridtwin.runtime.config import NodeConfig
 
 CHECKPOINT_INTERVAL_S = 0.5
-APPEND_TIMEOUT_S = 10.0
+APPEND_TIMEOUT_S = 5.0
 FETCH_BYTES = 2**20
 BLOB_CACHE_BYTES = 32 * 2**20
 POLL_INTERVAL_S = 0.002
