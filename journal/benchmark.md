@@ -53,6 +53,14 @@ see a step up to 15 ms later than measured.
 - `faults.toml` showed a gap of 6.7 s for one paused log node. Its peer, killed 6 s earlier, had needed 11 s to become
   ready on a busy machine, so two of three replicas were down. The report now counts overlapping faults, and the
   scenario's log faults hit three shards. On a tenth of the grid the longest gap of 21 faults was then 609 ms.
+- The test of planted bugs failed once on two cores: P8 went undetected. The guess was that a stale status, another planted
+  bug, had hidden it. In fact the planted P8 bug had never run, because the API answers a query for the as-of time without a
+  history node. P8 was reported only as a side effect of the P4 bug, and only if the first query's area had an observed value.
+  The bug now gives history nodes the newest cuts, and the test requires each bug's own evidence, not just the promise's name.
+- P12 passed a load that took p99 freshness from 240 to 260 ms, since that is under 1.25 times. The promise is about the target,
+  so that is now a violation. A what-if burst was also averaged over the rest of the run, and is now judged while it lasts.
+- CPU was summed over the processes alive at each sample, which missed a child process that lived for under a second.
+  Memory growth was the difference of two samples, so one what-if could decide it.
 
 ## Cutting a node off on one machine
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -21,6 +22,20 @@ REQUIRED_KEYS = {
     *("bus_count", "sensor_count", "gateway_count", "area_count", "client_count", "offered_readings_per_s"),
     *("acknowledged_readings_per_s", "version_count", "node_fault_count", "violation_count", "checked_promises"),
 }
+# Each bug must be found by its own check, not through a side effect of another bug.
+PLANTED_BUG_EVIDENCE = (
+    "P1 .*acknowledged readings",
+    "P2 .*(returned twice|is_conflict)",
+    "P3 .*gateway index 0 got no acknowledgement",
+    "P4 .*energized=",
+    "P5 .*is observed without a good reading",
+    "P6 .*returned version=",
+    "P7 .*an HTTP poll showed .* as current",
+    "P8 .*contains a late reading .* sent after it",
+    "P9 .*shows an older report",
+    "P10 .*ran on a state that differs",
+    "P11 .*(mismatch|disagree)",
+)
 
 
 def get_command(*arguments):
@@ -70,8 +85,8 @@ def test_each_planted_bug_violates_its_promise(tmp_path):
     assert output.exists(), result.stderr
     assert result.returncode == 1
     report = json.loads(output.read_text())
-    violated = {violation.split()[0] for violation in report["violations"]}
-    assert violated >= {"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9", "P10", "P11"}, result.stdout
+    for evidence in PLANTED_BUG_EVIDENCE:
+        assert any(re.match(evidence, violation) for violation in report["violations"]), (evidence, result.stdout)
     assert (report["error_ratio"], report["coverage"], report["stored_bytes_per_reading"]) == (None, None, None)
 
 

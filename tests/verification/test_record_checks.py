@@ -1,5 +1,6 @@
 """The checks on clients' and gateways' records, each against a correct record and a planted error."""
 
+import re
 from dataclasses import replace
 
 import numpy as np
@@ -15,8 +16,8 @@ from gridtwin.verification.check_subscribers import (
     check_polls,
     check_subscriber,
     is_wrong_status_undetectable,
-    measure_freshness,
 )
+from gridtwin.verification.freshness import FRESHNESS_PARTS, measure_freshness
 from gridtwin.verification.histogram import NEVER_MS, build_histogram, get_percentile_ms
 from gridtwin.verification.overrides import apply_overrides
 from gridtwin.verification.report import build_report
@@ -125,16 +126,38 @@ def test_step_that_never_shows_counts_as_1e9_ms(simulation):
     assert "freshness_p99_ms" in report["missed_targets"]
 
 
-@pytest.mark.parametrize(("delay_us", "violation_count"), [(0, 0), (400_000, 1)])
-def test_load_that_delays_the_live_estimate_violates_isolation(simulation, monkeypatch, delay_us, violation_count):
+def test_tail_is_attributed_to_the_step_that_its_first_version_withheld(simulation):
+    record, step = create_subscriber(simulation), simulation.get_steps()[5]
+    record.shown_steps["shown_at_us"][5] += 700_000
+    record.shown_steps["as_of_us"][5] += 700_000
+    record.first_displays[5] = "unknown (not_converged)"
+    record.shown_steps = record.shown_steps[:50]
+    report = create_report(simulation, record)
+    wait_ms, age_ms, later_ms = (report[f"freshness_tail_{part}_ms"] for part in FRESHNESS_PARTS)
+    assert (age_ms, report["freshness_tail_later_version_fraction"]) == (150, 1)
+    assert -100 <= wait_ms <= 100
+    assert wait_ms + age_ms + later_ms == pytest.approx(900, abs=2)
+    assert all(line.startswith("never: ") for line in report["slowest_steps"])
+    record.shown_steps = np.concatenate([record.shown_steps, create_subscriber(simulation).shown_steps[50:]])
+    expected = rf"900 ms: \w+ index {step['element_index']} .*, at first unknown \(not_converged\)"
+    assert re.fullmatch(expected, create_report(simulation, record)["slowest_steps"][0])
+
+
+@pytest.mark.parametrize(
+    ("baseline_ms", "loaded_ms", "violation_count"),
+    [(200, 200, 0), (150, 245, 0), (240, 260, 1), (300, 360, 0), (300, 400, 1)],
+)
+def test_load_that_delays_the_live_estimate_violates_isolation(
+    simulation, monkeypatch, baseline_ms, loaded_ms, violation_count
+):
     monkeypatch.setattr("gridtwin.verification.report.MIN_ISOLATION_SAMPLE_COUNT", 5)
     loaded = Simulation(apply_overrides(simulation.scenario, ["clients.load_start_s=6"]), 1, simulation.start_time_us)
     record = create_subscriber(loaded)
-    record.shown_steps["shown_at_us"][loaded.get_steps()["event_time_us"] > loaded.measurement_start_us + 6e6] += (
-        delay_us
-    )
+    is_loaded = loaded.get_steps()["event_time_us"] > loaded.measurement_start_us + 6e6
+    record.shown_steps["shown_at_us"] += (np.where(is_loaded, loaded_ms, baseline_ms) - 200) * 1000
     report = create_report(loaded, record)
     assert (report["checked_promises"], report["violation_count"]) == (["P12"], violation_count)
+    assert ("freshness_with_queries_ratio" in report["missed_targets"]) == (loaded_ms > 1.25 * baseline_ms)
 
 
 def test_version_below_the_coverage_target_does_not_end_a_gap(simulation):

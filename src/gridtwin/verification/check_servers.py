@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from gridtwin.arrays import FloatArray
 from gridtwin.simulator.simulation import Simulation
 from gridtwin.verification.records import ServerRecord
 from gridtwin.verification.summary import Findings
@@ -38,5 +39,16 @@ def check_servers(simulation: Simulation, record: ServerRecord, findings: Findin
     if len(times_us):
         total_gib = memory_gib.sum(axis=0)
         findings.add_maximum("server_memory_gib", total_gib.max())
-        middle_gib, last_gib = np.interp([(start_us + end_us) / 2, end_us], times_us, total_gib)
-        findings.add_maximum("server_memory_growth_gib_per_min", (last_gib - middle_gib) / (duration_s / 120))
+        is_late = times_us >= (start_us + end_us) / 2
+        groups = {"server": total_gib}
+        groups |= {f"role_{role}": memory_gib[np.equal(record.roles, role)].sum(axis=0) for role in set(record.roles)}
+        for name, group_gib in groups.items():
+            growth = compute_median_slope(times_us[is_late] / 60e6, group_gib[is_late])
+            findings.add_maximum(f"{name}_memory_growth_gib_per_min", growth)
+
+
+def compute_median_slope(times: FloatArray, values: FloatArray) -> float | None:
+    """Return the median slope between samples half of the series apart, which a single peak does not move."""
+    if not (distance := len(times) // 2):
+        return None
+    return float(np.median((values[distance:] - values[:-distance]) / (times[distance:] - times[:-distance])))

@@ -7,8 +7,7 @@ import numpy as np
 from gridtwin.arrays import Int64Array, RecordArray
 from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.system import System
-from gridtwin.simulator.simulation import CorruptionKind, Simulation, StepKind, Truth
-from gridtwin.verification.histogram import NEVER_MS, build_histogram
+from gridtwin.simulator.simulation import CorruptionKind, Simulation, Truth
 from gridtwin.verification.records import SubscriberRecord
 from gridtwin.verification.summary import Findings
 
@@ -35,34 +34,6 @@ def measure_max_gap(simulation: Simulation, received_at_us: Int64Array, findings
     findings.add_maximum("max_version_gap_ms", gaps_ms.max())
     for gap_ms, second in zip(gaps_ms[gaps_ms > 500], seconds[gaps_ms > 500], strict=True):
         findings.add_maximum(f"version_gap_ms_at_{second:05d}", gap_ms)
-
-
-def measure_freshness(simulation: Simulation, record: SubscriberRecord, findings: Findings) -> None:
-    """Take one sample for each step in the client's areas."""
-    steps, shown = simulation.get_steps(), record.shown_steps
-    latency_ms = np.full(len(steps), NEVER_MS)
-    latency_ms[shown["step_index"]] = (shown["shown_at_us"] - steps["flush_time_us"][shown["step_index"]]) / 1000
-    findings.add_histogram(
-        "step_to_as_of", build_histogram((shown["as_of_us"] - steps["event_time_us"][shown["step_index"]]) / 1000)
-    )
-    is_subscribed = np.isin(steps["area"], record.areas)
-    steps, latency_ms = steps[is_subscribed], latency_ms[is_subscribed]
-    second = (steps["event_time_us"] - simulation.measurement_start_us) // 1_000_000
-    second_count = int(simulation.scenario.duration_s) + 1
-    area_count = simulation.system.partition.area_count
-    findings.add_histogram("freshness_by_area", build_histogram(latency_ms, steps["area"], area_count))
-    findings.add_histogram("freshness_by_second", build_histogram(latency_ms, second, second_count))
-    findings.add_histogram("breaker_freshness", build_histogram(latency_ms[steps["kind"] == StepKind.BREAKER]))
-
-    updates = record.updates
-    is_measured = (updates["as_of_us"] >= simulation.measurement_start_us) & (updates["as_of_us"] < simulation.end_us)
-    updates = updates[is_measured]
-    findings.add_histogram("version_age", build_histogram((updates["received_at_us"] - updates["as_of_us"]) / 1000))
-    version_count = int(np.ptp(updates["version"])) + 1 if len(updates) else 0
-    findings.add_maximum("version_count", version_count)
-    findings.add_sum("received_version_count", len(updates))
-    findings.add_sum("subscribed_version_count", version_count)
-    measure_max_gap(simulation, record.updates["received_at_us"], findings)
 
 
 def check_version_order(record: SubscriberRecord, findings: Findings) -> None:

@@ -9,13 +9,8 @@ from gridtwin.simulator.scenario import Scenario
 from gridtwin.simulator.simulation import Simulation
 from gridtwin.verification.check_servers import check_servers
 from gridtwin.verification.check_storage import check_storage
-from gridtwin.verification.check_subscribers import (
-    check_common_content,
-    check_polls,
-    check_staleness,
-    check_subscriber,
-    measure_freshness,
-)
+from gridtwin.verification.check_subscribers import check_common_content, check_polls, check_staleness, check_subscriber
+from gridtwin.verification.freshness import measure_freshness
 from gridtwin.verification.records import UPDATE_DTYPE, Record, Run
 from gridtwin.verification.report import Report, build_report
 from gridtwin.verification.serialization import load_document, save_document

@@ -52,6 +52,8 @@ class SubscriberRecord(msgspec.Struct):
     """WRONG_BREAKER_DTYPE: periods in which a wrong position was shown as known and current."""
     reread_digests: dict[int, RecordArray] = {}
     """By update index: the digests of the same version, requested again after the run. Empty if that failed."""
+    first_displays: dict[int, str] = {}
+    """By step index, if the first version as of the step did not show it: the watched value's label and reason."""
 
 
 class StateSample(msgspec.Struct):

@@ -7,6 +7,7 @@ import numpy as np
 
 from gridtwin.arrays import Int64Array
 from gridtwin.simulator.simulation import Simulation
+from gridtwin.verification.freshness import explain_tail
 from gridtwin.verification.histogram import get_percentile_ms
 from gridtwin.verification.summary import Findings, Promise
 
@@ -51,7 +52,7 @@ PERCENTILES = {
     "breaker_freshness_p99_ms": ("breaker_freshness", 99),
     **{
         f"{name}_p{percent}_ms": (name, percent)
-        for name in ("acknowledgement", "step_to_as_of", "version_age")
+        for name in ("acknowledgement", "step_to_as_of", "version_age", "first_version")
         for percent in (50, 99)
     },
 }
@@ -61,8 +62,10 @@ def _get_load_periods(simulation: Simulation, findings: Findings) -> dict[str, t
     """Return the start and end, in seconds after the warm-up, of each load that must not disturb the live estimate."""
     scenario, periods = simulation.scenario, {}
     clients = scenario.clients
-    if clients.what_ifs_per_s or clients.what_if_burst_count or clients.history_queries_per_s or clients.stalled_count:
+    if clients.what_ifs_per_s or clients.history_queries_per_s or clients.stalled_count:
         periods["queries"] = (clients.load_start_s, scenario.duration_s)
+    if burst_ms := get_percentile_ms(findings.histograms.get("what_if_burst"), 100):
+        periods["what_if_burst"] = (clients.load_start_s, clients.load_start_s + burst_ms / 1000)
     if scenario.backlog:
         start_s = scenario.backlog.start_s
         periods["replay"] = (start_s, start_s + findings.maxima.get("backlog_duration_s", scenario.duration_s))
@@ -71,7 +74,7 @@ def _get_load_periods(simulation: Simulation, findings: Findings) -> dict[str, t
 
 def _check_isolation(simulation: Simulation, findings: Findings, by_second: Int64Array, report: Report) -> None:
     """P12. A missed target is blamed on a load only by comparison with a part of the same run without it."""
-    seconds = np.arange(len(by_second))
+    seconds, target_ms = np.arange(len(by_second)), UPPER_TARGETS["freshness_p99_ms"]
     is_usable = np.ones(len(by_second), bool)
     for fault in simulation.scenario.node_faults:
         is_usable &= (seconds + 1 < fault.start_s - 1) | (seconds > fault.start_s + fault.duration_s + 1)
@@ -83,16 +86,21 @@ def _check_isolation(simulation: Simulation, findings: Findings, by_second: Int6
         report[f"freshness_with_{name}_p99_ms"], report[f"freshness_without_{name}_p99_ms"] = loaded_ms, baseline_ms
         if loaded_ms is None:
             continue
-        if loaded_ms <= UPPER_TARGETS["freshness_p99_ms"]:
+        if baseline_ms is not None:
+            report[f"freshness_with_{name}_ratio"] = loaded_ms / baseline_ms
+        if loaded_ms <= target_ms:
             findings.mark_checked("P12")
         elif baseline_ms is not None:
             findings.mark_checked("P12")
-            if loaded_ms > MAX_INTERFERENCE_RATIO * baseline_ms:
+            if baseline_ms <= target_ms or loaded_ms > MAX_INTERFERENCE_RATIO * baseline_ms:
                 findings.add_violation("P12", f"p99 freshness is {loaded_ms} ms with {name}, {baseline_ms} ms without")
 
 
 def _find_missed_targets(simulation: Simulation, report: Report) -> list[str]:
     scenario, upper, lower = simulation.scenario, dict(UPPER_TARGETS), {**LOWER_TARGETS, "step_count": MIN_STEP_COUNT}
+    upper |= {f"freshness_with_{name}_ratio": MAX_INTERFERENCE_RATIO for name in ("queries", "what_if_burst", "replay")}
+    upper |= {"faulted_area_error_ratio": upper["error_ratio"], "good_sensor_flagged_fraction": 0.001}
+    lower |= {"acknowledged_within_1_s_fraction": 0.999, "corrupt_sensor_detection_fraction": 0.95}
     is_impaired = scenario.impairments.fraction or scenario.corruptions or scenario.grid.parameter_error
     if not (is_impaired or scenario.region_events or scenario.gateway_faults or scenario.node_faults):
         upper["error_ratio"] = CLEAN_ERROR_RATIO
@@ -152,6 +160,7 @@ def build_report(simulation: Simulation, findings: Findings) -> Report:
         )
         by_second = histograms["freshness_by_second"]
         report["freshness_max_by_second_ms"] = [_round_figure(get_percentile_ms(row, 100)) for row in by_second]
+        report |= explain_tail(findings)
         _check_isolation(simulation, findings, by_second, report)
     report |= dict(sorted(figures.items()))
     checked = [promise for promise in get_args(Promise) if promise in findings.violation_counts]

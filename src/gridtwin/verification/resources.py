@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 import psutil
 
+from gridtwin.arrays import FloatArray
 from gridtwin.client.operator import OperatorClient
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log.administration import compact_log
@@ -35,15 +36,16 @@ class UsageLog:
 
     def __init__(self, names: Sequence[str], roles: Sequence[str]) -> None:
         self._names, self._roles = list(names), list(roles)
-        self._cpu_s: list[dict[object, tuple[float, float]]] = [{} for _ in names]
+        self._cpu_s: list[dict[object, FloatArray]] = [{} for _ in names]
         self._rows: list[tuple[int, int, float, float, int]] = []
 
     def add_sample(
         self, time_us: int, name: str, cpu_s: Mapping[object, tuple[float, float]], resident_bytes: int
     ) -> None:
-        """`cpu_s` maps a process to its total CPU time and the part of it spent on compaction."""
+        """`cpu_s` maps a key to cumulative total and compaction CPU times. The maxima of all keys are added up."""
         index = self._names.index(name)
-        self._cpu_s[index] |= cpu_s
+        for key, times_s in cpu_s.items():
+            self._cpu_s[index][key] = np.maximum(self._cpu_s[index].get(key, 0.0), times_s)
         total_s, compaction_s = np.reshape(list(self._cpu_s[index].values()), (-1, 2)).sum(axis=0)
         self._rows.append((time_us, index, total_s, compaction_s, resident_bytes))
 
@@ -52,22 +54,26 @@ class UsageLog:
 
 
 def sample_processes(log: UsageLog, nodes: Sequence[NodeConfig], pids: Mapping[str, int]) -> None:
-    """Add one sample of each node's process and its descendants. The nodes are children of this process."""
+    """Add one sample of each node's process and its descendants. The nodes are children of this process.
+
+    The time of a descendant that has exited, even between two samples, is in its parent's `children_*` times.
+    """
     time_us = read_time_us()
     owner = {pids[node.name]: node.name for node in nodes if node.name in pids}
-    cpu_s: dict[str, dict[object, tuple[float, float]]] = {node.name: {} for node in nodes}
-    resident_bytes = dict.fromkeys(cpu_s, 0)
+    total_s = dict.fromkeys((node.name for node in nodes), 0.0)
+    cpu_s: dict[str, dict[object, tuple[float, float]]] = {name: {} for name in total_s}
+    resident_bytes = dict.fromkeys(total_s, 0)
     # psutil lists a parent before its children.
     for process in psutil.Process().children(recursive=True):
         with contextlib.suppress(psutil.Error), process.oneshot():
             if (name := owner.get(process.pid) or owner.get(process.ppid())) is not None:
-                owner[process.pid] = name
-                total_s = sum(process.cpu_times()[:2])
-                is_compactor = any("compact" in word for word in process.cmdline() if word.startswith("gridtwin."))
-                cpu_s[name][process.pid] = (total_s, total_s * is_compactor)
+                owner[process.pid], times = name, process.cpu_times()
+                total_s[name] += times.user + times.system + times.children_user + times.children_system
+                if any("compact" in word for word in process.cmdline() if word.startswith("gridtwin.")):
+                    cpu_s[name][process.pid] = (0.0, times.user + times.system)
                 resident_bytes[name] += process.memory_info().rss
-    for name in cpu_s:
-        log.add_sample(time_us, name, cpu_s[name], resident_bytes[name])
+    for name in total_s:
+        log.add_sample(time_us, name, {pids.get(name): (total_s[name], 0.0), **cpu_s[name]}, resident_bytes[name])
 
 
 def add_node_details(nodes: Sequence[Mapping[str, Any]], findings: Findings) -> None:

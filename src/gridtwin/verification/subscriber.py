@@ -11,7 +11,7 @@ from gridtwin.arrays import IndexArray, RecordArray
 from gridtwin.client.operator import OperatorClient
 from gridtwin.client.operator_update import Update
 from gridtwin.errors import GridtwinError
-from gridtwin.model.state import BUS_COLUMNS, Label
+from gridtwin.model.state import BUS_COLUMNS, Label, Reason
 from gridtwin.simulator.scenario import Scenario
 from gridtwin.simulator.simulation import Simulation, StepKind
 from gridtwin.verification.clock import read_time_us, sleep_until
@@ -52,6 +52,7 @@ class StepTimer:
 
     def __init__(self, simulation: Simulation, areas: IndexArray) -> None:
         self.shown_steps: list[tuple[int, int, int]] = []
+        self.first_displays: dict[int, str] = {}
         self._partition = simulation.system.partition
         self._steps = simulation.get_steps()
         self._future: list[int] = np.flatnonzero(np.isin(self._steps["area"], areas))[::-1].tolist()
@@ -69,19 +70,24 @@ class StepTimer:
             step = self._steps[step_index]
             if update.as_of_us >= step["hold_until_us"]:
                 continue
-            if self._is_shown(update, step):
+            cell, share = self._read_progress(update, step)
+            if share >= STEP_SHARE:
                 self.shown_steps.append((step_index, read_time_us(), update.as_of_us))
-            else:
-                self._pending.append(step_index)
+                continue
+            self._pending.append(step_index)
+            if step_index not in self.first_displays:
+                display = f"{Label(cell['label']).name} ({Reason(cell['reason']).name})".lower()
+                self.first_displays[step_index] = display if np.isnan(share) else f"{display} at {share:.0%}"
 
-    def _is_shown(self, update: Update, step: np.void) -> bool:
+    def _read_progress(self, update: Update, step: np.void) -> tuple[np.void, float]:
+        """Return the watched value's record, and the share of the step by which it has moved; NaN if it is unknown."""
         area = int(step["area"])
         state = update.get_state(area)
         if step["kind"] == StepKind.BREAKER:
             breaker = state.breakers[step["element_index"] - self._partition.breaker_start[area]]
-            return bool(breaker["label"] != Label.UNKNOWN and breaker["position"] == step["after"])
-        value = state.buses[step["element_index"] - self._partition.bus_start[area], P_INJECTION_COLUMN]["value"]
-        return bool((value - step["before"]) / (step["after"] - step["before"]) >= STEP_SHARE)
+            return breaker, np.nan if breaker["label"] == Label.UNKNOWN else float(breaker["position"] == step["after"])
+        cell = state.buses[step["element_index"] - self._partition.bus_start[area], P_INJECTION_COLUMN]
+        return cell, float((cell["value"] - step["before"]) / (step["after"] - step["before"]))
 
 
 class BreakerWatch:
@@ -163,6 +169,7 @@ class SubscriberRecorder:
             np.array(self._displays, DISPLAY_DTYPE),
             np.array(self._step_timer.shown_steps, SHOWN_STEP_DTYPE),
             self.breaker_watch.get_periods(),
+            first_displays=self._step_timer.first_displays,
         )
 
     def _is_finished(self) -> bool:

@@ -16,6 +16,7 @@ Part = Literal["gateways", "clients", "inspector", "prober", "servers"]
 MAX_EXAMPLE_COUNT = 4
 """Per promise. Further violations are only counted."""
 MAX_EXAMPLE_LENGTH = 400
+MAX_SLOW_STEP_COUNT = 8
 
 
 class Findings(msgspec.Struct):
@@ -27,6 +28,8 @@ class Findings(msgspec.Struct):
     sums: dict[str, float] = {}
     maxima: dict[str, float] = {}
     histograms: dict[str, Int64Array] = {}
+    slow_steps: dict[str, tuple[float, str]] = {}
+    """By description, slowest first: the freshness in ms, and what the step's first version displayed instead."""
 
     def mark_checked(self, *promises: Promise) -> None:
         for promise in promises:
@@ -49,6 +52,11 @@ class Findings(msgspec.Struct):
     def add_histogram(self, name: str, histogram: Int64Array) -> None:
         self.histograms[name] = self.histograms.get(name, 0) + histogram
 
+    def add_slow_step(self, description: str, latency_ms: float, first_display: str) -> None:
+        sample = (float(latency_ms), first_display)
+        self.slow_steps[description] = max(self.slow_steps.get(description, sample), sample)
+        self.slow_steps = dict(sorted(self.slow_steps.items(), key=lambda item: -item[1][0])[:MAX_SLOW_STEP_COUNT])
+
     def merge(self, other: "Findings") -> None:
         for promise, count in other.violation_counts.items():
             self.violation_counts[promise] = self.violation_counts.get(promise, 0) + count
@@ -61,6 +69,8 @@ class Findings(msgspec.Struct):
             self.add_maximum(name, value)
         for name, histogram in other.histograms.items():
             self.add_histogram(name, histogram)
+        for description, sample in other.slow_steps.items():
+            self.add_slow_step(description, *sample)
 
     def _add_examples(self, promise: Promise, examples: Iterable[str]) -> None:
         self.examples[promise] = [*self.examples.get(promise, []), *examples][:MAX_EXAMPLE_COUNT]

@@ -6,6 +6,7 @@ Python imports this module at start-up, so the server code needs no hook. It doe
 import asyncio
 import copy
 import itertools
+import re
 import sys
 
 
@@ -72,7 +73,7 @@ def plant_api_bugs():
     @replace_function(Renderer, "render")
     async def omit_labels(render, *arguments, **options):  # P4
         chunks = await render(*arguments, **options)
-        return [b"".join(chunks).replace(b'"label":"observed"', b'"note":"observed"')]
+        return [re.sub(rb'("energized":\{[^}]*)"label"', rb'\1"note"', b"".join(chunks))]
 
     @replace_function(state, "_create_status")
     def serve_cached_status(create_status, *arguments):  # P6, and P7 once the cached status is 5 s old
@@ -81,11 +82,13 @@ def plant_api_bugs():
 
 
 def plant_history_bugs():
+    import msgspec
+
     from gridtwin.versions.reader import VersionReader
 
-    @replace_function(VersionReader, "read_areas")
-    async def read_latest_cuts(read_areas, reader, manifest, areas):  # P8
-        return await read_areas(reader, await reader.get_head(), areas)
+    @replace_function(VersionReader, "get_manifest")
+    async def read_latest_cuts(get_manifest, reader, version):  # P8
+        return msgspec.structs.replace(await get_manifest(reader, version), parts=(await reader.get_head()).parts)
 
 
 def plant_whatif_bugs():
