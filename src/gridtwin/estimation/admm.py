@@ -82,9 +82,9 @@ class _Channel:
 
     async def confirm_everywhere(self, is_true: bool) -> bool:
         attempt = self._attempt
-        peers = sorted(set(attempt.area_worker.tolist()) - {attempt.worker_index})
-        replies = await gather_all(attempt.exchange, peers, next(self._tags), bytes([is_true]))
-        return is_true and all(reply[0] for reply in replies)
+        workers, tag = sorted(set(attempt.area_worker.tolist())), next(self._tags)
+        replies, _ = await gather_all(attempt.exchange, workers, attempt.worker_index, tag, bytes([is_true]), {})
+        return all(reply[0] for reply in replies.values())
 
 
 def _invert_definite(matrix: FloatArray) -> FloatArray:

@@ -10,7 +10,7 @@ from gridtwin.arrays import BoolArray, IndexArray
 from gridtwin.errors import InvalidInputError
 from gridtwin.estimation.area import Area, Change, Round
 from gridtwin.estimation.boundary import Attempt, Boundary, BoundarySolver
-from gridtwin.estimation.exchange import Exchange, create_tag
+from gridtwin.estimation.exchange import Exchange, create_tag, gather_all
 from gridtwin.estimation.islands import resolve_islands
 from gridtwin.estimation.layout import COMPONENT_DTYPE, ISLAND_DTYPE, TIE_END_DTYPE
 from gridtwin.estimation.merge_tree import MergeTreeSolver
@@ -29,6 +29,7 @@ AREA_SCREENING_SOLVE_COUNT = 60
 SUMMARY_DTYPE = np.dtype(
     [("switching_age_us", "<i4"), ("component_count", "<i4"), ("change", "<i2"), ("is_cold", "<i2")]
 )
+_SUMMARY_BYTES = np.dtype((np.void, SUMMARY_DTYPE.itemsize))
 _TIE_END_BYTES = np.dtype((np.void, TIE_END_DTYPE.itemsize))
 _COMPONENT_BYTES = np.dtype((np.void, COMPONENT_DTYPE.itemsize))
 """NumPy copies opaque items many times faster than structured ones."""
@@ -36,11 +37,13 @@ _COMPONENT_BYTES = np.dtype((np.void, COMPONENT_DTYPE.itemsize))
 
 @dataclass(frozen=True)
 class _Assignment:
-    key: bytes
+    key: tuple[bytes, int]
     worker_areas: dict[int, IndexArray]
     worker_slots: dict[int, IndexArray]
-    shared_slots: dict[tuple[int, int], IndexArray]
-    """For (sender, receiver): the sender's ends of the ties between the two."""
+    shared_slots: dict[int, IndexArray]
+    """For each neighbouring worker: this worker's ends of the ties between the two."""
+    far_slots: dict[int, IndexArray]
+    """For each neighbouring worker: its ends of those ties."""
 
 
 def create_solver(scheme: str, boundary: Boundary) -> BoundarySolver:
@@ -71,7 +74,7 @@ class Estimator:
         self._solver = create_solver(scheme, boundary)
         self._attempt_count = 0
         self._areas: dict[int, Area] = {}
-        self._assignment = _Assignment(b"", {}, {}, {})
+        self._assignment = _Assignment((b"", -1), {}, {}, {}, {})
         self._summaries = np.zeros(boundary.area_count, SUMMARY_DTYPE)
         self._summaries["switching_age_us"] = NO_AGE_US
         self._tie_table = np.zeros(len(boundary.slot_area), TIE_END_DTYPE)
@@ -120,7 +123,7 @@ class Estimator:
         A live attempt does a bounded amount of work; what it cannot settle is unknown, and the next one continues.
         """
         attempt = Attempt(area_worker, worker_index, exchange)
-        self._update_assignment(area_worker)
+        self._update_assignment(area_worker, worker_index)
         if worker_index not in self._assignment.worker_areas:
             return {}
         areas = [self.get_area(index) for index in self._assignment.worker_areas[worker_index].tolist()]
@@ -197,24 +200,25 @@ class Estimator:
         np.minimum.at(ages_us, self._neighbours[0], self._summaries["switching_age_us"][self._neighbours[1]])
         return list(ages_us.tolist())
 
-    def _update_assignment(self, area_worker: IndexArray) -> None:
+    def _update_assignment(self, area_worker: IndexArray, worker_index: int) -> None:
         if len(area_worker) != self._boundary.area_count:
             raise InvalidInputError(f"area_worker has {len(area_worker)} items; expected {self._boundary.area_count}")
-        if area_worker.tobytes() != self._assignment.key:
-            workers = np.unique(area_worker).tolist()
+        key = (area_worker.tobytes(), worker_index)
+        if key != self._assignment.key:
             slot_worker = area_worker[self._boundary.slot_area]
             far_worker = slot_worker[self._boundary.far_slot]
+            is_own, is_far_own = slot_worker == worker_index, far_worker == worker_index
+            workers, neighbours = np.unique(area_worker).tolist(), np.unique(far_worker[is_own & ~is_far_own]).tolist()
+
+            def find_indices(mask: BoolArray) -> IndexArray:
+                return np.flatnonzero(mask).astype(np.int32)
+
             self._assignment = _Assignment(
-                area_worker.tobytes(),
-                {worker: np.flatnonzero(area_worker == worker).astype(np.int32) for worker in workers},
-                {worker: np.flatnonzero(slot_worker == worker).astype(np.int32) for worker in workers},
-                {
-                    (sender, receiver): np.flatnonzero((slot_worker == sender) & (far_worker == receiver)).astype(
-                        np.int32
-                    )
-                    for sender in workers
-                    for receiver in workers
-                },
+                key,
+                {worker: find_indices(area_worker == worker) for worker in workers},
+                {worker: find_indices(slot_worker == worker) for worker in workers},
+                {worker: find_indices(is_own & (far_worker == worker)) for worker in neighbours},
+                {worker: find_indices(is_far_own & (slot_worker == worker)) for worker in neighbours},
             )
 
     async def _exchange_summaries(
@@ -225,29 +229,28 @@ class Estimator:
         Without a suffix, which only the topology has, a worker gets just the far ends of its own ties.
         """
         assignment, worker = self._assignment, attempt.worker_index
-
-        def get_slots(sender: int, receiver: int) -> IndexArray:
-            return assignment.worker_slots[sender] if suffix else assignment.shared_slots[sender, receiver]
-
         tie_table = self._tie_table.view(_TIE_END_BYTES)
         rows = [
             (a.switching_age_us, len(a.components), change, a.is_cold) for a, change in zip(areas, changes, strict=True)
         ]
-        summaries = self._summaries[assignment.worker_areas[worker]] = np.array(rows, SUMMARY_DTYPE)
-        suffixes = {worker: memoryview(suffix)}
-        peers = [peer for peer in assignment.worker_areas if peer != worker]
-        if peers:
-            tag = create_tag(round_index, 0)
-            for peer in peers:
-                ends = tie_table[get_slots(worker, peer)]
-                attempt.exchange.send(peer, tag, b"".join([summaries.tobytes(), ends.tobytes(), suffix]))
-            for peer in peers:
-                received = await attempt.exchange.receive(peer, tag)
-                peer_areas, slots = assignment.worker_areas[peer], get_slots(peer, worker)
-                self._summaries[peer_areas] = np.frombuffer(received, SUMMARY_DTYPE, len(peer_areas))
+        shared = np.array(rows, SUMMARY_DTYPE).tobytes()
+        private: dict[int, bytes] = {}
+        if suffix:
+            shared += tie_table[assignment.worker_slots[worker]].tobytes() + suffix
+        else:
+            private = {peer: tie_table[slots].tobytes() for peer, slots in assignment.shared_slots.items()}
+        workers, tag = list(assignment.worker_areas), create_tag(round_index, 0)
+        payloads, far_ends = await gather_all(attempt.exchange, workers, worker, tag, shared, private)
+        for peer, ends in far_ends.items():
+            tie_table[assignment.far_slots[peer]] = np.frombuffer(ends, _TIE_END_BYTES)
+        summaries, suffixes = self._summaries.view(_SUMMARY_BYTES), {}
+        for peer, payload in payloads.items():
+            peer_areas, slots = assignment.worker_areas[peer], assignment.worker_slots[peer]
+            summaries[peer_areas] = np.frombuffer(payload, _SUMMARY_BYTES, len(peer_areas))
+            if suffix:
                 offset = len(peer_areas) * SUMMARY_DTYPE.itemsize
-                tie_table[slots] = np.frombuffer(received, _TIE_END_BYTES, len(slots), offset)
-                suffixes[peer] = memoryview(received)[offset + len(slots) * TIE_END_DTYPE.itemsize :]
+                tie_table[slots] = np.frombuffer(payload, _TIE_END_BYTES, len(slots), offset)
+                suffixes[peer] = memoryview(payload)[offset + len(slots) * TIE_END_DTYPE.itemsize :]
         return suffixes
 
     async def _exchange_topology(self, attempt: Attempt, areas: list[Area], round_index: int) -> Callable[[Area], None]:

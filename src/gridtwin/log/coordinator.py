@@ -36,12 +36,20 @@ if TYPE_CHECKING:
     from gridtwin.runtime.context import NodeContext
 
 POLL_INTERVAL_S = 1.0
-CHANGE_POLL_INTERVAL_S = 0.1
+MAX_CLUSTER_POLLS_PER_S = 100
+"""In a larger cluster each node polls less often. Members also tell each other about a new epoch."""
+URGENT_POLL_FACTOR = 10
 TOKEN_INTERVAL_S = 10.0
 """A disk image that is older than this is recognized as old, even if it stems from the node's last run."""
 SPARE_TIMEOUT_S = 1.0
 
 logger = structlog.get_logger()
+
+
+def get_poll_interval_s(log_node_count: int) -> float:
+    """Return a divisor of TOKEN_INTERVAL_S, so that a slower poll does not delay the replacement of the token."""
+    interval_s = max(POLL_INTERVAL_S, log_node_count / MAX_CLUSTER_POLLS_PER_S)
+    return TOKEN_INTERVAL_S / max(1, round(TOKEN_INTERVAL_S / interval_s))
 
 
 class Coordinator:
@@ -50,6 +58,7 @@ class Coordinator:
         self._identity = identity
         self._name = context.node.name
         self._registered_s = -math.inf
+        self._poll_interval_s = get_poll_interval_s(len(context.config.get_nodes("log")))
         self._adoption_lock = asyncio.Lock()
 
     async def wait_for_membership(self) -> Membership:
@@ -67,7 +76,7 @@ class Coordinator:
             except (OSError, UnavailableError) as error:
                 logger.debug("log_coordination_failed", error=str(error))
             self._context.set_ready()
-            await asyncio.sleep(POLL_INTERVAL_S / 2)
+            await asyncio.sleep(self._poll_interval_s / 2)
         return membership
 
     async def run(self, replica: Replica) -> None:
@@ -102,7 +111,7 @@ class Coordinator:
                 logger.debug("log_coordination_failed", error=str(error))
                 is_urgent = not core.is_in_standing
             if self._is_member():
-                await asyncio.sleep(CHANGE_POLL_INTERVAL_S if is_urgent else POLL_INTERVAL_S)
+                await asyncio.sleep(self._poll_interval_s / (URGENT_POLL_FACTOR if is_urgent else 1))
 
     async def _synchronize(self, replica: Replica) -> None:
         context, core = self._context, replica.core

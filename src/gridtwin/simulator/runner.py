@@ -15,6 +15,7 @@ import numpy as np
 import structlog
 import uvloop
 
+from gridtwin.arrays import IndexArray
 from gridtwin.client.gateway import get_system_time_us
 from gridtwin.errors import InvalidInputError
 from gridtwin.protocol.batch import READING_SIZE
@@ -26,6 +27,7 @@ from gridtwin.simulator.gateway import SimulatedGateway
 from gridtwin.simulator.record import GatewayRecord
 from gridtwin.simulator.recorder import Recorder
 from gridtwin.simulator.simulation import Simulation
+from gridtwin.telemetry.layout import get_gateway_areas
 
 MAX_LAG_US = 3_000_000
 """A flush that is later than this is skipped, as after a suspension of the machine."""
@@ -49,8 +51,22 @@ class _EncodedFlush(NamedTuple):
     bodies: memoryview
 
 
+def select_gateways(traffic_rank: IndexArray, gateway_shard: IndexArray, index: int, count: int) -> IndexArray:
+    """Return the gateways of process `index` of `count`: a stride of some shards' gateways, ordered by rate.
+
+    Reading back costs a process one scan of each shard that it wrote to, so the processes divide the shards among
+    themselves as far as they can do so evenly.
+    """
+    group_count = math.gcd(count, int(gateway_shard.max()) + 1)
+    if np.bincount(gateway_shard % group_count).min() < count // group_count:
+        group_count = 1
+    indices = np.argsort(traffic_rank).astype(np.int32)
+    group: IndexArray = indices[gateway_shard[indices] % group_count == index % group_count]
+    return group[index // group_count :: count // group_count]
+
+
 class GatewayProcess:
-    """Runs every `count`th gateway in the order of their rates.
+    """Runs the gateways that `select_gateways` assigns to it.
 
     A thread generates the next flush of all its gateways in one call, while the event loop sends the present one.
     """
@@ -68,7 +84,8 @@ class GatewayProcess:
             raise InvalidInputError(f"{index=} and {count=}; expected 0 <= index < count <= {traffic.gateway_count}")
         warm_up_traffic(traffic)
         self._simulation = simulation
-        indices = np.argsort(simulation.tables.gateways["traffic_rank"])[index::count].astype(np.int32)
+        gateway_shard = get_gateway_areas(simulation.system) % simulation.scenario.cluster.shard_count
+        indices = select_gateways(simulation.tables.gateways["traffic_rank"], gateway_shard, index, count)
         indices = indices[np.argsort(traffic.schedule.phase_us[indices], kind="stable")]
         self._indices, self._phases_us = indices, traffic.schedule.phase_us[indices]
         self._slots = [
