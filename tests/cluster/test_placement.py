@@ -38,7 +38,7 @@ def test_invalid_hosts(hosts, expected_message):
 
 
 def test_layout_fits_the_grid_and_the_machine():
-    assert choose_layout(38_000, 32) == Layout()
+    assert choose_layout(38_000, 32) == Layout(result_shard_count=1)
     for layout in (choose_layout(38_000, 2), choose_layout(300, 32)):
         assert (layout.shard_count, layout.worker_count) == (1, 2)
     with pytest.raises(InvalidInputError, match="worker_count=0"):

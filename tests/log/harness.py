@@ -51,13 +51,17 @@ def flip_byte(path, offset):
 class LogCluster:
     """Nodes are named a0, b0, c0 (shard 0), a1, ... and s0, s1, ... (spares)."""
 
-    def __init__(self, directory, shard_count=1, spare_count=0, codec=None, limits=None, **log_settings):
+    def __init__(
+        self, directory, shard_count=1, spare_count=0, codec=None, limits=None, result_shard_count=0, **log_settings
+    ):
         self.directory = directory
         self.metadata = MemoryStore()
         self.services = {}
         self.delivered = {}
         """What each running replica's listener has received."""
-        self._shards = {f"{letter}{shard}": shard for shard in range(shard_count) for letter in "abc"}
+        shards = range(shard_count + result_shard_count)
+        self._shards = {f"{letter}{shard}": shard for shard in shards for letter in "abc"}
+        self._result_shard_count = result_shard_count
         self._shards |= {f"s{index}": None for index in range(spare_count)}
         self._codec = codec
         self._limits = limits or {}
@@ -75,7 +79,7 @@ class LogCluster:
             NodeConfig(name, "log", self._servers[name].address.port, shard=shard)
             for name, shard in self._shards.items()
         ]
-        self.config = ClusterConfig(1, tuple(nodes), log=self._log_config)
+        self.config = ClusterConfig(1, tuple(nodes), result_shard_count=self._result_shard_count, log=self._log_config)
         self.client = ShardClient(self._create_context(NodeConfig("client", "worker", 0)))
         self.blobs = BlobStore(self.client)
         await self.start(*self._shards)

@@ -135,6 +135,25 @@ async def test_blobs_survive_the_loss_of_any_replica_and_a_restart(tmp_path):
         assert {(await retry_call(cluster.blobs.put, b"y")).shard for _ in range(5)} == {1}
 
 
+async def test_blobs_go_to_the_result_shard_whenever_it_has_a_quorum(tmp_path, monkeypatch):
+    monkeypatch.setattr("gridtwin.log.blobs.MIN_HEDGE_DELAY_S", 60.0)
+    monkeypatch.setattr("gridtwin.log.blobs.FALLBACK_DURATION_S", 0.0)
+    async with LogCluster(tmp_path, shard_count=2, result_shard_count=1) as cluster:
+
+        async def wait_for_result_shard():
+            async with asyncio.timeout(60):
+                while (await retry_call(cluster.blobs.put, b"x")).shard != 2:
+                    await asyncio.sleep(0.01)
+
+        await wait_for_result_shard()
+        await cluster.stop("a2", "b2", "c2")
+        ref = await retry_call(cluster.blobs.put, b"y")
+        assert ref.shard in (0, 1)
+        await cluster.start("a2", "b2", "c2")
+        await wait_for_result_shard()
+        assert await retry_call(cluster.blobs.get, ref) == b"y"
+
+
 async def test_oversized_payloads_and_malformed_cuts_are_rejected(cluster):
     with pytest.raises(InvalidInputError, match=f"at most {MAX_PAYLOAD_BYTES}"):
         await cluster["a0"].append(StreamKind.LIVE, bytes(MAX_PAYLOAD_BYTES + 1), 0, 0)

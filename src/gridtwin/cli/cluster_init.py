@@ -31,6 +31,7 @@ def create_cluster(
     metadata: Annotated[MetadataKind | None, typer.Option(show_default="etcd on several hosts")] = None,
     tls: Annotated[bool, typer.Option("--tls", help="Use TLS on loopback too.")] = False,
     shards: CountOption = None,
+    result_shards: CountOption = None,
     workers: CountOption = None,
     sequencers: CountOption = None,
     api_nodes: CountOption = None,
@@ -75,6 +76,7 @@ def create_cluster(
         layout = layout.limit_to_areas(system.partition.area_count)
     overrides = {
         "shard_count": shards,
+        "result_shard_count": result_shards,
         "worker_count": workers,
         "sequencer_count": sequencers,
         "api_count": api_nodes,

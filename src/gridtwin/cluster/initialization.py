@@ -50,7 +50,8 @@ def initialize_cluster(
         layout = choose_layout(len(system.grid.buses), get_core_count()).limit_to_areas(area_count)
     if layout.shard_count > area_count:
         raise InvalidInputError(f"shard_count={layout.shard_count}; expected at most area_count={area_count}")
-    config = ClusterConfig(FORMAT_VERSION, place_nodes(layout, hosts, base_port), **settings)
+    nodes = place_nodes(layout, hosts, base_port)
+    config = ClusterConfig(FORMAT_VERSION, nodes, result_shard_count=layout.result_shard_count, **settings)
     validate_config(config)
     directory.mkdir(parents=True, exist_ok=True)
     config_path = directory / CONFIG_FILE_NAME

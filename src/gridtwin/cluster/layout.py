@@ -13,9 +13,10 @@ FULL_SIZE_CORE_COUNT = 16
 
 
 class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The defaults are the full-size layout for one machine."""
+    """With a result shard, the defaults are the full-size layout for one machine."""
 
     shard_count: int = 4
+    result_shard_count: int = 0
     worker_count: int = 8
     sequencer_count: int = 2
     api_count: int = 2
@@ -26,7 +27,8 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     metadata: Literal["embedded", "etcd"] = "embedded"
 
     def __post_init__(self) -> None:
-        minimums = {"shard": 1, "worker": 1, "sequencer": 1, "api": 1, "history": 0, "whatif": 0, "spare": 0}
+        minimums = dict.fromkeys(("shard", "worker", "sequencer", "api"), 1)
+        minimums |= dict.fromkeys(("result_shard", "history", "whatif", "spare"), 0)
         for name, minimum in minimums.items():
             if not minimum <= (count := getattr(self, f"{name}_count")) <= MAX_NODE_COUNT:
                 raise InvalidInputError(f"{name}_count={count}; expected {minimum} to {MAX_NODE_COUNT}")
@@ -48,6 +50,7 @@ def choose_layout(bus_count: int, core_count: int) -> Layout:
     background_count = 2 if scale > 0.5 else 1
     return Layout(
         shard_count=max(1, round(scale * full_size.shard_count)),
+        result_shard_count=1 if scale > 0.5 else 0,
         worker_count=max(2, round(scale * full_size.worker_count)),
         sequencer_count=1 + standby_count,
         api_count=1 + standby_count,
@@ -59,9 +62,9 @@ def choose_layout(bus_count: int, core_count: int) -> Layout:
 def choose_multi_host_layout(bus_count: int, host_count: int) -> Layout:
     """Give every role a standby, and turn the hosts that the other roles leave over into shards and spares."""
     scaled = choose_layout(bus_count, FULL_SIZE_CORE_COUNT)
-    layout = Layout(shard_count=1, worker_count=scaled.worker_count, metadata="etcd")
+    layout = Layout(result_shard_count=scaled.result_shard_count, worker_count=scaled.worker_count, metadata="etcd")
     other_count = layout.sequencer_count + layout.api_count + layout.history_count + layout.whatif_count
     free_host_count = max(0, host_count - layout.worker_count - other_count - ETCD_MEMBER_COUNT)
     spare_count = free_host_count // 10
-    shard_count = max(scaled.shard_count, (free_host_count - spare_count) // REPLICA_COUNT)
+    shard_count = max(scaled.shard_count, (free_host_count - spare_count) // REPLICA_COUNT - layout.result_shard_count)
     return msgspec.structs.replace(layout, shard_count=shard_count, spare_count=spare_count)

@@ -141,7 +141,7 @@ def _create_groups(layout: Layout) -> Iterator[_Group]:
     def create_group(role: Role, count: int, prefix: str | None = None) -> _Group:
         return _Group(role, [f"{prefix or role}-{index}" for index in range(count)])
 
-    for shard in range(layout.shard_count):
+    for shard in range(layout.shard_count + layout.result_shard_count):
         yield create_group("log", REPLICA_COUNT, f"log-{shard}")._replace(shard=shard)
     yield create_group("worker", layout.worker_count)
     yield create_group("api", layout.api_count)

@@ -31,7 +31,7 @@ POLL_INTERVAL_S = 0.25
 
 async def fetch_memberships(metadata: MetadataStore, config: ClusterConfig) -> list[Membership]:
     changed = {membership.shard: membership for membership in await fetch_changed_memberships(metadata)}
-    return [changed.get(shard) or get_initial_membership(config, shard) for shard in range(config.shard_count)]
+    return [changed.get(shard) or get_initial_membership(config, shard) for shard in range(config.total_shard_count)]
 
 
 async def fetch_log_status(node: NodeConfig, peers: RpcPool) -> LogNodeStatus:

@@ -18,6 +18,8 @@ HEDGE_BYTES_PER_S = 20e6
 """A transfer is not presumed stalled while it could be proceeding at this rate."""
 MAX_PUT_SHARD_COUNT = 3
 SHARD_ROTATION_INTERVAL_S = 10.0
+FALLBACK_DURATION_S = 1.0
+"""How long a shard of readings is preferred after it answered before a result shard."""
 
 
 class BlobRef(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
@@ -38,7 +40,8 @@ class GetBlob(msgspec.Struct, array_like=True):
 class BlobStore:
     def __init__(self, shard_client: ShardClient) -> None:
         self._client = shard_client
-        self._shards = random.sample(range(shard_client.shard_count), shard_client.shard_count)
+        shards = random.sample(range(shard_client.total_shard_count), shard_client.total_shard_count)
+        self._shards = sorted(shards, key=self._stores_readings)
         """In order of preference. Only the first MAX_PUT_SHARD_COUNT are used, and have open connections."""
         self._rotation_due_s = 0.0
         self._put_latency_s = 0.0
@@ -48,14 +51,16 @@ class BlobStore:
         if len(data) > MAX_PAYLOAD_BYTES:
             raise InvalidInputError(f"blob has {len(data)} bytes; expected at most {MAX_PAYLOAD_BYTES}")
         client, start_s = self._client, time.monotonic()
-        shards = self._shards[:MAX_PUT_SHARD_COUNT]
         if start_s >= self._rotation_due_s:
             # The disks fill evenly, and a shard is a standby for a while before it is preferred.
-            self._shards.append(self._shards.pop(0))
+            self._shards = sorted([*self._shards[1:], self._shards[0]], key=self._stores_readings)
             self._rotation_due_s = start_s + SHARD_ROTATION_INTERVAL_S
+        shards = self._shards[:MAX_PUT_SHARD_COUNT]
+        prefers_result_shard = not self._stores_readings(shards[0])
         # Other shards come before other replicas of the first, which share its slow or missing members.
+        # Only a result shard's second replica is still likely to be faster than a shard of readings.
         ranked = [
-            (rank, shard, member)
+            (rank + (prefers_result_shard and self._stores_readings(shard)), shard, member)
             for shard in shards
             for rank, member in enumerate(client.order_members(shard, PUT_CHANNEL))
         ]
@@ -80,9 +85,14 @@ class BlobStore:
         if position > 0:
             self._shards.remove(shard)
             self._shards.insert(0, shard)
+            if prefers_result_shard and self._stores_readings(shard):
+                self._rotation_due_s = start_s + FALLBACK_DURATION_S
         # Under overload the delay grows with the latency, so that hedging does not multiply the load.
         self._put_latency_s += 0.05 * (min(time.monotonic() - start_s, 0.2) - self._put_latency_s)
         return ref
+
+    def _stores_readings(self, shard: int) -> bool:
+        return shard < self._client.shard_count
 
     async def get(self, ref: BlobRef, timeout_s: float = 5.0) -> bytes:
         """Return the data of `ref`, or raise UnavailableError if no replica of its shard can supply it."""

@@ -31,8 +31,9 @@ class LogPing(msgspec.Struct):
 class ShardClient:
     def __init__(self, context: "NodeContext") -> None:
         self.shard_count = context.config.shard_count
+        self.total_shard_count = context.config.total_shard_count
         self._context = context
-        self._memberships = [get_initial_membership(context.config, shard) for shard in range(self.shard_count)]
+        self._memberships = [get_initial_membership(context.config, shard) for shard in range(self.total_shard_count)]
         names = [node.name for node in context.config.nodes]
         self._node_index = names.index(context.node.name) if context.node.name in names else 0
         self._preferred_names: dict[tuple[int, str], str] = {}
@@ -42,8 +43,8 @@ class ShardClient:
 
     def get_members(self, shard: int) -> tuple[NodeConfig, ...]:
         """Return the last known replicas of `shard`. Use of this client keeps them current."""
-        if not 0 <= shard < self.shard_count:
-            raise InvalidInputError(f"shard={shard} does not exist; expected 0 to {self.shard_count - 1}")
+        if not 0 <= shard < self.total_shard_count:
+            raise InvalidInputError(f"shard={shard} does not exist; expected 0 to {self.total_shard_count - 1}")
         if time.monotonic() >= self._refresh_due_s and (self._refresh_task is None or self._refresh_task.done()):
             self._refresh_due_s = time.monotonic() + MEMBERSHIP_REFRESH_INTERVAL_S
             self._refresh_task = asyncio.get_running_loop().create_task(self._refresh_memberships())
@@ -107,5 +108,6 @@ class ShardClient:
     async def _refresh_memberships(self) -> None:
         with contextlib.suppress(UnavailableError):
             for membership in await fetch_changed_memberships(self._context.metadata):
-                if membership.shard < self.shard_count and membership.epoch > self._memberships[membership.shard].epoch:
-                    self._memberships[membership.shard] = membership
+                shard = membership.shard
+                if shard < self.total_shard_count and membership.epoch > self._memberships[shard].epoch:
+                    self._memberships[shard] = membership

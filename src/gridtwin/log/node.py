@@ -22,6 +22,9 @@ async def run_node(context: NodeContext) -> None:
     retain_freed_memory()
 
     async def run_application(replica: Replica) -> None:
+        if replica.shard >= context.config.shard_count:
+            context.set_ready()
+            return
         frame_service, ingest_server = FrameService(context, replica), IngestServer(context, replica)
         async with asyncio.TaskGroup() as group:
             group.create_task(frame_service.run())

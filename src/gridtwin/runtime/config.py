@@ -95,13 +95,21 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     secrets_directory: str = "secrets"
     data_directory: str = "data"
     tls: TlsMode = "off_loopback"
+    result_shard_count: int = 0
+    """This many shards, those with the highest numbers, have no areas and no gateways. Versions and answers are stored
+    there, so that they never queue behind readings. It takes three more log nodes for each, so it pays only on a grid
+    whose log nodes are busy. See journal/result-shard.md."""
     log: LogConfig = LogConfig()
     ingest: IngestConfig = IngestConfig()
     estimation: EstimationConfig = EstimationConfig()
 
     @property
     def shard_count(self) -> int:
-        """Area a belongs to shard a % shard_count, which scatters adjacent areas."""
+        """Of the shards that store readings. Area a belongs to shard a % shard_count, which scatters adjacent areas."""
+        return self.total_shard_count - self.result_shard_count
+
+    @property
+    def total_shard_count(self) -> int:
         return len({node.shard for node in self.nodes if node.shard is not None})
 
     def get_nodes(self, role: Role) -> list[NodeConfig]:

@@ -116,6 +116,11 @@ def _validate_shards(config: ClusterConfig) -> None:
             replicas[node.shard].append(node)
     if not replicas or sorted(replicas) != list(range(len(replicas))):
         raise InvalidInputError(f"the shard numbers are {sorted(replicas)}; expected consecutive numbers from 0")
+    if not 0 <= config.result_shard_count < len(replicas):
+        raise InvalidInputError(
+            f"result_shard_count={config.result_shard_count}; expected 0 to {len(replicas) - 1}, "
+            "because at least one shard must store readings"
+        )
     is_single_domain = len({node.domain for node in config.nodes}) == 1
     for shard, nodes in replicas.items():
         if not 2 <= len(nodes) <= REPLICA_COUNT:

@@ -13,6 +13,7 @@ def get_layout(scenario: Scenario) -> Layout:
     cluster = scenario.cluster
     return Layout(
         shard_count=cluster.shard_count,
+        result_shard_count=cluster.result_shard_count,
         worker_count=cluster.worker_count,
         sequencer_count=cluster.sequencer_count,
         api_count=cluster.api_count,

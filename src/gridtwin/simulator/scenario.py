@@ -51,6 +51,7 @@ class GridSpec(Section, frozen=True):
 class ClusterSpec(Section, frozen=True):
     shard_count: PositiveCount = 1
     """Each shard has three log nodes."""
+    result_shard_count: Count = 0
     spare_log_count: Count = 0
     worker_count: PositiveCount = 2
     sequencer_count: PositiveCount = 1
