@@ -133,6 +133,17 @@ async def test_missed_schedule_is_reported(monkeypatch):
     assert record.summary.skipped_flush_count == 29 * 24
 
 
+async def test_duplicate_of_a_skipped_flush_counts_as_offered(monkeypatch):
+    monkeypatch.setattr(runner, "MAX_LAG_US", 1_000_000)
+    sink, impairments = Sink(), {"fraction": 1.0, "kinds": ["duplicated"], "max_delay_s": 1.0}
+    simulation, (record,) = await run_processes(sink, delay_s=-3, duration_s=5, impairments=impairments)
+    assert record.summary.skipped_flush_count
+    for gateway_id, offered_count in zip(
+        simulation.system.sensors.gateway_id[record.gateway_index], record.live.offered_count, strict=True
+    ):
+        assert len(sink.get_distinct_readings(gateway_id.decode())) <= offered_count.sum()
+
+
 def test_wrong_cluster_index_and_record_are_errors(tmp_path):
     with pytest.raises(InvalidInputError, match="initialized for another grid"):
         GatewayProcess(create_simulation(), {}, 0, 1, False)

@@ -27,6 +27,7 @@ class Recorder:
         self._flushes = np.zeros((len(gateways), scenario.flush_count), FLUSH_RECORD_DTYPE)
         self._reading_counts = self._flushes["reading_count"]
         self._acknowledged_at_us = self._flushes["acknowledged_at_us"]
+        self._is_skipped = np.ones(scenario.flush_count, bool)
         self._partial_counts: dict[tuple[int, int], int] = {}
         epoch_us = simulation.start_time_us + simulation.clock_offset_us[gateways]
         self._epoch_us = epoch_us
@@ -44,6 +45,7 @@ class Recorder:
     def add_flushes(self, flush_index: int, flushes: RecordArray, readings: RecordArray, newest_us: Int64Array) -> None:
         """Record the content of one flush of every gateway; `newest_us` holds offsets. Another thread may call this."""
         self._live.add_offered(flushes, readings, np.arange(len(flushes), dtype=np.int32))
+        self._is_skipped[flush_index] = False
         counts = self._reading_counts[:, flush_index] = flushes["end"] - flushes["start"]
         self._flushes["newest_event_time_us"][:, flush_index] = np.where(counts > 0, self._epoch_us + newest_us, 0)
 
@@ -86,11 +88,14 @@ class Recorder:
         """Call this once, after the last response."""
         traffic, flushes = self._simulation.traffic, self._flushes
         is_incomplete = (flushes["acknowledged_at_us"] == 0) | (flushes["rejected_count"] > 0)
-        is_incomplete &= flushes["reading_count"] > 0
+        is_incomplete &= (flushes["reading_count"] > 0) | self._is_skipped
         for flush_index in np.flatnonzero(is_incomplete.any(axis=0)).tolist():
             rows = np.flatnonzero(is_incomplete[:, flush_index]).astype(np.int32)
             for group in np.array_split(rows, len(rows) // 64 + 1):
-                self._live.add_unacknowledged(*traffic.generate_flushes(self._gateways[group], flush_index), group)
+                content = traffic.generate_flushes(self._gateways[group], flush_index)
+                if self._is_skipped[flush_index]:  # A later flush may have sent duplicates of these readings.
+                    self._live.add_offered(*content, group)
+                self._live.add_unacknowledged(*content, group)
         for row, (window_index, start, end) in self._pending_backlog | self._rejected_backlog:
             readings = traffic.generate_backlog_window(int(self._gateways[row]), window_index)[start:end]
             self._backlog.add_unacknowledged(describe_flush(readings), readings, np.array([row], np.int32))

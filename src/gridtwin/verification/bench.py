@@ -43,6 +43,7 @@ from gridtwin.verification.resources import (
     add_node_details,
     get_sample_times_us,
     measure_compaction,
+    read_run_queue_waits,
     sample_processes,
 )
 from gridtwin.verification.summary import Findings, Part, Participant
@@ -203,9 +204,14 @@ class Benchmark:
         log = UsageLog([node.name for node in nodes], [node.role for node in nodes])
         injector = FaultInjector(self._scenario, supervisor, simulation.start_time_us, findings)
         try:
+            self._wait_until(simulation.measurement_start_us)
+            first_waits_s = read_run_queue_waits(nodes, supervisor.get_pids())
             for time_us in get_sample_times_us(simulation, LOCAL_INTERVAL_US):
                 self._wait_until(time_us)
                 sample_processes(log, nodes, supervisor.get_pids())
+            for (role, thread), wait_s in read_run_queue_waits(nodes, supervisor.get_pids()).items():
+                wait_cores = (wait_s - first_waits_s.get((role, thread), 0.0)) / self._scenario.duration_s
+                findings.add_sum(f"role_{role}_cpu_wait_cores", wait_cores)
         finally:
             injector.finish()
         asyncio.run(_fetch_node_details(supervisor.config_path, findings))

@@ -135,16 +135,18 @@ class HistoryLoad:
             self._findings.add_violation("P8", f"the state at the as-of time of {version=} is not what it displayed")
 
     async def _measure_revisions(self, versions: Sequence[tuple[int, int]]) -> None:
-        """Compare the flows that `versions` displayed with the same times as known at the end of the run."""
+        """Compare the flows just before the as-of time of each of `versions`, as known at it and at the end.
+
+        Both are history answers. The live estimator also uses earlier versions, which would hide the late readings.
+        """
         for version, as_of_us in versions:
-            displayed = await self._client.get_update(version=version)
-            revised = await self._client.get_past_update(as_of_us, self._versions[-1][0])
-            before, after = (self._compute_flow_errors(update) for update in (displayed, revised))
+            before, after = [
+                self._compute_flow_errors(await self._client.get_past_update(as_of_us - 1, known_at))
+                for known_at in (version, self._versions[-1][0])
+            ]
             is_known = np.isfinite(before + after)
-            if before[is_known].any():
-                ratio = np.linalg.norm(after[is_known]) / np.linalg.norm(before[is_known])
-                self._findings.add_sum("revised_error_ratio_sum", ratio)
-                self._findings.add_sum("revised_error_ratio_count", 1)
+            self._findings.add_sum("unrevised_square_error", np.sum(before[is_known] ** 2))
+            self._findings.add_sum("revised_square_error", np.sum(after[is_known] ** 2))
 
     def _compute_flow_errors(self, update: Update) -> FloatArray:
         flows = np.concatenate([update.get_state(area).branches["value"][:, :4] for area in sorted(update.areas)])

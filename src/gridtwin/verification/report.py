@@ -43,7 +43,6 @@ RATIOS = {
     "acknowledged_within_1_s_fraction": ("promptly_acknowledged_reading_count", "sent_reading_count"),
     "received_version_fraction": ("received_version_count", "subscribed_version_count"),
     "stored_bytes_per_reading": ("compacted_bytes", "compacted_reading_count"),
-    "late_reading_error_ratio": ("revised_error_ratio_sum", "revised_error_ratio_count"),
 }
 PERCENTILES = {
     "freshness_p50_ms": ("freshness_by_area", 50),
@@ -148,6 +147,8 @@ def build_report(simulation: Simulation, findings: Findings) -> Report:
     if count := figures.pop("error_ratio_count", 0):
         report["accuracy_version_count"] = count
         report["error_ratio"] = math.sqrt(figures.pop("error_ratio_square_sum") / count)
+    if square_error := figures.pop("unrevised_square_error", 0):
+        report["late_reading_error_ratio"] = math.sqrt(figures.pop("revised_square_error") / square_error)
     if scenario.backlog:
         report["backlog_readings_per_s"] = figures["backlog_reading_count"] / figures.get(
             "backlog_duration_s", math.inf

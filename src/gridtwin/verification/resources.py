@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -74,6 +75,16 @@ def sample_processes(log: UsageLog, nodes: Sequence[NodeConfig], pids: Mapping[s
                 resident_bytes[name] += process.memory_info().rss
     for name in total_s:
         log.add_sample(time_us, name, {pids.get(name): (total_s[name], 0.0), **cpu_s[name]}, resident_bytes[name])
+
+
+def read_run_queue_waits(nodes: Sequence[NodeConfig], pids: Mapping[str, int]) -> dict[tuple[str, str], float]:
+    """Return, by role and thread ID, the seconds for which each node's threads have waited for a CPU. Linux only."""
+    waits_s: dict[tuple[str, str], float] = {}
+    for node in (node for node in nodes if node.name in pids):
+        with contextlib.suppress(OSError):
+            for path in Path(f"/proc/{pids[node.name]}/task").glob("*/schedstat"):
+                waits_s[node.role, path.parent.name] = int(path.read_text().split()[1]) / 1e9
+    return waits_s
 
 
 def add_node_details(nodes: Sequence[Mapping[str, Any]], findings: Findings) -> None:
