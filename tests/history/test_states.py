@@ -8,6 +8,8 @@ import numpy as np
 import pytest
 
 from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.estimation.estimator import Estimator
+from gridtwin.estimation.local import estimate_frames
 from gridtwin.history.states import MAX_OPEN_STATE_COUNT, MAX_OPEN_STATES_PER_OWNER, PastEstimator, PastStates
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import concatenate_states
@@ -33,7 +35,11 @@ def test_an_earlier_query_and_a_failed_one_leave_no_trace(small_system):
 
     pairs = zip(first.keyframes, first.deltas, strict=True)
     state = concatenate_states([decode_state(decode_keyframe(keyframe), delta) for keyframe, delta in pairs])
-    np.testing.assert_allclose(state.branches["value"], case.estimate().branches["value"], atol=0.02)
+    expected = estimate_frames(small_system, case.get_frames(), case.as_of_us, Estimator(small_system, is_exact=False))
+    np.testing.assert_allclose(state.branches["value"], expected.branches["value"], atol=0.02)
+    exact = case.estimate().branches
+    assert (np.abs(state.branches["value"] - exact["value"]) <= state.branches["sigma"] + 0.02).all()
+    assert np.array_equal(state.branches["label"], exact["label"])
 
 
 class StoredAnswers(dict):

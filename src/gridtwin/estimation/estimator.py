@@ -63,8 +63,14 @@ class Estimator:
     the same tie positions, islands and set of changed areas. The attempt ends when no area requests another round.
     """
 
-    def __init__(self, system: System, scheme: str = "merge_tree", *, rejects_bad_data: bool = True) -> None:
-        """Without `rejects_bad_data`, the result is the plain WLS estimate of all plausible readings."""
+    def __init__(
+        self, system: System, scheme: str = "merge_tree", *, rejects_bad_data: bool = True, is_exact: bool = True
+    ) -> None:
+        """Without `rejects_bad_data`, the result is the plain WLS estimate of all plausible readings.
+
+        Without `is_exact`, an offline flat start stops at the live tolerance and omits currents close to zero.
+        """
+        self._is_exact = is_exact
         self._rejects_bad_data = rejects_bad_data
         self.system = system
         self.round_count = 0
@@ -148,7 +154,7 @@ class Estimator:
         for area in areas:
             area.notice_switching(nearby_age_us[area.index], is_live)
         may_search = bool(self._summaries["is_cold"].any())
-        is_exact = not is_live and bool(self._summaries["is_cold"].mean() > 0.5)
+        is_exact = self._is_exact and not is_live and bool(self._summaries["is_cold"].mean() > 0.5)
         round_limit = COLD_ROUND_LIMIT if self._summaries["is_cold"].any() else WARM_ROUND_LIMIT
         round_limit = round_limit if is_live else OFFLINE_ROUND_LIMIT
         is_changed: BoolArray = np.ones(len(area_worker), np.bool_)

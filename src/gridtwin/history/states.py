@@ -36,7 +36,7 @@ class PastEstimator:
 
     def __init__(self, system: System) -> None:
         self._system = system
-        self._estimator = Estimator(system)
+        self._estimator = Estimator(system, is_exact=False)
         self._estimator.prepare(range(system.partition.area_count))
         self._estimator.reset()  # The first call is slow.
 
