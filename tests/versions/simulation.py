@@ -18,6 +18,7 @@ from gridtwin.runtime.clock import GetWallTime, WallTime
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.versions.heartbeat import send_heartbeats
 from gridtwin.versions.manifest import Head, decode_record
+from gridtwin.versions.messages import HEARTBEAT_INTERVAL_S
 from gridtwin.versions.sequencer import Sequencer
 from gridtwin.versions.worker import Worker
 
@@ -237,7 +238,12 @@ class World:
                 home_worker = np.repeat(range(len(WORKERS)), AREA_COUNT // len(WORKERS)).tolist()
                 await Sequencer(context, process, home_worker, self.generator).run()
             worker = Worker(context, TracingEstimator(self, name), process, process)
-            await asyncio.gather(*(send_heartbeats(Link(process, to), worker.create_heartbeat) for to in SEQUENCERS))
+            await asyncio.gather(
+                *(
+                    send_heartbeats(Link(process, to), worker.create_heartbeat, HEARTBEAT_INTERVAL_S)
+                    for to in SEQUENCERS
+                )
+            )
 
         process.handlers = defaultdict(lambda: lambda message: UnavailableError("starting"))
         process.register(GetWallTime, lambda request: WallTime(0))

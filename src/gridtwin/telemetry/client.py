@@ -10,6 +10,7 @@ from gridtwin.model.frame import Frame
 from gridtwin.telemetry.columns import decode_columns, split_frames
 from gridtwin.telemetry.messages import FramesRequest, FramesResponse, WatermarkRequest
 
+FRAMES_CHANNEL = "frames"
 HEDGE_DELAY_S = 0.05
 """A replica that has not served an area must first apply a second of its readings, so an earlier hedge rarely wins."""
 MAX_HEDGE_DELAY_S = 0.2
@@ -47,7 +48,7 @@ class FrameClient:
             timeout_s,
             hedge_delay_s=hedge_delay_s,
             retry_delay_s=RETRY_DELAY_S,
-            channel="frames",
+            channel=FRAMES_CHANNEL,
         )
         self._latency_s[shard] += 0.1 * (time.monotonic() - start_s - self._latency_s[shard])
         frames = split_frames(areas, decode_columns(response.columns))

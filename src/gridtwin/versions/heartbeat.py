@@ -10,14 +10,17 @@ import structlog
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.protocol.rpc import RpcClient
 from gridtwin.runtime.context import NodeContext
-from gridtwin.versions.messages import HEARTBEAT_INTERVAL_S, WorkerHeartbeat
+from gridtwin.versions.membership import get_heartbeat_interval_s
+from gridtwin.versions.messages import WorkerHeartbeat
 
 REPLY_TIMEOUT_S = 1.0
 
 logger = structlog.get_logger()
 
 
-async def send_heartbeats(client: RpcClient, create_heartbeat: Callable[[], WorkerHeartbeat]) -> None:
+async def send_heartbeats(
+    client: RpcClient, create_heartbeat: Callable[[], WorkerHeartbeat], interval_s: float
+) -> None:
     """Await each reply, so that a partition in either direction silences the worker."""
     while True:
         try:
@@ -27,12 +30,13 @@ async def send_heartbeats(client: RpcClient, create_heartbeat: Callable[[], Work
         except GridtwinError as error:
             logger.error("heartbeat_rejected", sequencer=str(client.address), error=str(error))
             await asyncio.sleep(5)
-        await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+        await asyncio.sleep(interval_s)
 
 
 def start_heartbeat_thread(context: NodeContext, create_heartbeat: Callable[[], WorkerHeartbeat]) -> None:
     async def send_to_sequencers() -> None:
         clients = [RpcClient(node.rpc_address, context.security) for node in context.config.get_nodes("sequencer")]
-        await asyncio.gather(*(send_heartbeats(client, create_heartbeat) for client in clients))
+        interval_s = get_heartbeat_interval_s(len(context.config.get_nodes("worker")))
+        await asyncio.gather(*(send_heartbeats(client, create_heartbeat, interval_s) for client in clients))
 
     threading.Thread(target=asyncio.run, args=(send_to_sequencers(),), name="heartbeat", daemon=True).start()

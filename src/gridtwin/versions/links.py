@@ -1,19 +1,22 @@
-"""Tests a returning worker's connections before it gets areas.
+"""Tests a returning worker's connections before it gets areas, and keeps open those that a takeover needs.
 
 After a partition, each TCP connection stays in its own retransmission backoff for up to several seconds. Heartbeats
 that arrive therefore prove nothing about the connections that an attempt needs.
 """
 
 import asyncio
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
 from gridtwin.errors import UnavailableError
+from gridtwin.log.client import STANDBY_INTERVAL_S, ShardClient
 from gridtwin.protocol.rpc import RpcClient, RpcPool
 from gridtwin.runtime.clock import GetWallTime, WallTime
 from gridtwin.runtime.config import Address
+from gridtwin.telemetry.client import FRAMES_CHANNEL
 from gridtwin.versions.messages import CheckLinks
 
 LINK_TIMEOUT_S = 0.5
+MAX_CHECKED_WORKER_COUNT = 32
 
 
 async def _check_link(client: RpcClient) -> bool:
@@ -34,7 +37,9 @@ async def check_links(peers: RpcPool, required: Iterable[Address], optional: Ite
 
 
 async def check_worker_links(peers: RpcPool, addresses: Mapping[str, Address], name: str, others: list[str]) -> bool:
-    """Return whether this node reaches worker `name`, and that worker and `others` reach each other."""
+    """Return whether this node reaches worker `name`, and that worker and the nearest `others` reach each other."""
+    position = {worker: index for index, worker in enumerate(addresses)}
+    others = sorted(others, key=lambda other: abs(position[other] - position[name]))[:MAX_CHECKED_WORKER_COUNT]
 
     async def send_request(worker: str, request: CheckLinks) -> bool | None:
         client = peers.get(addresses[worker])
@@ -49,3 +54,16 @@ async def check_worker_links(peers: RpcPool, addresses: Mapping[str, Address], n
     )
     # A worker of release 0.1.0 has no handler. Any other worker that does not answer fails the check of `name`.
     return own_result is True and False not in other_results
+
+
+def find_standby_shards(home_worker: Sequence[int], worker_index: int, shard_count: int) -> set[int]:
+    """Return the shards of a worker's own areas, and of those that it inherits if an adjacent worker fails."""
+    return {area % shard_count for area, worker in enumerate(home_worker) if abs(worker - worker_index) <= 1}
+
+
+async def keep_frame_links(client: ShardClient, shards: Iterable[int]) -> None:
+    """Ping the replicas of `shards` until cancelled, so that no takeover waits for a route and a TLS handshake."""
+    while True:
+        for shard in shards:
+            client.order_members(shard, FRAMES_CHANNEL)
+        await asyncio.sleep(STANDBY_INTERVAL_S)

@@ -3,12 +3,20 @@
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
+from gridtwin.versions.messages import HEARTBEAT_INTERVAL_S
+
+MAX_HEARTBEATS_PER_S = 800
+"""From all workers to one sequencer. Each costs a one-core machine about 0.3 ms, with its reply."""
 SUSPICION_TIMEOUT_S = 0.3
-"""A worker or sequencer that has been silent for this long is replaced."""
+"""A worker or sequencer that has been silent for this long is replaced. It grows with the heartbeat interval."""
 PROBATION_S = 1.0
 """A worker must have been live for this long before it gets areas, so that a flapping one gets none."""
 MIN_QUARANTINE_S = 2.0
 MAX_QUARANTINE_S = 60.0
+
+
+def get_heartbeat_interval_s(worker_count: int) -> float:
+    return max(HEARTBEAT_INTERVAL_S, worker_count / MAX_HEARTBEATS_PER_S)
 
 
 @dataclass
@@ -24,6 +32,9 @@ class _Worker:
 class WorkerMonitor:
     def __init__(self, names: Sequence[str]) -> None:
         self._workers = {name: _Worker() for name in names}
+        self.suspicion_timeout_s = SUSPICION_TIMEOUT_S + 4 * (
+            get_heartbeat_interval_s(len(names)) - HEARTBEAT_INTERVAL_S
+        )
 
     def record_heartbeat(self, name: str, waiting_for: str | None, now_s: float) -> None:
         worker = self._workers[name]
@@ -33,7 +44,7 @@ class WorkerMonitor:
         worker.heard_at_s, worker.waiting_for = now_s, waiting_for
 
     def is_live(self, name: str, now_s: float) -> bool:
-        return now_s - self._workers[name].heard_at_s < SUSPICION_TIMEOUT_S
+        return now_s - self._workers[name].heard_at_s < self.suspicion_timeout_s
 
     def quarantine(self, name: str, now_s: float) -> None:
         """Exclude a worker that failed an attempt, for twice as long as last time if that was recent."""

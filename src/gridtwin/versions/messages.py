@@ -26,7 +26,21 @@ class Generation(msgspec.Struct):
     area_worker: list[int]
     """For each area, an index into `workers`."""
     base: Manifest | None
-    """The newest committed version, which supplies previous cuts, warm starts and verdicts."""
+    """The newest committed version, which supplies previous cuts, warm starts and verdicts. It lists only the parts
+    with areas of the receiving worker."""
+
+
+def create_generations(workers: list[str], area_worker: list[int], base: Manifest | None) -> dict[str, Generation]:
+    """Return each worker's message. Whole manifests would together grow with the square of the worker count."""
+    parts: list[list[PartRef]] = [[] for _ in workers]
+    for part in base.parts if base else ():
+        # The base may be of another model, with more areas.
+        for index in {area_worker[area] for area in part.areas if area < len(area_worker)}:
+            parts[index].append(part)
+    return {
+        name: Generation(workers, area_worker, base and msgspec.structs.replace(base, parts=tuple(own_parts)))
+        for name, own_parts in zip(workers, parts, strict=True)
+    }
 
 
 class RunAttempt(msgspec.Struct):

@@ -18,7 +18,7 @@ from gridtwin.log.client import ShardClient
 from gridtwin.runtime.context import NodeContext
 from gridtwin.versions.head import HeadWriter, TermLostError
 from gridtwin.versions.links import check_worker_links
-from gridtwin.versions.membership import PROBATION_S, SUSPICION_TIMEOUT_S, WorkerMonitor, place_areas
+from gridtwin.versions.membership import PROBATION_S, WorkerMonitor, place_areas
 from gridtwin.versions.messages import (
     FRAME_TIMEOUT_S,
     HEARTBEAT_INTERVAL_S,
@@ -27,11 +27,11 @@ from gridtwin.versions.messages import (
     AttemptResult,
     AttemptSolved,
     FramesDelayed,
-    Generation,
     RunAttempt,
     SequencerHeartbeat,
     VersionCommitted,
     WorkerHeartbeat,
+    create_generations,
 )
 from gridtwin.versions.statistics import PipelineStatistics
 
@@ -137,7 +137,7 @@ class Sequencer:
 
     async def _wait_for_takeover(self) -> None:
         """Return as the leader of a new term, once the last one has neither sent heartbeats nor committed."""
-        timeout_s = SUSPICION_TIMEOUT_S + self._generator.uniform(0, HEARTBEAT_INTERVAL_S)
+        timeout_s = self._monitor.suspicion_timeout_s + self._generator.uniform(0, HEARTBEAT_INTERVAL_S)
         revision = self._writer.revision
         while True:
             await asyncio.sleep(TICK_S)
@@ -185,7 +185,7 @@ class Sequencer:
         self._placement = {name: area_worker.count(index) for index, name in enumerate(workers)}
         logger.info("areas_placed", generation=generation_number, area_counts=self._placement)
         base = self._writer.head.manifest
-        generation: Generation | None = Generation(workers, area_worker, base)
+        generations = create_generations(workers, area_worker, base)
         as_of_us = base.as_of_us if base else 0
         settings = self._context.config.estimation
         while True:
@@ -196,12 +196,11 @@ class Sequencer:
             pending = {name for name in workers if self._placement[name]}
             attempt = _Attempt(attempt_id, as_of_us, self._get_time_s(), self._get_deadline_s(), pending)
             self._attempts.append(attempt)
-            request = RunAttempt(attempt_id, as_of_us, self._context.node.name, generation)
             for name in sorted(pending):
+                request = RunAttempt(attempt_id, as_of_us, self._context.node.name, generations.pop(name, None))
                 client = self._context.peers.get(self._addresses[name])
                 reply = client.send_request(request, AttemptResult, MAX_ATTEMPT_TIMEOUT_S)
                 reply.add_done_callback(partial(self._handle_result, attempt, name))
-            generation = None
             await asyncio.sleep(settings.version_interval_ms / 1000)
             while not attempt.is_solved or len(self._attempts) >= MAX_OPEN_ATTEMPTS:
                 await self._wait_for_change()

@@ -12,6 +12,7 @@ import numpy as np
 from gridtwin.arrays import IndexArray
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.estimation.estimator import Estimator
+from gridtwin.estimation.placement import assign_areas
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.log.client import ShardClient
 from gridtwin.runtime.context import NodeContext
@@ -20,7 +21,7 @@ from gridtwin.telemetry.client import FrameClient
 from gridtwin.versions.exchange import MessageRouter, SocketExchange
 from gridtwin.versions.frames import FrameFetcher
 from gridtwin.versions.heartbeat import start_heartbeat_thread
-from gridtwin.versions.links import check_links
+from gridtwin.versions.links import check_links, find_standby_shards, keep_frame_links
 from gridtwin.versions.manifest import Manifest, PartRef
 from gridtwin.versions.messages import (
     MAX_ATTEMPT_TIMEOUT_S,
@@ -181,4 +182,7 @@ async def run_node(context: NodeContext) -> None:
     worker = Worker(context, estimator, FrameClient(shard_client), BlobStore(shard_client))
     start_heartbeat_thread(context, worker.create_heartbeat)
     context.set_ready()
-    await asyncio.Event().wait()
+    workers = context.config.get_nodes("worker")
+    home_worker = assign_areas(system.partition, len(workers)).tolist()
+    shards = find_standby_shards(home_worker, workers.index(context.node), context.config.shard_count)
+    await keep_frame_links(shard_client, shards)
