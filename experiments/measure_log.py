@@ -33,7 +33,10 @@ from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.process import retain_freed_memory
 
 SECURITY = SimpleNamespace(
-    node_token=b"token", get_node_server_context=lambda _: None, get_node_client_context=lambda _: None
+    node_token=b"token",
+    accepted_node_tokens=[b"token"],
+    get_node_server_context=lambda _: None,
+    get_node_client_context=lambda _: None,
 )
 WARM_UP_S = 1.0
 BLOBS_PER_S = 180

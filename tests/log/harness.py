@@ -20,7 +20,10 @@ from gridtwin.runtime.config import Address, ClusterConfig, LogConfig, NodeConfi
 
 TIMEOUT_S = 90.0
 SECURITY = SimpleNamespace(
-    node_token=b"token", get_node_server_context=lambda _: None, get_node_client_context=lambda _: None
+    node_token=b"token",
+    accepted_node_tokens=[b"token"],
+    get_node_server_context=lambda _: None,
+    get_node_client_context=lambda _: None,
 )
 
 

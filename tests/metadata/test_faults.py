@@ -1,7 +1,10 @@
 """Confirmed writes survive faults of the store's nodes."""
 
 import asyncio
+import json
+import shutil
 import ssl
+from pathlib import Path
 
 import pytest
 from aiohttp import web
@@ -12,7 +15,7 @@ from gridtwin.metadata.etcd import MAX_MEMBER_REQUEST_COUNT, EtcdStore
 from gridtwin.metadata.factory import create_store
 from gridtwin.runtime.config import Address
 from tests.metadata.support import RetryingStore, run_store_nodes
-from tests.polling import retry_while_unavailable
+from tests.polling import retry_while_unavailable, wait_until
 
 MEMBERS = ["etcd-0", "etcd-1", "etcd-2"]
 
@@ -68,6 +71,33 @@ async def test_member_with_an_empty_disk_rejoins(etcd, store):
     assert await store.get("wiped") == (b"a", revision)
     await write_and_check(store, "wiped", revision, b"b")
     etcd.start_node("etcd-0")
+
+
+async def test_member_with_an_old_disk_does_not_form_a_quorum_that_lacks_a_confirmed_write(etcd, store):
+    directory = Path(etcd.config.data_directory) / "etcd-1"
+    revision = await write_and_check(store, "old", 0, b"a")
+    etcd.kill_node("etcd-1", restart=False)
+    image = shutil.copytree(directory, directory.with_name("image"))
+    etcd.start_node("etcd-1")
+    await asyncio.to_thread(etcd.wait_until_ready)
+    revision = await write_and_check(store, "old", revision, b"b")
+    for name in ("etcd-0", "etcd-2"):
+        path = directory.with_name(name) / "revisions.json"
+        await asyncio.to_thread(wait_until, lambda path=path: json.loads(path.read_text()).get("etcd-1", 0) >= revision)
+    etcd.kill_node("etcd-2", restart=False)
+    revision = await write_and_check(store, "old", revision, b"only on two members")
+    etcd.kill_node("etcd-0", restart=False)
+    etcd.wipe_node("etcd-1", restart=False)
+    image.rename(directory)
+
+    etcd.start_node("etcd-2")
+    etcd.start_node("etcd-1")
+    await asyncio.to_thread(wait_until, lambda: list(directory.glob("etcd.old-*")))
+    with pytest.raises(UnavailableError):
+        await store.store.get("old")
+    etcd.start_node("etcd-0")
+    await asyncio.to_thread(etcd.wait_until_ready)
+    assert await store.get("old") == (b"only on two members", revision)
 
 
 async def test_write_whose_reply_is_lost_is_reported_as_its_own(etcd, store):

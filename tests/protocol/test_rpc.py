@@ -22,7 +22,10 @@ class Fail(msgspec.Struct):
 
 def create_security(token=b"token"):
     return SimpleNamespace(
-        node_token=token, get_node_server_context=lambda _: None, get_node_client_context=lambda _: None
+        node_token=token,
+        accepted_node_tokens=[token],
+        get_node_server_context=lambda _: None,
+        get_node_client_context=lambda _: None,
     )
 
 

@@ -82,7 +82,10 @@ class Process:
     async def call_stores(self, operation, timeout_s=0.25):
         return await Link(self, STORES).send_request(operation, None, timeout_s)
 
-    async def put(self, data):
+    async def find_highest_tag(self):
+        return await self.call_stores(lambda: 0)
+
+    async def put(self, data, tag=0):
         return await self.call_stores(lambda: self.world.put_blob(data))
 
     async def get(self, key):

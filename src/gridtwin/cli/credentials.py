@@ -26,6 +26,12 @@ class RoleName(StrEnum):
     GATEWAY = "gateway"
 
 
+class RotationStep(StrEnum):
+    ADD = "add"
+    SWITCH = "switch"
+    RETIRE = "retire"
+
+
 def issue_credential(
     config_path: ConfigArgument,
     name: NameArgument,
@@ -43,7 +49,7 @@ def issue_credential(
     if output.is_dir() or not os.access(output.absolute().parent, os.W_OK):
         raise InvalidInputError(f"output={str(output)!r} is not a file in a writable directory")
     shard = _get_gateway_shard(config, name) if role == RoleName.GATEWAY else None
-    credential = _call_registry(config, lambda registry, store: registry.issue(store, role.value, name))
+    credential = call_registry(config, lambda registry, store: registry.issue(store, role.value, name))
     save_profile(create_profile(config, credential, shard), output)
     typer.echo(f"Wrote {output} for {name} with role {role}")
 
@@ -66,7 +72,7 @@ def revoke_credential(
             raise NotFoundError(f"no person has name={name!r}; for a gateway, add --gateway")
         await registry.revoke(store, name, is_gateway=gateway)
 
-    _call_registry(config, revoke)
+    call_registry(config, revoke)
     typer.echo(f"Revoked {name}")
 
 
@@ -80,7 +86,36 @@ def list_credentials(config_path: ConfigArgument) -> None:
         for record in (*registry.get_people().values(), *gateways):
             typer.echo(f"{'revoked' if record.is_revoked else record.principal.role:<14}{record.principal.name}")
 
-    _call_registry(load_config(config_path), print_records)
+    call_registry(load_config(config_path), print_records)
+
+
+def rotate_key(
+    config_path: ConfigArgument, step: Annotated[RotationStep, typer.Argument(help="Run the steps in this order.")]
+) -> None:
+    """Replace the cluster key. After each step, mirror the secrets to every machine and run `cluster restart`."""
+    from gridtwin.cluster import key_rotation
+    from gridtwin.cluster.initialization import CLIENTS_DIRECTORY_NAME, save_profiles
+    from gridtwin.model.storage import load_system
+    from gridtwin.runtime.config_file import load_config, resolve_config_path
+    from gridtwin.runtime.security import Security
+
+    config = load_config(config_path)
+    paths = Security.from_config(config).paths
+    if step == RotationStep.ADD:
+        key_rotation.add_key(paths)
+    elif step == RotationStep.RETIRE:
+        key_rotation.retire_key(paths)
+    else:
+        system = load_system(Path(config.model_path))
+        registry = key_rotation.create_next_registry(paths)
+        call_registry(config, lambda _, store: registry.refresh_if_changed(store))
+        directory = resolve_config_path(config_path).parent / CLIENTS_DIRECTORY_NAME
+        save_profiles(config, system, registry, directory)
+        key_rotation.switch_key(paths)
+        typer.echo(f"Rewrote the profiles in {directory}. Distribute them, and issue every other credential again.")
+    typer.echo(
+        f"Now mirror the cluster*.key files in {paths.directory} to every machine, and run `gridtwin cluster restart`."
+    )
 
 
 def _get_gateway_shard(config: "ClusterConfig", gateway_id: str) -> int:
@@ -93,7 +128,7 @@ def _get_gateway_shard(config: "ClusterConfig", gateway_id: str) -> int:
     return shards[gateway_id]
 
 
-def _call_registry(
+def call_registry(
     config: "ClusterConfig", operation: Callable[["CredentialRegistry", "MetadataStore"], Awaitable[Result]]
 ) -> Result:
     import asyncio
@@ -117,4 +152,5 @@ def register(app: typer.Typer) -> None:
     group.command("issue")(issue_credential)
     group.command("revoke")(revoke_credential)
     group.command("list")(list_credentials)
+    group.command("rotate-key")(rotate_key)
     app.add_typer(group, name="credentials")

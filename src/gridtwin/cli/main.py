@@ -15,6 +15,7 @@ COMMAND_MODULES = (
     "node",
     "credentials",
     "log",
+    "metadata",
     "estimate",
     "watch",
     "export",

@@ -17,7 +17,7 @@ from gridtwin.model.system import System
 from gridtwin.runtime.certificates import create_secrets
 from gridtwin.runtime.config import ClusterConfig
 from gridtwin.runtime.config_file import CONFIG_FILE_NAME, FORMAT_VERSION, load_config, save_config, validate_config
-from gridtwin.runtime.credentials import PERSON_ROLES, Principal
+from gridtwin.runtime.credentials import PERSON_ROLES, CredentialRegistry
 from gridtwin.runtime.files import sync_directory
 from gridtwin.runtime.process import get_core_count
 from gridtwin.runtime.profile import ConnectionProfile, save_gateway_profiles, save_profile
@@ -59,7 +59,8 @@ def initialize_cluster(
         save_system(system, directory / config.model_path)
         create_secrets(directory / config.secrets_directory, (node.host for node in config.nodes))
         save_config(config, config_path)
-        _save_profiles(load_config(config_path), system, directory / CLIENTS_DIRECTORY_NAME)
+        config = load_config(config_path)
+        save_profiles(config, system, Security.from_config(config).credentials, directory / CLIENTS_DIRECTORY_NAME)
         _sync_tree(directory)
     except BaseException:
         for path in directory.iterdir():
@@ -93,17 +94,17 @@ def create_profile(config: ClusterConfig, credential: str, shard: int | None = N
     return ConnectionProfile(tuple(node.public_address for node in nodes), credential, ca_certificate, config.tls)
 
 
-def _save_profiles(config: ClusterConfig, system: System, directory: Path) -> None:
-    directory.mkdir(mode=0o700)
-    registry = Security.from_config(config).credentials
+def save_profiles(config: ClusterConfig, system: System, registry: CredentialRegistry, directory: Path) -> None:
+    """Write the profiles of the initial people and of all gateways, except those that are revoked in `registry`."""
+    directory.mkdir(mode=0o700, exist_ok=True)
     for role in PERSON_ROLES:
-        save_profile(create_profile(config, registry.sign(Principal(role, role))), directory / f"{role}.toml")
+        if principal := registry.get_current_principal(role, role):
+            save_profile(create_profile(config, registry.sign(principal)), directory / f"{role}.toml")
     templates = [create_profile(config, "", shard) for shard in range(config.shard_count)]
     profiles = {
-        gateway_id: msgspec.structs.replace(
-            templates[shard], credential=registry.sign(Principal("gateway", gateway_id))
-        )
+        gateway_id: msgspec.structs.replace(templates[shard], credential=registry.sign(principal))
         for gateway_id, shard in get_gateway_shards(config, system).items()
+        if (principal := registry.get_current_principal("gateway", gateway_id))
     }
     save_gateway_profiles(profiles, directory / "gateways.toml")
 

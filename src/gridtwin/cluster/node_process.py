@@ -25,6 +25,7 @@ from gridtwin.runtime.clock import ClusterClock, GetWallTime, get_wall_time_us
 from gridtwin.runtime.config import ClusterConfig, NodeConfig, Role
 from gridtwin.runtime.config_file import load_config
 from gridtwin.runtime.context import NodeContext
+from gridtwin.runtime.credentials import PUBLIC_ROLES, GetCredentialRecords
 from gridtwin.runtime.files import sync_directory
 from gridtwin.runtime.logs import configure_logging
 from gridtwin.runtime.monitoring import serve_monitoring
@@ -43,7 +44,6 @@ ROLE_MODULES: dict[Role, str] = {
     "etcd": "gridtwin.metadata.etcd_member",
 }
 BACKGROUND_ROLES = ("history", "whatif")
-PUBLIC_ROLES = ("log", "api")
 STORE_ROLES = ("metadata", "etcd")
 CHILDLESS_ROLES = ("worker", "sequencer", "metadata")
 SHUTDOWN_TIMEOUT_S = 4.0
@@ -150,6 +150,7 @@ async def _serve(config: ClusterConfig, node: NodeConfig) -> None:
     if node.role in PUBLIC_ROLES:
         cache_path = context.data_directory / "revocations.json"
         context.security.credentials.load_cache(cache_path)
+        context.server.register(GetCredentialRecords, lambda _: context.security.credentials.get_records())
         services.append(context.security.credentials.follow(context.metadata, cache_path))
     tasks = [asyncio.create_task(service) for service in services]
     freeze_task = asyncio.create_task(_freeze_heap_when_ready(context))

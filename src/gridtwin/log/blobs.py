@@ -1,5 +1,6 @@
 """Immutable byte strings that are stored in the log: result parts, manifests and answers."""
 
+import asyncio
 import functools
 import random
 import time
@@ -9,6 +10,7 @@ import msgspec
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.client import ShardClient
 from gridtwin.log.entries import MAX_PAYLOAD_BYTES
+from gridtwin.log.membership import Membership
 from gridtwin.protocol.rpc import call_hedged
 
 PUT_CHANNEL = "blob-put"
@@ -16,6 +18,9 @@ GET_CHANNEL = "blob-get"
 MIN_HEDGE_DELAY_S = 0.025
 HEDGE_BYTES_PER_S = 20e6
 """A transfer is not presumed stalled while it could be proceeding at this rate."""
+SUMMARY_TIMEOUT_S = 600.0
+"""A summary reads the index of every blob segment."""
+SUMMARY_HEDGE_DELAY_S = 0.2
 MAX_PUT_SHARD_COUNT = 3
 SHARD_ROTATION_INTERVAL_S = 10.0
 FALLBACK_DURATION_S = 1.0
@@ -31,10 +36,29 @@ class BlobRef(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False
 
 class PutBlob(msgspec.Struct, array_like=True):
     data: bytes
+    tag: int = 0
 
 
 class GetBlob(msgspec.Struct, array_like=True):
     ref: BlobRef
+
+
+class TaggedBlob(msgspec.Struct):
+    tag: int
+    ref: BlobRef
+
+
+class GetShardSummary(msgspec.Struct):
+    shard: int | None = None
+    """By default, the one that the node serves."""
+
+
+class ShardSummary(msgspec.Struct):
+    """From a replica that has everything that was acknowledged before the request."""
+
+    membership: Membership
+    tagged_blob: TaggedBlob | None
+    """The blob with the highest tag."""
 
 
 class BlobStore:
@@ -46,8 +70,11 @@ class BlobStore:
         self._rotation_due_s = 0.0
         self._put_latency_s = 0.0
 
-    async def put(self, data: bytes, timeout_s: float = 5.0) -> BlobRef:
-        """Return once `data` is synced on two nodes of any shard. A hedged attempt may leave an unused copy."""
+    async def put(self, data: bytes, timeout_s: float = 5.0, *, tag: int = 0) -> BlobRef:
+        """Return once `data` is synced on two nodes of any shard. A hedged attempt may leave an unused copy.
+
+        The blob with the highest positive `tag` can be found without its reference.
+        """
         if len(data) > MAX_PAYLOAD_BYTES:
             raise InvalidInputError(f"blob has {len(data)} bytes; expected at most {MAX_PAYLOAD_BYTES}")
         client, start_s = self._client, time.monotonic()
@@ -65,7 +92,7 @@ class BlobStore:
             for rank, member in enumerate(client.order_members(shard, PUT_CHANNEL))
         ]
         ranked.sort(key=lambda target: target[0])
-        request, deadline_s = PutBlob(data), start_s + timeout_s
+        request, deadline_s = PutBlob(data, tag), start_s + timeout_s
         attempts = [
             functools.partial(client.call_member, member, request, BlobRef, deadline_s, PUT_CHANNEL)
             for _, _, member in ranked
@@ -90,6 +117,18 @@ class BlobStore:
         # Under overload the delay grows with the latency, so that hedging does not multiply the load.
         self._put_latency_s += 0.05 * (min(time.monotonic() - start_s, 0.2) - self._put_latency_s)
         return ref
+
+    async def find_highest_tag(self) -> int:
+        """Return 0 if no blob has a tag. Raises UnavailableError unless every shard has a complete replica."""
+        calls = (
+            self._client.call(
+                shard, GetShardSummary(shard), ShardSummary, SUMMARY_TIMEOUT_S, hedge_delay_s=SUMMARY_HEDGE_DELAY_S
+            )
+            for shard in self._shards
+        )
+        return max(
+            (summary.tagged_blob.tag for summary in await asyncio.gather(*calls) if summary.tagged_blob), default=0
+        )
 
     def _stores_readings(self, shard: int) -> bool:
         return shard < self._client.shard_count

@@ -144,9 +144,12 @@ class Coordinator:
             return record
         token = secrets.randbits(53)
         await asyncio.to_thread(self._identity.propose_token, record, token)
+        # After the loss of the metadata store, only the node knows which shard a former spare has served.
+        membership = self._identity.value.membership
+        shard = node.shard if membership is None else membership.shard
 
         def replace_token(current: NodeRecord | None) -> NodeRecord:
-            return msgspec.structs.replace(current or NodeRecord(node, token, node.shard), node=node, disk_token=token)
+            return msgspec.structs.replace(current or NodeRecord(node, token, shard), node=node, disk_token=token)
 
         record = await update_node_record(metadata, self._name, replace_token)
         assert record is not None

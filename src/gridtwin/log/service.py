@@ -11,7 +11,7 @@ import structlog
 
 from gridtwin.errors import UnavailableError
 from gridtwin.log.archive import Archive, open_object_store
-from gridtwin.log.blobs import BlobRef, GetBlob, PutBlob
+from gridtwin.log.blobs import BlobRef, GetBlob, GetShardSummary, PutBlob, ShardSummary
 from gridtwin.log.catalog import CorruptCatalogError
 from gridtwin.log.client import LogPing
 from gridtwin.log.coordinator import Coordinator
@@ -23,12 +23,14 @@ from gridtwin.log.replica import Replica
 from gridtwin.log.state import ProtocolLimits
 from gridtwin.log.status import CompactLog, GetLogStatus, LogNodeStatus, describe_replica
 from gridtwin.log.store import SegmentCodec, SegmentStore
+from gridtwin.log.tagged_blobs import find_tagged_blob
 from gridtwin.log.transfer import SegmentTransfer
 
 if TYPE_CHECKING:
     from gridtwin.runtime.context import NodeContext
 
 CORRUPTION_MARKER_NAME = "catalog.corrupt"
+COMPLETENESS_TIMEOUT_S = 2.0
 
 logger = structlog.get_logger()
 
@@ -60,6 +62,7 @@ class LogService:
         context.server.register(LogPing, lambda _: None)
         context.server.register(PutBlob, self._put_blob)
         context.server.register(GetBlob, self._get_blob)
+        context.server.register(GetShardSummary, self._get_summary)
         context.add_status("log", lambda: msgspec.to_builtins(self.get_status()))
         coordinator = Coordinator(context, self._identity)
         while True:
@@ -145,8 +148,16 @@ class LogService:
 
     async def _put_blob(self, request: PutBlob) -> BlobRef:
         replica = self._get_replica()
-        entry_id = await replica.append(StreamKind.BLOB, request.data, 0, 0)
+        entry_id = await replica.append(StreamKind.BLOB, request.data, request.tag, request.tag)
         return BlobRef(replica.shard, entry_id.stream_id, entry_id.index, len(request.data))
+
+    async def _get_summary(self, request: GetShardSummary) -> ShardSummary:
+        replica = self._get_replica(request.shard)
+        await replica.wait_until_complete(COMPLETENESS_TIMEOUT_S)
+        streams = replica.core.streams.values()
+        counts = {stream.stream_id: stream.visible_count for stream in streams if stream.kind == StreamKind.BLOB}
+        tagged_blob = await asyncio.to_thread(find_tagged_blob, replica.store, replica.shard, counts)
+        return ShardSummary(replica.core.membership, tagged_blob)
 
     def _get_blob(self, request: GetBlob) -> bytes | asyncio.Future[bytes]:
         return self._get_replica(request.ref.shard).read_blob(EntryId(request.ref.stream_id, request.ref.index))

@@ -1,12 +1,14 @@
 """The role that runs one etcd member as a child process, and lets it rejoin after losing its disk.
 
 A member with an empty disk has forgotten its votes. It therefore bootstraps only if no member has ever been part of
-a quorum; otherwise it joins under a new member ID.
+a quorum; otherwise it joins under a new member ID. An old disk is treated as an empty one.
 """
 
 import asyncio
+import contextlib
 import os
 import shutil
+import time
 from typing import Any, Literal
 
 import msgspec
@@ -14,6 +16,7 @@ import structlog
 
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.metadata.etcd import EtcdStore
+from gridtwin.metadata.revision_witness import RevisionWitness
 from gridtwin.runtime.config import Address, NodeConfig
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.files import write_file_atomically
@@ -23,6 +26,8 @@ HEARTBEAT_INTERVAL_MS = 30
 ELECTION_TIMEOUT_MS = 300
 RETRY_INTERVAL_S = 0.2
 STOP_TIMEOUT_S = 2.0
+WITNESS_INTERVAL_S = 1.0
+"""A disk image that is older than this is recognized as old."""
 
 ClusterState = Literal["new", "existing"]
 
@@ -50,7 +55,13 @@ async def run_node(context: NodeContext) -> None:
     executable = find_executable()
     marker_path = context.data_directory / "joined"
     context.server.register(GetEtcdMemberState, lambda request: EtcdMemberState(marker_path.exists()))
-    has_data = (context.data_directory / "etcd" / "member" / "wal").is_dir()
+    witness = RevisionWitness(context)
+    data_directory = context.data_directory / "etcd"
+    has_data = (data_directory / "member" / "wal").is_dir()
+    if has_data and await witness.is_disk_old():
+        moved_to = data_directory.rename(data_directory.with_name(f"etcd.old-{time.time_ns()}"))
+        logger.error("etcd_disk_is_old", moved_to=str(moved_to))
+        has_data = False
     cluster_state = "existing" if has_data else await _prepare_empty_member(context)
     command = [executable, *await _create_arguments(context, cluster_state)]
     environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
@@ -59,12 +70,15 @@ async def run_node(context: NodeContext) -> None:
     process = await asyncio.create_subprocess_exec(*bind_to_parent(command), env=environment)
     local_store = EtcdStore([context.node.public_address], context.security.mutual_client_context)
     try:
-        while process.returncode is None and not await _has_quorum(local_store):
-            await asyncio.sleep(RETRY_INTERVAL_S)
-        if process.returncode is None:
-            write_file_atomically(marker_path, b"1\n")
-            context.set_ready()
-        raise GridtwinError(f"etcd exited with status {await process.wait()}; its log precedes this line")
+        while process.returncode is None:
+            if revision := await _fetch_revision(local_store):
+                await witness.record_revision(revision)
+                if not context.ready.is_set():
+                    write_file_atomically(marker_path, b"1\n")
+                    context.set_ready()
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(process.wait(), WITNESS_INTERVAL_S if revision else RETRY_INTERVAL_S)
+        raise GridtwinError(f"etcd exited with status {process.returncode}; its log precedes this line")
     finally:
         await local_store.close()
         await _stop_process(process)
@@ -80,12 +94,12 @@ async def _stop_process(process: asyncio.subprocess.Process) -> None:
             process.kill()
 
 
-async def _has_quorum(store: EtcdStore) -> bool:
+async def _fetch_revision(store: EtcdStore) -> int | None:
+    """Return None unless the member is part of a quorum."""
     try:
-        await store.post(0, "kv/range", {"key": "AA=="})
+        return int((await store.post(0, "kv/range", {"key": "AA=="}))["header"]["revision"])
     except UnavailableError:
-        return False
-    return True
+        return None
 
 
 def _get_peer_url(member: NodeConfig) -> str:

@@ -48,6 +48,9 @@ class NodeSecurity(Protocol):
     @property
     def node_token(self) -> bytes: ...
 
+    @property
+    def accepted_node_tokens(self) -> Sequence[bytes]: ...
+
     def get_node_server_context(self, address: Address) -> ssl.SSLContext | None: ...
 
     def get_node_client_context(self, address: Address) -> ssl.SSLContext | None: ...
@@ -128,7 +131,7 @@ class _ServerConnection(_Connection):
     def _authenticate(self, frame: RpcFrame) -> None:
         if frame.kind != FrameKind.HELLO or frame.request_id != PROTOCOL_VERSION:
             raise InvalidInputError(f"expected a HELLO frame with RPC protocol version {PROTOCOL_VERSION}")
-        if not hmac.compare_digest(frame.body, self._server.security.node_token):
+        if not any(hmac.compare_digest(frame.body, token) for token in self._server.security.accepted_node_tokens):
             raise AuthenticationError("the node token does not match this cluster's")
         self._is_authenticated = True
         self._hello_timer.cancel()

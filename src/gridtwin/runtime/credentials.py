@@ -29,6 +29,9 @@ CredentialRole = Literal["gateway", "viewer", "operator", "administrator"]
 PERSON_ROLES: tuple[PersonRole, ...] = get_args(PersonRole)
 """In ascending order of privilege; each role includes the preceding ones."""
 
+PUBLIC_ROLES = ("log", "api")
+"""The node roles that verify credentials."""
+
 MAX_CREDENTIAL_LENGTH = 1024
 MAX_NAME_BYTES = 256
 REFRESH_INTERVAL_S = 1.0
@@ -67,6 +70,14 @@ class CredentialRecord(msgspec.Struct, frozen=True):
     format_version: int = 1
 
 
+class GetCredentialRecords(msgspec.Struct):
+    """Answered with the records that a node applies."""
+
+
+def _compute_signature(key: bytes, body: str) -> str:
+    return _encode_base64(hmac.digest(key, body.encode(), "sha256")[:24])
+
+
 def _encode_base64(data: bytes) -> str:
     return base64.urlsafe_b64encode(data).rstrip(b"=").decode()
 
@@ -83,8 +94,8 @@ def _validate_name(name: str) -> None:
 class CredentialRegistry:
     """Signs and verifies credentials against a local copy of the revocation records."""
 
-    def __init__(self, signing_key: bytes) -> None:
-        self._signing_key = signing_key
+    def __init__(self, signing_key: bytes, *other_accepted_keys: bytes) -> None:
+        self._keys = (signing_key, *other_accepted_keys)
         self._records: dict[str, CredentialRecord] = {}
         self._listeners: list[Callable[[], None]] = []
         self._marker_revision = 0
@@ -92,7 +103,7 @@ class CredentialRegistry:
 
     def sign(self, principal: Principal) -> str:
         body = f"{_TOKEN_PREFIX}.{principal.role}.{_encode_base64(principal.name.encode())}.{principal.generation}"
-        return f"{body}.{self._compute_signature(body)}"
+        return f"{body}.{_compute_signature(self._keys[0], body)}"
 
     def authenticate(self, credential: str) -> Principal:
         """Return the holder of `credential`, or raise AuthenticationError. No error message quotes the credential."""
@@ -101,7 +112,7 @@ class CredentialRegistry:
         if len(credential) > MAX_CREDENTIAL_LENGTH or not credential.isascii():
             raise AuthenticationError("the credential is malformed")
         body, _, signature = credential.rpartition(".")
-        if not hmac.compare_digest(signature, self._compute_signature(body)):
+        if not any(hmac.compare_digest(signature, _compute_signature(key, body)) for key in self._keys):
             raise AuthenticationError("the credential was not issued by this cluster")
         _, role, encoded_name, generation = body.split(".")
         name = base64.urlsafe_b64decode(encoded_name + "==").decode()
@@ -126,6 +137,11 @@ class CredentialRegistry:
         records = [CredentialRecord(Principal(role, role)) for role in PERSON_ROLES] + self.get_records()
         return {record.principal.name: record for record in records if record.principal.role != "gateway"}
 
+    def get_current_principal(self, role: CredentialRole, name: str) -> Principal | None:
+        """Return the valid principal of `name`, or None if it is revoked. `role` applies if it has no record."""
+        record = self._records.get(_get_subject(role, name), CredentialRecord(Principal(role, name)))
+        return None if record.is_revoked else record.principal
+
     async def issue(self, store: MetadataStore, role: CredentialRole, name: str) -> str:
         """Return a new credential for `name`, and invalidate its earlier ones."""
         if role not in get_args(CredentialRole):
@@ -136,6 +152,16 @@ class CredentialRegistry:
     async def revoke(self, store: MetadataStore, name: str, *, is_gateway: bool = False) -> None:
         """Invalidate every credential of `name`. Each node applies this within `REFRESH_INTERVAL_S`."""
         await self._write_next_generation(store, "gateway" if is_gateway else "viewer", name, is_revoked=True)
+
+    async def restore_records(self, store: MetadataStore, records: list[CredentialRecord]) -> None:
+        """Write the latest of `records` for each name, unless `store` has a later one."""
+        await self.refresh_if_changed(store)
+        self._merge(records)
+        for subject, record in self._records.items():
+            entry = await store.get(_RECORD_PREFIX + subject)
+            revision = entry.revision if entry else 0
+            if await store.compare_and_swap(_RECORD_PREFIX + subject, revision, msgspec.json.encode(record)) is None:
+                raise UnavailableError(f"the credential of name={record.principal.name!r} changed during the restore")
 
     async def refresh_if_changed(self, store: MetadataStore) -> None:
         marker = await store.get(_CHANGE_MARKER_KEY)
@@ -167,9 +193,6 @@ class CredentialRegistry:
             except (UnavailableError, OSError) as error:
                 logger.debug("revocation_refresh_failed", error=str(error))
             await asyncio.sleep(REFRESH_INTERVAL_S)
-
-    def _compute_signature(self, body: str) -> str:
-        return _encode_base64(hmac.digest(self._signing_key, body.encode(), "sha256")[:24])
 
     def _merge(self, records: list[CredentialRecord]) -> None:
         has_changed = False

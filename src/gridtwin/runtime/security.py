@@ -3,6 +3,7 @@
 import hmac
 import ipaddress
 import ssl
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -37,6 +38,15 @@ class SecretPaths:
         return self.directory / "cluster.key"
 
     @property
+    def next_cluster_key(self) -> Path:
+        """During a key rotation, nodes also accept this key and the previous one."""
+        return self.directory / "cluster.next.key"
+
+    @property
+    def previous_cluster_key(self) -> Path:
+        return self.directory / "cluster.previous.key"
+
+    @property
     def ca_certificate(self) -> Path:
         return self.directory / "ca.pem"
 
@@ -50,6 +60,21 @@ class SecretPaths:
         return self.directory / "hosts" / f"{host}.pem"
 
 
+def create_registry(cluster_keys: Sequence[bytes]) -> CredentialRegistry:
+    """Return a registry that signs with the first of `cluster_keys`, and accepts all."""
+    return CredentialRegistry(*(hmac.digest(key, b"credential signing key", "sha256") for key in cluster_keys))
+
+
+def read_key(path: Path) -> bytes:
+    try:
+        key = path.read_bytes().strip()
+    except OSError as error:
+        raise InvalidInputError(f"{path} is unreadable: {error.strerror}") from error
+    if len(key) < 32:
+        raise InvalidInputError(f"{path} has {len(key)} bytes; expected at least 32")
+    return key
+
+
 class Security:
     """`host` selects the certificate that this process presents. Each `get_*_context` returns None for plain TCP."""
 
@@ -60,14 +85,11 @@ class Security:
         for path in (self.paths.cluster_key, self.paths.ca_certificate, self.certificate_path):
             if not path.is_file():
                 raise InvalidInputError(f"{path} is missing; copy it from the directory of `gridtwin cluster init`")
-        try:
-            cluster_key = self.paths.cluster_key.read_bytes().strip()
-        except OSError as error:
-            raise InvalidInputError(f"{self.paths.cluster_key} is unreadable: {error.strerror}") from error
-        if len(cluster_key) < 32:
-            raise InvalidInputError(f"{self.paths.cluster_key} has {len(cluster_key)} bytes; expected at least 32")
-        self.node_token = hmac.digest(cluster_key, b"node token", "sha256")
-        self.credentials = CredentialRegistry(hmac.digest(cluster_key, b"credential signing key", "sha256"))
+        key_paths = (self.paths.cluster_key, self.paths.next_cluster_key, self.paths.previous_cluster_key)
+        keys = [read_key(path) for path in key_paths if path.exists()]
+        self.accepted_node_tokens = [hmac.digest(key, b"node token", "sha256") for key in keys]
+        self.node_token = self.accepted_node_tokens[0]
+        self.credentials = create_registry(keys)
 
     @classmethod
     def from_config(cls, config: ClusterConfig, host: str | None = None) -> "Security":

@@ -181,8 +181,21 @@ class ClientSpec(Section, frozen=True):
 
 
 class NodeFaultSpec(Section, frozen=True):
-    action: Literal["kill", "pause", "cut_off", "wipe", "restart"]
-    """The node returns after `duration_s`. "wipe" also deletes its data; "restart" stops it gracefully."""
+    action: Literal[
+        "kill",
+        "pause",
+        "wipe",
+        "restart",
+        "cut_off",
+        "cut_off_inbound",
+        "cut_off_outbound",
+        "slow_disk",
+        "full_disk",
+        "failing_disk",
+        "corrupt_disk",
+        "old_disk",
+    ]
+    """The node returns after `duration_s`; docs/benchmarking.md describes each action."""
     role: Role
     start_s: Seconds
     duration_s: Seconds = 5.0

@@ -2,29 +2,24 @@
 
 import asyncio
 import contextlib
-import ctypes
-import os
-import shutil
-import subprocess
 import threading
+from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from pathlib import Path
 
 from gridtwin.cluster.supervisor import Supervisor
-from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
+from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.metadata.etcd import EtcdStore
 from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.security import Security
 from gridtwin.runtime.status import fetch_node_status
 from gridtwin.simulator.scenario import NodeFaultSpec, Scenario
+from gridtwin.verification import disk_faults, network_faults
 from gridtwin.verification.clock import read_time_us
 from gridtwin.verification.summary import Findings
 
-CLONE_NEWNET = 0x40000000
-FIRST_GROUP_ID = 50_000
-"""A node that will be cut off runs under a group ID of its own, by which nftables recognizes its sockets."""
 READINESS_INTERVAL_S = 0.2
-ISOLATION_TOOLS = ("ip", "nft", "setpriv")
 
 
 def find_candidate_nodes(config: ClusterConfig, fault: NodeFaultSpec) -> list[NodeConfig]:
@@ -62,29 +57,20 @@ async def find_leader(nodes: list[NodeConfig], security: Security) -> NodeConfig
 
 
 def enter_network_namespace(scenario: Scenario) -> None:
-    """If the scenario cuts nodes off, move this thread and its future children to a new network with only loopback.
-
-    Packet filter rules then affect this run alone, and disappear with it.
-    """
-    if not any(fault.action == "cut_off" for fault in scenario.node_faults):
-        return
-    if missing := [tool for tool in ISOLATION_TOOLS if shutil.which(tool) is None]:
-        raise GridtwinError(f"action='cut_off' needs the commands {missing} (packages iproute2, nftables, util-linux)")
-    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
-        raise GridtwinError(f"action='cut_off' needs root for a network namespace: {os.strerror(ctypes.get_errno())}")
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-
-
-def get_group_id(config: ClusterConfig, node: NodeConfig) -> int:
-    return FIRST_GROUP_ID + config.nodes.index(node)
+    """If the scenario cuts nodes off, move this thread and its future children to a new network with only loopback."""
+    if any(fault.action in network_faults.DIRECTIONS for fault in scenario.node_faults):
+        network_faults.create_namespace()
 
 
 def build_command_prefixes(scenario: Scenario, config: ClusterConfig) -> dict[str, list[str]]:
+    """Return the prefixes that the faults need. Raises GridtwinError if this machine lacks a tool for one."""
+    if any(fault.action in disk_faults.INJECTIONS for fault in scenario.node_faults):
+        disk_faults.require_strace()
     faults = [(fault.action, node) for fault in scenario.node_faults for node in find_candidate_nodes(config, fault)]
     return {
-        node.name: ["setpriv", "--regid", str(get_group_id(config, node)), "--keep-groups"]
+        node.name: network_faults.get_command_prefix(config, node)
         for action, node in faults
-        if action == "cut_off"
+        if action in network_faults.DIRECTIONS
     }
 
 
@@ -137,44 +123,38 @@ class FaultInjector:
             self._impaired_nodes.remove(node)
 
     def _impair_node(self, fault: NodeFaultSpec, node: NodeConfig) -> None:
-        supervisor, start_us = self._supervisor, read_time_us()
-        if fault.action == "cut_off":
-            self._cut_off(node)
-        elif fault.action == "pause":
+        end_us = read_time_us() + fault.duration_s * 1e6
+        with self._apply_fault(fault, node):
+            self._is_cancelled.wait((end_us - read_time_us()) / 1e6)
+
+    @contextlib.contextmanager
+    def _apply_fault(self, fault: NodeFaultSpec, node: NodeConfig) -> Iterator[None]:
+        supervisor, action = self._supervisor, fault.action
+        directory = Path(supervisor.config.data_directory) / node.name
+        if action in network_faults.DIRECTIONS:
+            with network_faults.cut_off_node(supervisor.config, node, action):
+                yield
+        elif action in disk_faults.INJECTIONS:
+            pids = supervisor.get_pids()
+            with disk_faults.impair_writes(pids.get(f"{node.name}.server") or pids[node.name], action):
+                yield
+        elif action == "corrupt_disk":
+            self._findings.add_sum("corrupted_file_count", disk_faults.corrupt_segments(directory))
+            yield
+        elif action == "old_disk":
+            with disk_faults.restore_directory(supervisor, node.name, directory):
+                yield
+        elif action == "pause":
             supervisor.pause_node(node.name)
-        elif fault.action == "restart":
-            supervisor.stop_node(node.name)
-        else:
-            supervisor.kill_node(node.name, restart=False)
-        self._is_cancelled.wait((start_us - read_time_us()) / 1e6 + fault.duration_s)
-        if fault.action == "cut_off":
-            _apply_rules(f"delete table inet cut_off_{node.port}")
-        elif fault.action == "pause":
+            yield
             supervisor.resume_node(node.name)
-        elif fault.action == "wipe":
-            supervisor.wipe_node(node.name)
         else:
-            supervisor.start_node(node.name)
-
-    def _cut_off(self, node: NodeConfig) -> None:
-        """Drop what the node sends, and what is sent to its listeners or to any port from which it has since sent."""
-        _apply_rules(
-            f"""table inet cut_off_{node.port} {{
-                set ports {{ type inet_service; flags dynamic; elements = {{ {node.port}, {node.port + 1} }}; }}
-                chain output {{
-                    type filter hook output priority 0;
-                    meta skgid {get_group_id(self._supervisor.config, node)} add @ports {{ tcp sport }}
-                }}
-                chain input {{
-                    type filter hook input priority 0;
-                    tcp dport @ports drop
-                    tcp sport @ports drop
-                }}
-            }}"""
-        )
-
-
-def _apply_rules(rules: str) -> None:
-    result = subprocess.run(["nft", "-f", "-"], input=rules + "\n", text=True, capture_output=True, check=False)
-    if result.returncode != 0:
-        raise GridtwinError(f"nft failed with exit code {result.returncode}: {result.stderr.strip()}")
+            if action == "restart":
+                supervisor.stop_node(node.name)
+            else:
+                supervisor.kill_node(node.name, restart=False)
+            yield
+            if action == "wipe":
+                supervisor.wipe_node(node.name)
+            else:
+                supervisor.start_node(node.name)

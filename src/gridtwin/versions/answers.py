@@ -15,6 +15,7 @@ from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.metadata.store import MetadataStore
 from gridtwin.versions.manifest import decode_record, encode_record
 
+BUCKET_PREFIX = "answers/"
 BUCKET_COUNT = 1024
 MAX_RECENT_COUNT = 32
 MAX_RUN_COUNT = 32_768
@@ -95,4 +96,4 @@ class AnswerStore:
 
 def _hash_key(key: str) -> tuple[bytes, str]:
     digest = hashlib.sha256(key.encode()).digest()[:16]
-    return digest, f"answers/{int.from_bytes(digest) % BUCKET_COUNT}"
+    return digest, f"{BUCKET_PREFIX}{int.from_bytes(digest) % BUCKET_COUNT}"

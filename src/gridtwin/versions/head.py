@@ -2,9 +2,17 @@
 
 import asyncio
 
+import structlog
+from msgspec.structs import replace
+
+from gridtwin.errors import UnavailableError
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.metadata.store import MetadataStore
 from gridtwin.versions.manifest import HEAD_KEY, Head, Manifest, PartRef, create_ancestors, decode_record, encode_record
+
+LOST_STORE_DELAY_S = 2.0
+
+logger = structlog.get_logger()
 
 
 class TermLostError(Exception):
@@ -23,7 +31,9 @@ class HeadWriter:
 
     async def read_head(self) -> None:
         stored = await self._metadata.get(HEAD_KEY)
-        if stored is not None and stored.revision != self.revision:
+        if stored is None:
+            self._set_head(Head(0, None), 0)
+        elif stored.revision != self.revision:
             self._set_head(decode_record(stored.value, Head), stored.revision)
 
     async def confirm_term(self) -> None:
@@ -34,7 +44,11 @@ class HeadWriter:
 
     async def start_term(self) -> None:
         """Increment the term, which makes every earlier commit that is still in flight fail."""
-        await self._swap_head(Head(self.head.term + 1, self.head.manifest))
+        if self.revision == 0 and (version := await self._blob_store.find_highest_tag()):
+            logger.error("metadata_store_lost", logged_version=version, remedy="run `gridtwin metadata restore`")
+            await asyncio.sleep(LOST_STORE_DELAY_S)
+            raise UnavailableError(f"the metadata store has no head, but the log has {version=}")
+        await self._swap_head(replace(self.head, term=self.head.term + 1))
 
     async def commit_version(
         self, as_of_us: int, time_us: int, model_hash: str, parts: tuple[PartRef, ...]
@@ -49,8 +63,9 @@ class HeadWriter:
                 self._store_manifest()
             assert self._manifest_blob is not None
             ancestors = create_ancestors(parent, await self._manifest_blob)
+            version = parent.version + (2 if self.head.is_successor_lost else 1)
             time_us = max(time_us, parent.committed_at_us + 1)
-            manifest = Manifest(parent.version + 1, as_of_us, time_us, model_hash, parts, ancestors)
+            manifest = Manifest(version, as_of_us, time_us, model_hash, parts, ancestors)
         await self._swap_head(Head(self.head.term, manifest))
         self._store_manifest()
         return manifest
@@ -65,7 +80,12 @@ class HeadWriter:
         self.head, self.revision, self._manifest_blob = head, revision, None
 
     def _store_manifest(self) -> None:
-        """Start to store the head's manifest, off the critical path of the next commit."""
-        assert self.head.manifest is not None
-        self._manifest_blob = asyncio.create_task(self._blob_store.put(encode_record(self.head.manifest)))
+        """Start to store the head's manifest, off the critical path of the next commit.
+
+        A restore of the metadata store relies on the tag: only committed manifests have one, and only the newest
+        version can lack a tagged manifest.
+        """
+        manifest = self.head.manifest
+        assert manifest is not None
+        self._manifest_blob = asyncio.create_task(self._blob_store.put(encode_record(manifest), tag=manifest.version))
         self._manifest_blob.add_done_callback(lambda task: task.cancelled() or task.exception())

@@ -56,11 +56,13 @@ class Manifest(msgspec.Struct, frozen=True):
     manifest is therefore at most log2(version) reads away, with no other index."""
 
 
-class Head(msgspec.Struct, frozen=True):
+class Head(msgspec.Struct, frozen=True, omit_defaults=True):
     """The value at HEAD_KEY. The newest manifest lives here; it is in the log before its successor commits."""
 
     term: int
     manifest: Manifest | None
+    is_successor_lost: bool = False
+    """`manifest` was recovered from the log. Clients may have seen one more version, whose number is never reused."""
 
 
 def create_ancestors(parent: Manifest, parent_blob: BlobRef) -> tuple[Ancestor, ...]:

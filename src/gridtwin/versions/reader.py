@@ -49,8 +49,8 @@ class VersionReader:
     async def get_head(self) -> Manifest:
         """Return the newest version, by a linearizable read that is issued by this call."""
         stored = await self._context.metadata.get(HEAD_KEY)
-        manifest = None if stored is None else decode_record(stored.value, Head).manifest
-        if manifest is None:
+        head = Head(0, None) if stored is None else decode_record(stored.value, Head)
+        if (manifest := head.manifest) is None or head.is_successor_lost:
             raise UnavailableError("no version has been published yet", 0.5)
         self._observe(manifest)
         return manifest
@@ -61,7 +61,10 @@ class VersionReader:
             newest = await self.get_head()
         if not 1 <= version <= newest.version:
             raise NotFoundError(f"version={version} is not published; expected 1 to {newest.version}")
-        return await self._find_oldest(newest, lambda ancestor: ancestor.version >= version)
+        manifest = await self._find_oldest(newest, lambda ancestor: ancestor.version >= version)
+        if manifest.version != version:
+            raise NotFoundError(f"version={version} was skipped when the metadata store was restored")
+        return manifest
 
     async def find_version_at(self, time_us: int) -> Manifest:
         """Return the version that was the newest at cluster time `time_us`."""

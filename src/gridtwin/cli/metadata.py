@@ -1,0 +1,53 @@
+"""`gridtwin metadata`: snapshot the metadata store, and rebuild it after its loss."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from gridtwin.cli.credentials import call_registry
+from gridtwin.cli.options import ConfigArgument
+
+if TYPE_CHECKING:
+    from gridtwin.metadata.store import MetadataStore
+    from gridtwin.runtime.credentials import CredentialRegistry
+
+
+def create_snapshot(
+    config_path: ConfigArgument, output: Annotated[Path, typer.Argument(help="The file to write or replace.")]
+) -> None:
+    """Save the index of stored history and what-if answers, and the revocations, while the cluster runs."""
+    from gridtwin.cluster.metadata_recovery import save_snapshot
+    from gridtwin.runtime.config_file import load_config
+
+    call_registry(load_config(config_path), lambda registry, store: save_snapshot(store, registry, output))
+    typer.echo(f"Wrote {output}")
+
+
+def restore_store(
+    config_path: ConfigArgument,
+    snapshot_path: Annotated[
+        Path | None, typer.Option("--snapshot", help="Without it, earlier answers are computed again when requested.")
+    ] = None,
+) -> None:
+    """Rebuild an empty metadata store from the running log nodes, so that publishing resumes."""
+    from gridtwin.cluster.control import connect_to_nodes
+    from gridtwin.cluster.metadata_recovery import Snapshot, load_snapshot, restore_metadata
+    from gridtwin.runtime.config_file import load_config
+
+    config = load_config(config_path)
+    snapshot = Snapshot() if snapshot_path is None else load_snapshot(snapshot_path)
+
+    async def restore_with_peers(registry: "CredentialRegistry", store: "MetadataStore") -> int:
+        async with connect_to_nodes(config) as peers:
+            return await restore_metadata(store, registry, config, peers, snapshot)
+
+    version = call_registry(config, restore_with_peers)
+    typer.echo(f"Restored versions up to {version}. Version {version + 1} may have existed, and is skipped.")
+
+
+def register(app: typer.Typer) -> None:
+    group = typer.Typer(no_args_is_help=True, help="Snapshot the metadata store, and rebuild it after its loss.")
+    group.command("snapshot")(create_snapshot)
+    group.command("restore")(restore_store)
+    app.add_typer(group, name="metadata")

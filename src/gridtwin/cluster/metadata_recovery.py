@@ -1,0 +1,111 @@
+"""Snapshots the metadata store, and rebuilds it after its data has been lost for good.
+
+A snapshot is always out of date, so it never supplies the head or a shard's members. Those come from the log nodes.
+"""
+
+import asyncio
+import time
+from pathlib import Path
+
+import msgspec
+from xxhash import xxh3_64_digest
+
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.log.blobs import SUMMARY_TIMEOUT_S, GetBlob, GetShardSummary, ShardSummary
+from gridtwin.log.membership import fetch_membership, store_membership
+from gridtwin.metadata.store import MetadataStore
+from gridtwin.protocol.rpc import RpcClient, RpcPool
+from gridtwin.runtime.config import ClusterConfig, NodeConfig
+from gridtwin.runtime.credentials import PUBLIC_ROLES, CredentialRecord, CredentialRegistry, GetCredentialRecords
+from gridtwin.runtime.files import write_file_atomically
+from gridtwin.versions.answers import BUCKET_PREFIX
+from gridtwin.versions.manifest import HEAD_KEY, Head, Manifest, decode_record, encode_record
+
+SNAPSHOT_MAGIC = b"gridtwin metadata snapshot 1\n"
+CHECKSUM_BYTES = 8
+NODE_TIMEOUT_S = 5.0
+
+
+class Snapshot(msgspec.Struct):
+    answer_buckets: dict[str, bytes] = {}
+    credential_records: list[CredentialRecord] = []
+
+
+async def save_snapshot(store: MetadataStore, registry: CredentialRegistry, path: Path) -> None:
+    if await store.get(HEAD_KEY) is None:
+        raise UnavailableError(f"the metadata store is empty, so {path} is left as it is")
+    await registry.refresh_if_changed(store)
+    buckets = {key: entry.value for key, entry in (await store.list_prefix(BUCKET_PREFIX)).items()}
+    body = msgspec.msgpack.encode(Snapshot(buckets, registry.get_records()))
+    write_file_atomically(path, SNAPSHOT_MAGIC + xxh3_64_digest(body) + body)
+
+
+def load_snapshot(path: Path) -> Snapshot:
+    data = path.read_bytes()
+    body = data[len(SNAPSHOT_MAGIC) + CHECKSUM_BYTES :]
+    if not data.startswith(SNAPSHOT_MAGIC + xxh3_64_digest(body)):
+        raise InvalidInputError(f"{path} is damaged, or was not written by `gridtwin metadata snapshot`")
+    return msgspec.msgpack.decode(body, type=Snapshot)
+
+
+async def restore_metadata(
+    store: MetadataStore, registry: CredentialRegistry, config: ClusterConfig, peers: RpcPool, snapshot: Snapshot
+) -> int:
+    """Fill the empty `store`, and return the newest version that the log holds. After a failure it may be repeated."""
+    if await store.get(HEAD_KEY) is not None:
+        raise InvalidInputError("the metadata store has a head; only an empty store is restored")
+    summaries = await _fetch_summaries(config, peers)
+    manifest = await _fetch_newest_manifest(summaries)
+    for _, summary in summaries:
+        stored, revision = await fetch_membership(store, config, summary.membership.shard)
+        if summary.membership.epoch > stored.epoch:
+            _require_written(await store_membership(store, summary.membership, revision), "a shard's membership")
+    cached_records = await asyncio.gather(
+        *(_fetch_credential_records(node, peers) for node in config.nodes if node.role in PUBLIC_ROLES)
+    )
+    await registry.restore_records(
+        store, [item for group in (snapshot.credential_records, *cached_records) for item in group]
+    )
+    for key, value in snapshot.answer_buckets.items():
+        if await store.get(key) is None:
+            _require_written(await store.compare_and_swap(key, 0, value) is not None, f"{key=}")
+    # Workers refuse a term below one that they have seen. A takeover adds 1, so the time in ms exceeds every term.
+    head = Head(time.time_ns() // 1_000_000, manifest, is_successor_lost=True)
+    _require_written(await store.compare_and_swap(HEAD_KEY, 0, encode_record(head)) is not None, "the head")
+    return manifest.version
+
+
+def _require_written(is_written: bool, subject: str) -> None:
+    if not is_written:
+        raise UnavailableError(f"{subject} was changed during the restore; run only one at a time")
+
+
+async def _fetch_summaries(config: ClusterConfig, peers: RpcPool) -> list[tuple[RpcClient, ShardSummary]]:
+    """Ask every log node, because the configuration names only each shard's initial members."""
+
+    async def fetch_summary(client: RpcClient) -> tuple[RpcClient, ShardSummary] | None:
+        try:
+            return client, await client.call(GetShardSummary(), ShardSummary, SUMMARY_TIMEOUT_S)
+        except UnavailableError:
+            return None
+
+    replies = await asyncio.gather(*(fetch_summary(peers.get(node.rpc_address)) for node in config.get_nodes("log")))
+    summaries = [reply for reply in replies if reply is not None]
+    if missing := set(range(config.total_shard_count)) - {summary.membership.shard for _, summary in summaries}:
+        raise UnavailableError(f"shards {sorted(missing)} have no complete replica; start all of their log nodes")
+    return summaries
+
+
+async def _fetch_newest_manifest(summaries: list[tuple[RpcClient, ShardSummary]]) -> Manifest:
+    blobs = [(summary.tagged_blob, client) for client, summary in summaries if summary.tagged_blob is not None]
+    if not blobs:
+        raise InvalidInputError("the log holds no version, so there is nothing to restore")
+    blob, client = max(blobs, key=lambda item: item[0].tag)
+    return decode_record(await client.call(GetBlob(blob.ref), bytes, NODE_TIMEOUT_S), Manifest)
+
+
+async def _fetch_credential_records(node: NodeConfig, peers: RpcPool) -> list[CredentialRecord]:
+    try:
+        return await peers.get(node.rpc_address).call(GetCredentialRecords(), list[CredentialRecord], NODE_TIMEOUT_S)
+    except UnavailableError:
+        return []

@@ -1,0 +1,99 @@
+"""The administrator's procedures for a lost metadata store and a leaked cluster key, on a running cluster."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from gridtwin.client.operator import OperatorClient
+from gridtwin.cluster.initialization import get_profile_path
+from gridtwin.errors import AuthenticationError, NotFoundError, UnavailableError
+from gridtwin.metadata.factory import create_store
+from gridtwin.runtime.profile import load_gateway_profiles
+from gridtwin.runtime.security import Security
+from gridtwin.versions.answers import BUCKET_PREFIX
+from tests.cluster.test_commands import run_command
+from tests.polling import TIMEOUT_S, retry_while_unavailable, wait_until
+
+
+async def run_in_thread(*arguments, expected_status=0):
+    return await asyncio.to_thread(run_command, *arguments, expected_status=expected_status)
+
+
+async def list_answer_buckets(cluster):
+    store = create_store(cluster.config, cluster.security)
+    entries = await retry_while_unavailable(store.list_prefix, BUCKET_PREFIX)
+    await store.close()
+    return {key: entry.value for key, entry in entries.items()}
+
+
+async def test_lost_metadata_store_is_restored_without_reusing_a_version(running_cluster, tmp_path):
+    cluster, config_path, snapshot_path = running_cluster, running_cluster.config_path, tmp_path / "snapshot"
+    async with OperatorClient(get_profile_path(config_path, "viewer"), timeout_s=TIMEOUT_S) as client:
+        first = await client.get_update()
+        first_export = await client.export_state("csv", version=first.version)
+        await client.export_past_state(first.as_of_us - 1, first.version)
+        buckets = await list_answer_buckets(cluster)
+        await run_in_thread("metadata", "snapshot", config_path, snapshot_path)
+        await run_in_thread("credentials", "revoke", config_path, "operator")
+        assert "has a head" in await run_in_thread("metadata", "restore", config_path, expected_status=1)
+        cache_path = cluster.get_log_path("api-0").with_suffix("") / "revocations.json"
+        await asyncio.to_thread(wait_until, cache_path.exists)
+        seen_version = (await client.get_status()).version
+
+        cluster.wipe_node("metadata-0")
+        await asyncio.to_thread(wait_until, lambda: "store_lost" in cluster.get_log_path("sequencer-0").read_text())
+        async with OperatorClient(get_profile_path(config_path, "viewer"), timeout_s=1) as other_client:
+            with pytest.raises(UnavailableError):
+                await other_client.get_status()
+        assert "is empty" in await run_in_thread("metadata", "snapshot", config_path, snapshot_path, expected_status=1)
+        output = await run_in_thread("metadata", "restore", config_path, "--snapshot", snapshot_path)
+
+        restored_version = int(output.split()[4].rstrip("."))
+        assert restored_version >= seen_version - 1
+        assert (await client.get_status()).version >= restored_version + 2
+        with pytest.raises(NotFoundError, match="skipped"):
+            await client.get_version(restored_version + 1)
+        assert await client.export_state("csv", version=first.version) == first_export
+    assert await list_answer_buckets(cluster) == buckets != {}
+    assert "revoked       operator" in await run_in_thread("credentials", "list", config_path)
+
+
+def test_damaged_snapshot_is_refused(running_cluster, tmp_path):
+    (tmp_path / "snapshot").write_bytes(b"gridtwin metadata snapshot 1\n" + bytes(20))
+    arguments = ("metadata", "restore", running_cluster.config_path, "--snapshot", tmp_path / "snapshot")
+    assert "is damaged" in run_command(*arguments, expected_status=1)
+
+
+async def test_cluster_key_is_rotated_while_nodes_are_one_step_apart(running_cluster, tmp_path):
+    cluster, config_path = running_cluster, running_cluster.config_path
+    old_profile_path = shutil.copy(get_profile_path(config_path, "viewer"), tmp_path)
+    gateways_path = get_profile_path(config_path, "gateways")
+    revoked_gateway_id, *gateway_ids = load_gateway_profiles(gateways_path)
+    await run_in_thread("credentials", "revoke", config_path, revoked_gateway_id, "--gateway")
+
+    async def run_step(step, restarted_names):
+        await run_in_thread("credentials", "rotate-key", config_path, step)
+        for name in restarted_names:
+            await asyncio.to_thread(cluster.restart_node, name)
+        await asyncio.to_thread(cluster.wait_until_ready)
+
+    async def fetch_version(profile_path):
+        async with OperatorClient(profile_path, timeout_s=TIMEOUT_S) as client:
+            return (await client.get_status()).version
+
+    # The latest version is served only if the metadata node and the log nodes accept the API node.
+    assert "first" in await run_in_thread("credentials", "rotate-key", config_path, "retire", expected_status=1)
+    await run_step("add", [node.name for node in cluster.nodes])
+    assert await fetch_version(old_profile_path)
+    await run_step("switch", ["api-0"])
+    assert await fetch_version(old_profile_path)
+    assert await fetch_version(get_profile_path(config_path, "viewer"))
+    await run_step("retire", ["api-0"])
+    assert await fetch_version(get_profile_path(config_path, "viewer"))
+    with pytest.raises(AuthenticationError):
+        await fetch_version(old_profile_path)
+
+    security, profiles = Security.from_config(cluster.config), load_gateway_profiles(gateways_path)
+    assert cluster.security.node_token not in security.accepted_node_tokens
+    assert [security.credentials.authenticate(profile.credential).name for profile in profiles.values()] == gateway_ids
