@@ -12,6 +12,7 @@ from gridtwin.client.gateway import GatewayClient, get_system_time_us
 from gridtwin.errors import UnavailableError
 from gridtwin.ingest.server import IngestServer
 from gridtwin.log.entries import Entry
+from gridtwin.log.segment import RECORD_VERSION
 from gridtwin.metadata.memory import MemoryStore
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.batch import MAX_EVENT_TIME_US
@@ -45,6 +46,7 @@ class MemoryLog:
         self.failure = None
         self.extra_pending_bytes = 0
         self.append_count = 0
+        self.record_version = RECORD_VERSION
         self._members = members
         self._entries = entries
         self._stalled = []
@@ -52,23 +54,28 @@ class MemoryLog:
     def get_members(self):
         return self._members
 
-    def get_pending_bytes(self, kind):
-        return self.extra_pending_bytes + sum(len(entry.payload) for entry, _ in self._stalled if entry.kind == kind)
+    def get_common_record_version(self):
+        return self.record_version
 
-    def append(self, kind, payload, min_event_us, max_event_us):
+    def get_pending_bytes(self, kind):
+        return self.extra_pending_bytes + sum(size for entry, size, _ in self._stalled if entry.kind == kind)
+
+    def append(self, kind, payload, min_event_us, max_event_us, plain_bytes=0):
         future = asyncio.get_running_loop().create_future()
         self.append_count += 1
         if self.failure is not None:
             future.set_exception(UnavailableError(self.failure))
             return future
-        self._stalled.append((Entry(kind, 0, min_event_us, max_event_us, payload), future))
+        self._stalled.append(
+            (Entry(kind, 0, min_event_us, max_event_us, payload), max(len(payload), plain_bytes), future)
+        )
         if not self.is_stalled:
             self.resume()
         return future
 
     def resume(self):
         self.is_stalled = False
-        for entry, future in self._stalled:
+        for entry, _, future in self._stalled:
             self._entries.append(entry)
             future.set_result(None)
         self._stalled.clear()

@@ -13,7 +13,15 @@ from gridtwin.ingest.admission import MAX_PENDING_BYTES
 from gridtwin.log.entries import StreamKind
 from gridtwin.model.sensors import Quality
 from gridtwin.protocol import gateway as wire
-from gridtwin.protocol.batch import HEADER_SIZE, MAX_BATCH_SIZE, MAX_READING_COUNT, Batch, create_batches, encode_batch
+from gridtwin.protocol.batch import (
+    HEADER_DTYPE,
+    HEADER_SIZE,
+    MAX_BATCH_SIZE,
+    MAX_READING_COUNT,
+    Batch,
+    create_batches,
+    encode_batch,
+)
 from tests.ingest.harness import start_shard, wait_until
 from tests.telemetry.support import get_wire_index
 
@@ -250,3 +258,14 @@ async def test_the_client_refuses_a_certificate_of_another_authority(tmp_path):
         await wait_until(lambda: client.connection_error is not None)
         assert "CERTIFICATE_VERIFY_FAILED" in str(client.connection_error)
         assert not client.is_connected
+
+
+@pytest.mark.parametrize("record_version", [1, 2])
+async def test_batches_are_packed_only_when_every_replica_can_decode_them(shard, record_version):
+    shard.logs[0].record_version = record_version
+    connection, now_us = await shard.connect(), get_system_time_us()
+    batch = create_batches(get_wire_index("v"), now_us - np.arange(100), np.arange(100))[0]
+    connection.writer.write(encode_batch(batch, 1, now_us))
+    assert await connection.receive() == 1
+    assert np.frombuffer(shard.entries[0].payload, HEADER_DTYPE, 1)["format_version"] == record_version
+    assert shard.read_values("v") == list(range(99, -1, -1))

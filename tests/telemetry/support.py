@@ -10,6 +10,7 @@ from gridtwin.model.frame import RejectionReason
 from gridtwin.model.sensors import SensorKind, Sensors
 from gridtwin.protocol.batch import Batch, create_batches, encode_batch
 from gridtwin.protocol.gateway import ACKNOWLEDGEMENT
+from gridtwin.protocol.packing import BatchPacker
 from gridtwin.simulator.synthetic import create_synthetic_grid
 from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.table import TelemetryTable
@@ -17,6 +18,7 @@ from gridtwin.telemetry.table import TelemetryTable
 NOW_US = 1_800_000_000_000_000
 OPEN, CLOSED = 1.0, 2.0
 GATEWAY_IDS = ("gw-a", "gw-b", "gw-far")
+_PACKER = BatchPacker()
 
 
 def get_time_us(offset_s):
@@ -85,7 +87,7 @@ def get_area(sensor_id):
     return int(layout.gateway_area[layout.sensor_gateway[get_sensor(sensor_id)]])
 
 
-def create_payload(gateway_id, readings=(), claim=None, arrival_s=None, clock_lead_s=0.0):
+def create_payload(gateway_id, readings=(), claim=None, arrival_s=None, clock_lead_s=0.0, can_pack=True):
     """`readings` are (sensor_id, offset_s, value[, quality]); `claim` is (from, until) in seconds from NOW_US."""
     layout = get_layout()
     rows = [(get_wire_index(name), get_time_us(time_s), value, *rest, 0)[:4] for name, time_s, value, *rest in readings]
@@ -101,10 +103,10 @@ def create_payload(gateway_id, readings=(), claim=None, arrival_s=None, clock_le
         layout.is_breaker,
         layout.is_on_change,
         arrival_us,
-        np.zeros(len(batches), RESULT_DTYPE),
+        results := np.zeros(len(batches), RESULT_DTYPE),
         np.zeros(len(batches) * ACKNOWLEDGEMENT.size, np.uint8),
     )
-    return bytes(payload)
+    return _PACKER.pack_batches(payload, results["offset"].copy(), can_pack)
 
 
 class FrameView:

@@ -26,6 +26,8 @@ def _lower_priority() -> None:
 
 
 def _read_payloads(job: CompactionJob) -> Iterator[bytes]:
+    from gridtwin.protocol.packing import unpack_payload
+
     with open(job.raw_path, "rb", buffering=0) as file:
         offset = 0
         for index in range(job.first_index, job.end_index):
@@ -33,7 +35,7 @@ def _read_payloads(job: CompactionJob) -> Iterator[bytes]:
             if entry is None:
                 raise CorruptSegmentError(f"entry {index} of {job.raw_path} fails its checksum")
             offset += get_record_bytes(len(entry.payload))
-            yield entry.payload
+            yield unpack_payload(entry.payload)
         drop_cached_pages(file.fileno())
 
 

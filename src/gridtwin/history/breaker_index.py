@@ -19,7 +19,8 @@ from gridtwin.history.log_view import LogView, StreamCounts
 from gridtwin.history.messages import POSITION_CHANGE_DTYPE
 from gridtwin.jit import compile_kernel, compile_leaf_kernel
 from gridtwin.log.segment import Segment
-from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, READING_DTYPE, READING_SIZE
+from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_READING_COUNT, READING_DTYPE
+from gridtwin.protocol.packing import count_readings, decode_readings
 from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.overrides import is_override
 from gridtwin.telemetry.table import LOOKBACK_US
@@ -191,13 +192,14 @@ def _list_changes(layout: TableLayout, runs: RecordArray) -> RecordArray:
 
 @compile_kernel
 def extract_reports(payload: ByteArray, gateway_sensor_start: IndexArray, is_selected: BoolArray) -> RecordArray:
-    reports = np.empty(len(payload) // READING_SIZE, RUN_DTYPE)
+    reports = np.empty(count_readings(payload), RUN_DTYPE)
+    scratch = np.empty(MAX_READING_COUNT, READING_DTYPE)
     count = offset = 0
     while offset < len(payload):
         header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
-        first_sensor, start = gateway_sensor_start[header["gateway_index"]], offset + HEADER_SIZE
+        first_sensor, start = gateway_sensor_start[header["gateway_index"]], offset
         offset += header["size"]
-        for reading in payload[start : start + header["reading_count"] * READING_SIZE].view(READING_DTYPE):
+        for reading in scratch[: decode_readings(payload, start, scratch)]:
             sensor = np.uint64(first_sensor + reading["wire_index"])
             if is_selected[sensor] and reading["stamp"] & 0xFF == 0:
                 report = reports[count]

@@ -21,6 +21,7 @@ from gridtwin.protocol.batch import (
     READING_DTYPE,
     READING_SIZE,
 )
+from gridtwin.protocol.packing import create_scratch, decode_readings
 from gridtwin.telemetry.layout import BUCKET_SHIFT, TableLayout
 
 PERIOD_COUNT = 64
@@ -53,6 +54,7 @@ class Accumulator(NamedTuple):
     """Shape (PERIOD_COUNT, rows). Row 0 is the spare."""
     reports: IndexArray
     """Shape (PERIOD_COUNT, rows, 2, 2): for open and closed, 1 plus the first and the last offset, or 0."""
+    scratch: RecordArray
 
 
 class Workspace:
@@ -80,6 +82,7 @@ class Workspace:
             np.zeros(gateway_count, np.int64),
             self._newest,
             self._reports,
+            create_scratch(),
         )
 
 
@@ -108,7 +111,7 @@ def accumulate_payload(accumulator: Accumulator, payload: ByteArray, batches: Re
     offset = count = 0
     while offset < len(payload):
         header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
-        batch, gateway, start = batches[count], header["gateway_index"], offset + HEADER_SIZE
+        batch, gateway, start = batches[count], header["gateway_index"], offset
         headers[count], batch["offset"] = header, offset
         offset += header["size"]
         count += 1
@@ -122,7 +125,7 @@ def accumulate_payload(accumulator: Accumulator, payload: ByteArray, batches: Re
         first_row = accumulator.gateway_rows[gateway, 0]
         status_shift = accumulator.gateway_rows[gateway, 1] - accumulator.gateway_status_start[gateway]
         status_index = accumulator.status_index[accumulator.gateway_sensor_start[gateway] :]
-        for reading in payload[start : start + header["reading_count"] * READING_SIZE].view(READING_DTYPE):
+        for reading in accumulator.scratch[: decode_readings(payload, start, accumulator.scratch)]:
             time_us, value, quality = base_us + (reading["stamp"] >> 8), reading["value"], reading["stamp"] & 0xFF
             period_index, time = np.uint64(time_us >> BUCKET_SHIFT), (time_us & ((1 << BUCKET_SHIFT) - 1)) + 1
             row = np.uint64(first_row + reading["wire_index"])

@@ -20,6 +20,7 @@ from gridtwin.log.entries import Entry
 from gridtwin.log.segment import SegmentFormat
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality
 from gridtwin.protocol.batch import (
+    FORMAT_VERSION,
     HAS_FUTURE_READINGS,
     HEADER_DTYPE,
     HEADER_SIZE,
@@ -27,6 +28,7 @@ from gridtwin.protocol.batch import (
     READING_DTYPE,
     READING_SIZE,
 )
+from gridtwin.protocol.packing import count_readings, decode_newest_readings, decode_readings
 from gridtwin.runtime.process import get_core_count
 from gridtwin.telemetry.layout import BUCKET_SHIFT, TableLayout
 from gridtwin.telemetry.overrides import decode_override, is_override
@@ -89,10 +91,11 @@ def build_past_table(
             if entry.index < area_counts[area]:
                 table.add_entry(entry.payload)
             continue
-        if len(buffer) < len(entry.payload):
-            buffer = np.empty(2 * len(entry.payload), np.uint8)
+        payload = np.frombuffer(entry.payload, np.uint8)
+        if len(buffer) < (max_size := len(payload) + count_readings(payload) * READING_SIZE):
+            buffer = np.empty(2 * max_size, np.uint8)
         size = _thin_payload(
-            np.frombuffer(entry.payload, np.uint8),
+            payload,
             entry.index,
             area_counts,
             layout.gateway_area,
@@ -100,6 +103,7 @@ def build_past_table(
             layout.is_breaker,
             time_us,
             min_time_us,
+            table.arrays.batch_readings,
             buffer,
         )
         if size:
@@ -131,6 +135,7 @@ def _thin_payload(
     is_breaker: BoolArray,
     as_of_us: int,
     min_time_us: Int64Array,
+    scratch: RecordArray,
     output: ByteArray,
 ) -> int:
     """Copy the readings and claims that can affect the frames at `as_of_us` to `output`, and return its size.
@@ -147,12 +152,17 @@ def _thin_payload(
         offset += header["size"]
         if entry_index >= area_counts[gateway_area[header["gateway_index"]]]:
             continue
-        base_us, start = header["base_time_us"], header_offset + HEADER_SIZE
+        base_us, first_sensor = header["base_time_us"], gateway_sensor_start[header["gateway_index"]]
         future_mask = _FUTURE if header["flags"] & HAS_FUTURE_READINGS else 0
-        body_size = header["reading_count"] * READING_SIZE if base_us <= as_of_us or future_mask else 0
-        readings = payload[start : start + body_size].view(READING_DTYPE)
-        kept = output[size + HEADER_SIZE : size + HEADER_SIZE + body_size].view(READING_DTYPE)
-        first_sensor = gateway_sensor_start[header["gateway_index"]]
+        count = 0
+        if future_mask:
+            count = decode_readings(payload, header_offset, scratch)
+        elif base_us <= as_of_us:
+            count = decode_newest_readings(
+                payload, header_offset, as_of_us - base_us, is_breaker[first_sensor:], scratch
+            )
+        readings = scratch[:count]
+        kept = output[size + HEADER_SIZE : size + HEADER_SIZE + count * READING_SIZE].view(READING_DTYPE)
         sensor_min_us = min_time_us[first_sensor:]
         count, newest_us = 0, base_us - 1
         for index in range(len(readings) - 1, -1, -1):
@@ -179,7 +189,7 @@ def _thin_payload(
             headers[0] = header
             thinned = headers[0]
             thinned["size"] = HEADER_SIZE + count * READING_SIZE
-            thinned["reading_count"] = count
+            thinned["reading_count"], thinned["format_version"] = count, FORMAT_VERSION
             thinned["newest_offset_us"] = newest_us - base_us
             size += thinned["size"]
     return size

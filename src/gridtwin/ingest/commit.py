@@ -18,8 +18,11 @@ from gridtwin.ingest.validation import RESULT_DTYPE, Verdict, create_rejection, 
 from gridtwin.log.entries import EntryId, StreamKind
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.system import System
+from gridtwin.protocol.batch import READING_SIZE
 from gridtwin.protocol.gateway import ACKNOWLEDGEMENT, Refusal, RefusalCause, encode_control
+from gridtwin.protocol.packing import BatchPacker
 
+PACKED_RECORD_VERSION = 2
 MAX_GROUP_BYTES = 2 << 20
 MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 2.0
@@ -42,8 +45,10 @@ _ACKNOWLEDGEMENT_SIZE = ACKNOWLEDGEMENT.size
 class WritableLog(Protocol):
     def get_pending_bytes(self, kind: StreamKind) -> int: ...
 
+    def get_common_record_version(self) -> int: ...
+
     def append(
-        self, kind: StreamKind, payload: bytes, min_event_us: int, max_event_us: int
+        self, kind: StreamKind, payload: bytes, min_event_us: int, max_event_us: int, plain_bytes: int
     ) -> asyncio.Future[EntryId]: ...
 
 
@@ -91,6 +96,7 @@ class Committer:
         self._gateway_sensor_start = np.array(system.gateway_sensor_start, np.int32)
         self._is_breaker = np.array(system.sensors.kind == SensorKind.BREAKER)
         self._is_on_change = np.array(system.sensors.is_on_change & self._is_breaker)
+        self._packer = BatchPacker()
         self._retry_time_s = 0.0
         self._acknowledged_readings = {
             kind: metrics.ACKNOWLEDGED_READINGS.labels(kind.name.lower())
@@ -116,23 +122,20 @@ class Committer:
         )
         if flawless_count == len(messages):
             responses = _Responses(connections, acknowledgements.tobytes(), reading_count, scheduled_s)
-            self._append_entry(StreamKind.LIVE, bytes(payload), min_time_us, max_time_us, responses)
+            self._append_entry(StreamKind.LIVE, payload, results, min_time_us, max_time_us, responses)
             return
 
         self._answer_exceptions(connections, messages, results)
-        view = memoryview(payload)
         for kind, rows in _divide_entries(results):
             selected = results[rows]
-            ranges = zip(selected["offset"].tolist(), selected["size"].tolist(), strict=True)
             responses = _Responses(
                 [connections[row] for row in rows.tolist()],
                 acknowledgements.reshape(-1, _ACKNOWLEDGEMENT_SIZE)[rows].tobytes(),
                 int(selected["reading_count"].sum()),
                 scheduled_s,
             )
-            entry = b"".join([view[offset : offset + size] for offset, size in ranges])
             min_time_us, max_time_us = int(selected["min_time_us"].min()), int(selected["max_time_us"].max())
-            self._append_entry(kind, entry, min_time_us, max_time_us, responses)
+            self._append_entry(kind, payload, selected, min_time_us, max_time_us, responses)
 
     def _answer_exceptions(
         self, connections: list[GatewayConnection], messages: list[bytes], results: RecordArray
@@ -166,9 +169,17 @@ class Committer:
         return max(MIN_RETRY_DELAY_S, share * (self._retry_time_s - now_s))
 
     def _append_entry(
-        self, kind: StreamKind, payload: bytes, min_time_us: int, max_time_us: int, responses: _Responses
+        self,
+        kind: StreamKind,
+        payload: bytearray,
+        batches: RecordArray,
+        min_time_us: int,
+        max_time_us: int,
+        responses: _Responses,
     ) -> None:
-        future = self._log.append(kind, payload, min_time_us, max_time_us)
+        can_pack = self._log.get_common_record_version() >= PACKED_RECORD_VERSION
+        entry = self._packer.pack_batches(payload, batches["offset"].copy(), can_pack)
+        future = self._log.append(kind, entry, min_time_us, max_time_us, responses.reading_count * READING_SIZE)
         future.add_done_callback(functools.partial(self._answer_entry, kind, responses))
 
     def _answer_entry(self, kind: StreamKind, responses: _Responses, future: asyncio.Future[EntryId]) -> None:

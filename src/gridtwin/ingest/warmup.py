@@ -4,10 +4,12 @@ import numpy as np
 
 from gridtwin.ingest.admission import Admission
 from gridtwin.ingest.validation import RESULT_DTYPE, validate_batches
+from gridtwin.protocol.packing import BatchPacker
 
 
 def warm_up_kernels() -> None:
     no_bytes, no_indices, no_flags = np.zeros(0, np.uint8), np.zeros(0, np.int32), np.zeros(0, np.bool_)
     results = np.zeros(0, RESULT_DTYPE)
     validate_batches(no_bytes, no_indices, no_indices, no_flags, no_flags, 0, results, no_bytes)
+    BatchPacker().pack_batches(bytearray(), no_indices)
     Admission[None](0).admit_batches(results, 0, 0)

@@ -24,6 +24,7 @@ from gridtwin.log.disk import REFUSAL_STATE, DiskState
 from gridtwin.log.entries import Entry, StreamKind, create_stream_id, get_stream_kind
 from gridtwin.log.membership import Membership
 from gridtwin.log.messages import LogEntries, LogEpochNotice, LogFetch, LogStatus, PeerMessage, Probe
+from gridtwin.log.segment import RECORD_VERSION
 from gridtwin.log.state import (
     AcknowledgeEntries,
     Action,
@@ -140,7 +141,10 @@ class ReplicationCore:
         if not self._has_queue_space(kind) or (own is not None and own.state.committed_count < own.window_start_index):
             raise UnavailableError(f"log node {self.name} has over {self.limits.window_bytes} bytes awaiting fsync")
 
-    def append(self, kind: StreamKind, payload: bytes, min_event_us: int, max_event_us: int, now_s: float) -> Entry:
+    def append(
+        self, kind: StreamKind, payload: bytes, min_event_us: int, max_event_us: int, now_s: float, plain_bytes: int = 0
+    ) -> Entry:
+        """A segment is limited by its decoded size, on which the memory of its readers depends."""
         self.check_writable(kind, now_s)
         own = self._own_streams.get(kind)
         if own is None or own.state.received_count >= MAX_STREAM_ENTRY_COUNT:
@@ -161,7 +165,7 @@ class ReplicationCore:
         self._store_entry(stream, entry, now_s)
         self._actions.extend(SendMessage(name, message) for name in recipients)
         own.append_s = now_s
-        own.segment_bytes += len(payload)
+        own.segment_bytes += max(len(payload), plain_bytes)
         own.window.append(len(payload))
         own.window_bytes += len(payload)
         while own.window_bytes > limits.window_bytes and len(own.window) > 1:
@@ -378,6 +382,7 @@ class ReplicationCore:
             is_drained=self.is_drained(),
             disk_state=self.disk_state,
             suspects=self.get_suspects(now_s),
+            record_version=RECORD_VERSION,
         )
         peer.sent_s, peer.is_status_due = now_s, False
         self._actions.append(SendMessage(peer.name, status))

@@ -41,6 +41,8 @@ class LogStatus(msgspec.Struct, frozen=True, array_like=True, gc=False):
     disk_state: DiskState
     suspects: list[str]
     """The members that the sender has not reached for the replacement timeout."""
+    record_version: int = 1
+    """The newest RECORD_VERSION that the sender understands. Release 0.1.0 omits the field, and ignores it."""
 
 
 class LogEntries(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -19,7 +19,7 @@ from gridtwin.log.entries import MAX_PAYLOAD_BYTES, READING_KINDS, Entry, EntryI
 from gridtwin.log.membership import Membership
 from gridtwin.log.messages import LogEntries, LogEpochNotice, LogFetch, LogSegmentOffer, LogStatus, PeerMessage
 from gridtwin.log.publisher import Publisher
-from gridtwin.log.segment import SegmentFormat
+from gridtwin.log.segment import RECORD_VERSION, SegmentFormat
 from gridtwin.log.state import (
     AcknowledgeEntries,
     ProtocolLimits,
@@ -45,6 +45,7 @@ logger = structlog.get_logger()
 class _PendingAppend(NamedTuple):
     entry_index: int
     payload_bytes: int
+    plain_bytes: int
     started_s: float
     future: asyncio.Future[EntryId]
 
@@ -106,6 +107,11 @@ class Replica:
     def get_members(self) -> tuple[NodeConfig, ...]:
         return self.core.membership.members
 
+    def get_common_record_version(self) -> int:
+        """Return the newest RECORD_VERSION that every member is known to understand."""
+        versions = (1 if peer.status is None else peer.status.record_version for peer in self.core.peers.values())
+        return min(versions, default=RECORD_VERSION)
+
     def get_peer_client(self, name: str, channel: str) -> RpcClient:
         for member in self.core.membership.members:
             if member.name == name:
@@ -121,27 +127,30 @@ class Replica:
         self.core.check_writable(kind, time.monotonic())
 
     def get_pending_bytes(self, kind: StreamKind) -> int:
-        """Return the payload bytes that were appended here and are not yet acknowledged."""
+        """Return the decoded size of the payloads that were appended here and are not yet acknowledged."""
         return self._pending_bytes[kind]
 
-    def append(self, kind: StreamKind, payload: bytes, min_event_us: int, max_event_us: int) -> asyncio.Future[EntryId]:
+    def append(
+        self, kind: StreamKind, payload: bytes, min_event_us: int, max_event_us: int, plain_bytes: int = 0
+    ) -> asyncio.Future[EntryId]:
         """Return a future that is done when `payload` is synced on two nodes.
 
         It fails with UnavailableError if the entry is refused or times out; the entry may then still be stored.
+        `plain_bytes` is the size of a compressed payload once it is decoded.
         """
         future: asyncio.Future[EntryId] = self._loop.create_future()
-        now_s = time.monotonic()
+        now_s, plain_bytes = time.monotonic(), max(plain_bytes, len(payload))
         try:
             if len(payload) > MAX_PAYLOAD_BYTES:
                 raise InvalidInputError(f"payload has {len(payload)} bytes; expected at most {MAX_PAYLOAD_BYTES}")
-            entry = self.core.append(kind, bytes(payload), int(min_event_us), int(max_event_us), now_s)
+            entry = self.core.append(kind, bytes(payload), int(min_event_us), int(max_event_us), now_s, plain_bytes)
         except (InvalidInputError, UnavailableError) as error:
             future.set_exception(error)
             return future
         self._pending.setdefault(entry.stream_id, deque()).append(
-            _PendingAppend(entry.index, len(payload), now_s, future)
+            _PendingAppend(entry.index, len(payload), plain_bytes, now_s, future)
         )
-        self._pending_bytes[kind] += len(payload)
+        self._pending_bytes[kind] += plain_bytes
         self._execute_actions()
         return future
 
@@ -306,8 +315,8 @@ class Replica:
         kind = get_stream_kind(stream_id)
         byte_counter, latency_histogram = self._metrics[kind]
         while appends and appends[0].entry_index < committed_count:
-            index, payload_bytes, started_s, future = appends.popleft()
-            self._pending_bytes[kind] -= payload_bytes
+            index, payload_bytes, plain_bytes, started_s, future = appends.popleft()
+            self._pending_bytes[kind] -= plain_bytes
             byte_counter.inc(payload_bytes)
             latency_histogram.observe(time.monotonic() - started_s)
             if not future.done():
@@ -316,8 +325,8 @@ class Replica:
     def _expire_appends(self, started_before_s: float) -> None:
         for stream_id, appends in list(self._pending.items()):
             while appends and appends[0].started_s <= started_before_s:
-                _, payload_bytes, _, future = appends.popleft()
-                self._pending_bytes[get_stream_kind(stream_id)] -= payload_bytes
+                _, _, plain_bytes, _, future = appends.popleft()
+                self._pending_bytes[get_stream_kind(stream_id)] -= plain_bytes
                 if not future.done():
                     future.set_exception(UnavailableError(f"log node {self.core.name} got no second fsync in time"))
             if not appends:

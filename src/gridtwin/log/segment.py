@@ -22,7 +22,8 @@ from gridtwin.log.entries import MAX_PAYLOAD_BYTES, Entry
 from gridtwin.runtime.files import sync_directory
 
 RECORD_MAGIC = b"GTLE"
-RECORD_VERSION = 1
+RECORD_VERSION = 2
+"""Version 1 has the same layout, but its readers cannot decode payloads with packed batches."""
 RECORD_HEADER = struct.Struct("<4sH?xqIIIqqQ")
 HEADER_CHECKSUM = struct.Struct("<Q")
 HEADER_BYTES = RECORD_HEADER.size + HEADER_CHECKSUM.size
@@ -140,8 +141,8 @@ def decode_header(data: bytes, stream_id: int) -> RecordHeader | None:
     header = RecordHeader(*RECORD_HEADER.unpack_from(data))
     if header.stream_id != stream_id:
         return None
-    if header.version != RECORD_VERSION:
-        raise GridtwinError(f"log record has format version={header.version}; expected {RECORD_VERSION}")
+    if not 1 <= header.version <= RECORD_VERSION:
+        raise GridtwinError(f"log record has format version={header.version}; expected 1 to {RECORD_VERSION}")
     return header if header.payload_bytes <= MAX_PAYLOAD_BYTES else None
 
 

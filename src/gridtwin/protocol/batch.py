@@ -1,4 +1,4 @@
-"""The batch of readings, which has the same little-endian layout on the wire and in the log.
+"""The batch of readings, in little-endian layout. The log stores it in this form, or in that of `packing`.
 
 A batch is a header (HEADER_DTYPE) followed by a body (READING_DTYPE rows). A log entry is a sequence of batches.
 """

@@ -9,7 +9,8 @@ from numba.typed import List
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, RecordArray
 from gridtwin.jit import compile_kernel, compile_leaf_kernel
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality
-from gridtwin.protocol.batch import HAS_FUTURE_READINGS, HEADER_DTYPE, HEADER_SIZE, READING_DTYPE, READING_SIZE
+from gridtwin.protocol.batch import HAS_FUTURE_READINGS, HEADER_DTYPE, HEADER_SIZE
+from gridtwin.protocol.packing import decode_newest_readings, decode_readings
 from gridtwin.telemetry.layout import BUCKET_COUNT, BUCKET_SHIFT, CONFLICT_BIT, INTERVAL_COUNT, TableArrays
 from gridtwin.telemetry.marks import add_mark
 
@@ -94,8 +95,6 @@ def apply_columns(
 def _apply_batch(table: TableArrays, payload: ByteArray, offset: int, after_us: int, until_us: int) -> None:
     """Apply the unmarked readings with an event time in (after_us, until_us]."""
     header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
-    start = offset + HEADER_SIZE
-    readings = payload[start : start + header["reading_count"] * READING_SIZE].view(READING_DTYPE)
     first_sensor = table.gateway_sensor_start[header["gateway_index"]]
     slots, is_breaker, rows = table.slots[first_sensor:], table.is_breaker[first_sensor:], table.selected_rows
     base_us = header["base_time_us"]
@@ -103,11 +102,13 @@ def _apply_batch(table: TableArrays, payload: ByteArray, offset: int, after_us: 
     is_recent = base_us + header["newest_offset_us"] >= until_us - MAX_READING_AGE_US
     if until_us < base_us:
         return
+    readings = table.batch_readings
+    reading_count = decode_newest_readings(payload, offset, until_us - base_us, is_breaker, readings)
     low_us, width_us = after_us + 1 - base_us, np.uint64(until_us - after_us - 1)
 
     # Each loop selects rows for the next without a branch, because none of the conditions is predictable.
     count = _ZERO
-    for index in range(np.uint64(len(readings))):
+    for index in range(np.uint64(reading_count)):
         stamp = readings[index]["stamp"]
         rows[count] = index
         is_due = (np.uint64((stamp >> 8) - low_us) <= width_us) & (stamp & _FUTURE == 0)
@@ -129,8 +130,7 @@ def _apply_batch(table: TableArrays, payload: ByteArray, offset: int, after_us: 
 @compile_leaf_kernel
 def _record_future_readings(table: TableArrays, payload: ByteArray, offset: int, as_of_us: int) -> None:
     header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
-    start = offset + HEADER_SIZE
-    for reading in payload[start : start + header["reading_count"] * READING_SIZE].view(READING_DTYPE):
+    for reading in table.batch_readings[: decode_readings(payload, offset, table.batch_readings)]:
         if reading["stamp"] & _FUTURE:
             sensor = table.gateway_sensor_start[header["gateway_index"]] + reading["wire_index"]
             add_mark(table.marks[sensor], header["base_time_us"] + (reading["stamp"] >> 8), as_of_us)

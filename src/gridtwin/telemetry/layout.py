@@ -9,6 +9,7 @@ from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array, Record
 from gridtwin.model.sensors import Quality, SensorKind
 from gridtwin.model.system import System
 from gridtwin.protocol.batch import MAX_READING_COUNT
+from gridtwin.protocol.packing import create_scratch
 from gridtwin.telemetry.marks import create_marks
 
 SLOT_DTYPE = np.dtype([("stamp", "<i8"), ("value", "<f8")])
@@ -47,6 +48,8 @@ class TableArrays(NamedTuple):
     gateway_sensor_start: IndexArray
     selected_rows: RecordArray
     """Scratch space for the row numbers of one batch."""
+    batch_readings: RecordArray
+    """Scratch space for the readings of one batch."""
 
 
 @dataclass(frozen=True)
@@ -93,6 +96,7 @@ class TableLayout:
             self.is_breaker,
             self.gateway_sensor_start,
             np.zeros(MAX_READING_COUNT, np.uint32),
+            create_scratch(),
         )
 
 

@@ -12,9 +12,10 @@ from gridtwin.protocol.batch import (
     HEADER_DTYPE,
     HEADER_SIZE,
     MAX_CLOCK_LEAD_US,
+    MAX_READING_COUNT,
     READING_DTYPE,
-    READING_SIZE,
 )
+from gridtwin.protocol.packing import count_readings, decode_readings
 from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.messages import (
     DIGEST_DTYPE,
@@ -56,8 +57,8 @@ def scan_readings(
     areas = np.unique(layout.gateway_area[is_gateway_selected]).tolist()
     buffer = np.zeros(0, STORED_READING_DTYPE)
     for payload in _scan_payloads(scan, areas, start_us, end_us):
-        if len(buffer) < len(payload) // READING_SIZE:
-            buffer = np.zeros(len(payload) // READING_SIZE, STORED_READING_DTYPE)
+        if len(buffer) < (reading_count := count_readings(payload)):
+            buffer = np.zeros(reading_count, STORED_READING_DTYPE)
         count = _select_readings(
             payload, layout.gateway_sensor_start, is_gateway_selected, is_selected, start_us, end_us, buffer
         )
@@ -144,14 +145,14 @@ def _select_readings(
     end_us: int,
     selected: RecordArray,
 ) -> int:
+    scratch = np.empty(MAX_READING_COUNT, READING_DTYPE)
     count = offset = 0
     while offset < len(payload):
         header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
-        start = offset + HEADER_SIZE
-        offset += header["size"]
+        start, offset = offset, offset + header["size"]
         if not is_gateway_selected[header["gateway_index"]]:
             continue
-        for reading in payload[start : start + header["reading_count"] * READING_SIZE].view(READING_DTYPE):
+        for reading in scratch[: decode_readings(payload, start, scratch)]:
             sensor = gateway_sensor_start[header["gateway_index"]] + reading["wire_index"]
             time_us = header["base_time_us"] + (reading["stamp"] >> 8)
             if is_selected[sensor] and start_us <= time_us < end_us:
@@ -186,16 +187,16 @@ def _add_digests(
 ) -> int:
     """Add the readings that are not in the hash set `seen`. Returns its remaining room, or -1 if it overflowed."""
     mask = np.uint64(len(seen) - 1)
+    scratch = np.empty(MAX_READING_COUNT, READING_DTYPE)
     offset = 0
     while offset < len(payload):
         header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
-        start = offset + HEADER_SIZE
-        offset += header["size"]
+        start, offset = offset, offset + header["size"]
         row = gateway_row[header["gateway_index"]]
         if row < 0:
             continue
         gateway_bits = _mix_bits(np.uint64(row + 1))
-        for reading in payload[start : start + header["reading_count"] * READING_SIZE].view(READING_DTYPE):
+        for reading in scratch[: decode_readings(payload, start, scratch)]:
             time_us = header["base_time_us"] + (reading["stamp"] >> 8)
             if not start_us <= time_us < end_us:
                 continue

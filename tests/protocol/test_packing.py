@@ -1,0 +1,79 @@
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from gridtwin.protocol.batch import (
+    HEADER_DTYPE,
+    HEADER_SIZE,
+    MAX_OFFSET_US,
+    MAX_READING_COUNT,
+    READING_DTYPE,
+    Batch,
+    encode_batch,
+)
+from gridtwin.protocol.packing import BatchPacker, unpack_payload
+from tests.telemetry.support import build_view, create_payload
+
+PACKER = BatchPacker()
+
+
+def create_readings(wire_index, offset_us, value_bits, quality=0):
+    readings = np.empty(len(wire_index), READING_DTYPE)
+    readings["wire_index"], readings["stamp"] = wire_index, np.asarray(offset_us, np.int64) << 8 | quality
+    readings["value"] = np.asarray(value_bits, np.uint32).view(np.float32)
+    return readings
+
+
+def pack_and_compare(readings):
+    """Return the packed size of `readings`, after a round trip of two such batches in one entry."""
+    message = bytearray(encode_batch(Batch(readings.tobytes(), 10**15), 7, 10**15))
+    np.frombuffer(message, HEADER_DTYPE, 1)["reading_count"] = len(readings)
+    packed = PACKER.pack_batches(2 * message, np.array([0, len(message)], np.int32))
+    unpacked = unpack_payload(packed)
+    assert len(packed) <= len(unpacked) == 2 * len(message)
+    for batch in (unpacked[: len(message)], unpacked[len(message) :]):
+        assert batch[:HEADER_SIZE] == message[:HEADER_SIZE]
+        assert np.array_equal(np.sort(np.frombuffer(batch[HEADER_SIZE:], "V10")), np.sort(readings.view("V10")))
+    return len(packed) // 2
+
+
+@settings(max_examples=500, deadline=None, derandomize=True, database=None)
+@given(st.integers(0, 300), st.tuples(*(st.integers(0, width) for width in (16, 24, 32, 8))), st.integers(0, 2))
+def test_every_bit_of_every_reading_survives(count, widths, sort_key_count):
+    random = np.random.default_rng([count, *widths])
+    wire_index, offset_us, value_bits, quality = (random.integers(0, 1 << width, count) for width in widths)
+    wire_index, quality = (random.choice(column[:5], count) if count else column for column in (wire_index, quality))
+    order = np.lexsort((np.arange(count), offset_us, wire_index, quality)[: (1, 2, 4)[sort_key_count]])
+    pack_and_compare(create_readings(wire_index, offset_us, value_bits, quality)[order])
+
+
+@pytest.mark.parametrize("run_count", [1, 4, MAX_READING_COUNT])
+def test_the_largest_batch_with_the_widest_fields_survives(run_count):
+    random, rows = np.random.default_rng(1), np.arange(MAX_READING_COUNT)
+    offset_us = np.where(rows % run_count == run_count - 1, MAX_OFFSET_US, rows % run_count)
+    pack_and_compare(
+        create_readings(0xFFFF - rows // run_count, offset_us, random.integers(0, 1 << 32, len(rows)), 255)
+    )
+
+
+@pytest.mark.parametrize("is_in_time_order", [False, True])
+def test_periodic_noisy_readings_take_under_four_bytes(is_in_time_order):
+    sample, sensor = np.divmod(np.arange(4000), 100) if is_in_time_order else np.divmod(np.arange(4000), 40)[::-1]
+    values = np.random.default_rng(1).normal(100, 1, 4000).astype(np.float32)
+    assert pack_and_compare(create_readings(sensor, 2500 * sample + sensor, values.view(np.uint32))) < 4 * 4000
+
+
+@pytest.mark.parametrize("payload", [b"", b"\x09\0\0\0\x40\1\0\0{", bytes(100), b"\xff" * 100])
+def test_other_payloads_are_not_unpacked(payload):
+    assert unpack_payload(payload) == payload
+
+
+@pytest.mark.parametrize("as_of_s", [-3.05, -2.0, -0.55, 0.0])
+def test_packing_changes_no_frame(as_of_s):
+    readings = [("p1", -tenths / 10, tenths, 2 * (tenths < 8)) for tenths in range(30)]
+    readings += [("cb-change", -tenths / 10, 1 + tenths // 7 % 2) for tenths in range(30)]
+    readings += [("v", -tenths / 10, 1.0) for tenths in range(30)] + [("v", -2.0, 1.5)]
+    plain, packed = (create_payload("gw-a", readings, (-5, 0), can_pack=can_pack) for can_pack in (False, True))
+    assert len(packed) < len(plain)
+    assert build_view(packed, as_of_s=as_of_s).encode() == build_view(plain, as_of_s=as_of_s).encode()
