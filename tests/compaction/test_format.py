@@ -3,9 +3,10 @@
 import duckdb
 import numpy as np
 import pandas as pd
+import pyarrow.parquet as pq
 import pytest
 
-from gridtwin.compaction import writer
+from gridtwin.compaction import sections, writer
 from gridtwin.compaction.codec import ParquetCodec
 from gridtwin.compaction.reader import expand_payloads
 from gridtwin.compaction.writer import compact_payloads
@@ -26,9 +27,13 @@ def payloads(small_system):
     return [payload for payload, _, _ in create_payloads(small_system, 60)]
 
 
-@pytest.fixture
-def path(small_system, payloads, tmp_path, monkeypatch):
-    monkeypatch.setattr(writer, "ROW_GROUP_SIZE", 2000)
+@pytest.fixture(params=[False, True], ids=["one_section", "periods"])
+def path(small_system, payloads, tmp_path, monkeypatch, request):
+    monkeypatch.setattr(writer, "CHUNK_READING_COUNT", 2000)
+    monkeypatch.setattr(sections, "ROW_GROUP_SIZE", 2000)
+    if request.param:
+        monkeypatch.setattr(sections, "MIN_SECTION_READING_COUNT", 2000)
+        monkeypatch.setattr(sections, "PERIOD_READINGS_PER_SENSOR", 0)
     compact_payloads(small_system, FIRST_INDEX, payloads, tmp_path / "segment.parquet")
     return tmp_path / "segment.parquet"
 
@@ -75,7 +80,10 @@ def test_duckdb_and_pandas_read_every_stored_reading(small_system, payloads, pat
         assert sorted(connection.execute(query, [str(path)]).fetchall()) == expected
     table = pd.read_parquet(path)
     assert len(table) == len(expected)
-    assert table["area"].is_monotonic_increasing
+    file = pq.ParquetFile(path)
+    assert all(
+        file.read_row_group(index)["area"].to_pandas().is_monotonic_increasing for index in range(file.num_row_groups)
+    )
 
 
 def test_periodic_readings_with_jitter_take_at_most_six_bytes(small_system, tmp_path):
@@ -133,8 +141,8 @@ def test_a_damaged_file_gives_an_error_or_the_right_entries(path):
 
 
 def test_a_later_format_version_is_refused(small_system, payloads, tmp_path, monkeypatch):
-    monkeypatch.setattr(writer, "FORMAT_VERSION", 2)
-    with pytest.raises(GridtwinError, match="version=2"):
+    monkeypatch.setattr(writer, "FORMAT_VERSION", 3)
+    with pytest.raises(GridtwinError, match="version=3"):
         compact_payloads(small_system, 0, payloads, tmp_path / "segment")
 
 

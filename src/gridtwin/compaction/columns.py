@@ -1,5 +1,6 @@
 """The columns of one row group that the entries are rebuilt from."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -23,8 +24,12 @@ class ReadingColumns(NamedTuple):
     def allocate(cls, row_count: int) -> "ReadingColumns":
         return cls._make(np.empty(row_count, dtype) for dtype in COLUMN_DTYPES)
 
-    def select_rows(self, start: int, end: int) -> "ReadingColumns":
-        return ReadingColumns._make(column[start:end] for column in self)
+    @classmethod
+    def concatenate(cls, parts: Sequence["ReadingColumns"]) -> "ReadingColumns":
+        return cls._make(map(np.concatenate, zip(cls.allocate(0), *parts, strict=True)))
+
+    def select_rows(self, rows: slice | Int64Array) -> "ReadingColumns":
+        return ReadingColumns._make(column[rows] for column in self)
 
     def compute_checksum(self) -> int:
         digest = xxh3_64()

@@ -2,18 +2,22 @@
 
 from dataclasses import dataclass, fields
 from functools import cached_property
+from typing import Any, Generic, TypeVar
 
 import msgspec
 import numpy as np
 import zstandard
 
-from gridtwin.arrays import Int64Array
+from gridtwin.arrays import IndexArray, Int64Array
 from gridtwin.errors import GridtwinError
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 VERSION_KEY = b"gridtwin.format_version"
 INDEX_RANGE_KEY = b"gridtwin.index_range"
 """In the Parquet footer: the offset and size of the index, which lies between the last row group and the footer."""
+NEVER_US = 2**63 - 1
+
+Group = TypeVar("Group")
 
 
 @dataclass(frozen=True)
@@ -49,21 +53,33 @@ HEADER_FIELDS = tuple(field.name for field in fields(Batches))[2:]
 
 
 class RowGroup(msgspec.Struct, array_like=True):
-    gateway_count: int
-    """It holds the readings of the next this many items of `Batches.gateway_starts`."""
+    """The defaults describe a row group about which nothing is known."""
+
+    gateway_rows: bytes
+    """Pairs of int32: an index into `Batches.gateway_starts`, and the end of that gateway's rows."""
     checksum: int
     """Of the decoded columns."""
+    min_time_us: int = 0
+    max_time_us: int = NEVER_US
+    replaced_at_us: int = NEVER_US
+    """For each row, the file has a newer reading of its sensor that is not later than this."""
+    has_breakers: bool = True
+    has_future_readings: bool = True
+
+    def get_gateway_rows(self) -> IndexArray:
+        return np.frombuffer(self.gateway_rows, "<i4").reshape(-1, 2)
 
 
-class _StoredIndex(msgspec.Struct, array_like=True):
+class _StoredIndex(msgspec.Struct, Generic[Group], array_like=True):
     batch_columns: bytes
-    row_groups: list[RowGroup]
+    row_groups: list[Group]
     verbatim_payloads: dict[int, bytes]
 
 
-def check_format_version(metadata: dict[bytes, bytes]) -> None:
-    if int(metadata[VERSION_KEY]) != FORMAT_VERSION:
-        raise GridtwinError(f"compacted segment has version={int(metadata[VERSION_KEY])}; expected {FORMAT_VERSION}")
+def get_format_version(metadata: dict[bytes, bytes]) -> int:
+    if not 1 <= (version := int(metadata[VERSION_KEY])) <= FORMAT_VERSION:
+        raise GridtwinError(f"compacted segment has {version=}; expected 1 to {FORMAT_VERSION}")
+    return version
 
 
 def encode_index(batches: Batches, row_groups: list[RowGroup], verbatim_payloads: dict[int, bytes]) -> bytes:
@@ -85,9 +101,10 @@ def encode_index(batches: Batches, row_groups: list[RowGroup], verbatim_payloads
     return zstandard.ZstdCompressor(write_checksum=True).compress(body)
 
 
-def decode_index(data: bytes) -> tuple[Batches, list[RowGroup], dict[int, bytes]]:
+def decode_index(data: bytes, version: int) -> tuple[Batches, list[RowGroup], dict[int, bytes]]:
     decompressor = zstandard.ZstdDecompressor().decompressobj()
-    stored = msgspec.msgpack.decode(decompressor.decompress(data), type=_StoredIndex)
+    index_type = _StoredIndex[tuple[int, int]] if version == 1 else _StoredIndex[RowGroup]
+    stored: _StoredIndex[Any] = msgspec.msgpack.decode(decompressor.decompress(data), type=index_type)
     if not decompressor.eof:
         raise ValueError("the index ends before its checksum")
     column_count = len(fields(Batches))
@@ -101,4 +118,18 @@ def decode_index(data: bytes) -> tuple[Batches, list[RowGroup], dict[int, bytes]
         np.cumsum(columns[column], out=columns[column])
     columns[7] += columns[6]
     columns[8] += columns[7]
-    return Batches(*columns), stored.row_groups, stored.verbatim_payloads
+    batches = Batches(*columns)
+    row_groups = _convert_row_groups(batches, stored.row_groups) if version == 1 else stored.row_groups
+    return batches, row_groups, stored.verbatim_payloads
+
+
+def _convert_row_groups(batches: Batches, stored_groups: list[tuple[int, int]]) -> list[RowGroup]:
+    """In version 1, a row group is (gateway_count, checksum), and has all readings of the next gateways."""
+    gateway_rows = batches.row_starts[batches.gateway_starts]
+    row_groups, first = [], 0
+    for gateway_count, checksum in stored_groups:
+        positions = np.arange(first, first + gateway_count)
+        pairs = np.column_stack([positions, gateway_rows[positions + 1] - gateway_rows[first]])
+        row_groups.append(RowGroup(pairs.astype("<i4").tobytes(), checksum))
+        first += gateway_count
+    return row_groups

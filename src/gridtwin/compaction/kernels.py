@@ -110,6 +110,48 @@ def gather_readings(
         start = end
 
 
+@compile_kernel
+def locate_batches(
+    event_time_us: Int64Array,
+    batch_distance: IndexArray,
+    gateway_rows: IndexArray,
+    gateway_starts: Int64Array,
+    newest_time_us: Int64Array,
+) -> IndexArray:
+    """Return each row's batch. `gateway_rows` is that of RowGroup, and the last two arrays are those of Batches."""
+    batches = np.empty(len(event_time_us), np.int32)
+    start = 0
+    for position, end in gateway_rows:
+        first_batch = gateway_starts[position]
+        gateway_times_us = newest_time_us[first_batch : gateway_starts[position + 1]]
+        expected = 0
+        for row in range(start, end):
+            expected = _find_expected_batch(gateway_times_us, event_time_us[row], expected)
+            batches[row] = first_batch + expected + batch_distance[row]
+        start = end
+    return batches
+
+
+@compile_kernel
+def find_newest_rows(
+    wire_index: RecordArray, event_time_us: Int64Array, gateway_rows: IndexArray, as_of_us: int
+) -> Int64Array:
+    """Return the rows that have their sensor's newest event time at or before `as_of_us`."""
+    rows = np.empty(len(wire_index), np.int64)
+    count = start = 0
+    for end in gateway_rows[:, 1]:
+        sensor_start, previous_sensor, previous_us = count, -1, 0
+        for row in range(start, end):
+            if event_time_us[row] <= as_of_us:
+                sensor_start = sensor_start if wire_index[row] == previous_sensor else count
+                count = count if event_time_us[row] == previous_us else sensor_start
+                previous_sensor, previous_us = int(np.int64(wire_index[row])), event_time_us[row]
+                rows[np.uint64(count)] = row
+                count += 1
+        start = end
+    return rows[:count]
+
+
 def view_readings(data: ByteArray) -> RecordArray:
     """Return an array whose item i is the READING_DTYPE row at byte offset i. A view per row costs 40 ns in Numba."""
     return np.ndarray(len(data) - READING_SIZE, READING_DTYPE, data, strides=(1,))
@@ -121,9 +163,8 @@ def scatter_readings(
     event_time_us: Int64Array,
     value: RecordArray,
     quality: ByteArray,
-    batch_distance: IndexArray,
+    row_batches: IndexArray,
     base_time_us: Int64Array,
-    newest_time_us: Int64Array,
     body_offset: Int64Array,
     reading_at: RecordArray,
 ) -> None:
@@ -131,10 +172,8 @@ def scatter_readings(
 
     `reading_at` is the output, from `view_readings`.
     """
-    expected = 0
     for row in range(len(wire_index)):
-        expected = _find_expected_batch(newest_time_us, event_time_us[row], expected)
-        batch = expected + batch_distance[row]
+        batch = np.uint64(row_batches[row])
         offset = body_offset[batch]
         if offset >= 0:
             reading = reading_at[offset]

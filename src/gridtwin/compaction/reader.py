@@ -1,7 +1,8 @@
 """Rebuilds a segment's payloads from its compacted file, decoding only the row groups that they need."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -9,17 +10,17 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import zstandard
 
-from gridtwin.arrays import ByteArray, Int64Array
+from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array
 from gridtwin.compaction.columns import COLUMN_DTYPES, ReadingColumns
 from gridtwin.compaction.index import (
     HEADER_FIELDS,
     INDEX_RANGE_KEY,
     Batches,
     RowGroup,
-    check_format_version,
     decode_index,
+    get_format_version,
 )
-from gridtwin.compaction.kernels import scatter_readings, view_readings
+from gridtwin.compaction.kernels import find_newest_rows, locate_batches, scatter_readings, view_readings
 from gridtwin.log.segment import CorruptSegmentError
 from gridtwin.protocol.batch import BATCH_MESSAGE_TYPE, FORMAT_VERSION, HEADER_DTYPE, HEADER_SIZE, READING_SIZE
 
@@ -34,7 +35,17 @@ _DECODING_ERRORS = (
 )
 
 
-def expand_payloads(path: Path, indexes: Sequence[int], areas: Sequence[int] | None) -> Iterator[bytes]:
+class RowSelection(NamedTuple):
+    """The readings that a reader needs. It can get others too."""
+
+    is_needed: Callable[[RowGroup], bool]
+    newest_at_us: int | None = None
+    """If given, an analog sensor's newest readings at this time suffice."""
+
+
+def expand_payloads(
+    path: Path, indexes: Sequence[int], areas: Sequence[int] | None, selection: RowSelection | None = None
+) -> Iterator[bytes]:
     """Yield the payload of each entry in the increasing `indexes`, with the batches of `areas` (None for all).
 
     The order of batches and of readings may differ from the original. `batch_id` and `sent_at_us` are 0.
@@ -42,18 +53,26 @@ def expand_payloads(path: Path, indexes: Sequence[int], areas: Sequence[int] | N
     try:
         with pa.OSFile(str(path)) as source:
             file = pq.ParquetFile(source)
-            check_format_version(file.metadata.metadata)
+            version = get_format_version(file.metadata.metadata)
             offset, size = map(int, file.metadata.metadata[INDEX_RANGE_KEY].split())
-            batches, row_groups, verbatim_payloads = decode_index(source.read_at(min(size, source.size()), offset))
+            index_data = source.read_at(min(size, source.size()), offset)
+            batches, row_groups, verbatim_payloads = decode_index(index_data, version)
             is_selected = np.isin(batches.entry_index, np.asarray(indexes))
             if areas is not None:
                 is_selected &= np.isin(batches.area, areas)
+            parts: Iterable[tuple[ReadingColumns, IndexArray]]
+            parts, reading_count = _read_rows(file, batches, row_groups, is_selected, selection), batches.reading_count
+            if selection is not None:
+                parts, reading_count = list(parts), np.zeros(len(is_selected), np.int64)
+                for _, row_batches in parts:
+                    np.add.at(reading_count, row_batches, 1)
             selected = np.flatnonzero(is_selected)
             selected = selected[np.argsort(batches.entry_index[selected], kind="stable")]
-            data, offsets = _write_headers(batches, selected)
+            data, offsets = _write_headers(batches, selected, reading_count[selected])
             body_offset = np.full(len(is_selected), -1)
             body_offset[selected] = offsets[:-1] + HEADER_SIZE
-            _write_readings(file, batches, row_groups, body_offset, data)
+            for columns, row_batches in parts:
+                scatter_readings(*columns[:-1], row_batches, batches.base_time_us, body_offset, view_readings(data))
     except _DECODING_ERRORS as error:
         raise CorruptSegmentError(f"{path.name} cannot be decoded: {error}") from error
     ends = offsets[np.searchsorted(batches.entry_index[selected], np.asarray(indexes), "right")].tolist()
@@ -61,13 +80,13 @@ def expand_payloads(path: Path, indexes: Sequence[int], areas: Sequence[int] | N
         yield verbatim_payloads.get(index) or data[start:end].tobytes()
 
 
-def _write_headers(batches: Batches, selected: Int64Array) -> tuple[ByteArray, Int64Array]:
+def _write_headers(batches: Batches, selected: Int64Array, reading_count: Int64Array) -> tuple[ByteArray, Int64Array]:
     """Return a buffer for the `selected` batches, and the offset of each and of the end."""
     headers = np.zeros(len(selected), HEADER_DTYPE)
     headers["message_type"], headers["format_version"] = BATCH_MESSAGE_TYPE, FORMAT_VERSION
     for name in HEADER_FIELDS:
         headers[name] = getattr(batches, name)[selected]
-    headers["size"] = HEADER_SIZE + READING_SIZE * batches.reading_count[selected]
+    headers["reading_count"], headers["size"] = reading_count, HEADER_SIZE + READING_SIZE * reading_count
     offsets = np.concatenate(([0], np.cumsum(headers["size"], dtype=np.int64)))
     data = np.empty(offsets[-1] + HEADER_SIZE, np.uint8)
     windows = np.lib.stride_tricks.sliding_window_view(data, HEADER_SIZE, writeable=True)
@@ -75,29 +94,31 @@ def _write_headers(batches: Batches, selected: Int64Array) -> tuple[ByteArray, I
     return data, offsets
 
 
-def _write_readings(
-    file: pq.ParquetFile, batches: Batches, row_groups: list[RowGroup], body_offset: Int64Array, data: ByteArray
-) -> None:
-    required_counts = np.concatenate(([0], np.cumsum((body_offset >= 0) & (batches.reading_count > 0))))
-    reading_at = view_readings(data)
-    first_gateway = 0
+def _read_rows(
+    file: pq.ParquetFile,
+    batches: Batches,
+    row_groups: list[RowGroup],
+    is_selected: BoolArray,
+    selection: RowSelection | None,
+) -> Iterator[tuple[ReadingColumns, IndexArray]]:
+    """Yield the columns of the row groups that have a gateway of the selected batches, and each row's batch."""
+    required_counts = np.concatenate(([0], np.cumsum(is_selected & (batches.reading_count > 0))))
+    is_gateway_required = np.diff(required_counts[batches.gateway_starts]) > 0
     for group_index, group in enumerate(row_groups):
-        gateway_starts = batches.gateway_starts[first_gateway : first_gateway + group.gateway_count + 1]
-        first_gateway += group.gateway_count
-        required_positions = np.flatnonzero(np.diff(required_counts[gateway_starts])).tolist()
-        if not required_positions:
+        gateway_rows = group.get_gateway_rows()
+        is_needed = selection is None or selection.is_needed(group)
+        if not is_needed or not is_gateway_required[gateway_rows[:, 0]].any():
             continue
         columns = _read_columns(file, group_index, group)
-        rows = batches.row_starts[gateway_starts] - batches.row_starts[gateway_starts[0]]
-        for position in required_positions:
-            selected = slice(gateway_starts[position], gateway_starts[position + 1])
-            scatter_readings(
-                *columns.select_rows(rows[position], rows[position + 1]),
-                batches.base_time_us[selected],
-                batches.newest_time_us[selected],
-                body_offset[selected],
-                reading_at,
-            )
+        if selection is not None and selection.newest_at_us is not None and not group.has_breakers:
+            rows = find_newest_rows(columns.wire_index, columns.event_time, gateway_rows, selection.newest_at_us)
+            columns, gateway_rows = columns.select_rows(rows), gateway_rows.copy()
+            gateway_rows[:, 1] = np.searchsorted(rows, gateway_rows[:, 1])
+            # Each kernel then has one signature.
+            for array in (*columns, gateway_rows):
+                array.setflags(write=False)
+        arrays = gateway_rows, batches.gateway_starts, batches.newest_time_us
+        yield columns, locate_batches(columns.event_time, columns.batch_distance, *arrays)
 
 
 def _read_columns(file: pq.ParquetFile, group_index: int, group: RowGroup) -> ReadingColumns:

@@ -2,18 +2,23 @@
 
 import numpy as np
 
+from gridtwin.compaction import kernels
 from gridtwin.compaction.columns import ReadingColumns
-from gridtwin.compaction.kernels import find_batches, gather_readings, hash_batches, scatter_readings, view_readings
+from gridtwin.compaction.sections import assign_sections
 from gridtwin.protocol.packing import unpack_payload
 
 
 def warm_up_kernels() -> None:
     payload, data, numbers = np.frombuffer(b"", np.uint8), np.zeros(64, np.uint8), np.zeros(0, np.int64)
-    find_batches(payload, np.zeros(1, np.int32), numbers)
-    hash_batches(payload)
+    indexes, gateway_rows = np.zeros(0, np.int32), np.frombuffer(b"", np.int32).reshape(-1, 2)
+    kernels.find_batches(payload, np.zeros(1, np.int32), numbers)
+    kernels.hash_batches(payload)
     unpack_payload(b"")
     columns = ReadingColumns.allocate(0)
-    gather_readings(data, numbers, numbers, numbers, numbers, *columns)
+    kernels.gather_readings(data, numbers, numbers, numbers, numbers, *columns)
+    assign_sections(indexes, columns.wire_index, columns.event_time, columns.quality, np.zeros(0, np.bool_), numbers)
     for column in columns:
         column.setflags(write=False)
-    scatter_readings(*columns, numbers, numbers, numbers, view_readings(data))
+    kernels.find_newest_rows(columns.wire_index, columns.event_time, gateway_rows, 0)
+    kernels.locate_batches(columns.event_time, columns.batch_distance, gateway_rows, numbers, numbers)
+    kernels.scatter_readings(*columns[:-1], indexes, numbers, numbers, kernels.view_readings(data))

@@ -1,4 +1,4 @@
-"""Writes the payloads of a segment as one Parquet file, sorted by area, sensor and event time."""
+"""Writes the payloads of a segment as one Parquet file. Each row group is sorted by area, sensor and event time."""
 
 import os
 from collections.abc import Iterable, Iterator
@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from gridtwin.arrays import ByteArray, Int64Array
+from gridtwin.arrays import ByteArray, IndexArray, Int64Array
 from gridtwin.compaction.columns import ReadingColumns
 from gridtwin.compaction.index import (
     FORMAT_VERSION,
@@ -17,17 +17,18 @@ from gridtwin.compaction.index import (
     INDEX_RANGE_KEY,
     VERSION_KEY,
     Batches,
-    RowGroup,
     encode_index,
 )
 from gridtwin.compaction.kernels import find_batches, gather_readings, hash_batches
 from gridtwin.compaction.reader import expand_payloads
+from gridtwin.compaction.sections import SectionBuffers, SectionRows
 from gridtwin.errors import InvalidInputError
+from gridtwin.model.sensors import SensorKind
 from gridtwin.model.system import System
 from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE
 
-ROW_GROUP_SIZE = 65_536
-"""A row group ends with the gateway that takes it past this many readings. It is the least that a query decodes."""
+CHUNK_READING_COUNT = 65_536
+"""Whole gateways are sorted at a time, until they have this many readings."""
 
 SCHEMA = pa.schema(
     [
@@ -72,11 +73,9 @@ def compact_payloads(system: System, first_index: int, payloads: Iterable[bytes]
     row_groups = []
     with path.open("wb") as file:
         with pq.ParquetWriter(file, SCHEMA, **WRITER_OPTIONS) as writer:
-            for gateway_starts in _divide_row_groups(batches):
-                columns = _gather_columns(parsed, gateway_starts)
-                row_count = len(columns.value)
-                writer.write_table(_create_table(system, batches, gateway_starts, columns), row_count)
-                row_groups.append(RowGroup(len(gateway_starts) - 1, columns.compute_checksum()))
+            for rows in _divide_row_groups(system, parsed):
+                writer.write_table(_create_table(system, batches, rows), len(rows.gateway_position))
+                row_groups.append(rows.describe_row_group())
             index = encode_index(batches, row_groups, parsed.verbatim_payloads)
             index_range = f"{file.tell()} {len(index)}"
             file.write(index)
@@ -120,14 +119,25 @@ def _parse_payloads(system: System, first_index: int, payloads: Iterable[bytes])
     return _ParsedSegment(data, batches, offsets[order] + HEADER_SIZE, verbatim_payloads, entry_hashes)
 
 
-def _divide_row_groups(batches: Batches) -> Iterator[Int64Array]:
-    """Yield, for each row group, its slice of `batches.gateway_starts` including the end."""
+def _divide_row_groups(system: System, parsed: _ParsedSegment) -> Iterator[SectionRows]:
+    batches = parsed.batches
+    sensor_counts = np.diff(system.gateway_sensor_start)[batches.gateway_index[batches.gateway_starts[:-1]]]
+    buffers = SectionBuffers(batches, int(sensor_counts.sum()))
     gateway_rows = batches.row_starts[batches.gateway_starts]
     start = 0
     while gateway_rows[start] < gateway_rows[-1]:
-        end = min(int(np.searchsorted(gateway_rows, gateway_rows[start] + ROW_GROUP_SIZE)), len(gateway_rows) - 1)
-        yield batches.gateway_starts[start : end + 1]
+        end = min(int(np.searchsorted(gateway_rows, gateway_rows[start] + CHUNK_READING_COUNT)), len(gateway_rows) - 1)
+        columns = _gather_columns(parsed, batches.gateway_starts[start : end + 1])
+        positions = np.repeat(np.arange(start, end, dtype=np.int32), np.diff(gateway_rows[start : end + 1]))
+        sensor_index = _get_sensor_indexes(system, batches, positions, columns)
+        buffers.add_rows(columns, positions, system.sensors.kind[sensor_index] == SensorKind.BREAKER)
+        yield from buffers.take_row_groups(gateway_rows[end] == gateway_rows[-1])
         start = end
+
+
+def _get_sensor_indexes(system: System, batches: Batches, positions: IndexArray, columns: ReadingColumns) -> Int64Array:
+    sensor_start = system.gateway_sensor_start[batches.gateway_index[batches.gateway_starts[:-1]]]
+    return np.asarray(sensor_start[positions] + columns.wire_index)
 
 
 def _gather_columns(parsed: _ParsedSegment, gateway_starts: Int64Array) -> ReadingColumns:
@@ -142,17 +152,15 @@ def _gather_columns(parsed: _ParsedSegment, gateway_starts: Int64Array) -> Readi
             batches.reading_count[selected],
             batches.base_time_us[selected],
             batches.newest_time_us[selected],
-            *columns.select_rows(rows[position], rows[position + 1]),
+            *columns.select_rows(slice(rows[position], rows[position + 1])),
         )
     return columns
 
 
-def _create_table(system: System, batches: Batches, gateway_starts: Int64Array, columns: ReadingColumns) -> pa.Table:
-    first_batches, row_counts = gateway_starts[:-1], np.diff(batches.row_starts[gateway_starts])
-    sensor_start = system.gateway_sensor_start[batches.gateway_index[first_batches]]
-    sensor_index = np.repeat(sensor_start, row_counts) + columns.wire_index
+def _create_table(system: System, batches: Batches, rows: SectionRows) -> pa.Table:
+    sensor_index = _get_sensor_indexes(system, batches, rows.gateway_position, rows.columns)
     is_first = np.diff(sensor_index, prepend=-1) != 0
     names = pa.array(system.sensors.id[sensor_index[is_first]].tolist(), pa.string())
     sensor_id = pa.DictionaryArray.from_arrays(np.cumsum(is_first, dtype=np.int32) - 1, names)
-    area = np.repeat(batches.area[first_batches].astype(np.int32), row_counts)
-    return pa.Table.from_arrays([area, sensor_id, *columns], schema=SCHEMA)
+    area = batches.area[batches.gateway_starts[:-1]].astype(np.int32)[rows.gateway_position]
+    return pa.Table.from_arrays([area, sensor_id, *rows.columns], schema=SCHEMA)
