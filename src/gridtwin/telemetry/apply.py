@@ -11,7 +11,14 @@ from gridtwin.jit import compile_kernel, compile_leaf_kernel
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality
 from gridtwin.protocol.batch import HAS_FUTURE_READINGS, HEADER_DTYPE, HEADER_SIZE
 from gridtwin.protocol.packing import decode_newest_readings, decode_readings
-from gridtwin.telemetry.layout import BUCKET_COUNT, BUCKET_SHIFT, CONFLICT_BIT, INTERVAL_COUNT, TableArrays
+from gridtwin.telemetry.layout import (
+    BUCKET_COUNT,
+    BUCKET_SHIFT,
+    CONFLICT_BIT,
+    DUE_READING_COUNT,
+    INTERVAL_COUNT,
+    TableArrays,
+)
 from gridtwin.telemetry.marks import add_mark
 
 PENDING_DTYPE = np.dtype(
@@ -92,39 +99,52 @@ def apply_columns(
 
 
 @compile_leaf_kernel
-def _apply_batch(table: TableArrays, payload: ByteArray, offset: int, after_us: int, until_us: int) -> None:
-    """Apply the unmarked readings with an event time in (after_us, until_us]."""
+def _store_due_readings(table: TableArrays, count: int) -> None:
+    """One loop over the readings of many batches lets the cache misses on their slots overlap."""
+    due, slots, is_breaker, rows = table.due_readings, table.slots, table.is_breaker, table.selected_rows
+    status_count = _ZERO
+    for index in range(np.uint64(count)):
+        reading = due[index]
+        _store_reading(slots[reading["sensor_index"]], reading["stamp"], np.float64(reading["value"]))
+        rows[status_count] = index
+        status_count += np.uint64(is_breaker[reading["sensor_index"]] & (reading["stamp"] & 0xFF == 0))
+    for index in range(status_count):
+        reading = due[rows[index]]
+        row = table.status_index[reading["sensor_index"]]
+        _record_position(table.buckets, table.seen_positions, row, reading["stamp"] >> 8, reading["value"])
+
+
+@compile_leaf_kernel
+def _apply_batch(table: TableArrays, payload: ByteArray, offset: int, after_us: int, until_us: int, count: int) -> int:
+    """Apply the unmarked readings with an event time in (after_us, until_us].
+
+    They join the `count` rows of `due_readings`. The caller passes the returned count to `_store_due_readings`.
+    """
     header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
-    first_sensor = table.gateway_sensor_start[header["gateway_index"]]
-    slots, is_breaker, rows = table.slots[first_sensor:], table.is_breaker[first_sensor:], table.selected_rows
     base_us = header["base_time_us"]
+    if until_us < base_us:
+        return count
+    first_sensor = table.gateway_sensor_start[header["gateway_index"]]
+    readings, due, is_breaker = table.batch_readings, table.due_readings, table.is_breaker[first_sensor:]
     # The as-of time never decreases, so an analog reading that has expired can never be used.
     is_recent = base_us + header["newest_offset_us"] >= until_us - MAX_READING_AGE_US
-    if until_us < base_us:
-        return
-    readings = table.batch_readings
-    reading_count = decode_newest_readings(payload, offset, until_us - base_us, is_breaker, readings)
     low_us, width_us = after_us + 1 - base_us, np.uint64(until_us - after_us - 1)
-
-    # Each loop selects rows for the next without a branch, because none of the conditions is predictable.
-    count = _ZERO
-    for index in range(np.uint64(reading_count)):
-        stamp = readings[index]["stamp"]
-        rows[count] = index
+    for index in range(np.uint64(decode_newest_readings(payload, offset, until_us - base_us, is_breaker, readings))):
+        reading, row = readings[index], due[np.uint64(count)]
+        wire_index, stamp = reading["wire_index"], reading["stamp"]
+        row["sensor_index"], row["stamp"], row["value"] = (
+            first_sensor + wire_index,
+            (base_us << 8) + stamp,
+            reading["value"],
+        )
         is_due = (np.uint64((stamp >> 8) - low_us) <= width_us) & (stamp & _FUTURE == 0)
         if not is_recent:
-            is_due &= is_breaker[readings[index]["wire_index"]]
-        count += np.uint64(is_due)
-    status_count = _ZERO
-    for index in range(count):
-        reading = readings[rows[index]]
-        _store_reading(slots[reading["wire_index"]], (base_us << 8) + reading["stamp"], np.float64(reading["value"]))
-        rows[status_count] = rows[index]
-        status_count += np.uint64(is_breaker[reading["wire_index"]] & (reading["stamp"] & 0xFF == 0))
-    for index in range(status_count):
-        reading = readings[rows[index]]
-        row = table.status_index[first_sensor + reading["wire_index"]]
-        _record_position(table.buckets, table.seen_positions, row, base_us + (reading["stamp"] >> 8), reading["value"])
+            is_due &= is_breaker[wire_index]
+        count += is_due  # Without a branch, because the condition is unpredictable.
+    if count < DUE_READING_COUNT:
+        return count
+    _store_due_readings(table, count)
+    return 0
 
 
 @compile_leaf_kernel
@@ -187,7 +207,7 @@ def add_payload(
     """
     initial_count = pending_count
     newest_time_us = 0
-    offset = 0
+    offset = due_count = 0
     while offset < len(payload):
         header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
         area = gateway_area[header["gateway_index"]]
@@ -203,7 +223,7 @@ def add_payload(
                 batch_time_us = header["base_time_us"] + header["newest_offset_us"]
                 newest_time_us = max(newest_time_us, batch_time_us)
                 if batch_time_us <= area_as_of_us[area]:
-                    _apply_batch(table, payload, offset, 0, area_as_of_us[area])
+                    due_count = _apply_batch(table, payload, offset, 0, area_as_of_us[area], due_count)
                 else:
                     batch = pending[pending_count]
                     batch["payload_number"] = first_payload_number + len(payloads)
@@ -213,6 +233,7 @@ def add_payload(
                     batch["area"] = area
                     pending_count += 1
         offset += header["size"]
+    _store_due_readings(table, due_count)
     if pending_count > initial_count:
         payloads.append(payload)
     return pending_count, newest_time_us
@@ -232,18 +253,19 @@ def apply_pending(
 
     Returns the new pending count and the number of the first payload that is still referenced.
     """
-    kept_count = 0
+    kept_count = due_count = 0
     for index in range(pending_count):
         batch = pending[index]
         as_of_us = area_as_of_us[batch["area"]]
         is_passed = batch["newest_time_us"] <= as_of_us
         if is_passed or (is_area_exact[batch["area"]] and batch["applied_until_us"] < as_of_us):
             payload = payloads[batch["payload_number"] - first_payload_number]
-            _apply_batch(table, payload, batch["offset"], batch["applied_until_us"], as_of_us)
+            due_count = _apply_batch(table, payload, batch["offset"], batch["applied_until_us"], as_of_us, due_count)
             batch["applied_until_us"] = as_of_us
         if not is_passed:
             pending[kept_count] = pending[index]
             kept_count += 1
+    _store_due_readings(table, due_count)
     released_count = pending[0]["payload_number"] - first_payload_number if kept_count else len(payloads)
     del payloads[:released_count]
     return kept_count, first_payload_number + released_count

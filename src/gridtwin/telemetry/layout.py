@@ -28,6 +28,10 @@ plus an offset in microseconds, or 0. Minima and maxima do not depend on arrival
 
 INTERVAL_COUNT = 32
 
+DUE_DTYPE = np.dtype([("stamp", "<i8"), ("sensor_index", "<u4"), ("value", "<f4")])
+DUE_READING_COUNT = 1024
+"""Readings are collected until there are this many, and then stored in their slots."""
+
 MEMBER_DTYPE = np.dtype([("sensor_index", "<u4"), ("weight", "<f4")])
 """`weight` is 1 / sigma^2."""
 
@@ -47,9 +51,10 @@ class TableArrays(NamedTuple):
     is_breaker: BoolArray
     gateway_sensor_start: IndexArray
     selected_rows: RecordArray
-    """Scratch space for the row numbers of one batch."""
+    """Scratch space for the row numbers in `due_readings`."""
     batch_readings: RecordArray
     """Scratch space for the readings of one batch."""
+    due_readings: RecordArray
 
 
 @dataclass(frozen=True)
@@ -95,8 +100,9 @@ class TableLayout:
             self.status_index,
             self.is_breaker,
             self.gateway_sensor_start,
-            np.zeros(MAX_READING_COUNT, np.uint32),
+            np.zeros(DUE_READING_COUNT + MAX_READING_COUNT, np.uint32),
             create_scratch(),
+            np.zeros(DUE_READING_COUNT + MAX_READING_COUNT, DUE_DTYPE),
         )
 
 
