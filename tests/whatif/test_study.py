@@ -15,6 +15,7 @@ from gridtwin.whatif.actions import ActionResolver
 from gridtwin.whatif.cascade import run_cascade, solve_base_case
 from gridtwin.whatif.case import build_case, get_published_flows
 from gridtwin.whatif.queue import MAX_JOBS_PER_OWNER, FairQueue
+from gridtwin.whatif.study import run_study
 from tests.whatif.cases import create_exact_state, create_system, hide_buses, load_unlimited_system, run_actions
 
 PARALLEL_LINES = """function mpc = parallel
@@ -185,22 +186,22 @@ def test_screened_variants_equal_fully_simulated_ones(synthetic_system, monkeypa
     system, state, grid = synthetic_system, create_exact_state(synthetic_system), synthetic_system.grid
     x_km = grid.substations.x_km[grid.buses.substation_index]
     hide_buses(system, state, x_km < np.quantile(x_km, 0.03))
-    generator, verdicts, follows_main_cascade = np.random.default_rng(1), [], variants._follows_main_cascade
+    generator = np.random.default_rng(1)
     jobs = [[("lose_branch", int(item)) for item in generator.choice(grid.branches.id, 20, False)] for _ in range(30)]
 
-    def record_verdict(*arguments):
-        verdicts.append(follows_main_cascade(*arguments))
-        return verdicts[-1]
+    def run_variants():
+        """Return each variant's loss and trip count, and the number of steps that were simulated."""
+        steps, resolver = [], ActionResolver(system)
+        outages = [resolver.resolve_actions([Action(*action) for action in actions]) for actions in jobs]
+        ranges = [run_study(system, state, 1, 0, item, "ac", lambda: steps.append(1)).outcome_range for item in outages]
+        return [(item.lost_mw, item.trip_count) for entry in ranges if entry for item in entry.variants], len(steps)
 
-    def list_losses():
-        ranges = [run_actions(system, state, actions).outcome_range for actions in jobs]
-        return [variant.lost_mw for item in ranges if item for variant in item.variants]
-
-    monkeypatch.setattr(variants, "_follows_main_cascade", record_verdict)
-    actual = list_losses()
-    assert set(verdicts) == {False, True}
-    monkeypatch.setattr(variants, "_follows_main_cascade", lambda *_: False)
-    assert actual == pytest.approx(list_losses(), abs=0.5)
+    actual, actual_step_count = run_variants()
+    monkeypatch.setattr(variants, "NEGLIGIBLE_STRESS", -1)
+    monkeypatch.setattr(variants, "CRITICAL_STRESS", -np.inf)
+    expected, expected_step_count = run_variants()
+    np.testing.assert_allclose(actual, expected, atol=0.5)
+    assert actual_step_count < 0.9 * expected_step_count
 
 
 def create_pandapower_network(grid, state):

@@ -20,8 +20,10 @@ from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.credentials import Principal
 from gridtwin.telemetry.client import FrameClient
 from gridtwin.telemetry.queries import TelemetryQueries
+from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.manifest import Manifest
 from gridtwin.versions.reader import AreaRecord, VersionReader
+from gridtwin.whatif.dispatch import WhatIfDispatcher
 
 
 class Services:
@@ -40,6 +42,7 @@ class Services:
         self.audit = AuditLog(context)
         self.elements = ElementIndex(context.system)
         self.gateways = GatewaySurveyor(lambda: self.telemetry.list_gateway_health(), context.clock.get_time_us)
+        self.what_ifs = WhatIfDispatcher(context, AnswerStore(context.metadata, blobs))
         self.sockets: dict[asyncio.Event, Principal] = {}
         """The holder of each open socket, by the event that is set on revocation."""
         self._compressed_model: Chunks | None = None

@@ -8,7 +8,9 @@ import msgspec
 from gridtwin.client.operator_transport import OperatorTransport
 from gridtwin.protocol.what_if import Action, Mode, WhatIfJob, WhatIfRequest
 
-WAIT_S = 1.0
+RUNNING_WAIT_S = 1.0
+QUEUED_WAIT_S = 5.0
+"""A queued job has no progress to report, and each request costs the cluster two linearizable reads."""
 
 
 class WhatIfClient(OperatorTransport):
@@ -28,9 +30,11 @@ class WhatIfClient(OperatorTransport):
     async def wait_for_what_if(
         self, job: WhatIfJob, report_progress: Callable[[WhatIfJob], None] = lambda job: None
     ) -> WhatIfJob:
+        wait_s = RUNNING_WAIT_S
         while job.status in ("queued", "running"):
             report_progress(job)
-            job = await self.get_what_if(job.id, wait_s=WAIT_S)
+            job = await self.get_what_if(job.id, wait_s=min(wait_s, self.timeout_s / 2))
+            wait_s = RUNNING_WAIT_S if job.status == "running" else QUEUED_WAIT_S
         return job
 
     async def run_what_if(

@@ -3,11 +3,12 @@
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
+from functools import cached_property
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, ComplexArray, FloatArray
-from gridtwin.jit import compile_kernel
+from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int64Array
+from gridtwin.jit import compile_leaf_kernel
 from gridtwin.protocol.what_if import Cause, Step
 from gridtwin.whatif.actions import Outage
 from gridtwin.whatif.case import Case
@@ -24,6 +25,9 @@ UNDER_VOLTAGE_DELAY_S = 3.0
 UNDER_VOLTAGE_SHED_FRACTION = 0.25
 HORIZON_S = 600.0
 MAX_STEP_COUNT = 200
+VOLTAGE_STRESS_PU = 0.25
+"""The voltage drop that counts as much as a flow of one pickup."""
+NEGLIGIBLE_STRESS = 0.005
 
 
 @dataclass(frozen=True)
@@ -34,13 +38,13 @@ class BaseCase:
     offset_mva: ComplexArray
     """The published flow minus the solved one, where one was published. It is added to every later flow."""
 
-    @property
+    @cached_property
     def flow_mva(self) -> ComplexArray:
         return np.asarray(self.solution.flow_mva + self.offset_mva * _find_carrying(self.case, self.solution))
 
 
 def _find_carrying(case: Case, solution: Solution) -> BoolArray:
-    return np.asarray(case.is_closed.all(axis=0) & solution.is_energized.take(get_branch_ends(case)[0]))
+    return np.asarray(case.network.is_conducting & solution.is_energized.take(get_branch_ends(case)[0]))
 
 
 @dataclass(frozen=True)
@@ -48,19 +52,20 @@ class Outcome:
     """A cascade up to one of its steps."""
 
     solution: Solution
-    flow_mva: ComplexArray
-    """With the base case's offsets."""
+    is_carrying: BoolArray
+    """The branches to whose flows the base case's offsets apply."""
     supplied_mw: FloatArray
     steps: list[Step]
-    trip_count: int
-    """The number of branches that protection opened."""
+    trip_counts: list[int]
+    """For each step: the number of branches that protection opened."""
     is_affected: BoolArray
     """The buses at which a flow changed noticeably in any step, or whose supply changed."""
-    pickup_mva: FloatArray
-    peak_mva: FloatArray
-    lowest_voltage_pu: FloatArray
-    """Over all steps; 0 at a bus that was de-energized."""
-    is_complete: bool
+    stress: FloatArray
+    """For the relays of all branches, then of all buses: 1 at the pickup, and higher beyond it."""
+    peak_stress: FloatArray
+    """Over all steps; at least 1 at a branch that was switched and at a bus whose supply changed."""
+    footprints: list[Int64Array]
+    """For each step: the relays whose stress it changed by over NEGLIGIBLE_STRESS, or whose element it changed."""
 
     @property
     def lost_mw(self) -> float:
@@ -81,51 +86,57 @@ def solve_base_case(case: Case, published_mva: ComplexArray) -> BaseCase:
     return BaseCase(case, solution, published_mva, np.nan_to_num(published_mva - solution.flow_mva))
 
 
-@compile_kernel
+@compile_leaf_kernel
 def _measure_branches(
-    solved_mva: ComplexArray, offset_mva: ComplexArray, is_carrying: BoolArray, base_mva: ComplexArray
-) -> tuple[ComplexArray, FloatArray, FloatArray]:
-    """Return the flows with offsets and, over both ends of each branch, their largest size and change."""
-    flow_mva, apparent_mva, change_mva = (
-        np.empty_like(solved_mva),
-        np.empty(len(is_carrying)),
-        np.empty(len(is_carrying)),
-    )
+    solved_mva: ComplexArray,
+    offset_mva: ComplexArray,
+    is_carrying: BoolArray,
+    base_mva: ComplexArray,
+    pickup_mva: FloatArray,
+    noticeable_mva: FloatArray,
+    ends: IndexArray,
+    stress: FloatArray,
+    is_affected: BoolArray,
+) -> None:
+    """Write each branch's `stress`, and mark its buses if its flow differs from `base_mva` by over `noticeable_mva`."""
     for branch in range(len(is_carrying)):
         apparent = change = 0.0
         for side in range(2):
-            flow = flow_mva[side, branch] = solved_mva[side, branch] + (
-                offset_mva[side, branch] if is_carrying[branch] else 0
-            )
+            flow = solved_mva[side, branch] + (offset_mva[side, branch] if is_carrying[branch] else 0)
             difference = flow - base_mva[side, branch]
             apparent = max(apparent, flow.real**2 + flow.imag**2)
             change = max(change, difference.real**2 + difference.imag**2)
-        apparent_mva[branch], change_mva[branch] = math.sqrt(apparent), math.sqrt(change)
-    return flow_mva, apparent_mva, change_mva
+        stress[branch] = math.sqrt(apparent) / pickup_mva[branch]
+        if change > noticeable_mva[branch] ** 2:
+            is_affected[ends[0, branch]] = is_affected[ends[1, branch]] = True
 
 
-def run_cascade(base: BaseCase, outage: Outage) -> Iterator[Outcome]:
-    """Apply `outage` to a copy of `base`, and yield the outcome so far after each step."""
-    case, solution = base.case.copy(), base.solution
-    grid, ends = case.grid, get_branch_ends(case)
-    base_mva = base.flow_mva
+def run_cascade(base: BaseCase, outage: Outage, is_blocked: BoolArray | None = None) -> Iterator[Outcome]:
+    """Apply `outage` to a copy of `base`, and yield the outcome so far after each step.
+
+    A relay with `is_blocked` does not fire. The caller may change that array between steps.
+    """
+    case, solution, base_mva = base.case.copy(), base.solution, base.flow_mva
+    grid, ends, branch_count = case.grid, get_branch_ends(case), len(case.grid.branches)
     pickup_mva = np.maximum(grid.branches.rating_mva, EXISTING_OVERLOAD_MARGIN * np.abs(base_mva).max(axis=0))
     noticeable_mva = np.where(np.isnan(pickup_mva), 1 + 0.05 * np.abs(base_mva[0]), 0.05 * pickup_mva)
     pickup_mva[~(pickup_mva > 0)] = np.inf
     voltage_pickup = np.minimum(UNDER_VOLTAGE_PU, np.where(solution.is_energized, solution.magnitude_pu, 1) - 0.02)
-    travel: FloatArray = np.zeros(len(pickup_mva))
-    low_voltage_s: FloatArray = np.zeros(len(voltage_pickup))
+    travel, low_voltage_s = np.zeros(branch_count), np.zeros(len(voltage_pickup))
     is_affected = np.zeros(len(voltage_pickup), np.bool_)
-    peak_mva, lowest_voltage_pu = np.zeros(len(pickup_mva)), np.full(len(voltage_pickup), np.inf)
-    base_supplied_mw = case.load_mva.real * solution.is_energized
+    stress = peak_stress = np.zeros(branch_count + len(voltage_pickup))
+    is_blocked = np.zeros(len(stress), np.bool_) if is_blocked is None else is_blocked
+    supplied_mw = case.load_mva.real * solution.is_energized
     steps: list[Step] = []
+    footprints: list[Int64Array] = []
+    trip_counts: list[int] = []
     time_s = 0.0
     cause: Cause = "actions"
     was_closed, relief = case.is_closed.copy(), Relief()
     _apply_outage(case, outage)
     closed_count = case.is_closed.all(axis=0).sum()
     while True:
-        previous = solution
+        previous, previous_stress, previous_supplied_mw = solution, stress, supplied_mw
         if steps or outage != Outage():
             # Closing a breaker can join voltages that are far apart, so divergence then proves no collapse.
             is_closing = bool((case.is_closed & ~was_closed).any())
@@ -136,43 +147,40 @@ def run_cascade(base: BaseCase, outage: Outage) -> Iterator[Outcome]:
         shed = {name: round(amount, 3) for name, amount in relief.shed_mw.items() if amount > 0}
         lost_ids = grid.buses.id[is_lost].tolist()
         steps.append(Step(round(time_s, 3), cause, opened_ids, lost_ids, lost_mw, shed, round(relief.curtailed_mw, 3)))
-        is_carrying = _find_carrying(case, solution)
-        flow_mva, apparent_mva, change_mva = _measure_branches(
-            solution.flow_mva, base.offset_mva, is_carrying, base_mva
-        )
-        is_changed = (change_mva > noticeable_mva) | (was_closed != case.is_closed).any(axis=0)
-        supplied_mw = case.load_mva.real * solution.is_energized
-        is_affected = (
-            is_affected | (solution.is_energized != base.solution.is_energized) | (supplied_mw != base_supplied_mw)
-        )
-        is_affected[np.compress(is_changed, ends, axis=1)] = True
-        peak_mva, lowest_voltage_pu = (
-            np.maximum(peak_mva, apparent_mva),
-            np.minimum(lowest_voltage_pu, solution.magnitude_pu),
+
+        is_carrying, supplied_mw = _find_carrying(case, solution), case.load_mva.real * solution.is_energized
+        is_switched = (was_closed != case.is_closed).any(axis=0)
+        is_supply_changed = (solution.is_energized != previous.is_energized) | (supplied_mw != previous_supplied_mw)
+        is_affected, stress = is_affected | is_supply_changed, np.empty_like(stress)
+        is_affected[ends.take(np.flatnonzero(is_switched), axis=1)] = True
+        limits = (pickup_mva, noticeable_mva)
+        _measure_branches(solution.flow_mva, base.offset_mva, is_carrying, base_mva, *limits, ends, stress, is_affected)
+        stress[branch_count:] = 1 + (voltage_pickup - solution.magnitude_pu) * (1 / VOLTAGE_STRESS_PU)
+        is_changed = np.concatenate([is_switched, is_supply_changed])
+        footprints.append(np.flatnonzero(is_changed | (np.abs(stress - previous_stress) > NEGLIGIBLE_STRESS)))
+        peak_stress = np.maximum(peak_stress, stress)
+        peak_stress[is_changed & (peak_stress < 1)] = 1
+        trip_counts.append(int(closed_count - np.count_nonzero(case.network.is_conducting)) - sum(trip_counts))
+        yield Outcome(
+            solution,
+            is_carrying,
+            supplied_mw,
+            [*steps],
+            [*trip_counts],
+            is_affected,
+            stress,
+            peak_stress,
+            [*footprints],
         )
 
-        rate = (apparent_mva / pickup_mva - 1) / RELAY_CONSTANT_S
-        overloaded = np.flatnonzero(rate > 0)
+        rate = (stress[:branch_count] - 1) * (1 / RELAY_CONSTANT_S)
+        overloaded = np.flatnonzero((rate > 0) & ~is_blocked[:branch_count])
         trip_in_s = (1 - travel[overloaded]) / rate[overloaded]
-        is_low = solution.is_energized & (solution.magnitude_pu < voltage_pickup) & (case.load_mva.real > 0.01)
+        is_low = solution.is_energized & (stress[branch_count:] > 1) & (supplied_mw > 0.01) & ~is_blocked[branch_count:]
         first_trip_s = trip_in_s.min(initial=np.inf)
         first_shed_s = UNDER_VOLTAGE_DELAY_S - low_voltage_s[is_low].max(initial=-np.inf)
         delay_s = float(min(first_trip_s, first_shed_s))
-        trip_count = closed_count - np.count_nonzero(case.network.is_conducting)
-        is_complete = time_s + delay_s > HORIZON_S
-        yield Outcome(
-            solution,
-            flow_mva,
-            supplied_mw,
-            [*steps],
-            int(trip_count),
-            is_affected,
-            pickup_mva,
-            peak_mva,
-            lowest_voltage_pu,
-            is_complete,
-        )
-        if is_complete or len(steps) >= MAX_STEP_COUNT:
+        if time_s + delay_s > HORIZON_S or len(steps) >= MAX_STEP_COUNT:
             return
         time_s += delay_s
         travel = np.clip(travel + rate * delay_s, 0, 1)

@@ -1,13 +1,14 @@
-"""An API node's side of what-if jobs. It keeps no state: asking about a job that no worker has submits it again."""
+"""An API node's side of what-if jobs. It owns none: asking about a job that no worker has submits it again."""
 
 import asyncio
+import time
 from functools import partial
 from typing import Any
 
 import msgspec
 import zstandard
 
-from gridtwin.errors import NotFoundError, UnavailableError
+from gridtwin.errors import GridtwinError, NotFoundError, UnavailableError
 from gridtwin.protocol.rpc import RpcClient, call_hedged
 from gridtwin.protocol.what_if import WhatIfRequest
 from gridtwin.runtime.context import NodeContext
@@ -17,12 +18,19 @@ from gridtwin.whatif.messages import (
     GetWhatIfProgress,
     ListSwitchedBreakers,
     SubmitWhatIf,
+    WaitForWhatIf,
     WhatIfProgress,
     get_request_key,
     get_result_key,
 )
 
 WORKER_TIMEOUT_S = 1.0
+MAX_WORKER_WAIT_S = 1.0
+"""A worker that has stalled is noticed after this and WORKER_TIMEOUT_S."""
+RETRY_DELAY_S = 0.05
+ADMISSION_INTERVAL_S = 0.025
+"""Between the submissions that one API node processes, so that a burst does not hold up its live subscribers."""
+TYPICAL_JOB_S = 0.5
 _PRECEDENCE = ("done", "running", "queued", "failed", "cancelled")
 
 
@@ -30,10 +38,17 @@ class WhatIfDispatcher:
     def __init__(self, context: NodeContext, answers: AnswerStore) -> None:
         self._answers = answers
         self._workers = [context.peers.get(node.rpc_address) for node in context.config.get_nodes("whatif")]
+        self._next_admission_s = 0.0
+
+    async def wait_for_admission(self) -> None:
+        now_s = time.monotonic()
+        admission_s = max(now_s, self._next_admission_s)
+        self._next_admission_s = admission_s + ADMISSION_INTERVAL_S
+        await asyncio.sleep(admission_s - now_s)
 
     async def submit_job(self, request: WhatIfRequest, owner: str) -> WhatIfProgress:
         """Validate, queue and store `request`, whose version is set. A cancelled or failed job runs again."""
-        progress = await self.find_progress(request, owner, restart=True)
+        _, progress = await self._assign_worker(request, owner, restart=True)
         await self.store_request(request)
         return progress
 
@@ -51,14 +66,33 @@ class WhatIfDispatcher:
         data = await self._answers.get_answer(get_result_key(job_id))
         return None if data is None else zstandard.decompress(data)
 
-    async def find_progress(self, request: WhatIfRequest, owner: str, *, restart: bool = False) -> WhatIfProgress:
+    async def wait_for_job(self, request: WhatIfRequest, owner: str, wait_s: float) -> WhatIfProgress:
+        """Return the job's progress once it has ended, or after `wait_s`."""
+        deadline_s, job_id = time.monotonic() + wait_s, request.compute_id()
+        worker, progress = await self._assign_worker(request, owner)
+        while progress.is_open and (remaining_s := deadline_s - time.monotonic()) > 0:
+            message = WaitForWhatIf(job_id, min(remaining_s, MAX_WORKER_WAIT_S))
+            try:
+                progress = await worker.call(message, WhatIfProgress, message.wait_s + WORKER_TIMEOUT_S)
+            except GridtwinError:
+                progress = WhatIfProgress(None, 0)
+            if progress.status is None:
+                await asyncio.sleep(RETRY_DELAY_S)
+                worker, progress = await self._assign_worker(request, owner)
+        return progress
+
+    async def _assign_worker(
+        self, request: WhatIfRequest, owner: str, *, restart: bool = False
+    ) -> tuple[RpcClient, WhatIfProgress]:
+        """Return the worker that has the job. If none has, submit it to the one that is expected to start it first."""
         replies = await self._ask_workers(GetWhatIfProgress(request.compute_id()))
         for status in _PRECEDENCE[:3] if restart else _PRECEDENCE:
-            for _, progress in replies:
+            for worker, progress in replies:
                 if progress.status == status:
-                    return progress
-        worker, _ = min(replies, key=lambda reply: reply[1].open_job_count)
-        return await worker.call(SubmitWhatIf(request, owner), WhatIfProgress, WORKER_TIMEOUT_S)
+                    return worker, progress
+        # Durations are heavy-tailed, so a job that has run for long is expected to need about as long again.
+        worker, _ = min(replies, key=lambda reply: reply[1].open_job_count * TYPICAL_JOB_S + reply[1].running_time_s)
+        return worker, await worker.call(SubmitWhatIf(request, owner), WhatIfProgress, WORKER_TIMEOUT_S)
 
     async def cancel_job(self, job_id: str) -> None:
         await self._ask_workers(CancelWhatIf(job_id))

@@ -1,5 +1,6 @@
 """Finds the steady state of a case: rebalance each island, solve, and shed load where no solution exists."""
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass, field, replace
 from functools import cached_property
@@ -7,8 +8,9 @@ from functools import cached_property
 import numpy as np
 
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
+from gridtwin.jit import compile_leaf_kernel
 from gridtwin.model.graph import find_group_maxima
-from gridtwin.model.power_flow import solve_power_flow, sum_by_index
+from gridtwin.model.power_flow import solve_power_flow
 from gridtwin.whatif import newton
 from gridtwin.whatif.case import Case
 from gridtwin.whatif.network import NodeSolution
@@ -41,7 +43,8 @@ class _Voltages:
     """An AC solution before its flows are computed."""
 
     nodes: NodeSolution
-    injection_mva: ComplexArray
+    is_solved: BoolArray
+    """For each island."""
     generator_q_mvar: FloatArray
 
 
@@ -56,7 +59,7 @@ class Solution:
 
     @cached_property
     def is_energized(self) -> BoolArray:
-        return np.asarray(self.voltage_pu != 0)
+        return np.asarray(self.magnitude_pu != 0)
 
     @cached_property
     def magnitude_pu(self) -> FloatArray:
@@ -104,49 +107,53 @@ def _solve_with_cold_start(case: Case) -> _Voltages:
 
 def _solve_ac(case: Case) -> _Voltages:
     """Solve from `case.voltage_pu`, and update it and the generators' output in the islands that converge."""
-    generators, network, base_mva = case.generators, case.network, case.grid.base_mva
-    bus_node, node_bus = network.structure.bus_node, network.structure.node_bus
-    node_count, island = len(node_bus), network.bus_island
-    is_source, generator_island = _find_sources(case), island[generators.bus_index]
+    generators, network, base_mva = case.generators, case.network, float(case.grid.base_mva)
+    bus_node, node_bus, island = network.structure.bus_node, network.structure.node_bus, network.bus_island
+    is_source, generator_island = _find_sources(case), island.take(generators.bus_index)
+    has_source = np.bincount(generator_island, is_source, network.island_count) > 0
     # In an island whose sources are all at a reactive limit, they regulate again.
-    regulator_count = np.bincount(generator_island, is_source & (case.reactive_limit == 0))
-    case.reactive_limit[regulator_count[generator_island] == 0] = 0
+    regulator_count = np.bincount(generator_island, is_source & (case.reactive_limit == 0), network.island_count)
+    case.reactive_limit[regulator_count.take(generator_island) == 0] = 0
     is_regulating = is_source & (case.reactive_limit == 0)
     q_mvar = generators.q_mvar * (generators.is_in_service & ~is_regulating)
-    injection_mva = -case.load_mva
-    np.add.at(injection_mva, generators.bus_index, generators.p_mw * generators.is_in_service + 1j * q_mvar)
+    power, node_island, flags, node_start = newton.gather_nodes(
+        bus_node, node_bus, island, has_source, case.load_mva, case.voltage_pu, base_mva
+    )
+    generator_node = bus_node.take(generators.bus_index)
+    np.add.at(power, generator_node, (generators.p_mw * generators.is_in_service + 1j * q_mvar) * (1 / base_mva))
 
     rows = np.flatnonzero(is_regulating)
-    bus = generators.bus_index[rows]
-    node, capacity_mw = bus_node[bus], np.clip(generators.max_p_mw[rows], 1e-3, 1e5)
-    island_capacity_mw = np.bincount(island[bus], capacity_mw, network.island_count)
-    share = np.bincount(node, capacity_mw / island_capacity_mw[island[bus]], node_count).astype(np.float64)
-    references, node_island = node[find_group_maxima(island[bus], capacity_mw)], island.take(node_bus)
-    flags = (island_capacity_mw > 0).take(node_island).astype(np.uint8)
-    node_start = case.voltage_pu.take(node_bus) * flags
-    node_start[node] *= generators.voltage_setpoint_pu[rows] / np.abs(node_start[node])
+    node, regulator_island = generator_node.take(rows), generator_island.take(rows)
+    capacity_mw = np.clip(generators.max_p_mw.take(rows), 1e-3, 1e5)
+    island_capacity_mw = np.bincount(regulator_island, capacity_mw, network.island_count)
+    generator_share = capacity_mw / island_capacity_mw.take(regulator_island)
+    share = np.bincount(node, generator_share, len(node_bus)).astype(np.float64, copy=False)
+    references = node.take(find_group_maxima(regulator_island, capacity_mw))
+    node_start[node] *= generators.voltage_setpoint_pu.take(rows) / np.abs(node_start.take(node))
     flags[node] |= newton.REGULATED
+    regulated_nodes = np.flatnonzero(flags > newton.ENERGIZED).astype(np.int32)
     flags[references] |= newton.REFERENCE
-    power = sum_by_index(bus_node, injection_mva, node_count) * (1 / base_mva)
-    result = network.solve_nodes(newton.Problem(power, share, node_island, flags), references, node_start)
+    problem = newton.Problem(power, share, node_island, flags, regulated_nodes)
+    result = network.solve_nodes(problem, references, node_start)
 
     # A node's generators share its P in proportion to capacity, and its Q in proportion to their reactive ranges.
-    balancing_mva = -base_mva * result.mismatch_pu[node] * ~result.is_diverged[island[bus]]
-    range_mvar = np.clip(generators.max_q_mvar[rows] - generators.min_q_mvar[rows], 1e-3, 1e5)
-    change_mw = balancing_mva.real * capacity_mw / np.bincount(node, capacity_mw)[node]
-    q_mvar[rows] = balancing_mva.imag * range_mvar / np.bincount(node, range_mvar)[node]
-    generators.p_mw[rows] += change_mw
-    np.add.at(injection_mva, bus, change_mw + 1j * q_mvar[rows])
-    voltage = result.voltage_pu.take(bus_node)
-    is_solved = ((island_capacity_mw > 0) & ~result.is_diverged).take(island)
-    np.copyto(case.voltage_pu, voltage, where=is_solved)
-    return _Voltages(result, injection_mva * is_solved, q_mvar)
+    balancing_mva = -base_mva * result.mismatch_pu.take(node) * ~result.is_diverged.take(regulator_island)
+    range_mvar = np.clip((generators.max_q_mvar - generators.min_q_mvar).take(rows), 1e-3, 1e5)
+    q_mvar[rows] = balancing_mva.imag * range_mvar / np.bincount(node, range_mvar).take(node)
+    generators.p_mw[rows] += balancing_mva.real * generator_share / share.take(node)
+    is_solved = has_source & ~result.is_diverged
+    newton.scatter_voltages(bus_node, island, is_solved, result.voltage_pu, case.voltage_pu)
+    return _Voltages(result, is_solved, q_mvar)
 
 
 def _complete_solution(case: Case, voltages: _Voltages) -> Solution:
     network, nodes = case.network, voltages.nodes
     voltage = nodes.voltage_pu.take(network.structure.bus_node)
-    flow_mva = network.compute_flows(nodes.voltage_pu, voltage, voltages.injection_mva)
+    generators, injection_mva = case.generators, -case.load_mva
+    generation_mva = generators.p_mw * generators.is_in_service + 1j * voltages.generator_q_mvar
+    np.add.at(injection_mva, generators.bus_index, generation_mva)
+    injection_mva[(~voltages.is_solved).take(network.bus_island)] = 0
+    flow_mva = network.compute_flows(nodes.voltage_pu, voltage, injection_mva)
     if nodes.is_diverged.any():
         is_failed = nodes.is_diverged[network.bus_island]
         voltage[is_failed] = flow_mva[is_failed[network.ends] & case.is_closed] = np.nan
@@ -205,26 +212,44 @@ def _find_sources(case: Case) -> BoolArray:
     return case.generators.is_in_service & ~np.isnan(case.generators.voltage_setpoint_pu)
 
 
-def _find_islands(case: Case) -> tuple[IndexArray, BoolArray]:
-    """Return each bus's island, and whether that has a generator that can hold its voltage."""
-    case.network.set_topology(case.is_closed)
-    island_count, island = case.network.island_count, case.network.bus_island
-    has_source = np.bincount(island[case.generators.bus_index], _find_sources(case), island_count) > 0
-    return island, has_source.take(island)
+def _find_islands(case: Case) -> BoolArray:
+    """Update the network's islands, and return whether each has a generator that can hold its voltage."""
+    network = case.network
+    network.set_topology(case.is_closed)
+    return np.bincount(network.bus_island[case.generators.bus_index], _find_sources(case), network.island_count) > 0
+
+
+@compile_leaf_kernel
+def _add_demand(
+    island: IndexArray, load_mva: ComplexArray, shunt_mw: FloatArray, magnitude_pu: FloatArray, total_mw: FloatArray
+) -> None:
+    """Add each island's loads and shunts to `total_mw`. A shunt without a voltage counts as 0."""
+    for bus in range(len(island)):
+        drawn_mw = shunt_mw[bus] * magnitude_pu[bus] ** 2
+        total_mw[np.uint32(island[bus])] += load_mva[bus].real + (0.0 if math.isnan(drawn_mw) else drawn_mw)
+
+
+@compile_leaf_kernel
+def _add_losses(
+    island: IndexArray, from_bus: IndexArray, is_conducting: BoolArray, flow_mva: ComplexArray, total_mw: FloatArray
+) -> None:
+    for branch in range(len(from_bus)):
+        loss_mw = flow_mva[0, branch].real + flow_mva[1, branch].real
+        if is_conducting[branch] and not math.isnan(loss_mw):
+            total_mw[np.uint32(island[np.uint32(from_bus[branch])])] += loss_mw
 
 
 def _rebalance_islands(case: Case, previous: Solution, relief: Relief) -> None:
     """Match generation to load plus the last known losses, within limits; shed a deficit, and curtail a surplus."""
     generators, network = case.generators, case.network
-    island, is_energized = _find_islands(case)
-    island_count, generator_island = network.island_count, island[generators.bus_index]
-    loss_mw = (previous.flow_mva[0].real + previous.flow_mva[1].real) * network.is_conducting
-    shunt_mw = previous.magnitude_pu**2 * (case.grid.buses.shunt_conductance_pu * case.grid.base_mva)
-    if np.isnan(previous.magnitude_pu).any():
-        loss_mw, shunt_mw = np.nan_to_num(loss_mw), np.nan_to_num(shunt_mw)
-    demand_mw = np.bincount(island, case.load_mva.real + shunt_mw)
-    demand_mw += np.bincount(island.take(network.ends[0]), loss_mw, island_count)
-    is_running = generators.is_in_service & is_energized[generators.bus_index]
+    has_source = _find_islands(case)
+    island, island_count = network.bus_island, network.island_count
+    generator_island = island.take(generators.bus_index)
+    demand_mw = np.zeros(island_count)
+    shunt_mw = case.grid.buses.shunt_conductance_pu * case.grid.base_mva
+    _add_demand(island, case.load_mva, shunt_mw, previous.magnitude_pu, demand_mw)
+    _add_losses(island, network.ends[0], network.is_conducting, previous.flow_mva, demand_mw)
+    is_running = generators.is_in_service & has_source.take(generator_island)
     lowest_mw = np.bincount(generator_island, generators.min_p_mw * is_running, island_count)
     # Units go below their minimum output, down to 0, only in an island that has no other way to balance.
     minimum_mw = np.where(
@@ -267,7 +292,8 @@ def _limit_reactive(case: Case, voltages: _Voltages) -> bool:
     case.release_count += is_released
     is_regulating = is_source & (limit == 0)
     is_limited = is_regulating & (np.abs(excess_mvar) > REACTIVE_TOLERANCE_MVAR)
-    for index in np.setdiff1d(island[is_limited], island[is_released | (is_regulating & ~is_limited)]):
+    keeps_regulator = np.bincount(island, is_released | (is_regulating & ~is_limited)) > 0
+    for index in set(island[is_limited & ~keeps_regulator[island]].tolist()):
         is_limited[np.argmax(np.where(is_limited & (island == index), generators.max_p_mw, -np.inf))] = False
     generators.q_mvar[is_limited] = limited_mvar[is_limited]
     limit[is_limited], limit[is_released] = np.sign(excess_mvar[is_limited]), 0
@@ -311,7 +337,8 @@ def _relieve_collapse(
 
 def _solve_dc(case: Case) -> Solution:
     generators, bus_count = case.generators, len(case.load_mva)
-    island, is_energized = _find_islands(case)
+    is_energized = _find_islands(case).take(case.network.bus_island)
+    island = case.network.bus_island
     bus = generators.bus_index
     injection_mw = np.bincount(bus, generators.p_mw * generators.is_in_service, bus_count) - case.load_mva.real
     weight = generators.max_p_mw * _find_sources(case)

@@ -11,10 +11,10 @@ from numpy.typing import NDArray
 from scipy.sparse import csc_matrix, diags_array
 from scipy.sparse.linalg import splu
 
-from gridtwin.arrays import BoolArray, FloatArray, IndexArray
+from gridtwin.arrays import FloatArray, IndexArray
 from gridtwin.jit import compile_kernel, compile_leaf_kernel
 from gridtwin.model.graph import build_adjacency
-from gridtwin.whatif.blocks import subtract_times_left, subtract_times_right
+from gridtwin.whatif.blocks import gather_column, scatter_column, subtract_times_left, subtract_times_right
 
 UnsignedArray = NDArray[np.uint32]
 """Unsigned indices spare a kernel the check for negative ones."""
@@ -33,6 +33,8 @@ class Factor(NamedTuple):
     inverse_diagonal: FloatArray
     lower: FloatArray
     upper: FloatArray
+    error: FloatArray
+    """For each column: the summed changes of its pivot that the factorization of earlier columns has left pending."""
 
 
 def order_vertices(vertex_count: int, first: IndexArray, second: IndexArray) -> IndexArray:
@@ -48,7 +50,8 @@ def create_pattern(neighbour_start: UnsignedArray, neighbours: UnsignedArray) ->
 
 
 def create_factor(pattern: Pattern) -> Factor:
-    return Factor(np.zeros((len(pattern.column_start) - 1, 4)), *np.zeros((2, len(pattern.row), 4)))
+    column_count, (lower, upper) = len(pattern.column_start) - 1, np.zeros((2, len(pattern.row), 4))
+    return Factor(np.zeros((column_count, 4)), lower, upper, np.full(column_count, np.inf))
 
 
 @compile_kernel
@@ -84,66 +87,81 @@ def _analyze_graph(
 
 
 @compile_leaf_kernel
-def mark_ancestors(pattern: Pattern, is_outdated: BoolArray) -> None:
-    """Add the columns that depend on the marked ones."""
-    for column in range(len(is_outdated)):
-        if is_outdated[column] and pattern.column_start[column] < pattern.column_start[column + 1]:
-            is_outdated[pattern.row[pattern.column_start[column]]] = True
+def clear_column(pattern: Pattern, factor: Factor, column: int, position: UnsignedArray, updates: FloatArray) -> None:
+    """Set the blocks of `column` to 0, and `position` at each of its rows to that row's entry.
+
+    Saves in `updates` what the column has subtracted from the diagonal of each of its rows.
+    """
+    diagonal, lower, upper, _ = factor
+    start = pattern.column_start[column]
+    for entry in range(start, pattern.column_start[column + 1]):
+        position[pattern.row[entry]] = entry
+        for part in range(4):
+            updates[entry - start, part] = _multiply_part(factor, entry, part)
+        for part in range(4):
+            lower[entry, part] = upper[entry, part] = 0.0
+    for part in range(4):
+        diagonal[column, part] = 0.0
 
 
-@compile_kernel
-def factorize_columns(pattern: Pattern, factor: Factor, is_outdated: BoolArray) -> None:
-    """Factorize the marked columns, which hold the matrix's own blocks, and clear the marks."""
+@compile_leaf_kernel
+def _multiply_part(factor: Factor, entry: int, part: int) -> float:
+    """Return one element of the product of an entry's lower and upper blocks."""
+    lower, upper, row, column = factor.lower, factor.upper, part & 2, part & 1
+    return float(lower[entry, row] * upper[entry, column] + lower[entry, row + 1] * upper[entry, column + 2])
+
+
+@compile_leaf_kernel
+def factorize_column(
+    pattern: Pattern, factor: Factor, column: int, position: UnsignedArray, old_updates: FloatArray
+) -> None:
+    """Factorize `column`, which holds the matrix's own blocks, and add to the error of the columns that depend on it.
+
+    `position` and `old_updates` are those that `clear_column` wrote.
+    """
     column_start, row, update_start, updates = pattern
-    diagonal, lower, upper = factor
-    position = np.empty(len(is_outdated), np.uint32)
-    for column in range(len(is_outdated)):
-        if not is_outdated[column]:
-            continue
-        is_outdated[column] = False
-        for entry in range(column_start[column], column_start[column + 1]):
-            position[row[entry]] = entry
-        d0, d1, d2, d3 = diagonal[column, 0], diagonal[column, 1], diagonal[column, 2], diagonal[column, 3]
-        for update in range(update_start[column], update_start[column + 1]):
-            first = updates[update, 0]
-            l0, l1, l2, l3 = lower[first, 0], lower[first, 1], lower[first, 2], lower[first, 3]
-            u0, u1, u2, u3 = upper[first, 0], upper[first, 1], upper[first, 2], upper[first, 3]
-            d0 -= l0 * u0 + l1 * u2
-            d1 -= l0 * u1 + l1 * u3
-            d2 -= l2 * u0 + l3 * u2
-            d3 -= l2 * u1 + l3 * u3
-            for entry in range(np.uint32(first + 1), updates[update, 1]):
-                target = position[row[entry]]
-                subtract_times_right(lower, target, entry, (u0, u1, u2, u3))
-                subtract_times_left(upper, target, entry, (l0, l1, l2, l3))
-        determinant = d0 * d3 - d1 * d2
-        # A singular pivot holds its unknowns fixed. An infinity would reach other islands through structural zeros.
-        inverse = 1 / determinant if abs(determinant) > 1e-30 else 0.0
-        d0, d1, d2, d3 = d3 * inverse, -d1 * inverse, -d2 * inverse, d0 * inverse
-        diagonal[column, 0], diagonal[column, 1], diagonal[column, 2], diagonal[column, 3] = d0, d1, d2, d3
-        for entry in range(column_start[column], column_start[column + 1]):
-            a0, a1, a2, a3 = lower[entry, 0], lower[entry, 1], lower[entry, 2], lower[entry, 3]
-            lower[entry, 0], lower[entry, 1] = a0 * d0 + a1 * d2, a0 * d1 + a1 * d3
-            lower[entry, 2], lower[entry, 3] = a2 * d0 + a3 * d2, a2 * d1 + a3 * d3
+    diagonal, lower, upper, error = factor
+    d0, d1, d2, d3 = diagonal[column, 0], diagonal[column, 1], diagonal[column, 2], diagonal[column, 3]
+    for update in range(update_start[column], update_start[column + 1]):
+        first = updates[update, 0]
+        l0, l1, l2, l3 = lower[first, 0], lower[first, 1], lower[first, 2], lower[first, 3]
+        u0, u1, u2, u3 = upper[first, 0], upper[first, 1], upper[first, 2], upper[first, 3]
+        d0 -= l0 * u0 + l1 * u2
+        d1 -= l0 * u1 + l1 * u3
+        d2 -= l2 * u0 + l3 * u2
+        d3 -= l2 * u1 + l3 * u3
+        for entry in range(np.uint32(first + 1), updates[update, 1]):
+            target = position[row[entry]]
+            subtract_times_right(lower, target, entry, (u0, u1, u2, u3))
+            subtract_times_left(upper, target, entry, (l0, l1, l2, l3))
+    determinant = d0 * d3 - d1 * d2
+    # A singular pivot holds its unknowns fixed. An infinity would reach other islands through structural zeros.
+    inverse = 1 / determinant if abs(determinant) > 1e-30 else 0.0
+    d0, d1, d2, d3 = d3 * inverse, -d1 * inverse, -d2 * inverse, d0 * inverse
+    diagonal[column, 0], diagonal[column, 1], diagonal[column, 2], diagonal[column, 3] = d0, d1, d2, d3
+    error[column] = 0.0
+    for entry in range(column_start[column], column_start[column + 1]):
+        a0, a1, a2, a3 = lower[entry, 0], lower[entry, 1], lower[entry, 2], lower[entry, 3]
+        lower[entry, 0], lower[entry, 1] = a0 * d0 + a1 * d2, a0 * d1 + a1 * d3
+        lower[entry, 2], lower[entry, 3] = a2 * d0 + a3 * d2, a2 * d1 + a3 * d3
+        change = 0.0
+        for part in range(4):
+            change += abs(_multiply_part(factor, entry, part) - old_updates[entry - column_start[column], part])
+        error[row[entry]] += change
 
 
 @compile_leaf_kernel
 def solve_factorized(pattern: Pattern, factor: Factor, vector: FloatArray) -> None:
     """Replace the right-hand side `vector`, of shape (column_count, 2), by the solution."""
     column_start, row = pattern.column_start, pattern.row
-    diagonal, lower, upper = factor
-    for column in range(len(vector)):
-        x0, x1 = vector[column, 0], vector[column, 1]
-        if x0 != 0.0 or x1 != 0.0:
-            for entry in range(column_start[column], column_start[column + 1]):
-                target = row[entry]
-                vector[target, 0] -= lower[entry, 0] * x0 + lower[entry, 1] * x1
-                vector[target, 1] -= lower[entry, 2] * x0 + lower[entry, 3] * x1
-    for column in range(len(vector) - 1, -1, -1):
+    diagonal, lower, upper, _ = factor
+    for index in range(len(vector)):
+        column = np.uint32(index)
+        if vector[column, 0] != 0.0 or vector[column, 1] != 0.0:
+            scatter_column(lower, row, vector, column, column_start[column], column_start[column + 1])
+    for index in range(len(vector) - 1, -1, -1):
+        column = np.uint32(index)
+        gather_column(upper, row, vector, column, column_start[column], column_start[column + 1])
         y0, y1 = vector[column, 0], vector[column, 1]
-        for entry in range(column_start[column], column_start[column + 1]):
-            x0, x1 = vector[row[entry], 0], vector[row[entry], 1]
-            y0 -= upper[entry, 0] * x0 + upper[entry, 1] * x1
-            y1 -= upper[entry, 2] * x0 + upper[entry, 3] * x1
         vector[column, 0] = diagonal[column, 0] * y0 + diagonal[column, 1] * y1
         vector[column, 1] = diagonal[column, 2] * y0 + diagonal[column, 3] * y1

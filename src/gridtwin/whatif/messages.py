@@ -16,6 +16,13 @@ class GetWhatIfProgress(msgspec.Struct):
     job_id: str
 
 
+class WaitForWhatIf(msgspec.Struct):
+    """Answered with the job's progress once it has ended, or after `wait_s`."""
+
+    job_id: str
+    wait_s: float
+
+
 class CancelWhatIf(msgspec.Struct):
     job_id: str
 
@@ -26,6 +33,12 @@ class WhatIfProgress(msgspec.Struct):
     open_job_count: int
     step_count: int = 0
     error: str | None = None
+    running_time_s: float = 0.0
+    """Of the job that this worker is running, whichever that is."""
+
+    @property
+    def is_open(self) -> bool:
+        return self.status in ("queued", "running")
 
 
 class ListSwitchedBreakers(msgspec.Struct):

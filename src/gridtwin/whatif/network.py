@@ -22,9 +22,11 @@ TOLERANCE_PU = 1e-4
 MIN_DC_REACTANCE_PU = 1e-5
 RENEWAL_TOLERANCE = 0.01
 """The change of a branch's voltage product, in per unit, from which its part of the Jacobian is renewed."""
+PIVOT_TOLERANCE_PU = 0.02
+"""A pending change of a pivot from which its column is renewed."""
 SLOW_CONTRACTION = 0.25
 """After a step above this fraction of the one before it, the Jacobian is renewed more exactly."""
-MAX_OUTDATED_RESPONSE = 0.002
+MAX_OUTDATED_RESPONSE = 0.02
 """The largest part of a step that may come from an earlier response to the slack."""
 MAX_ITERATION_COUNT = 30
 MAX_STEP = 1.5
@@ -88,6 +90,7 @@ class Network:
         self._is_coupler = grid.branches.kind == BranchKind.COUPLER
         self._is_closed = is_closed.copy()
         self._admittance = np.ascontiguousarray(self._compute_admittance(grid.branches, is_closed))
+        self._mutual_admittance = self._admittance[:, 1:3].copy()
         # Rounding errors in the mismatch grow with the largest admittance.
         self._tolerance_pu = max(TOLERANCE_PU, 1e-14 * np.abs(self._admittance).max(initial=0))
         self._find_islands()
@@ -96,6 +99,7 @@ class Network:
     def copy(self) -> "Network":
         other = copy.copy(self)
         other._admittance, other._points = self._admittance.copy(), self._points.copy()
+        other._mutual_admittance, other._self_admittance = self._mutual_admittance.copy(), self._self_admittance.copy()
         other._factor = factorization.Factor(*(array.copy() for array in self._factor))
         return other
 
@@ -106,10 +110,12 @@ class Network:
         self._is_closed = is_closed.copy()
         branches = select_rows(self._grid.branches, rows)
         self._admittance[rows] = self._compute_admittance(branches, is_closed[:, rows])
-        self._points[rows] = np.nan
+        self._mutual_admittance[rows], self._points[rows] = self._admittance[rows, 1:3], np.nan
         self._find_islands()
         if self._is_coupler[rows].any():
             self._reset_structure()
+        graph = self.structure.graph
+        newton.sum_self_admittance(graph, self._admittance, graph.ends[rows].ravel(), self._self_admittance)
 
     def _compute_admittance(self, branches: Branches, is_closed: BoolArray) -> ComplexArray:
         if self.mode == "ac":
@@ -127,6 +133,8 @@ class Network:
     def _reset_structure(self) -> None:
         self.structure = _create_structure(self._grid, self.ends, self.is_conducting & self._is_coupler)
         node_count = len(self.structure.node_bus)
+        self._self_admittance, nodes = np.empty(node_count, np.complex128), np.arange(node_count, dtype=np.uint32)
+        newton.sum_self_admittance(self.structure.graph, self._admittance, nodes, self._self_admittance)
         self._factor = factorization.create_factor(self.structure.pattern)
         self._points = np.full((len(self._admittance), 2), np.nan, np.complex128)
         self._flags = np.full(node_count, 255, np.uint8)
@@ -142,7 +150,9 @@ class Network:
         previous_size, renewal_tolerance = np.full(island_count, np.inf), RENEWAL_TOLERANCE
         needs_response = not np.array_equal(references, self._references)
         for iteration in range(MAX_ITERATION_COUNT + 1):
-            newton.compute_mismatch(graph, self._admittance, problem.power, voltage, mismatch)
+            newton.compute_mismatch(
+                graph.ends, self._mutual_admittance, self._self_admittance, problem.power, voltage, mismatch
+            )
             newton.select_residual(problem, mismatch, slack, step, residual)
             is_moving = (residual > self._tolerance_pu) & ~is_diverged
             if not is_moving.any():
@@ -154,15 +164,12 @@ class Network:
                 self._renew_response(problem.share, references)
             slack_step = np.zeros(island_count)
             slack_step[problem.island[references]] = -step[references, 0] / self._response[references, 0]
-            size = newton.complete_step(problem, step, self._response, slack_step)
+            size, lowest_pu = newton.apply_step(problem, step, self._response, slack_step, is_moving, voltage)
+            slack[is_moving] += slack_step[is_moving]
 
             is_growing = (size > MAX_STEP) | ((size > previous_size) & (size > SMALL_STEP))
-            is_failing = is_moving & (is_growing | (iteration == MAX_ITERATION_COUNT))
+            is_failing = is_moving & (is_growing | (lowest_pu < MIN_VOLTAGE_PU) | (iteration == MAX_ITERATION_COUNT))
             is_moving &= ~is_failing
-            lowest_square = np.ones(island_count)
-            newton.apply_step(problem, step, is_moving, voltage, lowest_square)
-            slack[is_moving] += slack_step[is_moving]
-            is_failing |= lowest_square < MIN_VOLTAGE_PU**2
             if is_failing.any():
                 is_diverged |= is_failing
                 nodes = is_failing[problem.island]
@@ -170,6 +177,9 @@ class Network:
             needs_response = bool((is_moving & (size > SLOW_CONTRACTION * previous_size) & (size < 0.01)).any())
             renewal_tolerance /= 4 if needs_response else 1
             previous_size = size
+        if is_diverged.any():
+            # The next attempt must not fail because of an outdated response.
+            self._references = np.zeros(0, np.int32)
         return NodeSolution(voltage, mismatch, is_diverged, divergence)
 
     def solve_linear_flows(self, injection_mw: FloatArray, is_energized: BoolArray) -> ComplexArray:
@@ -202,14 +212,12 @@ class Network:
 
     def _renew_factor(self, flags: ByteArray, voltage: ComplexArray, tolerance: float) -> None:
         graph, pattern = self.structure.graph, self.structure.pattern
-        is_outdated, self._flags = flags != self._flags, flags
-        newton.renew_branches(graph, voltage, tolerance, self._points, is_outdated)
-        if is_outdated.any():
-            factorization.mark_ancestors(pattern, is_outdated)
-            newton.assemble_columns(
-                graph, pattern, self._admittance, self._points, voltage, flags, is_outdated, self._factor
-            )
-            factorization.factorize_columns(pattern, self._factor, is_outdated)
+        self._factor.error[flags != self._flags], self._flags = np.inf, flags
+        newton.renew_branches(graph, voltage, tolerance, self._points, self._factor.error)
+        pivot_tolerance_pu = PIVOT_TOLERANCE_PU * tolerance / RENEWAL_TOLERANCE * (self.mode == "ac")
+        newton.renew_columns(
+            graph, pattern, self._admittance, self._points, voltage, flags, pivot_tolerance_pu, self._factor
+        )
 
     def compute_flows(
         self, node_voltage: ComplexArray, bus_voltage: ComplexArray, injection_mva: ComplexArray

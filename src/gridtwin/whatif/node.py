@@ -1,9 +1,10 @@
 """The what-if worker role. A job is defined by its stored request, so any worker can run it again."""
 
 import asyncio
+import contextlib
 import time
 from collections import OrderedDict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
@@ -31,6 +32,7 @@ from gridtwin.whatif.messages import (
     GetWhatIfProgress,
     ListSwitchedBreakers,
     SubmitWhatIf,
+    WaitForWhatIf,
     WhatIfProgress,
     get_result_key,
 )
@@ -56,6 +58,7 @@ class _Job:
     status: JobStatus = "queued"
     step_count: int = 0
     error: str | None = None
+    has_ended: asyncio.Event = field(default_factory=asyncio.Event)
 
     def report_step(self) -> None:
         self.raise_if_cancelled()
@@ -76,9 +79,12 @@ class WhatIfWorker:
         self._queue = FairQueue[_Job]()
         self._has_job = asyncio.Event()
         self._positions: OrderedDict[int, ByteArray] = OrderedDict()
-        self._is_running = False
+        self._last_state: tuple[int, State] | None = None
+        """The version that the last job ran on, which the jobs of a burst share."""
+        self._started_at_s: float | None = None
         context.server.register(SubmitWhatIf, self._submit_job)
         context.server.register(GetWhatIfProgress, lambda request: self._get_progress(request.job_id))
+        context.server.register(WaitForWhatIf, self._wait_for_job)
         context.server.register(CancelWhatIf, self._cancel_job)
         context.server.register(ListSwitchedBreakers, self._list_switched_breakers)
         context.add_status("what_if", lambda: {"queued_job_count": len(self._queue)})
@@ -89,7 +95,7 @@ class WhatIfWorker:
                 self._has_job.clear()
                 await self._has_job.wait()
             job = self._queue.take_job()
-            job.status, self._is_running, started_at_s = "running", True, time.monotonic()
+            job.status, self._started_at_s = "running", time.monotonic()
             try:
                 await self._run_job(job)
                 job.status = "done"
@@ -102,8 +108,9 @@ class WhatIfWorker:
             except Exception as error:
                 logger.exception("what_if_failed", job_id=job.id)
                 job.status, job.error = "failed", str(error) if isinstance(error, GridtwinError) else repr(error)
-            self._is_running = False
-            JOB_SECONDS.observe(time.monotonic() - started_at_s)
+            JOB_SECONDS.observe(time.monotonic() - self._started_at_s)
+            self._started_at_s = None
+            job.has_ended.set()
 
     async def _run_job(self, job: _Job) -> None:
         request, outage = job.request, job.outage
@@ -111,7 +118,9 @@ class WhatIfWorker:
         assert request.version is not None
         assert outage is not None
         manifest = await self._reader.get_manifest(request.version)
-        state = await self._read_state(manifest)
+        if self._last_state is None or self._last_state[0] != manifest.version:
+            self._last_state = manifest.version, await self._read_state(manifest)
+        state = self._last_state[1]
         result = await asyncio.to_thread(
             run_study, self._system, state, manifest.version, manifest.as_of_us, outage, request.mode, job.report_step
         )
@@ -149,6 +158,7 @@ class WhatIfWorker:
         job = self._jobs.get(message.job_id) or _Job(message.job_id)
         if job.status in ("queued", "running"):
             job.status = "cancelled"
+            job.has_ended.set()
             self._queue.remove_job(job)
             self._remember_job(job)
         return self._get_progress(job.id)
@@ -158,11 +168,18 @@ class WhatIfWorker:
         if len(self._jobs) > MAX_REMEMBERED_JOB_COUNT:
             self._jobs.popitem(last=False)
 
+    async def _wait_for_job(self, message: WaitForWhatIf) -> WhatIfProgress:
+        if (job := self._jobs.get(message.job_id)) is not None:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(job.has_ended.wait(), message.wait_s)
+        return self._get_progress(message.job_id)
+
     def _get_progress(self, job_id: str) -> WhatIfProgress:
-        open_job_count = len(self._queue) + self._is_running
+        open_job_count = len(self._queue) + (self._started_at_s is not None)
+        running_time_s = 0.0 if self._started_at_s is None else time.monotonic() - self._started_at_s
         if (job := self._jobs.get(job_id)) is None:
-            return WhatIfProgress(None, open_job_count)
-        return WhatIfProgress(job.status, open_job_count, job.step_count, job.error)
+            return WhatIfProgress(None, open_job_count, running_time_s=running_time_s)
+        return WhatIfProgress(job.status, open_job_count, job.step_count, job.error, running_time_s)
 
     async def _list_switched_breakers(self, message: ListSwitchedBreakers) -> list[str]:
         manifests = await self._reader.get_manifest(message.version), await self._reader.get_head()

@@ -123,17 +123,19 @@ def _list_violations(
     violations = []
     for kind, ids, value, excess in kinds:
         rows = np.flatnonzero(excess > 0)
-        for row in rows[np.argsort(-excess[rows], kind="stable")]:
-            label: Any = "simulated"
-            if state is not None:
-                label = _LABEL_NAMES[(state.branches[row, 4] if kind == "overload" else state.buses[row, 0])["label"]]
-            violations.append(wire.LimitViolation(kind, int(ids[row]), round(float(value[row]), 4), label))
+        rows = rows[np.argsort(-excess[rows], kind="stable")]
+        labels: list[Any] = ["simulated"] * len(rows)
+        if state is not None:
+            published = state.branches[:, 4] if kind == "overload" else state.buses[:, 0]
+            labels = [_LABEL_NAMES[label] for label in published["label"][rows].tolist()]
+        items = zip(ids[rows].tolist(), value[rows].round(4).tolist(), labels, strict=True)
+        violations += [wire.LimitViolation(kind, *item) for item in items]
     return violations
 
 
 def _describe_outcome(result: wire.WhatIfResult, state: State, base: BaseCase, outcome: Outcome) -> None:
     grid, solution = base.case.grid, outcome.solution
-    flow_mva = outcome.flow_mva
+    flow_mva = solution.flow_mva + base.offset_mva * outcome.is_carrying
     result.steps, result.lost_mw = outcome.steps, outcome.lost_mw
     result.lost_bus_count = int((base.solution.is_energized & ~solution.is_energized).sum())
     restored_mw = outcome.supplied_mw[solution.is_energized & ~base.solution.is_energized]
@@ -142,7 +144,7 @@ def _describe_outcome(result: wire.WhatIfResult, state: State, base: BaseCase, o
     rows = rows[np.argsort(grid.buses.id[rows])]
     islands, first_rows, bus_counts = np.unique(solution.island_index[rows], return_index=True, return_counts=True)
     load_mw = np.bincount(solution.island_index, np.maximum(outcome.supplied_mw, 0))[islands].round(3)
-    columns = (grid.buses.id[rows[first_rows]].tolist(), bus_counts.tolist(), load_mw.tolist())
+    columns: Any = (grid.buses.id[rows[first_rows]].tolist(), bus_counts.tolist(), load_mw.tolist())
     result.islands = [wire.Island(*island) for island in zip(*columns, strict=True)]
     result.island_count = len(islands)
 
@@ -160,18 +162,18 @@ def _describe_outcome(result: wire.WhatIfResult, state: State, base: BaseCase, o
 
     change_mw = np.nan_to_num(np.abs(flow_mva[0].real - base.flow_mva[0].real))
     rows = np.flatnonzero(change_mw > MIN_FLOW_CHANGE_MW)
-    for row in rows[np.argsort(-change_mw[rows], kind="stable")[:MAX_FLOW_CHANGE_COUNT]]:
-        item = state.branches[row, 0]
-        base_mw = None if item["label"] == Label.UNKNOWN else float(item["value"])
-        p_mw = round(float(flow_mva[0, row].real), 3)
-        result.flow_changes.append(
-            wire.FlowChange(int(grid.branches.id[row]), base_mw, _LABEL_NAMES[item["label"]], p_mw, "simulated")
-        )
+    rows = rows[np.argsort(-change_mw[rows], kind="stable")[:MAX_FLOW_CHANGE_COUNT]]
+    published = state.branches[rows, 0]
+    columns = (grid.branches.id[rows].tolist(), published["value"].tolist(), published["label"].tolist())
+    result.flow_changes = [
+        wire.FlowChange(branch_id, None if label == Label.UNKNOWN else base_mw, _LABEL_NAMES[label], p_mw, "simulated")
+        for branch_id, base_mw, label, p_mw in zip(*columns, flow_mva[0, rows].real.round(3).tolist(), strict=True)
+    ]
     result.base_mismatch_mw = round(float(np.abs(base.offset_mva.real).max(initial=0)), 3)
     if result.mode == "dc":
         result.warnings.append("DC approximation: voltages and changes in reactive power are not simulated.")
-    if not outcome.is_complete:
-        result.warnings.append(f"The cascade had not ended after {MAX_STEP_COUNT} steps; the loss is a lower bound.")
+    if len(outcome.steps) == MAX_STEP_COUNT:
+        result.warnings.append(f"The cascade was stopped after {MAX_STEP_COUNT} steps; the loss is a lower bound.")
 
 
 def _describe_assumptions(
@@ -183,19 +185,18 @@ def _describe_assumptions(
     is_load_relevant: BoolArray,
     is_breaker_relevant: BoolArray,
 ) -> None:
-    breakers = system.breakers
+    breakers, rows = system.breakers, np.flatnonzero(assumed.is_breaker_assumed)
+    is_closed = case.is_closed[breakers.side[rows], breakers.branch_index[rows]]
+    sources = np.where(assumed.is_breaker_reported[rows], "last_report", "model")
+    columns: Any = (
+        system.sensors.id[breakers.sensor_index[rows]],
+        np.where(is_closed, "closed", "open"),
+        np.where(assumed.is_breaker_isolating[rows], "de_energized_bus", sources),
+        is_breaker_relevant[rows],
+    )
     result.assumed_breakers = [
-        wire.AssumedBreaker(
-            system.sensors.id[breakers.sensor_index[row]].decode(),
-            "closed" if case.is_closed[breakers.side[row], breakers.branch_index[row]] else "open",
-            "de_energized_bus"
-            if assumed.is_breaker_isolating[row]
-            else "last_report"
-            if assumed.is_breaker_reported[row]
-            else "model",
-            bool(is_breaker_relevant[row]),
-        )
-        for row in np.flatnonzero(assumed.is_breaker_assumed)
+        wire.AssumedBreaker(name.decode(), *item)
+        for name, *item in zip(*(column.tolist() for column in columns), strict=True)
     ]
     rows = np.flatnonzero(assumed.is_injection_assumed & is_supplied)
     injection = assumed.injection_mva[rows].round(3)

@@ -9,12 +9,11 @@ from gridtwin.arrays import BoolArray
 from gridtwin.model.system import System
 from gridtwin.protocol.what_if import Variant
 from gridtwin.whatif.actions import Outage
-from gridtwin.whatif.cascade import UNDER_VOLTAGE_PU, BaseCase, Outcome, run_cascade, solve_base_case
+from gridtwin.whatif.cascade import NEGLIGIBLE_STRESS, BaseCase, Outcome, run_cascade, solve_base_case
 
 LOAD_UNCERTAINTY = 0.25
-NEGLIGIBLE_FLOW_FRACTION = 0.005
-"""Of a relay's pickup."""
-NEGLIGIBLE_VOLTAGE_PU = 0.001
+CRITICAL_STRESS = 0.95
+"""Two steps interact if both change a relay that reaches this stress."""
 SCREENING_MARGIN = 2.0
 """Later trips are assumed to amplify a variant's difference from the main cascade by at most this factor."""
 
@@ -64,24 +63,43 @@ def run_variant(
     if (np.isnan(variant_base.solution.magnitude_pu) & ~np.isnan(base.solution.magnitude_pu)).any():
         return Variant(plan.description, None, 0)
     first, last = main
-    for outcome in run_cascade(variant_base, outage):
+    is_varied = np.concatenate([(case.is_closed != base.case.is_closed).any(axis=0), plan.is_scaled])
+    screen, is_blocked = _Screen(last), np.zeros(len(is_varied), np.bool_)
+    for outcome in run_cascade(variant_base, outage, is_blocked):
         report_step()
-        if len(outcome.steps) == 1 and not outcome.is_complete and _follows_main_cascade(plan, outcome, first, last):
-            lost_mw = round(outcome.lost_mw + last.lost_mw - first.lost_mw, 3)
-            return Variant(plan.description, lost_mw, outcome.trip_count + last.trip_count - first.trip_count)
-    return Variant(plan.description, outcome.lost_mw, outcome.trip_count)
+        if len(outcome.steps) == 1:
+            difference = np.abs(outcome.stress - first.stress)
+            # A switched branch differs in any step that changes its flow, although it may carry nothing at first.
+            screen.is_critical |= last.peak_stress + SCREENING_MARGIN * difference >= 1
+            screen.is_critical[: len(case.grid.branches)] |= is_varied[: len(case.grid.branches)]
+            screen.is_reached |= is_varied | (difference > NEGLIGIBLE_STRESS)
+        else:
+            screen.is_reached[outcome.footprints[-1]] = True
+        screen.is_critical |= outcome.peak_stress >= CRITICAL_STRESS
+        screen.find_coupled_steps()
+        is_blocked[:] = (last.peak_stress >= 1) & ~screen.is_reached
+    lost_mw = outcome.lost_mw + sum(last.steps[index].lost_mw for index in screen.independent_steps)
+    trip_count = sum(outcome.trip_counts) + sum(last.trip_counts[index] for index in screen.independent_steps)
+    return Variant(plan.description, round(lost_mw, 3), trip_count)
 
 
-def _follows_main_cascade(plan: VariantPlan, variant: Outcome, first: Outcome, last: Outcome) -> bool:
-    """Return whether a variant's first step differs from the main one only far from every relay's pickup."""
-    if (variant.solution.is_energized != first.solution.is_energized).any():
-        return False
-    if (last.supplied_mw != first.supplied_mw)[plan.is_scaled].any():
-        return False
-    flow_change = np.abs(variant.flow_mva - first.flow_mva).max(axis=0)
-    is_changed = flow_change > NEGLIGIBLE_FLOW_FRACTION * first.pickup_mva
-    if (is_changed & (last.peak_mva + SCREENING_MARGIN * flow_change >= variant.pickup_mva)).any():
-        return False
-    voltage_change = np.abs(variant.solution.magnitude_pu - first.solution.magnitude_pu)
-    is_low = last.lowest_voltage_pu - SCREENING_MARGIN * voltage_change <= UNDER_VOLTAGE_PU
-    return not (is_low & (voltage_change > NEGLIGIBLE_VOLTAGE_PU)).any()
+class _Screen:
+    """Divides the main cascade's later steps into those that a variant may change, and independent ones."""
+
+    def __init__(self, main: Outcome) -> None:
+        self._footprints = main.footprints
+        self.independent_steps = list(range(1, len(main.steps)))
+        self.is_critical = main.peak_stress >= CRITICAL_STRESS
+        self.is_reached = np.zeros(len(main.stress), np.bool_)
+        """The relays that the variant changes, directly or through steps that are not independent."""
+
+    def find_coupled_steps(self) -> None:
+        """Remove each step that changes a reached and critical relay, and add the relays that it changes."""
+        while self.independent_steps:
+            is_shared = self.is_reached & self.is_critical
+            coupled = [index for index in self.independent_steps if is_shared.take(self._footprints[index]).any()]
+            if not coupled:
+                return
+            for index in coupled:
+                self.independent_steps.remove(index)
+                self.is_reached[self._footprints[index]] = True

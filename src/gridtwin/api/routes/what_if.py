@@ -1,6 +1,5 @@
 """What-if jobs."""
 
-import asyncio
 from typing import Annotated, Any
 
 import msgspec
@@ -11,11 +10,8 @@ from gridtwin.errors import UnavailableError
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.times import format_time
 from gridtwin.protocol.what_if import WhatIfJob, WhatIfRequest
-from gridtwin.versions.answers import AnswerStore
-from gridtwin.whatif.dispatch import WhatIfDispatcher
 from gridtwin.whatif.messages import WhatIfProgress
 
-POLL_INTERVAL_S = 0.05
 MAX_LISTED_BREAKER_COUNT = 10
 
 routes = RouteTable("What-if")
@@ -29,11 +25,6 @@ class WaitParameters(JobParameters):
     wait_s: Annotated[float, msgspec.Meta(ge=0, le=10, description="How long to wait for the job to end.")] = 0.0
 
 
-def _create_dispatcher(call: Call) -> WhatIfDispatcher:
-    context = call.services.context
-    return WhatIfDispatcher(context, AnswerStore(context.metadata, call.services.blobs))
-
-
 async def _describe_job(
     call: Call, request: WhatIfRequest, progress: WhatIfProgress, result: bytes | None
 ) -> WhatIfJob:
@@ -41,7 +32,7 @@ async def _describe_job(
     assert progress.status is not None
     job_id = request.compute_id()
     if result is None and progress.status == "done":
-        result = await _create_dispatcher(call).read_result(job_id)
+        result = await call.services.what_ifs.read_result(job_id)
     stored_result: Any = result and msgspec.Raw(result)
     return WhatIfJob(
         id=job_id,
@@ -64,7 +55,7 @@ async def _list_warnings(call: Call, version: int) -> list[str]:
     if age_us > MAX_READING_AGE_US:
         warnings.append(f"The version is not current: its as-of time was {age_us / 1e6:.0f} s ago.")
     try:
-        breaker_ids = await _create_dispatcher(call).list_switched_breakers(version)
+        breaker_ids = await call.services.what_ifs.list_switched_breakers(version)
     except UnavailableError:
         return [*warnings, "Whether the topology has changed since the version could not be checked."]
     if breaker_ids:
@@ -76,9 +67,10 @@ async def _list_warnings(call: Call, version: int) -> list[str]:
 @routes.add("POST", "/v1/what-ifs", role="operator", rate_limit=WRITE, is_audited=True)
 async def submit_what_if(call: Call, body: WhatIfRequest) -> WhatIfJob:
     """Start a failure-spread simulation on one version. Equal requests are one job, with one result."""
-    services, dispatcher = call.services, _create_dispatcher(call)
+    services, dispatcher = call.services, call.services.what_ifs
     manifest = await (services.heads.get_head() if body.version is None else services.reader.get_manifest(body.version))
     request = msgspec.structs.replace(body, version=manifest.version)
+    await dispatcher.wait_for_admission()
     if (result := await dispatcher.read_result(request.compute_id())) is not None:
         await dispatcher.store_request(request)
         return await _describe_job(call, request, WhatIfProgress("done", 0), result)
@@ -88,23 +80,18 @@ async def submit_what_if(call: Call, body: WhatIfRequest) -> WhatIfJob:
 @routes.add("GET", "/v1/what-ifs/{id}")
 async def get_what_if(call: Call, parameters: WaitParameters) -> WhatIfJob:
     """Return a job's progress, and its result once it is done. A job whose worker has died runs again."""
-    dispatcher = _create_dispatcher(call)
+    dispatcher = call.services.what_ifs
     request = await dispatcher.read_request(parameters.id)
     if (result := await dispatcher.read_result(parameters.id)) is not None:
         return await _describe_job(call, request, WhatIfProgress("done", 0), result)
-    loop = asyncio.get_running_loop()
-    deadline_s = loop.time() + parameters.wait_s
-    while True:
-        progress = await dispatcher.find_progress(request, call.principal.name)
-        if progress.status not in ("queued", "running") or loop.time() >= deadline_s:
-            return await _describe_job(call, request, progress, None)
-        await asyncio.sleep(POLL_INTERVAL_S * (1 if progress.status == "running" else 5))
+    progress = await dispatcher.wait_for_job(request, call.principal.name, parameters.wait_s)
+    return await _describe_job(call, request, progress, None)
 
 
 @routes.add("DELETE", "/v1/what-ifs/{id}", role="operator", rate_limit=WRITE, is_audited=True)
 async def cancel_what_if(call: Call, parameters: JobParameters) -> WhatIfJob:
     """Cancel a queued or running job. A stored result stays."""
-    dispatcher = _create_dispatcher(call)
+    dispatcher = call.services.what_ifs
     await dispatcher.read_request(parameters.id)
     await dispatcher.cancel_job(parameters.id)
     return await get_what_if(call, WaitParameters(id=parameters.id))
