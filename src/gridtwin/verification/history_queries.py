@@ -1,7 +1,7 @@
 """The scenario's history load, and the checks that answers are reproducible (P8) and revised by late readings (P9)."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Awaitable
 from dataclasses import dataclass
 
 import msgspec
@@ -28,6 +28,7 @@ MIN_HISTORY_US = 2_500_000
 """Queries start this long after the first flush, when every sensor has reported."""
 MAX_REPEAT_COUNT = 100
 COMPARISON_COUNT = 3
+CONCURRENT_CHECK_COUNT = 6
 
 
 @dataclass
@@ -95,14 +96,21 @@ class HistoryLoad:
             self._findings.add_histogram(name, build_histogram([latency_ms]))
 
     async def check(self) -> None:
-        try:
-            for query in self._queries[:MAX_REPEAT_COUNT]:
-                await self._check_answer(query)
-            for index in self._generator.permutation(len(self._versions))[:COMPARISON_COUNT]:
-                await self._check_displayed_version(*self._versions[index])
-            await self._measure_revisions(self._versions[: len(self._versions) // 2][-COMPARISON_COUNT:])
-        except GridtwinError as error:
-            self._findings.add_violation("P8", f"history is unreadable after the run: {error}")
+        semaphore = asyncio.Semaphore(CONCURRENT_CHECK_COUNT)
+
+        async def run_check(check: Awaitable[None]) -> None:
+            async with semaphore:
+                try:
+                    await check
+                except GridtwinError as error:
+                    self._findings.add_violation("P8", f"history is unreadable after the run: {error}")
+
+        versions = self._versions
+        checks = [self._measure_revision(*item) for item in versions[: len(versions) // 2][-COMPARISON_COUNT:]]
+        checks += map(self._check_answer, self._queries[:MAX_REPEAT_COUNT])
+        indices = self._generator.permutation(len(versions))[:COMPARISON_COUNT]
+        checks += [self._check_displayed_version(*versions[index]) for index in indices]
+        await asyncio.gather(*map(run_check, checks))
 
     async def _check_answer(self, query: _Query) -> None:
         findings, system, answer = self._findings, self._simulation.system, query.answer
@@ -134,19 +142,18 @@ class HistoryLoad:
         if not is_same_content(displayed, await self._other_client.get_past_update(as_of_us, version, areas)):
             self._findings.add_violation("P8", f"the state at the as-of time of {version=} is not what it displayed")
 
-    async def _measure_revisions(self, versions: Sequence[tuple[int, int]]) -> None:
-        """Compare the flows just before the as-of time of each of `versions`, as known at it and at the end.
+    async def _measure_revision(self, version: int, as_of_us: int) -> None:
+        """Compare the flows just before the as-of time of `version`, as known at it and at the end of the run.
 
         Both are history answers. The live estimator also uses earlier versions, which would hide the late readings.
         """
-        for version, as_of_us in versions:
-            before, after = [
-                self._compute_flow_errors(await self._client.get_past_update(as_of_us - 1, known_at))
-                for known_at in (version, self._versions[-1][0])
-            ]
-            is_known = np.isfinite(before + after)
-            self._findings.add_sum("unrevised_square_error", np.sum(before[is_known] ** 2))
-            self._findings.add_sum("revised_square_error", np.sum(after[is_known] ** 2))
+        before, after = [
+            self._compute_flow_errors(await self._client.get_past_update(as_of_us - 1, known_at))
+            for known_at in (version, self._versions[-1][0])
+        ]
+        is_known = np.isfinite(before + after)
+        self._findings.add_sum("unrevised_square_error", np.sum(before[is_known] ** 2))
+        self._findings.add_sum("revised_square_error", np.sum(after[is_known] ** 2))
 
     def _compute_flow_errors(self, update: Update) -> FloatArray:
         flows = np.concatenate([update.get_state(area).branches["value"][:, :4] for area in sorted(update.areas)])

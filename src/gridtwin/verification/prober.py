@@ -55,10 +55,10 @@ class Prober:
             await sleep_until(simulation.end_us)
             for task in tasks:
                 task.cancel()
-        for load in self._loads:
-            await load.check()
+        checks = [load.check() for load in self._loads]
         if self._polls:
-            await self._check_exports(self._polls[len(self._polls) // 2][2])
+            checks.append(self._check_exports(self._polls[len(self._polls) // 2][2]))
+        await asyncio.gather(*checks)
         return ProberRecord(np.array(self._polls, POLL_DTYPE), self._findings)
 
     async def _poll(self, node_index: int) -> None:

@@ -131,14 +131,18 @@ class WhatIfLoad:
         finished = [(item.job, item.job.result) for item in self._outcomes if item.job and item.job.result]
         # While unfinished jobs occupy the workers, a repetition would only time out.
         repeat_count = REPEAT_COUNT if all(item.job for item in self._outcomes) else 0
-        for index, (job, result) in enumerate(finished):
+        repetitions = asyncio.gather(*(self._check_repetition(job) for job, _ in finished[:repeat_count]))
+        for job, result in finished:
             findings.add_sum("cascading_what_if_count", len(result.steps) > 1)
             update = await self._client.get_update(version=job.version)
             if result.version != job.version:
                 findings.add_violation("P10", f"job {job.id} names version={job.version}, its result {result.version}")
             state = concatenate_states([update.get_state(area) for area in range(system.partition.area_count)])
             check_result(system, result, state, update.as_of_us, findings)
-            # The order of the actions has no meaning, but another order is another job, which is computed again.
-            repeated = await self._request_job(job.actions[::-1], job.version) if index < repeat_count else None
-            if repeated is not None and repeated.result not in (None, result):
-                findings.add_violation("P10", f"jobs {job.id} and {repeated.id} are the same, but their results differ")
+        await repetitions
+
+    async def _check_repetition(self, job: WhatIfJob) -> None:
+        """The order of the actions has no meaning, but another order is another job, which is computed again."""
+        repeated = await self._request_job(job.actions[::-1], job.version)
+        if repeated is not None and repeated.result not in (None, job.result):
+            self._findings.add_violation("P10", f"jobs {job.id} and {repeated.id} are the same, but differ in result")
