@@ -151,7 +151,16 @@ async def test_changes_name_the_breakers_and_the_late_readings(cluster, client):
     assert (first.element_id, first.value, first.replaced.value) == (cluster.branch_id, "open", "closed")
     changes = {(change.element_id, change.quantity): change for change in report.changes}
     assert changes[cluster.breaker_ids[0], "position"].after.value == "open"
-    assert changes[cluster.branch_id, "p_from_mw"].after.value == 0
+    before, after = [
+        get_whole_state(await client.get_past_update(cluster.time_us, version)).branches[:, 0]
+        for version in (cluster.early, cluster.late)
+    ]
+    is_changed = np.abs(after["value"] - before["value"]) > 3 * np.maximum(before["sigma"], after["sigma"])
+    is_changed |= np.isnan(before["value"]) != np.isnan(after["value"])
+    flows = {key[0]: change.after.value for key, change in changes.items() if key[1] == "p_from_mw"}
+    branch_ids = cluster.system.grid.branches.id[is_changed].tolist()
+    assert flows
+    assert flows == pytest.approx(dict(zip(branch_ids, after["value"][is_changed].tolist(), strict=True)))
     same = await client.list_changes(cluster.time_us, cluster.late, cluster.late + 1)
     assert (same.change_count, same.late_reading_count) == (0, 0)
 

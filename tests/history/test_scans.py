@@ -5,16 +5,24 @@ import random
 from collections import defaultdict
 
 import pytest
+from msgspec.structs import replace
 
+from gridtwin.compaction import reader, sections
+from gridtwin.compaction.codec import ParquetCodec
+from gridtwin.compaction.writer import compact_payloads
 from gridtwin.errors import UnavailableError
-from gridtwin.history import breaker_index, summaries
+from gridtwin.history import breaker_index, indexer, summaries
 from gridtwin.history.breaker_index import BreakerIndex
 from gridtwin.history.events import create_event_report
+from gridtwin.history.indexer import Indexer
 from gridtwin.history.log_view import LogView
 from gridtwin.history.tables import read_past_table
+from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.log.cuts import encode_cut
 from gridtwin.log.entries import Entry
+from gridtwin.log.segment import SegmentFormat
 from gridtwin.log.store import SegmentStore
+from gridtwin.protocol.packing import unpack_payload
 from gridtwin.telemetry.overrides import Override, encode_override
 from gridtwin.telemetry.scan import rebuild_table
 from gridtwin.telemetry.table import LOOKBACK_US
@@ -40,10 +48,22 @@ GATEWAY_SENSORS = {
 
 class Log:
     def __init__(self, directory):
-        self.store = SegmentStore(directory)
-        self.view = LogView(directory, None, None)
+        self.store = SegmentStore(directory, ParquetCodec(directory))
+        self.view = LogView(directory, ParquetCodec(directory), None)
         self.summaries = summaries.SummaryCache(get_layout(), self.view, [0, 1])
         self.streams = {stream_id: [] for stream_id in STREAM_IDS}
+        self.indexer = Indexer(self.view, self.summaries, BreakerIndex(get_layout(), self.view))
+
+    def index_segments(self, now_s=0):
+        """Return the number of steps of one pass."""
+        return len(list(self.indexer.index_segments(get_time_us(now_s))))
+
+    def compact_segments(self):
+        for segment in self.store.catalog.find_local_segments(True, MAX_TIME_US, 1000):
+            entries = self.store.read_segment(segment, range(segment.first_index, segment.end_index))
+            payloads, path = [unpack_payload(entry.payload) for entry in entries], self.store.directory / "compacted"
+            compact_payloads(create_system(), segment.first_index, payloads, path)
+            self.store.install_segment(replace(segment, format=SegmentFormat.COMPACTED, file_checksum=0), path)
 
     def append_entry(self, stream_id, payload, times_s, readings=(), starts_segment=False):
         bounds_us = get_time_us(min(times_s)), get_time_us(max(times_s))
@@ -130,14 +150,26 @@ def list_expected_changes(log, area_counts, start_us, end_us):
     return [change for change in changes if change[0] >= start_us]
 
 
-@pytest.mark.parametrize("has_summaries", [False, True])
+@pytest.fixture
+def small_blocks(monkeypatch):
+    monkeypatch.setattr(summaries, "MIN_BLOCK_BYTES", 0)
+    monkeypatch.setattr(summaries, "BLOCK_ENTRY_COUNT", 3)
+    monkeypatch.setattr(sections, "MIN_SECTION_READING_COUNT", 8)
+    monkeypatch.setattr(sections, "PERIOD_READINGS_PER_SENSOR", 0)
+    monkeypatch.setattr(sections, "MAX_LIVE_SPAN_US", 0)
+
+
+@pytest.mark.usefixtures("small_blocks")
+@pytest.mark.parametrize("storage", ["raw", "summarized", "compacted"])
 @pytest.mark.parametrize("seed", range(15))
-def test_thinned_entries_give_the_frames_of_all_entries(log, seed, has_summaries, monkeypatch):
-    if has_summaries:
-        monkeypatch.setattr(summaries, "MIN_SEGMENT_BYTES", 0)
+def test_thinned_entries_give_the_frames_of_all_entries(log, seed, storage):
     generator = random.Random(seed)
     # No reading is older than the lookback, beyond which the reference uses whatever shares an entry.
     fill_log(log, generator, 10)
+    if storage == "summarized":
+        log.index_segments()
+    elif storage == "compacted":
+        log.compact_segments()
     for _ in range(20):
         area_counts, time_us = choose_counts(log, generator), get_time_us(generator.randrange(-60, 40) / 8)
         cuts = {area: encode_cut(None, counts) for area, counts in enumerate(area_counts)}
@@ -149,14 +181,17 @@ def test_thinned_entries_give_the_frames_of_all_entries(log, seed, has_summaries
 
             expected = rebuild_table(get_layout(), scan_entries, [area], time_us).build_frames([area], time_us)
             assert FrameView(table.build_frames([area], time_us)).encode() == FrameView(expected).encode()
-    assert bool(log.summaries._summaries) == has_summaries
+    assert bool(log.summaries._summaries) == (storage == "summarized")
 
 
+@pytest.mark.usefixtures("small_blocks")
 @pytest.mark.parametrize("seed", range(15))
 def test_cached_runs_give_the_changes_of_all_reports(log, seed, monkeypatch):
     monkeypatch.setattr(breaker_index, "OPEN_BLOCK_ENTRY_COUNT", 3)
     generator, index = random.Random(seed), BreakerIndex(get_layout(), log.view)
     fill_log(log, generator, 20)
+    if seed % 2:
+        log.compact_segments()
     change_count = 0
     for _ in range(20):
         area_counts = choose_counts(log, generator)
@@ -196,9 +231,10 @@ def test_a_damaged_segment_gives_a_retry_signal_instead_of_a_partial_table(log):
     assert log.view.damaged_segments == {(STREAM_IDS[0], 0)}
 
 
-def test_a_damaged_summary_is_replaced_by_the_log(log, monkeypatch):
-    monkeypatch.setattr(summaries, "MIN_SEGMENT_BYTES", 0)
+@pytest.mark.usefixtures("small_blocks")
+def test_a_damaged_summary_is_replaced_by_the_log(log):
     fill_log(log, random.Random(1), 10)
+    log.index_segments()
 
     def build_frames():
         table = read_past_table(get_layout(), log.view, log.summaries, log.get_cuts(), get_time_us(0))
@@ -209,3 +245,48 @@ def test_a_damaged_summary_is_replaced_by_the_log(log, monkeypatch):
     for summary in log.summaries._summaries.values():
         summary.file.truncate(summary.size_bytes // 2)
     assert build_frames() == expected
+
+
+@pytest.mark.usefixtures("small_blocks")
+def test_an_open_segment_is_summarized_once_and_until_it_is_compacted(log):
+    for step in range(7):
+        log.append_readings("gw-far", [("v-far", step, 1.0)])
+    assert [log.index_segments(), log.index_segments()] == [2, 0]
+    log.append_entry(STREAM_IDS[0], create_payload("gw-far", [("v-far", 7, 1.0)]), [7], starts_segment=True)
+    log.index_segments()
+    assert [block for _, block in log.summaries._summaries] == [range(3), range(3, 6), range(6, 7)]
+    log.compact_segments()
+    assert log.index_segments() == 0
+    assert not log.summaries._summaries
+
+
+@pytest.mark.usefixtures("small_blocks")
+def test_a_pass_reads_all_recent_segments_and_a_bounded_part_of_the_others(log, monkeypatch):
+    monkeypatch.setattr(indexer, "MAX_BACKLOG_BYTES", 1)
+    for time_s in (-700, -300, -200, -10, -5, 0):
+        log.append_entry(STREAM_IDS[0], create_payload("gw-far", [("v-far", time_s, 1.0)]), [time_s], (), True)
+    for expected in ([4, 3, 2], [4, 3, 2, 1], [4, 3, 2, 1]):
+        log.index_segments()
+        assert [block.start for _, block in log.summaries._summaries] == expected
+
+
+@pytest.mark.usefixtures("small_blocks")
+def test_a_past_table_decodes_a_small_part_of_a_compacted_segment(log, monkeypatch):
+    monkeypatch.setattr(sections, "MIN_SECTION_READING_COUNT", 100)
+    for second in range(20):
+        log.append_readings("gw-far", [("v-far", second + step / 100, 1.0) for step in range(100)])
+    log.store.close_segment(STREAM_IDS[0])
+    log.store.seal_segments()
+    log.view.set_open_segments([])
+    log.compact_segments()
+    row_counts, read_columns = [], reader._read_columns
+
+    def count_rows(*arguments):
+        columns = read_columns(*arguments)
+        row_counts.append(len(columns.value))
+        return columns
+
+    monkeypatch.setattr(reader, "_read_columns", count_rows)
+    table = read_past_table(get_layout(), log.view, log.summaries, log.get_cuts(), get_time_us(10.505))
+    assert table.arrays.slots[get_sensor("v-far")]["stamp"] >> 8 == get_time_us(10.5)
+    assert sum(row_counts) < 150

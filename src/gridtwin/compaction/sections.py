@@ -21,9 +21,11 @@ ROW_GROUP_SIZE = 65_536
 """A row group ends once it has this many readings. It is the least that a query decodes."""
 MIN_SECTION_READING_COUNT = 500_000
 """A segment with fewer readings is one section."""
-PERIOD_READINGS_PER_SENSOR = 24
-MIN_PERIOD_COUNT = 4
-"""Shorter periods compress too badly, and fewer save too little decoding."""
+PERIOD_READINGS_PER_SENSOR = 12
+"""Shorter periods compress worse."""
+MAX_PERIOD_US = 4_000_000
+MAX_LIVE_SPAN_US = 120_000_000
+"""Live readings that need longer periods are not divided: it would take them from 4.8 to 5.5 bytes each."""
 PERIODS_PER_NEWEST_SECTION = 4
 
 _FUTURE = int(Quality.FUTURE)
@@ -102,10 +104,10 @@ def _choose_period_starts(batches: Batches, sensor_count: int) -> Int64Array:
     order = np.argsort(batches.newest_time_us, kind="stable")
     reading_count = int(batches.row_starts[-1])
     period_count = reading_count // max(MIN_SECTION_READING_COUNT, PERIOD_READINGS_PER_SENSOR * sensor_count)
-    if period_count < MIN_PERIOD_COUNT:
-        return np.zeros(0, np.int64)
-    row_counts = np.maximum(np.arange(period_count) * reading_count // period_count, 1 + reading_count // 200)
-    return batches.newest_time_us[order[np.searchsorted(np.cumsum(batches.reading_count[order]), row_counts)]]
+    row_counts = np.maximum(np.arange(period_count) * reading_count // max(period_count, 1), 1 + reading_count // 200)
+    starts_us = batches.newest_time_us[order[np.searchsorted(np.cumsum(batches.reading_count[order]), row_counts)]]
+    is_sparse = period_count > 1 and MAX_PERIOD_US * (period_count - 1) < np.ptp(starts_us) < MAX_LIVE_SPAN_US
+    return starts_us[:0] if is_sparse else starts_us
 
 
 @compile_kernel

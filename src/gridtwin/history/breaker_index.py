@@ -14,13 +14,14 @@ from dataclasses import dataclass
 import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, IndexArray, RecordArray
+from gridtwin.compaction.reader import RowSelection
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.history.log_view import LogView, StreamCounts
 from gridtwin.history.messages import POSITION_CHANGE_DTYPE
 from gridtwin.jit import compile_kernel, compile_leaf_kernel
 from gridtwin.log.segment import Segment
-from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_READING_COUNT, READING_DTYPE
-from gridtwin.protocol.packing import count_readings, decode_readings
+from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_OFFSET_US, MAX_READING_COUNT, READING_DTYPE
+from gridtwin.protocol.packing import count_readings, decode_newest_readings
 from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.overrides import is_override
 from gridtwin.telemetry.table import LOOKBACK_US
@@ -134,7 +135,8 @@ class BreakerIndex:
         """Return the selected sensors' readings of good quality, each as a run of its own."""
         if time.monotonic() >= self._deadline_s:
             raise UnavailableError("the breaker reports of this range are being indexed; a retry continues", 0.05)
-        entries = self._view.read_segment(segment, range(first_index, end_index))
+        selection = RowSelection(lambda group: group.has_breakers)
+        entries = self._view.read_selection(segment, range(first_index, end_index), None, selection)
         payloads = (np.frombuffer(entry.payload, np.uint8) for entry in entries if not is_override(entry.payload))
         chunks = [extract_reports(payload, self._layout.gateway_sensor_start, is_selected) for payload in payloads]
         return np.frombuffer(bytearray().join(chunk.data for chunk in chunks), RUN_DTYPE)
@@ -199,7 +201,8 @@ def extract_reports(payload: ByteArray, gateway_sensor_start: IndexArray, is_sel
         header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
         first_sensor, start = gateway_sensor_start[header["gateway_index"]], offset
         offset += header["size"]
-        for reading in scratch[: decode_readings(payload, start, scratch)]:
+        reading_count = decode_newest_readings(payload, start, MAX_OFFSET_US, is_selected[first_sensor:], scratch)
+        for reading in scratch[:reading_count]:
             sensor = np.uint64(first_sensor + reading["wire_index"])
             if is_selected[sensor] and reading["stamp"] & 0xFF == 0:
                 report = reports[count]

@@ -1,17 +1,20 @@
 """Reads a replica's files from another process, which shares no lock with the live path."""
 
+import contextlib
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
+from typing import IO
 
 import numpy as np
 
 from gridtwin.arrays import Int64Array
+from gridtwin.compaction.reader import RowSelection, expand_payloads
 from gridtwin.log.archive import Archive
 from gridtwin.log.catalog import Catalog
 from gridtwin.log.cuts import CutTracker
 from gridtwin.log.entries import Entry
-from gridtwin.log.segment import Segment, SegmentFormat
+from gridtwin.log.segment import CorruptSegmentError, Segment, SegmentFormat
 from gridtwin.log.store import SegmentCodec, SegmentStore
 
 RAW_CHUNK_ENTRY_COUNT = 16
@@ -57,6 +60,26 @@ class LogView(SegmentStore):
         for key in sorted(open_keys.union(self.catalog.find_overlapping_segments(start_us, end_us)), reverse=True):
             if key[0] in counts and counts[key[0]].max() > key[1]:
                 yield *key, key in open_keys
+
+    def read_selection(
+        self, segment: Segment, indexes: Sequence[int], areas: list[int] | None, selection: RowSelection
+    ) -> Iterable[Entry]:
+        """Return the entries at the increasing `indexes`. Those of a compacted file can lack unselected readings."""
+        if segment.format == SegmentFormat.COMPACTED:
+            # `read_segment` finds out whether the file was replaced or is damaged.
+            with contextlib.suppress(OSError, CorruptSegmentError):
+                payloads = expand_payloads(self.locate_file(segment), indexes, areas, selection)
+                return [
+                    Entry(segment.stream_id, index, 0, 0, data) for index, data in zip(indexes, payloads, strict=True)
+                ]
+        return self.read_segment(segment, indexes, areas)
+
+    def open_raw_file(self, segment: Segment) -> IO[bytes]:
+        """Raises FileNotFoundError if the segment has been compacted or archived."""
+        try:
+            return self._get_open_path(segment).open("rb", buffering=0)
+        except FileNotFoundError:
+            return self.get_sealed_path(segment).open("rb", buffering=0)
 
     def read_segment_backwards(self, segment: Segment, indexes: list[int], areas: list[int]) -> Iterator[Entry]:
         """Yield the entries at the increasing `indexes`, last first."""

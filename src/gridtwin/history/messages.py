@@ -136,9 +136,9 @@ class ScanBreakerChanges(Scan, frozen=True):
 
 
 class IndexSegments(Scan, frozen=True):
-    """Keeps the scanner running and lets it summarize the segments after `start_us`. It is dropped by a busy one."""
+    """Keeps the scanner running and lets it summarize recent entries between other scans. It is answered at once."""
 
-    start_us: int
+    now_us: int
 
 
 AnyScan = ScanFrames | ScanLateReadings | ScanBreakerChanges | IndexSegments

@@ -28,8 +28,6 @@ from gridtwin.versions.warmup import warm_up_kernels
 
 MAX_OPEN_QUERY_COUNT = 64
 INDEX_INTERVAL_S = 1.0
-INDEX_WINDOW_US = 630_000_000
-"""Segments are summarized ahead of queries for the 10 minutes of events that the console shows, and their lookback."""
 
 Query = TypeVar("Query", bound=messages.HistoryQuery)
 
@@ -59,7 +57,7 @@ class HistoryWorker:
 
     async def _keep_indexing(self, shard: int) -> None:
         while True:
-            await self._scans.request_indexing(shard, self._context.clock.get_time_us() - INDEX_WINDOW_US)
+            await self._scans.request_indexing(shard, self._context.clock.get_time_us())
             await asyncio.sleep(INDEX_INTERVAL_S)
 
     def _register(self, query_type: type[Query], answer: Callable[[Query, Manifest], Awaitable[object]]) -> None:

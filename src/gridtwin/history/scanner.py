@@ -2,9 +2,11 @@
 
 import contextlib
 import os
+import select
 import signal
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -13,6 +15,7 @@ from gridtwin.compaction.codec import ParquetCodec
 from gridtwin.errors import GridtwinError
 from gridtwin.history import messages
 from gridtwin.history.breaker_index import BreakerIndex
+from gridtwin.history.indexer import Indexer
 from gridtwin.history.log_view import LogView
 from gridtwin.history.scanner_process import ScanJob, ScannerSettings, ScanResult, read_message, write_message
 from gridtwin.history.summaries import MAX_CACHE_BYTES, SummaryCache
@@ -20,16 +23,16 @@ from gridtwin.history.tables import find_late_readings, read_past_table
 from gridtwin.history.warmup import warm_up_kernels
 from gridtwin.log.archive import Archive, open_object_store
 from gridtwin.model.storage import load_system
-from gridtwin.protocol.batch import MAX_EVENT_TIME_US
 from gridtwin.protocol.operator import ErrorDetail
 from gridtwin.runtime.logs import configure_logging
-from gridtwin.runtime.process import lower_priority, retain_freed_memory
+from gridtwin.runtime.process import lower_priority, raise_open_file_limit, retain_freed_memory
 from gridtwin.telemetry.columns import encode_columns, get_array_bytes
 from gridtwin.telemetry.layout import TableLayout
 
-BACKGROUND_INDEX_TIME_S = 0.15
 QUERY_INDEX_TIME_S = 1.0
-"""After these times, indexing lets other scans run."""
+"""After this time, a request for breaker events lets other scans run."""
+NICENESS = 6
+"""A fifth of a busy core. The niceness of other background work would leave 3%, in which no query is answered."""
 
 
 class Scanner:
@@ -37,23 +40,34 @@ class Scanner:
         self._layout = layout
         self._view = view
         self._summaries = summaries
-        self._indexed_keys: set[tuple[int, int]] = set()
         self._breakers = BreakerIndex(layout, view)
+        self._indexer = Indexer(view, summaries, self._breakers)
+        self._index_time_us: int | None = None
 
     def run_job(self, job: ScanJob) -> ScanResult:
         self._view.set_open_segments(job.open_segments)
-        self._view.damaged_segments.clear()
         response, detail = None, None
         try:
             response = self._run_scan(job.scan)
         except GridtwinError as error:
             detail = ErrorDetail(error.code, str(error), getattr(error, "retry_after_s", None))
-        return ScanResult(msgspec.Raw(msgspec.msgpack.encode(response)), detail, list(self._view.damaged_segments))
+        damaged_segments, self._view.damaged_segments = list(self._view.damaged_segments), set()
+        return ScanResult(msgspec.Raw(msgspec.msgpack.encode(response)), detail, damaged_segments)
+
+    def run_background_work(self, is_job_waiting: Callable[[], bool]) -> None:
+        """Continue the pass that the latest IndexSegments requested, until it ends or a job is waiting."""
+        if self._index_time_us is None or is_job_waiting():
+            return
+        with contextlib.suppress(GridtwinError):
+            for _ in self._indexer.index_segments(self._index_time_us):
+                if is_job_waiting():
+                    return
+        self._index_time_us = None
 
     def _run_scan(self, scan: messages.AnyScan) -> object:
         layout, view, now_s = self._layout, self._view, time.monotonic()
         if isinstance(scan, messages.IndexSegments):
-            self._index_segments(scan.start_us, now_s + BACKGROUND_INDEX_TIME_S)
+            self._index_time_us = scan.now_us
             return None
         if isinstance(scan, messages.ScanBreakerChanges):
             arguments = scan.cuts, scan.start_us, scan.end_us, scan.breaker_index
@@ -65,17 +79,6 @@ class Scanner:
         earlier = read_past_table(layout, view, self._summaries, scan.earlier_cuts, scan.time_us)
         late = find_late_readings(layout, earlier.arrays.slots, table.arrays.slots)
         return messages.ScannedLateReadings(len(late), get_array_bytes(late[: scan.limit]))
-
-    def _index_segments(self, start_us: int, deadline_s: float) -> None:
-        """Summarize each sealed segment with readings after `start_us` once, ahead of the queries that need it."""
-        keys = self._view.catalog.find_overlapping_segments(start_us, MAX_EVENT_TIME_US)
-        self._indexed_keys.intersection_update(keys)
-        self._summaries.evict_summaries()
-        for key in reversed(keys):
-            if key not in self._indexed_keys and time.monotonic() < deadline_s:
-                self._indexed_keys.add(key)
-                self._summaries.prepare_summary(self._view.find_segment(*key))
-                self._breakers.index_segment(*key)
 
 
 def serve_jobs(settings: ScannerSettings) -> None:
@@ -92,15 +95,17 @@ def serve_jobs(settings: ScannerSettings) -> None:
     max_bytes = MAX_CACHE_BYTES if settings.max_data_bytes is None else settings.max_data_bytes // 50
     scanner = Scanner(layout, view, SummaryCache(layout, view, areas, min(max_bytes, MAX_CACHE_BYTES)))
     warm_up_kernels()
+    raise_open_file_limit()
     with contextlib.suppress(EOFError, BrokenPipeError):
         while True:
             job = msgspec.msgpack.decode(read_message(sys.stdin.buffer), type=ScanJob)
             write_message(replies, msgspec.msgpack.encode(scanner.run_job(job)))
+            scanner.run_background_work(lambda: bool(select.select([sys.stdin], [], [], 0)[0]))
 
 
 if __name__ == "__main__":
     signal.signal(signal.SIGINT, signal.SIG_IGN)
-    lower_priority()
+    lower_priority(NICENESS)
     retain_freed_memory()
     configure_logging("history-scanner")
     serve_jobs(msgspec.json.decode(sys.argv[1], type=ScannerSettings))

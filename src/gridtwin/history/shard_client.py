@@ -77,10 +77,10 @@ class ScanClient:
         )
         return np.frombuffer(b"".join(data for _, data in results), messages.POSITION_CHANGE_DTYPE)
 
-    async def request_indexing(self, shard: int, start_us: int) -> None:
+    async def request_indexing(self, shard: int, now_us: int) -> None:
         with contextlib.suppress(UnavailableError):
             member = (await self._order_members(shard, INDEX_PROBE_HEDGE_DELAY_S))[0]
-            request, deadline_s = messages.IndexSegments({}, start_us), time.monotonic() + INDEX_TIMEOUT_S
+            request, deadline_s = messages.IndexSegments({}, now_us), time.monotonic() + INDEX_TIMEOUT_S
             await self._shards.call_member(member, request, types.NoneType, deadline_s, CHANNEL)
 
     async def _scan_shards(

@@ -1,4 +1,4 @@
-"""Reduces a segment to what a frame can use of each period of event time, in the ordinary batch format.
+"""Reduces a block of entries to what a frame can use of each period of event time, in the ordinary batch format.
 
 A period is one bucket of the latest-value table. What remains of it is each sensor's newest reading, and each breaker
 sensor's first and last report of either position.
@@ -10,18 +10,19 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from gridtwin.arrays import ByteArray, IndexArray, Int64Array, RecordArray
+from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array, RecordArray
 from gridtwin.jit import compile_leaf_kernel
 from gridtwin.model.sensors import Position
 from gridtwin.protocol.batch import (
     HAS_FUTURE_READINGS,
     HEADER_DTYPE,
     HEADER_SIZE,
+    MAX_OFFSET_US,
     MAX_READING_COUNT,
     READING_DTYPE,
     READING_SIZE,
 )
-from gridtwin.protocol.packing import create_scratch, decode_readings
+from gridtwin.protocol.packing import create_scratch, decode_newest_readings
 from gridtwin.telemetry.layout import BUCKET_SHIFT, TableLayout
 
 PERIOD_COUNT = 64
@@ -34,19 +35,31 @@ NOT_SUMMARIZED = -1
 NEWEST_DTYPE = np.dtype([("stamp", "<u4"), ("low", "<f4"), ("high", "<f4")])
 """`stamp` is (1 + the offset in the period) << 8 | quality, or 0. The two values differ in a conflict."""
 
-BATCH_DTYPE = np.dtype([("offset", "<i8"), ("periods", "<i8")])
+SPAN_DTYPE = np.dtype(
+    [
+        ("entry_index", "<i4"),
+        ("size", "<i4"),
+        ("offset", "<i8"),
+        ("periods", "<i8"),
+        ("min_time_us", "<i8"),
+        ("checksum", "<u8"),
+    ]
+)
+"""Consecutive batches of one entry that have readings in the same periods, as a byte range."""
+CLAIM_DTYPE = np.dtype([("gateway_index", "<i8"), ("reported_from_us", "<i8"), ("reported_until_us", "<i8")])
 
 _OPEN = int(Position.OPEN)
 _CLOSED = int(Position.CLOSED)
 
 
 class Accumulator(NamedTuple):
-    """A gateway gets its rows when it first appears, so that only the memory of the segment's gateways is touched."""
+    """A gateway gets its rows when it first appears, so that only the memory of the block's gateways is touched."""
 
     first_period: int
     gateway_sensor_start: IndexArray
     gateway_status_start: IndexArray
     status_index: IndexArray
+    is_breaker: BoolArray
     gateway_rows: IndexArray
     """For each gateway, its first row in `newest` and in `reports`, or -1. The last item has the next free rows."""
     gateway_periods: Int64Array
@@ -63,6 +76,7 @@ class Workspace:
     def __init__(self, layout: TableLayout, areas: list[int]) -> None:
         self._layout = layout
         self._status_start = np.searchsorted(np.flatnonzero(layout.is_breaker), layout.gateway_sensor_start)
+        self._scratch = create_scratch()
         sensor_count = int(np.diff(layout.sensor_start)[areas].sum())
         self._newest = _map_zeros((PERIOD_COUNT, 1 + sensor_count), NEWEST_DTYPE)
         self._reports = _map_zeros((PERIOD_COUNT, 1 + sensor_count, 2, 2), np.dtype(np.int32))
@@ -78,11 +92,12 @@ class Workspace:
             layout.gateway_sensor_start,
             self._status_start.astype(np.int32),
             layout.status_index,
+            layout.is_breaker,
             gateway_rows,
             np.zeros(gateway_count, np.int64),
             self._newest,
             self._reports,
-            create_scratch(),
+            self._scratch,
         )
 
 
@@ -105,49 +120,71 @@ def _assign_rows(accumulator: Accumulator, gateway: int) -> bool:
 
 
 @compile_leaf_kernel
-def accumulate_payload(accumulator: Accumulator, payload: ByteArray, batches: RecordArray, headers: RecordArray) -> int:
-    """Add the readings of `payload`, describe each batch in `batches` and `headers`, and return their count."""
+def _accumulate_batch(accumulator: Accumulator, payload: ByteArray, offset: int) -> int:
+    """Add the readings of the batch at `offset`, and return their periods."""
     newest, reports, origin_us = accumulator.newest, accumulator.reports, accumulator.first_period << BUCKET_SHIFT
-    offset = count = 0
+    header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
+    gateway, base_us = header["gateway_index"], header["base_time_us"] - origin_us
+    first, last = base_us >> BUCKET_SHIFT, (base_us + max(header["newest_offset_us"], 0)) >> BUCKET_SHIFT
+    is_regular = first >= 0 and last < PERIOD_COUNT and not header["flags"] & HAS_FUTURE_READINGS
+    if not is_regular or not _assign_rows(accumulator, gateway):
+        return NOT_SUMMARIZED
+    first_sensor, first_row = accumulator.gateway_sensor_start[gateway], accumulator.gateway_rows[gateway, 0]
+    status_shift = accumulator.gateway_rows[gateway, 1] - accumulator.gateway_status_start[gateway]
+    status_index = accumulator.status_index[first_sensor:]
+    # Within one period, only the newest reading of a run counts. An empty array selects all readings.
+    is_breaker = accumulator.is_breaker[first_sensor : len(accumulator.is_breaker) if first == last else 0]
+    count = decode_newest_readings(payload, offset, MAX_OFFSET_US, is_breaker, accumulator.scratch)
+    periods = 0
+    for reading in accumulator.scratch[:count]:
+        time_us, value, quality = base_us + (reading["stamp"] >> 8), reading["value"], reading["stamp"] & 0xFF
+        period_index, time = np.uint64(time_us >> BUCKET_SHIFT), (time_us & ((1 << BUCKET_SHIFT) - 1)) + 1
+        row = np.uint64(first_row + reading["wire_index"])
+        slot = newest[period_index, row]
+        periods |= 1 << (time_us >> BUCKET_SHIFT)
+        if time == slot["stamp"] >> 8:
+            slot["stamp"] |= quality
+            slot["low"], slot["high"] = min(slot["low"], value), max(slot["high"], value)
+        else:
+            # Whether a reading is newer is unpredictable, so an older one is written to a spare row.
+            is_newer = np.uint64(time > slot["stamp"] >> 8)
+            target = newest[period_index * is_newer, row * is_newer]
+            target["stamp"] = time << 8 | quality
+            target["low"] = target["high"] = value
+        status = status_index[reading["wire_index"]]
+        if status >= 0 and quality == 0 and _OPEN <= value <= _CLOSED:
+            times = reports[period_index, np.uint64(status + status_shift), np.uint64(value == _CLOSED)]
+            times[0] = min(times[0], time) if times[0] else time
+            times[1] = max(times[1], time)
+    accumulator.gateway_periods[gateway] |= periods
+    return periods
+
+
+@compile_leaf_kernel
+def accumulate_payload(
+    accumulator: Accumulator, payload: ByteArray, spans: RecordArray, claims: RecordArray
+) -> tuple[int, int]:
+    """Add the readings of `payload`. Write its spans and its summarized claims, and return both counts."""
+    offset = span_count = claim_count = 0
     while offset < len(payload):
         header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
-        batch, gateway, start = batches[count], header["gateway_index"], offset
-        headers[count], batch["offset"] = header, offset
+        periods = _accumulate_batch(accumulator, payload, offset)
+        if span_count == 0 or spans[span_count - 1]["periods"] != periods:
+            span = spans[span_count]
+            span["offset"], span["size"], span["periods"] = offset, 0, periods
+            span["min_time_us"] = header["base_time_us"]
+            span_count += 1
+        span = spans[span_count - 1]
+        span["size"] += header["size"]
+        span["min_time_us"] = min(span["min_time_us"], header["base_time_us"])
+        if periods != NOT_SUMMARIZED and header["reported_until_us"]:
+            claim = claims[claim_count]
+            claim["gateway_index"] = header["gateway_index"]
+            claim["reported_from_us"] = header["reported_from_us"]
+            claim["reported_until_us"] = header["reported_until_us"]
+            claim_count += 1
         offset += header["size"]
-        count += 1
-        base_us = header["base_time_us"] - origin_us
-        first, last = base_us >> BUCKET_SHIFT, (base_us + max(header["newest_offset_us"], 0)) >> BUCKET_SHIFT
-        is_regular = first >= 0 and last < PERIOD_COUNT and not header["flags"] & HAS_FUTURE_READINGS
-        if not is_regular or not _assign_rows(accumulator, gateway):
-            batch["periods"] = NOT_SUMMARIZED
-            continue
-        periods = 0
-        first_row = accumulator.gateway_rows[gateway, 0]
-        status_shift = accumulator.gateway_rows[gateway, 1] - accumulator.gateway_status_start[gateway]
-        status_index = accumulator.status_index[accumulator.gateway_sensor_start[gateway] :]
-        for reading in accumulator.scratch[: decode_readings(payload, start, accumulator.scratch)]:
-            time_us, value, quality = base_us + (reading["stamp"] >> 8), reading["value"], reading["stamp"] & 0xFF
-            period_index, time = np.uint64(time_us >> BUCKET_SHIFT), (time_us & ((1 << BUCKET_SHIFT) - 1)) + 1
-            row = np.uint64(first_row + reading["wire_index"])
-            slot = newest[period_index, row]
-            periods |= 1 << (time_us >> BUCKET_SHIFT)
-            if time == slot["stamp"] >> 8:
-                slot["stamp"] |= quality
-                slot["low"], slot["high"] = min(slot["low"], value), max(slot["high"], value)
-            else:
-                # Whether a reading is newer is unpredictable, so an older one is written to a spare row.
-                is_newer = np.uint64(time > slot["stamp"] >> 8)
-                target = newest[period_index * is_newer, row * is_newer]
-                target["stamp"] = time << 8 | quality
-                target["low"] = target["high"] = value
-            status = status_index[reading["wire_index"]]
-            if status >= 0 and quality == 0 and _OPEN <= value <= _CLOSED:
-                times = reports[period_index, np.uint64(status + status_shift), np.uint64(value == _CLOSED)]
-                times[0] = min(times[0], time) if times[0] else time
-                times[1] = max(times[1], time)
-        batch["periods"] = periods
-        accumulator.gateway_periods[gateway] |= periods
-    return count
+    return span_count, claim_count
 
 
 @compile_leaf_kernel

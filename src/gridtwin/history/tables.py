@@ -8,16 +8,19 @@ import itertools
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array, RecordArray
+from gridtwin.compaction.index import RowGroup
+from gridtwin.compaction.reader import RowSelection
 from gridtwin.history.log_view import LogView
 from gridtwin.history.messages import LATE_READING_DTYPE
-from gridtwin.history.summaries import SummaryCache
+from gridtwin.history.summaries import SummaryCache, get_block, join_payloads
 from gridtwin.jit import compile_leaf_kernel
 from gridtwin.log.entries import Entry
-from gridtwin.log.segment import SegmentFormat
+from gridtwin.log.segment import Segment, SegmentFormat
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality
 from gridtwin.protocol.batch import (
     FORMAT_VERSION,
@@ -53,17 +56,47 @@ def read_past_table(
     start_us, end_us = time_us - LOOKBACK_US, time_us + MAX_CLOCK_LEAD_US
     raw: list[Iterator[Entry]] = []
     compacted: list[Iterator[Entry]] = []
-    for stream_id, first_index, is_open in view.find_segment_keys(start_us, end_us, counts):
+    for stream_id, first_index, _ in view.find_segment_keys(start_us, end_us, counts):
         segment = view.find_segment(stream_id, first_index)
-        cut_ends = counts[stream_id][counts[stream_id] > first_index]
-        if not is_open and segment.end_index <= cut_ends.min():
-            entries = summaries.read_entries(segment, time_us, areas)
-        else:
-            indexes = segment.find_overlapping_indexes(start_us, end_us, int(cut_ends.max()))
-            entries = view.read_segment_backwards(segment, indexes, areas)
-        (raw if segment.format == SegmentFormat.RAW else compacted).append(entries)
-    # Summaries are created and evicted only while raw segments are read, so never beside the decoding threads.
+        cut_ends = set(counts[stream_id].tolist())
+        indexes = segment.find_overlapping_indexes(start_us, end_us, max(cut_ends))
+        if segment.format == SegmentFormat.COMPACTED:
+            compacted.append(_read_compacted_segment(view, segment, indexes, cut_ends, areas, time_us))
+            continue
+        for block, group in itertools.groupby(reversed(indexes), partial(get_block, segment)):
+            if _is_divided(block, cut_ends):
+                raw.append(view.read_segment_backwards(segment, sorted(group), areas))
+            else:
+                raw.append(summaries.read_entries(segment, sorted(group), time_us, areas))
     return build_past_table(layout, itertools.chain(*raw, _read_in_threads(compacted)), counts, areas, time_us)
+
+
+def _is_divided(indexes: range, cut_ends: set[int]) -> bool:
+    return any(indexes.start < end < indexes.stop for end in cut_ends)
+
+
+def _read_compacted_segment(
+    view: LogView, segment: Segment, indexes: list[int], cut_ends: set[int], areas: list[int], time_us: int
+) -> Iterator[Entry]:
+    if not indexes:
+        return
+    # A reading cannot replace another if it may lie outside the cut.
+    is_whole = not _is_divided(range(indexes[0], segment.end_index), cut_ends)
+
+    def is_needed(group: RowGroup) -> bool:
+        max_age_us = LOOKBACK_US if group.has_breakers else MAX_READING_AGE_US
+        is_replaced = is_whole and group.replaced_at_us <= time_us
+        is_current = group.min_time_us <= time_us <= group.max_time_us + max_age_us
+        return group.has_future_readings or (is_current and not is_replaced)
+
+    selection = RowSelection(is_needed, time_us if is_whole else None)
+    entries = list(view.read_selection(segment, indexes, areas, selection))[::-1]
+    if is_whole:
+        yield from (entry for entry in entries if is_override(entry.payload))
+        payloads = join_payloads(entry.payload for entry in entries if not is_override(entry.payload))
+        yield from (Entry(segment.stream_id, indexes[0], 0, 0, payload) for payload in payloads)
+    else:
+        yield from entries
 
 
 def _read_in_threads(sources: list[Iterator[Entry]]) -> Iterator[Entry]:
@@ -82,7 +115,10 @@ def build_past_table(
     layout: TableLayout, entries: Iterable[Entry], counts: Mapping[int, Int64Array], areas: list[int], time_us: int
 ) -> TelemetryTable:
     table = TelemetryTable(layout, areas, time_us)
-    min_time_us = time_us - np.where(layout.is_breaker, LOOKBACK_US, MAX_READING_AGE_US)
+    min_time_us = np.empty(len(layout.is_breaker), np.int64)
+    for area in areas:
+        sensors = slice(*layout.sensor_start[area : area + 2])
+        min_time_us[sensors] = np.where(layout.is_breaker[sensors], time_us - LOOKBACK_US, time_us - MAX_READING_AGE_US)
     buffer = np.empty(0, np.uint8)
     for entry in entries:
         area_counts = counts[entry.stream_id]

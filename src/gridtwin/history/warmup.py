@@ -5,7 +5,6 @@ import numpy as np
 from gridtwin.history import breaker_index, summary_kernels
 from gridtwin.history.tables import build_past_table
 from gridtwin.log.entries import Entry
-from gridtwin.protocol.batch import HEADER_DTYPE
 from gridtwin.telemetry import warmup
 from gridtwin.telemetry.layout import TableLayout
 
@@ -17,7 +16,7 @@ def warm_up_kernels() -> None:
     table.build_columns([0], 1)
     workspace = summary_kernels.Workspace(layout, [0])
     accumulator = workspace.create_accumulator(0)
-    batches, headers = np.zeros(0, summary_kernels.BATCH_DTYPE), np.zeros(0, HEADER_DTYPE)
-    summary_kernels.accumulate_payload(accumulator, np.frombuffer(b"", np.uint8), batches, headers)
+    spans, claims = np.zeros(0, summary_kernels.SPAN_DTYPE), np.zeros(0, summary_kernels.CLAIM_DTYPE)
+    summary_kernels.accumulate_payload(accumulator, np.frombuffer(b"", np.uint8), spans, claims)
     summary_kernels.take_period(accumulator, 0, workspace.analog, workspace.status)
     breaker_index.warm_up_kernels()

@@ -45,11 +45,11 @@ def retain_freed_memory() -> None:
         set_option(M_MMAP_THRESHOLD, 4 << 20)
 
 
-def lower_priority() -> None:
+def lower_priority(niceness: int = BACKGROUND_NICENESS) -> None:
     """Let the live path take the CPU and the disk before this process does."""
     import psutil
 
-    os.nice(BACKGROUND_NICENESS)
+    os.nice(niceness)
     with contextlib.suppress(AttributeError, psutil.Error, OSError):
         psutil.Process().ionice(psutil.IOPRIO_CLASS_BE, 7)
 

@@ -1,0 +1,62 @@
+"""Summarizes new entries ahead of the queries that need them, in steps that are short enough to delay none."""
+
+from collections.abc import Iterator
+
+from gridtwin.history import summaries
+from gridtwin.history.breaker_index import BreakerIndex
+from gridtwin.history.log_view import LogView
+from gridtwin.log.entries import StreamKind, get_stream_kind
+from gridtwin.log.segment import Segment, SegmentFormat
+from gridtwin.protocol.batch import MAX_EVENT_TIME_US
+
+WINDOW_US = 630_000_000
+"""The 10 minutes of events that the console shows, and their lookback."""
+RECENT_US = 30_000_000
+MAX_BACKLOG_BYTES = 16 << 20
+"""A pass ends once it has read this much of what is not recent, so that a restarted scanner spares the disk."""
+
+
+class Indexer:
+    def __init__(self, view: LogView, cache: summaries.SummaryCache, breakers: BreakerIndex) -> None:
+        self._view = view
+        self._cache = cache
+        self._breakers = breakers
+        self._next_indexes: dict[tuple[int, int], int | None] = {}
+        """For each segment, its first entry that is not summarized; None once it is sealed and in both indexes."""
+
+    def index_segments(self, now_us: int) -> Iterator[None]:
+        """Make one pass, newest segment first, and yield after each step. The next pass continues an abandoned one."""
+        view = self._view
+        open_keys = {
+            (segment.stream_id, segment.first_index)
+            for segment in view.list_open_segments()
+            if get_stream_kind(segment.stream_id) == StreamKind.LIVE and segment.locations
+        }
+        keys = open_keys.union(view.catalog.find_overlapping_segments(now_us - WINDOW_US, MAX_EVENT_TIME_US))
+        self._next_indexes = {key: self._next_indexes.get(key, key[1]) for key in keys}
+        self._cache.evict_summaries()
+        recent_keys = open_keys.union(view.catalog.find_overlapping_segments(now_us - RECENT_US, MAX_EVENT_TIME_US))
+        backlog_bytes = 0
+        for key in sorted(keys, key=lambda key: (key in recent_keys, key[1]), reverse=True):
+            if self._next_indexes[key] is not None and backlog_bytes < MAX_BACKLOG_BYTES:
+                segment = view.find_segment(*key)
+                yield from self._index_segment(segment, key in open_keys)
+                if key not in recent_keys and segment.format == SegmentFormat.RAW:
+                    backlog_bytes += segment.file_bytes
+
+    def _index_segment(self, segment: Segment, is_open: bool) -> Iterator[None]:
+        # Progress is recorded before each step, so that an unreadable segment is tried once.
+        key = segment.stream_id, segment.first_index
+        for start in range(
+            self._next_indexes[key] or segment.first_index, segment.end_index, summaries.BLOCK_ENTRY_COUNT
+        ):
+            block = summaries.get_block(segment, start)
+            if is_open and len(block) < summaries.BLOCK_ENTRY_COUNT:
+                break
+            self._next_indexes[key] = block.stop
+            self._cache.create_summary(segment, block)
+            yield
+        if not is_open:
+            self._next_indexes[key] = None
+            self._breakers.index_segment(*key)
+            yield
