@@ -13,12 +13,12 @@ from gridtwin.arrays import Int64Array, RecordArray
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.ingest import metrics
 from gridtwin.ingest.admission import Admission
-from gridtwin.ingest.connection import GatewayConnection
+from gridtwin.ingest.connection import GatewayConnection, write_messages
 from gridtwin.ingest.validation import RESULT_DTYPE, Verdict, create_rejection, validate_batches
 from gridtwin.log.entries import EntryId, StreamKind
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.system import System
-from gridtwin.protocol.batch import READING_SIZE
+from gridtwin.protocol.batch import READING_SIZE, Body
 from gridtwin.protocol.gateway import ACKNOWLEDGEMENT, Refusal, RefusalCause, encode_control
 from gridtwin.protocol.packing import BatchPacker
 
@@ -67,21 +67,25 @@ class GroupCollector:
     def __init__(self, committer: "Committer") -> None:
         self._committer = committer
         self._connections: list[GatewayConnection] = []
-        self._messages: list[bytes] = []
+        self._chunks: list[bytes] = []
         self._size = 0
 
     def add_batch(self, connection: GatewayConnection, message: bytes) -> None:
-        self._connections.append(connection)
-        self._messages.append(message)
-        self._size += len(message)
+        self.add_batches([connection], message)
+
+    def add_batches(self, connections: list[GatewayConnection], messages: bytes) -> None:
+        """`messages` is one batch from each of `connections`."""
+        self._connections += connections
+        self._chunks.append(messages)
+        self._size += len(messages)
         if self._size >= MAX_GROUP_BYTES:
             self.commit_group(time.monotonic())
 
     def commit_group(self, scheduled_s: float) -> None:
-        connections, messages = self._connections, self._messages
-        if messages:
-            self._connections, self._messages, self._size = [], [], 0
-            self._committer.commit_batches(connections, messages, scheduled_s)
+        connections, chunks = self._connections, self._chunks
+        if chunks:
+            self._connections, self._chunks, self._size = [], [], 0
+            self._committer.commit_batches(connections, chunks, scheduled_s)
 
 
 class Committer:
@@ -103,10 +107,10 @@ class Committer:
             for kind in (StreamKind.LIVE, StreamKind.REPLAY)
         }
 
-    def commit_batches(self, connections: list[GatewayConnection], messages: list[bytes], scheduled_s: float) -> None:
-        payload = bytearray().join(messages)
-        results = np.zeros(len(messages), RESULT_DTYPE)
-        acknowledgements = np.empty(len(messages) * _ACKNOWLEDGEMENT_SIZE, np.uint8)
+    def commit_batches(self, connections: list[GatewayConnection], chunks: list[bytes], scheduled_s: float) -> None:
+        payload = bytearray().join(chunks)
+        results = np.zeros(len(connections), RESULT_DTYPE)
+        acknowledgements = np.empty(len(connections) * _ACKNOWLEDGEMENT_SIZE, np.uint8)
         validate_batches(
             np.frombuffer(payload, np.uint8),
             np.array([connection.gateway_index for connection in connections], np.int32),
@@ -120,12 +124,12 @@ class Committer:
         flawless_count, reading_count, min_time_us, max_time_us = self._admission.admit_batches(
             results, self._log.get_pending_bytes(StreamKind.LIVE), self._log.get_pending_bytes(StreamKind.REPLAY)
         )
-        if flawless_count == len(messages):
+        if flawless_count == len(connections):
             responses = _Responses(connections, acknowledgements.tobytes(), reading_count, scheduled_s)
             self._append_entry(StreamKind.LIVE, payload, results, min_time_us, max_time_us, responses)
             return
 
-        self._answer_exceptions(connections, messages, results)
+        self._answer_exceptions(connections, chunks, results)
         for kind, rows in _divide_entries(results):
             selected = results[rows]
             responses = _Responses(
@@ -138,16 +142,18 @@ class Committer:
             self._append_entry(kind, payload, selected, min_time_us, max_time_us, responses)
 
     def _answer_exceptions(
-        self, connections: list[GatewayConnection], messages: list[bytes], results: RecordArray
+        self, connections: list[GatewayConnection], chunks: list[bytes], results: RecordArray
     ) -> None:
         rows = np.flatnonzero((results["verdict"] > Verdict.REPLAY) | (results["invalid_count"] > 0))
-        refused: defaultdict[tuple[GatewayConnection, int], list[bytes]] = defaultdict(list)
-        for row, verdict in zip(rows.tolist(), results["verdict"][rows].tolist(), strict=True):
-            connection = connections[row]
+        received = memoryview(b"".join(chunks) if len(rows) else b"")  # Validation has changed its own copy.
+        refused: defaultdict[tuple[GatewayConnection, int], list[Body]] = defaultdict(list)
+        exceptions = results[["offset", "size", "verdict"]][rows].tolist()
+        for row, (offset, size, verdict) in zip(rows.tolist(), exceptions, strict=True):
+            connection, message = connections[row], received[offset : offset + size]
             if verdict >= Verdict.OVERLOADED:
-                refused[connection, verdict].append(messages[row])
+                refused[connection, verdict].append(message)
                 continue
-            rejection = create_rejection(self._system, messages[row], connection.gateway_index, verdict)
+            rejection = create_rejection(self._system, message.tobytes(), connection.gateway_index, verdict)
             connection.send_control(rejection)
             connection.add_penalty(REJECTION_PENALTY_S)
             metrics.REJECTED_BATCHES.inc(rejection.is_whole_batch)
@@ -202,15 +208,11 @@ class Committer:
         else:
             self.replayed_reading_count += reading_count
         self._acknowledged_readings[kind].inc(reading_count)
-        start = 0  # Consecutive acknowledgements for one connection share a write.
-        for connection, successor, offset in zip(connections, [*connections[1:], None], offsets, strict=True):
-            if connection is not successor:
-                connection.write(acknowledgements[start : offset + _ACKNOWLEDGEMENT_SIZE])
-                start = offset + _ACKNOWLEDGEMENT_SIZE
+        write_messages(connections, acknowledgements)
 
 
 def _refuse_batches(
-    connection: GatewayConnection, messages: list[bytes], cause: RefusalCause, delay_s: float, text: str = ""
+    connection: GatewayConnection, messages: list[Body], cause: RefusalCause, delay_s: float, text: str = ""
 ) -> None:
     """`messages` are batches or their acknowledgements, which start with the same fields."""
     batch_ids = (ACKNOWLEDGEMENT.unpack_from(message)[3] for message in messages)
