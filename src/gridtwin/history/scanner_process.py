@@ -1,5 +1,6 @@
 """A log node's handle on its scanner process, and the messages between the two."""
 
+import os
 import struct
 import subprocess
 import threading
@@ -56,7 +57,11 @@ class ScannerProcess:
 
     def __init__(self, settings: ScannerSettings) -> None:
         command = get_module_command("gridtwin.history.scanner", msgspec.json.encode(settings).decode())
-        self._process = subprocess.Popen(bind_to_parent(command), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        # A table's arrays span all shards, and each area that a scan writes would fill huge pages of its own.
+        environment = {**os.environ, "NUMPY_MADVISE_HUGEPAGE": "0"}
+        self._process = subprocess.Popen(
+            bind_to_parent(command), stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=environment
+        )
 
     def run_job(self, job: ScanJob) -> ScanResult:
         """It blocks, and runs one job at a time."""

@@ -15,7 +15,8 @@ from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.history.messages import EncodedAreas
 from gridtwin.history.shard_client import ScanClient
-from gridtwin.model.frame import Frame
+from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, NO_AGE_US, QUANTITY_DTYPE, Evidence, Frame
+from gridtwin.model.sensors import Position
 from gridtwin.model.state import State
 from gridtwin.model.system import System
 from gridtwin.versions.answers import AnswerStore
@@ -38,7 +39,8 @@ class PastEstimator:
         self._system = system
         self._estimator = Estimator(system, is_exact=False)
         self._estimator.prepare(range(system.partition.area_count))
-        self._estimator.reset()  # The first call is slow.
+        # The first estimate builds the matrix structures of the normal topology, which takes half as long again.
+        self.estimate_state(_create_normal_frames(system), 1)
 
     def estimate_state(self, frames: dict[int, Frame], time_us: int) -> EncodedAreas:
         self._estimator.reset()
@@ -109,6 +111,26 @@ class PastStates:
                 answer = await loop.run_in_executor(self._executor, self._estimator.estimate_state, frames, time_us)
         with STAGE_SECONDS.labels("store").time():
             return await self._answers.put_answer(key, encode_record(answer))
+
+
+def _create_normal_frames(system: System) -> dict[int, Frame]:
+    """Return frames without analog readings, in which every breaker reports the position that the model has."""
+    branches, partition, branch_index = system.grid.branches, system.partition, system.breakers.branch_index
+    is_closed = np.where(
+        system.breakers.side, branches.is_to_closed[branch_index], branches.is_from_closed[branch_index]
+    )
+    breakers = np.zeros(len(is_closed), BREAKER_EVIDENCE_DTYPE)
+    breakers["position"] = np.where(is_closed, Position.CLOSED, Position.OPEN)
+    breakers["evidence"], breakers["change_age_us"] = Evidence.FRESH, NO_AGE_US
+    return {
+        area: Frame(
+            np.zeros(partition.quantity_start[area + 1] - partition.quantity_start[area], QUANTITY_DTYPE),
+            breakers[partition.breaker_start[area] : partition.breaker_start[area + 1]],
+            np.zeros(0, EXCLUDED_DTYPE),
+            np.zeros(partition.gateway_start[area + 1] - partition.gateway_start[area], np.int32),
+        )
+        for area in range(partition.area_count)
+    }
 
 
 def _split_state(system: System, state: State) -> Iterator[State]:

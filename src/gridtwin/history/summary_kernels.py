@@ -4,9 +4,7 @@ A period is one bucket of the latest-value table. What remains of it is each sen
 sensor's first and last report of either position.
 """
 
-import math
-import mmap
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
@@ -78,10 +76,10 @@ class Workspace:
         self._status_start = np.searchsorted(np.flatnonzero(layout.is_breaker), layout.gateway_sensor_start)
         self._scratch = create_scratch()
         sensor_count = int(np.diff(layout.sensor_start)[areas].sum())
-        self._newest = _map_zeros((PERIOD_COUNT, 1 + sensor_count), NEWEST_DTYPE)
-        self._reports = _map_zeros((PERIOD_COUNT, 1 + sensor_count, 2, 2), np.dtype(np.int32))
+        self._newest = np.zeros((PERIOD_COUNT, 1 + sensor_count), NEWEST_DTYPE)
+        self._reports = np.zeros((PERIOD_COUNT, 1 + sensor_count, 2, 2), np.int32)
         output_size = sensor_count * (HEADER_SIZE + MAX_READINGS_PER_SENSOR * READING_SIZE)
-        self.analog, self.status = _map_zeros((2, 1 + output_size), np.dtype(np.uint8))
+        self.analog, self.status = np.zeros((2, 1 + output_size), np.uint8)
 
     def create_accumulator(self, first_period: int) -> Accumulator:
         layout, gateway_count = self._layout, len(self._layout.gateway_area)
@@ -99,11 +97,6 @@ class Workspace:
             self._reports,
             self._scratch,
         )
-
-
-def _map_zeros(shape: tuple[int, ...], dtype: np.dtype[Any]) -> RecordArray:
-    """Unlike `np.zeros`, this asks for no huge pages, of which each sparsely used row would fill one."""
-    return np.frombuffer(mmap.mmap(-1, math.prod(shape) * dtype.itemsize, mmap.MAP_PRIVATE), dtype).reshape(shape)
 
 
 @compile_leaf_kernel
