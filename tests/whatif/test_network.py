@@ -8,13 +8,16 @@ import pytest
 from gridtwin.model.grid import BranchKind
 from gridtwin.model.power_flow import solve_linear_flows, solve_power_flow
 from gridtwin.simulator.synthetic import create_synthetic_grid
+from gridtwin.whatif import network
 from gridtwin.whatif.case import build_case
 from gridtwin.whatif.equilibrium import solve_case
 from tests.whatif.cases import create_exact_state, create_system, load_unlimited_system
 
 
 @pytest.mark.parametrize("name", ["synthetic", "case300", "case1354pegase"])
-def test_series_of_switchings_matches_the_library(name):
+@pytest.mark.parametrize("max_single_precision_pu", [0, network.MAX_SINGLE_PRECISION_PU])
+def test_series_of_switchings_matches_the_library(name, max_single_precision_pu, monkeypatch):
+    monkeypatch.setattr(network, "MAX_SINGLE_PRECISION_PU", max_single_precision_pu)
     system = create_system(create_synthetic_grid(1500, 3)) if name == "synthetic" else load_unlimited_system(name)
     case = build_case(system, create_exact_state(system), "ac")[0]
     generator, compared_count = np.random.default_rng(0), 0

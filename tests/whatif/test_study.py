@@ -83,6 +83,7 @@ def test_weak_line_sheds_load(create_parallel_system, load_mw, cause):
     result = run_actions(system, state, [("lose_branch", 1), ("lose_branch", 2)])
     assert {name for step in result.steps for name in step.shed_mw} == {cause}
     assert 0 < result.lost_mw < load_mw
+    assert any("order of magnitude" in warning for warning in result.warnings) == (cause == "voltage_collapse")
 
 
 def test_unknown_breaker_gives_a_range(create_parallel_system):

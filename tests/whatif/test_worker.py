@@ -9,7 +9,7 @@ import pytest
 
 from gridtwin.protocol.what_if import Action, WhatIfRequest
 from gridtwin.whatif import node
-from gridtwin.whatif.messages import CancelWhatIf, GetWhatIfProgress, SubmitWhatIf, get_result_key
+from gridtwin.whatif.messages import CancelWhatIf, GetWhatIfProgress, SubmitWhatIf, WaitForWhatIf, get_result_key
 from gridtwin.whatif.queue import MAX_JOBS_PER_OWNER
 from gridtwin.whatif.study import run_study
 from tests.whatif.cases import create_exact_state, load_unlimited_system
@@ -56,9 +56,7 @@ def submit_job(worker, branch_id, version=1):
 
 async def wait_until_done(worker, job_id):
     async with asyncio.timeout(TIMEOUT_S):
-        while (status := worker.send(GetWhatIfProgress(job_id)).status) in ("queued", "running"):
-            await asyncio.sleep(0.01)
-    assert status == "done"
+        assert (await worker.send(WaitForWhatIf(job_id, 2 * TIMEOUT_S))).status == "done"
 
 
 @pytest.mark.parametrize("holds_result", [False, True])

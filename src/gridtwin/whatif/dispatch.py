@@ -2,8 +2,10 @@
 
 import asyncio
 import time
+from collections import OrderedDict
 from functools import partial
 from typing import Any
+from weakref import WeakValueDictionary
 
 import msgspec
 import zstandard
@@ -28,9 +30,10 @@ WORKER_TIMEOUT_S = 1.0
 MAX_WORKER_WAIT_S = 1.0
 """A worker that has stalled is noticed after this and WORKER_TIMEOUT_S."""
 RETRY_DELAY_S = 0.05
-ADMISSION_INTERVAL_S = 0.025
+ADMISSION_INTERVAL_S = 0.05
 """Between the submissions that one API node processes, so that a burst does not hold up its live subscribers."""
 TYPICAL_JOB_S = 0.5
+MAX_CACHED_REQUEST_COUNT = 256
 _PRECEDENCE = ("done", "running", "queued", "failed", "cancelled")
 
 
@@ -39,12 +42,16 @@ class WhatIfDispatcher:
         self._answers = answers
         self._workers = [context.peers.get(node.rpc_address) for node in context.config.get_nodes("whatif")]
         self._next_admission_s = 0.0
+        self._admission_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._stored_requests: OrderedDict[str, WhatIfRequest] = OrderedDict()
 
-    async def wait_for_admission(self) -> None:
-        now_s = time.monotonic()
-        admission_s = max(now_s, self._next_admission_s)
-        self._next_admission_s = admission_s + ADMISSION_INTERVAL_S
-        await asyncio.sleep(admission_s - now_s)
+    async def wait_for_admission(self, owner: str) -> None:
+        """Admit one caller per ADMISSION_INTERVAL_S, and the owners in turn."""
+        async with self._admission_locks.setdefault(owner, asyncio.Lock()):
+            now_s = time.monotonic()
+            admission_s = max(now_s, self._next_admission_s)
+            self._next_admission_s = admission_s + ADMISSION_INTERVAL_S
+            await asyncio.sleep(admission_s - now_s)
 
     async def submit_job(self, request: WhatIfRequest, owner: str) -> WhatIfProgress:
         """Validate, queue and store `request`, whose version is set. A cancelled or failed job runs again."""
@@ -53,9 +60,15 @@ class WhatIfDispatcher:
         return progress
 
     async def store_request(self, request: WhatIfRequest) -> None:
-        await self._answers.put_answer(get_request_key(request.compute_id()), msgspec.json.encode(request))
+        job_id = request.compute_id()
+        await self._answers.put_answer(get_request_key(job_id), msgspec.json.encode(request))
+        self._stored_requests[job_id] = request
+        if len(self._stored_requests) > MAX_CACHED_REQUEST_COUNT:
+            self._stored_requests.popitem(last=False)
 
     async def read_request(self, job_id: str) -> WhatIfRequest:
+        if job_id in self._stored_requests:
+            return self._stored_requests[job_id]
         data = await self._answers.get_answer(get_request_key(job_id))
         if data is None:
             raise NotFoundError(f"what-if id={job_id!r} does not exist")

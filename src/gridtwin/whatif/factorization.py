@@ -7,14 +7,14 @@ There is no pivoting: the caller accepts a solution only on its true residual.
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 from scipy.sparse import csc_matrix, diags_array
 from scipy.sparse.linalg import splu
 
 from gridtwin.arrays import FloatArray, IndexArray
 from gridtwin.jit import compile_kernel, compile_leaf_kernel
 from gridtwin.model.graph import build_adjacency
-from gridtwin.whatif.blocks import gather_column, scatter_column, subtract_times_left, subtract_times_right
+from gridtwin.whatif.blocks import BlockArray, gather_column, scatter_column, subtract_times_left, subtract_times_right
 
 UnsignedArray = NDArray[np.uint32]
 """Unsigned indices spare a kernel the check for negative ones."""
@@ -31,8 +31,8 @@ class Pattern(NamedTuple):
 
 class Factor(NamedTuple):
     inverse_diagonal: FloatArray
-    lower: FloatArray
-    upper: FloatArray
+    lower: BlockArray
+    upper: BlockArray
     error: FloatArray
     """For each column: the summed changes of its pivot that the factorization of earlier columns has left pending."""
 
@@ -49,8 +49,8 @@ def create_pattern(neighbour_start: UnsignedArray, neighbours: UnsignedArray) ->
     return Pattern(*_analyze_graph(neighbour_start, neighbours))
 
 
-def create_factor(pattern: Pattern) -> Factor:
-    column_count, (lower, upper) = len(pattern.column_start) - 1, np.zeros((2, len(pattern.row), 4))
+def create_factor(pattern: Pattern, block_dtype: DTypeLike) -> Factor:
+    column_count, (lower, upper) = len(pattern.column_start) - 1, np.zeros((2, len(pattern.row), 4), block_dtype)
     return Factor(np.zeros((column_count, 4)), lower, upper, np.full(column_count, np.inf))
 
 

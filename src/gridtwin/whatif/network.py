@@ -24,6 +24,8 @@ RENEWAL_TOLERANCE = 0.01
 """The change of a branch's voltage product, in per unit, from which its part of the Jacobian is renewed."""
 PIVOT_TOLERANCE_PU = 0.02
 """A pending change of a pivot from which its column is renewed."""
+MAX_SINGLE_PRECISION_PU = 2e4
+"""With no larger admittance, the factor is stored in single precision, which halves a substitution's memory traffic."""
 SLOW_CONTRACTION = 0.25
 """After a step above this fraction of the one before it, the Jacobian is renewed more exactly."""
 MAX_OUTDATED_RESPONSE = 0.02
@@ -91,8 +93,11 @@ class Network:
         self._is_closed = is_closed.copy()
         self._admittance = np.ascontiguousarray(self._compute_admittance(grid.branches, is_closed))
         self._mutual_admittance = self._admittance[:, 1:3].copy()
-        # Rounding errors in the mismatch grow with the largest admittance.
-        self._tolerance_pu = max(TOLERANCE_PU, 1e-14 * np.abs(self._admittance).max(initial=0))
+        # Rounding errors in the mismatch and in the factor grow with the largest admittance.
+        largest_pu = np.abs(self._admittance).max(initial=0)
+        self._tolerance_pu = max(TOLERANCE_PU, 1e-14 * largest_pu)
+        # A DC solution is one substitution, which no iteration corrects.
+        self._block_dtype = np.float32 if mode == "ac" and largest_pu <= MAX_SINGLE_PRECISION_PU else np.float64
         self._find_islands()
         self._reset_structure()
 
@@ -100,7 +105,7 @@ class Network:
         other = copy.copy(self)
         other._admittance, other._points = self._admittance.copy(), self._points.copy()
         other._mutual_admittance, other._self_admittance = self._mutual_admittance.copy(), self._self_admittance.copy()
-        other._factor = factorization.Factor(*(array.copy() for array in self._factor))
+        other._factor = copy.deepcopy(self._factor)
         return other
 
     def set_topology(self, is_closed: BoolArray) -> None:
@@ -135,7 +140,7 @@ class Network:
         node_count = len(self.structure.node_bus)
         self._self_admittance, nodes = np.empty(node_count, np.complex128), np.arange(node_count, dtype=np.uint32)
         newton.sum_self_admittance(self.structure.graph, self._admittance, nodes, self._self_admittance)
-        self._factor = factorization.create_factor(self.structure.pattern)
+        self._factor = factorization.create_factor(self.structure.pattern, self._block_dtype)
         self._points = np.full((len(self._admittance), 2), np.nan, np.complex128)
         self._flags = np.full(node_count, 255, np.uint8)
         self._references, self._response = np.zeros(0, np.int32), np.zeros((node_count, 2))

@@ -11,6 +11,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, ComplexArray, FloatArray, IndexArray
 from gridtwin.jit import compile_kernel, compile_leaf_kernel
+from gridtwin.whatif.blocks import BlockArray
 from gridtwin.whatif.factorization import Factor, Pattern, UnsignedArray, clear_column, factorize_column
 
 # The flags of a node.
@@ -141,7 +142,7 @@ def renew_branches(
 
 
 @compile_leaf_kernel
-def _add_derivative(blocks: FloatArray, index: int, by_angle: complex, by_magnitude: complex) -> None:
+def _add_derivative(blocks: BlockArray, index: int, by_angle: complex, by_magnitude: complex) -> None:
     blocks[index, 0] += by_angle.real
     blocks[index, 1] += by_magnitude.real
     blocks[index, 2] += by_angle.imag

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections import OrderedDict
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 import msgspec
@@ -79,6 +80,8 @@ class WhatIfWorker:
         self._queue = FairQueue[_Job]()
         self._has_job = asyncio.Event()
         self._positions: OrderedDict[int, ByteArray] = OrderedDict()
+        self._executor = ThreadPoolExecutor(1)
+        """Always the same thread, because each thread's malloc arena would keep the memory of one job."""
         self._last_state: tuple[int, State] | None = None
         """The version that the last job ran on, which the jobs of a burst share."""
         self._started_at_s: float | None = None
@@ -121,9 +124,8 @@ class WhatIfWorker:
         if self._last_state is None or self._last_state[0] != manifest.version:
             self._last_state = manifest.version, await self._read_state(manifest)
         state = self._last_state[1]
-        result = await asyncio.to_thread(
-            run_study, self._system, state, manifest.version, manifest.as_of_us, outage, request.mode, job.report_step
-        )
+        inputs = (self._system, state, manifest.version, manifest.as_of_us, outage, request.mode, job.report_step)
+        result = await asyncio.get_running_loop().run_in_executor(self._executor, run_study, *inputs)
         if (lag_us := manifest.committed_at_us - manifest.as_of_us) > MAX_READING_AGE_US:
             result.warnings.append(
                 f"The version was stale: it was published {lag_us / 1e6:.1f} s after its as-of time."

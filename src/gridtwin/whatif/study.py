@@ -23,6 +23,8 @@ from gridtwin.whatif.variants import plan_variants, run_variant
 
 MAX_FLOW_CHANGE_COUNT = 1000
 MIN_FLOW_CHANGE_MW = 0.05
+WIDE_AREA_FRACTION = 0.1
+"""Of the base case's load."""
 _LABEL_NAMES: dict[int, Any] = {label.value: label.name.lower() for label in Label}
 
 
@@ -172,6 +174,12 @@ def _describe_outcome(result: wire.WhatIfResult, state: State, base: BaseCase, o
     result.base_mismatch_mw = round(float(np.abs(base.offset_mva.real).max(initial=0)), 3)
     if result.mode == "dc":
         result.warnings.append("DC approximation: voltages and changes in reactive power are not simulated.")
+    wide_area_mw = WIDE_AREA_FRACTION * np.maximum(base.case.load_mva.real[base.solution.is_energized], 0).sum()
+    if any("voltage_collapse" in step.shed_mw and step.lost_mw > wide_area_mw for step in outcome.steps):
+        result.warnings.append(
+            f"One collapse takes over {WIDE_AREA_FRACTION:.0%} of the load. Its extent depends on dynamics that are "
+            "not simulated, so read the loss as an order of magnitude."
+        )
     if len(outcome.steps) == MAX_STEP_COUNT:
         result.warnings.append(f"The cascade was stopped after {MAX_STEP_COUNT} steps; the loss is a lower bound.")
 

@@ -16,7 +16,7 @@ def warm_up_kernels() -> None:
     generators = create_filled_table(Generators, 1, max_p_mw=100, voltage_setpoint_pu=1, is_in_service=True)
     grid = Grid(100.0, create_filled_table(Buses, 2), branches, generators, create_filled_table(Substations, 0))
     is_closed, load_mva, start = np.ones((2, 1), np.bool_), np.array([0, 50 + 0j]), np.ones(2, np.complex128)
-    case = Case(
-        grid, is_closed, load_mva, generators, start, Network(grid, is_closed, "ac"), *np.zeros((2, 1), np.int8)
-    )
-    next(run_cascade(solve_base_case(case, np.zeros((2, 1), np.complex128)), Outage()))
+    # The two modes use factors of different precision.
+    for network in (Network(grid, is_closed, "ac"), Network(grid, is_closed, "dc")):
+        case = Case(grid, is_closed, load_mva, generators, start, network, *np.zeros((2, 1), np.int8))
+        next(run_cascade(solve_base_case(case, np.zeros((2, 1), np.complex128)), Outage(end_positions={(0, 0): False})))

@@ -70,7 +70,7 @@ async def submit_what_if(call: Call, body: WhatIfRequest) -> WhatIfJob:
     services, dispatcher = call.services, call.services.what_ifs
     manifest = await (services.heads.get_head() if body.version is None else services.reader.get_manifest(body.version))
     request = msgspec.structs.replace(body, version=manifest.version)
-    await dispatcher.wait_for_admission()
+    await dispatcher.wait_for_admission(call.principal.name)
     if (result := await dispatcher.read_result(request.compute_id())) is not None:
         await dispatcher.store_request(request)
         return await _describe_job(call, request, WhatIfProgress("done", 0), result)
