@@ -72,6 +72,15 @@ async def test_the_client_switches_replica(shard, fault):
         await wait_until(lambda: shard.read_values("v") == [1.5])
 
 
+async def test_a_timeout_that_slow_nodes_have_lengthened_does_not_delay_leaving_a_silent_node(shard):
+    async with shard.create_client() as client:
+        index = await get_connected_index(shard)
+        client._delivery.live.link._timeout_s = 10 * TIMEOUT_S
+        shard.logs[index].is_stalled = True
+        client.report("v", 1.5)
+        await wait_until(lambda: shard.read_values("v") == [1.5])
+
+
 @pytest.mark.parametrize("is_waiting_for_credit", [False, True])
 async def test_a_late_acknowledgement_from_an_earlier_replica_counts(shard, monkeypatch, is_waiting_for_credit):
     if is_waiting_for_credit:

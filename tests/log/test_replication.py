@@ -9,6 +9,8 @@ import pytest
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.cuts import CUT_HEADER, CUT_ITEM, MAX_LISTED_STREAM_COUNT
 from gridtwin.log.entries import MAX_PAYLOAD_BYTES, StreamKind
+from gridtwin.log.messages import LogFetch
+from gridtwin.log.replica import BULK_FETCH_ENTRY_COUNT
 from tests.log.harness import LogCluster, retry_call, wait_until
 
 NAMES = ("a0", "b0", "c0")
@@ -103,6 +105,25 @@ async def test_a_stalled_disk_delays_nobody_and_its_queue_is_bounded(tmp_path):
         finally:
             release.set()
         assert set(await cluster.read_payloads("c0")) == payloads
+
+
+async def test_a_lagging_replica_delays_bulk_fetches_but_serves_them(cluster, monkeypatch):
+    monkeypatch.setattr("gridtwin.log.replica.BUSY_AGE_S", 0.0)
+    monkeypatch.setattr("gridtwin.log.replica.BULK_FETCH_DELAY_S", 3600.0)
+    await cluster.stop("c0")
+    payloads = [b"%03d" % index for index in range(2 * BULK_FETCH_ENTRY_COUNT)]
+    entry_ids = [await cluster.append("a0", payload) for payload in payloads]
+    source, served = cluster["a0"], []
+    with monkeypatch.context() as patch:
+        patch.setattr(source, "is_complete", lambda max_age_s: max_age_s > 0)
+        patch.setattr(source, "_start_fetch", served.append)
+        requests = [LogFetch("c0", entry_ids[0].stream_id, 0, count) for count in (len(payloads), 1)]
+        for request in requests:
+            source._handle_message(request)
+        assert served == requests[1:]
+    monkeypatch.setattr("gridtwin.log.replica.BULK_FETCH_DELAY_S", 0.05)
+    await cluster.start("c0")
+    assert await cluster.read_payloads("c0") == payloads
 
 
 async def test_a_stalled_replay_write_does_not_delay_live_entries(cluster):

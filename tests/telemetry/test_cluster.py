@@ -46,7 +46,11 @@ async def retry_until(get_result, is_expected=lambda _: True):
 
 @pytest.fixture(scope="module")
 def log_nodes(tmp_path_factory):
-    config_path = initialize_cluster(tmp_path_factory.mktemp("cluster"), create_system(), Layout(1, 1, 1, 1, 0, 0))
+    config_path = initialize_cluster(
+        tmp_path_factory.mktemp("cluster"),
+        create_system(),
+        Layout(shard_count=1, worker_count=1, sequencer_count=1, api_count=1, history_count=0, whatif_count=0),
+    )
     supervisor = Supervisor(config_path)
     names = [node.name for node in supervisor.config.nodes if node.role in ("log", "metadata")]
     try:

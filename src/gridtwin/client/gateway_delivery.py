@@ -96,7 +96,12 @@ class _Channel:
         for item in self.in_flight.values():
             wait_s = now_s - max(item.sent_s, self.retry_time_s) - 2 * self.lag_s
             # A node that still answers is only slow, as its peers may be too, and gets a longer timeout.
-            return min(wait_s, max(now_s - self._response_time_s - 2 * self.lag_s, wait_s / SLOW_NODE_FACTOR))
+            return max(self.get_silence_s(now_s), wait_s / SLOW_NODE_FACTOR)
+        return 0.0
+
+    def get_silence_s(self, now_s: float) -> float:
+        for item in self.in_flight.values():
+            return now_s - max(item.sent_s, self.retry_time_s, self._response_time_s) - 2 * self.lag_s
         return 0.0
 
     def can_send(self, now_s: float) -> bool:

@@ -20,6 +20,8 @@ ATTEMPT_STAGGER_S = 2.5
 """A handshake that takes longer is joined by one with the next replica. In a reconnection storm all are slow."""
 MAX_RECONNECT_DELAY_S = 2.0
 MAX_TIMEOUT_FACTOR = 16.0
+MAX_SILENCE_FACTOR = 2.0
+"""Limits the timeout for a node that sends nothing. Values begin to turn unknown once a gateway is 1 s late."""
 TIMEOUT_DECAY = 0.997
 """For each tick without a timeout."""
 
@@ -42,6 +44,9 @@ class LinkOwner(Protocol):
 
     def get_response_wait_s(self, now_s: float) -> float:
         """Return for how long the oldest expected response has been outstanding, or 0."""
+
+    def get_silence_s(self, now_s: float) -> float:
+        """Return for how long a response has been outstanding without any other arriving, or 0."""
 
 
 class _Connection(asyncio.Protocol):
@@ -106,8 +111,8 @@ _ACKNOWLEDGEMENT = int(MessageType.ACKNOWLEDGEMENT)
 class Link:
     """The owner calls `handle_tick` every few milliseconds while the link is open.
 
-    When every replica is slow, TLS handshakes prolong that. So a link keeps the connections that it leaves, cancels an
-    attempt that is no longer needed, and doubles its timeout with each switch.
+    When every replica is slow, TLS handshakes prolong that. So a link keeps the connections that it leaves, and those
+    that it no longer needs when they open, and doubles its timeout with each switch.
     """
 
     def __init__(
@@ -151,14 +156,13 @@ class Link:
         self._must_switch, self.is_settled = True, False
 
     def handle_tick(self, now_s: float) -> None:
-        if self.connection is None or self._must_switch or self.owner.get_response_wait_s(now_s) > self._timeout_s:
+        if self._needs_switch(now_s):
             self.is_settled = False
             # In a process with many clients, a slow attempt may only be waiting for this process's own threads.
             if now_s >= self._next_attempt_s and not (self._attempts and has_handshake_backlog()):
                 self._switch_replica(now_s)
             return
-        if self._attempts:
-            self._cancel_attempts()
+        if self._attempt_count:
             self._lengthen_timeout()
             self._attempt_count, self._next_attempt_s = 0, now_s
         if not self.is_settled:
@@ -174,6 +178,15 @@ class Link:
             del self._standbys[connection.address]
         if is_in_use:
             self.handle_tick(time.monotonic())
+
+    def _needs_switch(self, now_s: float) -> bool:
+        if self.connection is None or self._must_switch:
+            return True
+        wait_s, max_silence_s = self.owner.get_response_wait_s(now_s), MAX_SILENCE_FACTOR * self._min_timeout_s
+        if wait_s <= self._timeout_s and wait_s > max_silence_s and self.owner.get_silence_s(now_s) > max_silence_s:
+            # Once every replica has been silent, a switch would only replace a connection.
+            return sum(not standby.is_responsive for standby in self._standbys.values()) < len(self.addresses) - 1
+        return wait_s > self._timeout_s
 
     def _lengthen_timeout(self) -> None:
         self._timeout_s = min(2 * self._timeout_s, MAX_TIMEOUT_FACTOR * self._min_timeout_s)
@@ -235,7 +248,10 @@ class Link:
         if isinstance(greeting, wire.Welcome) and not connection.transport.is_closing():
             if greeting.replicas and set(greeting.replicas) != set(self.addresses):
                 self.addresses = random.sample(greeting.replicas, len(greeting.replicas))
-            self._adopt_connection(connection, now_s)
+            if self._needs_switch(now_s):
+                self._adopt_connection(connection, now_s)
+            else:
+                self._standbys[address] = connection
             return
         _abort_connection(connection)
         self._next_attempt_s = now_s + _get_backoff_s(0.01, self._attempt_count)

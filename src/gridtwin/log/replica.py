@@ -36,6 +36,10 @@ from gridtwin.runtime.config import NodeConfig
 CHECKPOINT_INTERVAL_S = 0.5
 APPEND_TIMEOUT_S = 5.0
 FETCH_BYTES = 2**20
+BULK_FETCH_ENTRY_COUNT = 50
+BULK_FETCH_DELAY_S = 0.4
+BUSY_AGE_S = 0.1
+"""On an idle replica, the proof of completeness is at most two heartbeat intervals and one fsync old."""
 BLOB_CACHE_BYTES = 32 * 2**20
 POLL_INTERVAL_S = 0.002
 
@@ -284,7 +288,7 @@ class Replica:
             elif isinstance(action, AcknowledgeEntries):
                 self._acknowledge_entries(*action)
             elif isinstance(action, ServeFetch):
-                self._read_executor.submit(self._serve_fetch, action.request)
+                self._schedule_fetch(action.request)
             elif self.membership_notices.empty():
                 self.membership_notices.put_nowait(action.membership)
         # Listeners run last, so that peers and the disk work meanwhile.
@@ -331,6 +335,18 @@ class Replica:
                     future.set_exception(UnavailableError(f"log node {self.core.name} got no second fsync in time"))
             if not appends:
                 del self._pending[stream_id]
+
+    def _schedule_fetch(self, request: LogFetch) -> None:
+        """Delay a bulk copy while live replication lags. It is never refused, so redundancy is always restored."""
+        is_bulk = request.end_index - request.start_index >= BULK_FETCH_ENTRY_COUNT
+        if is_bulk and self.is_complete(self.core.limits.contact_timeout_s) and not self.is_complete(BUSY_AGE_S):
+            self._loop.call_later(BULK_FETCH_DELAY_S, self._start_fetch, request)
+        else:
+            self._start_fetch(request)
+
+    def _start_fetch(self, request: LogFetch) -> None:
+        if not self._is_closed:
+            self._read_executor.submit(self._serve_fetch, request)
 
     def _serve_fetch(self, request: LogFetch) -> None:
         """Runs on a reader thread."""

@@ -22,8 +22,8 @@ from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.files import write_file_atomically
 from gridtwin.runtime.launcher import bind_to_parent
 
-HEARTBEAT_INTERVAL_MS = 30
-ELECTION_TIMEOUT_MS = 300
+HEARTBEAT_INTERVAL_MS = 20
+ELECTION_TIMEOUT_MS = 200
 RETRY_INTERVAL_S = 0.2
 STOP_TIMEOUT_S = 2.0
 WITNESS_INTERVAL_S = 1.0

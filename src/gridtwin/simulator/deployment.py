@@ -5,7 +5,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from gridtwin.cluster.layout import Layout
-from gridtwin.runtime.config import EstimationConfig
+from gridtwin.runtime.config import EstimationConfig, LogConfig
 from gridtwin.simulator.scenario import Scenario
 
 
@@ -31,4 +31,5 @@ def get_cluster_settings(scenario: Scenario) -> dict[str, Any]:
         estimation = replace(estimation, version_interval_ms=cluster.version_interval_ms)
     if cluster.as_of_lag_ms is not None:
         estimation = replace(estimation, as_of_lag_ms=cluster.as_of_lag_ms)
-    return {"tls": "always" if cluster.tls else "off_loopback", "estimation": estimation}
+    log = LogConfig(replace_after_s=cluster.replace_after_s)
+    return {"tls": "always" if cluster.tls else "off_loopback", "log": log, "estimation": estimation}

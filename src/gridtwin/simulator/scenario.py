@@ -53,6 +53,7 @@ class ClusterSpec(Section, frozen=True):
     """Each shard has three log nodes."""
     result_shard_count: Count = 0
     spare_log_count: Count = 0
+    replace_after_s: PositiveSeconds = 60.0
     worker_count: PositiveCount = 2
     sequencer_count: PositiveCount = 1
     api_count: PositiveCount = 1

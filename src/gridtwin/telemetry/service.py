@@ -24,6 +24,8 @@ from gridtwin.telemetry.warmup import warm_up_kernels
 
 MAX_INCOMPLETE_S = 0.2
 """A replica declines frames unless it is known to have everything that was acknowledged this long ago."""
+MAX_INCOMPLETE_BEFORE_AS_OF_S = 0.08
+"""Or this long before the as-of time. A saturated replica, whose proof is always late, can then answer a retry."""
 CUT_TIMEOUT_S = 0.05
 ADVANCE_INTERVAL_S = 0.05
 MIN_LAG_US = 1_000_000
@@ -146,12 +148,12 @@ class FrameService:
             table.advance_time(now_us - self._lag_us)
             await asyncio.sleep(ADVANCE_INTERVAL_S)
 
-    def _get_complete_table(self) -> TelemetryTable:
+    def _get_complete_table(self, max_age_s: float = MAX_INCOMPLETE_S) -> TelemetryTable:
         name = self._context.node.name
         if self._table is None:
             raise UnavailableError(f"log node {name} is rebuilding its table")
-        if not self._replica.is_complete(MAX_INCOMPLETE_S):
-            raise UnavailableError(f"log node {name} has not caught up with a peer in the last {MAX_INCOMPLETE_S} s")
+        if not self._replica.is_complete(max_age_s):
+            raise UnavailableError(f"log node {name} has not caught up with a peer in the last {max_age_s:.3g} s")
         return self._table
 
     def _handle_frames(
@@ -179,7 +181,8 @@ class FrameService:
         start_s = time.perf_counter()
         cause = "incomplete"
         try:
-            table = self._get_complete_table()
+            as_of_age_s = (self._context.clock.get_time_us() - request.as_of_us) / 1e6
+            table = self._get_complete_table(max(MAX_INCOMPLETE_S, as_of_age_s + MAX_INCOMPLETE_BEFORE_AS_OF_S))
             cause = "as_of_out_of_range"
             if request.as_of_us > self._context.clock.get_time_us() + MAX_CLOCK_LEAD_US:
                 raise UnavailableError(f"as_of_us={request.as_of_us} is ahead of the cluster clock")
