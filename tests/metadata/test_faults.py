@@ -124,13 +124,16 @@ async def test_write_whose_reply_is_lost_is_reported_as_its_own(etcd, store):
     assert await store.get(key) == (b"a", revision)
 
 
-async def test_abandoned_requests_keep_their_connections_and_are_bounded(etcd, monkeypatch):
+@pytest.mark.parametrize(("poll_factor", "connection_count"), [(1.0, MAX_MEMBER_REQUEST_COUNT), (8.0, 1)])
+async def test_abandoned_requests_keep_their_connections_and_are_bounded(
+    etcd, monkeypatch, poll_factor, connection_count
+):
     monkeypatch.setattr("gridtwin.metadata.etcd.RESPONSE_TIMEOUT_S", 600.0)
     client_addresses, is_saturated, may_respond = set(), asyncio.Event(), asyncio.Event()
 
     async def respond_late(request):
         client_addresses.add(request.transport.get_extra_info("peername"))
-        if len(client_addresses) == MAX_MEMBER_REQUEST_COUNT:
+        if len(client_addresses) == connection_count:
             is_saturated.set()
         await request.read()
         await may_respond.wait()
@@ -141,7 +144,7 @@ async def test_abandoned_requests_keep_their_connections_and_are_bounded(etcd, m
     runner = web.ServerRunner(web.Server(respond_late))
     await runner.setup()
     await web.TCPSite(runner, "127.0.0.1", 0, ssl_context=server_context).start()
-    slow_store = EtcdStore([Address(*runner.addresses[0])], etcd.security.mutual_client_context)
+    slow_store = EtcdStore([Address(*runner.addresses[0])], etcd.security.mutual_client_context, poll_factor)
     try:
         async with asyncio.timeout(120):
             is_complete = False
@@ -151,7 +154,7 @@ async def test_abandoned_requests_keep_their_connections_and_are_bounded(etcd, m
                     await slow_store.get("key")
         may_respond.set()
         assert await retry_while_unavailable(slow_store.get, "key") is None
-        assert len(client_addresses) == MAX_MEMBER_REQUEST_COUNT
+        assert len(client_addresses) == connection_count
     finally:
         may_respond.set()
         await slow_store.close()

@@ -20,6 +20,7 @@ import uvloop
 
 from gridtwin.errors import GridtwinError
 from gridtwin.metadata.factory import create_store
+from gridtwin.metadata.polling import get_poll_factor
 from gridtwin.protocol.rpc import RpcPool, RpcServer
 from gridtwin.runtime.clock import ClusterClock, GetWallTime, get_wall_time_us
 from gridtwin.runtime.config import ClusterConfig, NodeConfig, Role
@@ -97,7 +98,7 @@ def _create_context(config: ClusterConfig, node: NodeConfig) -> NodeContext:
         data_directory=data_directory,
         security=security,
         clock=ClusterClock(lambda: get_wall_time_us() + clock_offset_us),
-        metadata=create_store(config, security),
+        metadata=create_store(config, security, get_poll_factor(config, node)),
         server=RpcServer(node.rpc_address, security),
         peers=RpcPool(security),
     )
@@ -151,7 +152,8 @@ async def _serve(config: ClusterConfig, node: NodeConfig) -> None:
         cache_path = context.data_directory / "revocations.json"
         context.security.credentials.load_cache(cache_path)
         context.server.register(GetCredentialRecords, lambda _: context.security.credentials.get_records())
-        services.append(context.security.credentials.follow(context.metadata, cache_path))
+        poll_factor = get_poll_factor(config, node)
+        services.append(context.security.credentials.follow(context.metadata, cache_path, poll_factor))
     tasks = [asyncio.create_task(service) for service in services]
     freeze_task = asyncio.create_task(_freeze_heap_when_ready(context))
     done, pending = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)

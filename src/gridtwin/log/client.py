@@ -10,6 +10,7 @@ import msgspec
 
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.membership import fetch_changed_memberships, get_initial_membership
+from gridtwin.metadata.polling import get_poll_factor
 from gridtwin.protocol.rpc import call_hedged
 from gridtwin.runtime.config import NodeConfig
 
@@ -40,13 +41,14 @@ class ShardClient:
         self._ping_due_s: dict[tuple[int, str], float] = {}
         self._refresh_task: asyncio.Task[None] | None = None
         self._refresh_due_s = 0.0
+        self._refresh_interval_s = MEMBERSHIP_REFRESH_INTERVAL_S * get_poll_factor(context.config, context.node)
 
     def get_members(self, shard: int) -> tuple[NodeConfig, ...]:
         """Return the last known replicas of `shard`. Use of this client keeps them current."""
         if not 0 <= shard < self.total_shard_count:
             raise InvalidInputError(f"shard={shard} does not exist; expected 0 to {self.total_shard_count - 1}")
         if time.monotonic() >= self._refresh_due_s and (self._refresh_task is None or self._refresh_task.done()):
-            self._refresh_due_s = time.monotonic() + MEMBERSHIP_REFRESH_INTERVAL_S
+            self._refresh_due_s = time.monotonic() + self._refresh_interval_s
             self._refresh_task = asyncio.get_running_loop().create_task(self._refresh_memberships())
         return self._memberships[shard].members
 

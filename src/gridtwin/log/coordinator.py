@@ -30,14 +30,14 @@ from gridtwin.log.membership import (
 from gridtwin.log.reconfiguration import can_add_member, find_removable_member, rank_spares, should_drain
 from gridtwin.log.replica import Replica
 from gridtwin.log.status import GetLogStatus, LogNodeStatus
+from gridtwin.metadata.polling import get_poll_factor
 from gridtwin.runtime.config import NodeConfig
 
 if TYPE_CHECKING:
     from gridtwin.runtime.context import NodeContext
 
 POLL_INTERVAL_S = 1.0
-MAX_CLUSTER_POLLS_PER_S = 100
-"""In a larger cluster each node polls less often. Members also tell each other about a new epoch."""
+"""In a large cluster each node polls less often. Members also tell each other about a new epoch."""
 URGENT_POLL_FACTOR = 10
 TOKEN_INTERVAL_S = 10.0
 """A disk image that is older than this is recognized as old, even if it stems from the node's last run."""
@@ -46,10 +46,9 @@ SPARE_TIMEOUT_S = 1.0
 logger = structlog.get_logger()
 
 
-def get_poll_interval_s(log_node_count: int) -> float:
+def get_poll_interval_s(poll_factor: float) -> float:
     """Return a divisor of TOKEN_INTERVAL_S, so that a slower poll does not delay the replacement of the token."""
-    interval_s = max(POLL_INTERVAL_S, log_node_count / MAX_CLUSTER_POLLS_PER_S)
-    return TOKEN_INTERVAL_S / max(1, round(TOKEN_INTERVAL_S / interval_s))
+    return TOKEN_INTERVAL_S / max(1, round(TOKEN_INTERVAL_S / (POLL_INTERVAL_S * poll_factor)))
 
 
 class Coordinator:
@@ -58,7 +57,7 @@ class Coordinator:
         self._identity = identity
         self._name = context.node.name
         self._registered_s = -math.inf
-        self._poll_interval_s = get_poll_interval_s(len(context.config.get_nodes("log")))
+        self._poll_interval_s = get_poll_interval_s(get_poll_factor(context.config, context.node))
         self._adoption_lock = asyncio.Lock()
 
     async def wait_for_membership(self) -> Membership:

@@ -11,6 +11,7 @@ import asyncio
 import base64
 import functools
 import os
+import random
 import ssl
 import struct
 from collections.abc import Sequence
@@ -53,8 +54,9 @@ def _decode_entry(entry: dict[str, Any]) -> tuple[bytes, int, Versioned]:
 class _MemberClient:
     """Sends requests to one member, on a bounded number of connections that it opens one at a time."""
 
-    def __init__(self, address: Address, ssl_context: ssl.SSLContext) -> None:
+    def __init__(self, address: Address, ssl_context: ssl.SSLContext, max_request_count: int) -> None:
         self._address = address
+        self._max_request_count = max_request_count
         self._ssl_context = ssl_context
         self._session: aiohttp.ClientSession | None = None
         self._requests: set[asyncio.Task[bytes]] = set()
@@ -66,7 +68,7 @@ class _MemberClient:
         """Return the response body. A request that has been started continues after a timeout or cancellation."""
         try:
             async with asyncio.timeout(OPERATION_TIMEOUT_S):
-                while self._connecting_request is not None or len(self._requests) >= MAX_MEMBER_REQUEST_COUNT:
+                while self._connecting_request is not None or len(self._requests) >= self._max_request_count:
                     self._has_changed.clear()
                     await self._has_changed.wait()
                 task = self._connecting_request = asyncio.create_task(self._send_request(method, body))
@@ -127,9 +129,13 @@ class _MemberClient:
 class EtcdStore:
     """A delayed copy of a creating write can recreate a key that was deleted meanwhile, with the same value."""
 
-    def __init__(self, addresses: Sequence[Address], ssl_context: ssl.SSLContext) -> None:
-        self._members = [_MemberClient(address, ssl_context) for address in addresses]
-        self._preferred_index = 0
+    def __init__(self, addresses: Sequence[Address], ssl_context: ssl.SSLContext, poll_factor: float = 1.0) -> None:
+        """A `poll_factor` above 1 is for one of many clients, whose hedges would keep the members overloaded."""
+        max_request_count = max(1, round(MAX_MEMBER_REQUEST_COUNT / poll_factor**2))
+        self._members = [_MemberClient(address, ssl_context, max_request_count) for address in addresses]
+        self._hedge_delay_s = min(HEDGE_DELAY_S * poll_factor**2, OPERATION_TIMEOUT_S / 2)
+        self._attempt_count = max(len(addresses), round(MAX_ATTEMPT_COUNT / poll_factor**2))
+        self._preferred_index = random.randrange(len(addresses)) if poll_factor > 1 else 0
 
     async def get(self, key: str) -> Versioned | None:
         validate_entry(key)
@@ -186,11 +192,11 @@ class EtcdStore:
             sent_count += 1
             return await self.post(member_index, method, request)
 
-        indices = [(self._preferred_index + offset) % len(self._members) for offset in range(MAX_ATTEMPT_COUNT)]
+        indices = [(self._preferred_index + offset) % len(self._members) for offset in range(self._attempt_count)]
         try:
             async with asyncio.timeout(OPERATION_TIMEOUT_S):
                 attempts = [functools.partial(post_copy, index) for index in indices]
-                winner, reply = await call_hedged(attempts, HEDGE_DELAY_S)
+                winner, reply = await call_hedged(attempts, self._hedge_delay_s)
         except TimeoutError:
             raise UnavailableError(f"etcd has no quorum: no answer within timeout_s={OPERATION_TIMEOUT_S:g}") from None
         self._preferred_index = indices[winner]

@@ -150,7 +150,7 @@ class CredentialRegistry:
         return self.sign(record.principal)
 
     async def revoke(self, store: MetadataStore, name: str, *, is_gateway: bool = False) -> None:
-        """Invalidate every credential of `name`. Each node applies this within `REFRESH_INTERVAL_S`."""
+        """Invalidate every credential of `name`. Each node applies this within its refresh interval."""
         await self._write_next_generation(store, "gateway" if is_gateway else "viewer", name, is_revoked=True)
 
     async def restore_records(self, store: MetadataStore, records: list[CredentialRecord]) -> None:
@@ -181,7 +181,7 @@ class CredentialRegistry:
         except msgspec.DecodeError as error:
             logger.warning("revocation_cache_corrupt", path=str(cache_path), error=str(error))
 
-    async def follow(self, store: MetadataStore, cache_path: Path) -> None:
+    async def follow(self, store: MetadataStore, cache_path: Path, poll_factor: float = 1.0) -> None:
         """Keep the local records current until cancelled. Without a quorum the last known records apply."""
         saved_records: list[CredentialRecord] = []
         while True:
@@ -192,7 +192,7 @@ class CredentialRegistry:
                     saved_records = records
             except (UnavailableError, OSError) as error:
                 logger.debug("revocation_refresh_failed", error=str(error))
-            await asyncio.sleep(REFRESH_INTERVAL_S)
+            await asyncio.sleep(REFRESH_INTERVAL_S * poll_factor)
 
     def _merge(self, records: list[CredentialRecord]) -> None:
         has_changed = False

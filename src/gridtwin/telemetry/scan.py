@@ -1,8 +1,13 @@
 """Reads stored readings: raw pages, digests and past tables. Every function blocks, so call it in a thread."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any
 
 import numpy as np
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+from numba.extending import intrinsic
 
 from gridtwin.arrays import BoolArray, ByteArray, IndexArray, RecordArray
 from gridtwin.errors import InvalidInputError
@@ -35,6 +40,8 @@ FIRST_PAGE_WINDOW_US = 16_000_000
 SMALL_SET_SIZE = 1 << 18
 LARGE_SET_SIZE = 1 << 25
 """The slots of the hash set that removes duplicates (256 MiB). More readings than fit take several passes."""
+PREFETCH_DISTANCE = 24
+"""In readings. Nearly every access to the large set misses the caches."""
 
 
 def rebuild_table(
@@ -173,6 +180,20 @@ def _mix_bits(bits: np.uint64) -> np.uint64:
     return bits ^ (bits >> np.uint64(31))
 
 
+@intrinsic  # type: ignore[untyped-decorator]
+def _prefetch_item(typing_context: Any, array: Any, index: Any) -> Any:
+    """Start to load `array[index]` into the cache, without waiting for it."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        start = context.make_array(signature.args[0])(context, builder, arguments[0]).data
+        address, int32 = builder.gep(start, [arguments[1]]), ir.IntType(32)
+        function_type = ir.FunctionType(ir.VoidType(), [address.type, int32, int32, int32])
+        function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
+        builder.call(function, [address, int32(0), int32(3), int32(1)])  # A read of data, for every cache level.
+
+    return types.void(array, types.uint64), generate_code
+
+
 @compile_kernel
 def _add_digests(
     payload: ByteArray,
@@ -187,6 +208,7 @@ def _add_digests(
 ) -> int:
     """Add the readings that are not in the hash set `seen`. Returns its remaining room, or -1 if it overflowed."""
     mask = np.uint64(len(seen) - 1)
+    checksums, times_us = np.empty(MAX_READING_COUNT, np.uint64), np.empty(MAX_READING_COUNT, np.int64)
     scratch = np.empty(MAX_READING_COUNT, READING_DTYPE)
     offset = 0
     while offset < len(payload):
@@ -196,14 +218,18 @@ def _add_digests(
         if row < 0:
             continue
         gateway_bits = _mix_bits(np.uint64(row + 1))
+        count = 0
         for reading in scratch[: decode_readings(payload, start, scratch)]:
             time_us = header["base_time_us"] + (reading["stamp"] >> 8)
-            if not start_us <= time_us < end_us:
-                continue
-            value_bits = np.uint64(np.float32(reading["value"]).view(np.uint32))
-            content = np.uint64(reading["wire_index"]) << np.uint64(32) | value_bits
-            checksum = _mix_bits(_mix_bits(np.uint64(time_us)) ^ content)
-            key = max(checksum ^ gateway_bits, np.uint64(1))
+            if start_us <= time_us < end_us:
+                value_bits = np.uint64(np.float32(reading["value"]).view(np.uint32))
+                content = np.uint64(reading["wire_index"]) << np.uint64(32) | value_bits
+                checksums[count], times_us[count] = _mix_bits(_mix_bits(np.uint64(time_us)) ^ content), time_us
+                count += 1
+        for index in range(count):
+            if index + PREFETCH_DISTANCE < count:
+                _prefetch_item(seen, (checksums[index + PREFETCH_DISTANCE] ^ gateway_bits) & mask)
+            key = max(checksums[index] ^ gateway_bits, np.uint64(1))
             slot = key & mask
             while seen[slot] != 0 and seen[slot] != key:
                 slot = (slot + np.uint64(1)) & mask
@@ -213,7 +239,7 @@ def _add_digests(
             if room < 0:
                 return -1
             seen[slot] = key
-            digest = digests[row, (time_us - origin_us) // interval_us]
+            digest = digests[row, (times_us[index] - origin_us) // interval_us]
             digest["count"] += np.uint64(1)
-            digest["checksum"] += checksum
+            digest["checksum"] += checksums[index]
     return room
