@@ -133,18 +133,23 @@ def locate_batches(
 
 
 @compile_kernel
-def find_newest_rows(
-    wire_index: RecordArray, event_time_us: Int64Array, gateway_rows: IndexArray, as_of_us: int
+def find_rows(
+    wire_index: RecordArray,
+    event_time_us: Int64Array,
+    gateway_rows: IndexArray,
+    start_us: int,
+    end_us: int,
+    is_newest_only: bool,
 ) -> Int64Array:
-    """Return the rows that have their sensor's newest event time at or before `as_of_us`."""
+    """Return the rows in an inclusive range of event time, or those of them that have their sensor's newest time."""
     rows = np.empty(len(wire_index), np.int64)
     count = start = 0
     for end in gateway_rows[:, 1]:
         sensor_start, previous_sensor, previous_us = count, -1, 0
         for row in range(start, end):
-            if event_time_us[row] <= as_of_us:
+            if start_us <= event_time_us[row] <= end_us:
                 sensor_start = sensor_start if wire_index[row] == previous_sensor else count
-                count = count if event_time_us[row] == previous_us else sensor_start
+                count = sensor_start if is_newest_only and event_time_us[row] != previous_us else count
                 previous_sensor, previous_us = int(np.int64(wire_index[row])), event_time_us[row]
                 rows[np.uint64(count)] = row
                 count += 1

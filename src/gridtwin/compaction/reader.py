@@ -20,7 +20,7 @@ from gridtwin.compaction.index import (
     decode_index,
     get_format_version,
 )
-from gridtwin.compaction.kernels import find_newest_rows, locate_batches, scatter_readings, view_readings
+from gridtwin.compaction.kernels import find_rows, locate_batches, scatter_readings, view_readings
 from gridtwin.log.segment import CorruptSegmentError
 from gridtwin.protocol.batch import BATCH_MESSAGE_TYPE, FORMAT_VERSION, HEADER_DTYPE, HEADER_SIZE, READING_SIZE
 
@@ -39,8 +39,8 @@ class RowSelection(NamedTuple):
     """The readings that a reader needs. It can get others too."""
 
     is_needed: Callable[[RowGroup], bool]
-    newest_at_us: int | None = None
-    """If given, an analog sensor's newest readings at this time suffice."""
+    analog_range: tuple[int, int, bool] | None = None
+    """The arguments of `find_rows` for the row groups that have only analog readings."""
 
 
 def expand_payloads(
@@ -110,8 +110,8 @@ def _read_rows(
         if not is_needed or not is_gateway_required[gateway_rows[:, 0]].any():
             continue
         columns = _read_columns(file, group_index, group)
-        if selection is not None and selection.newest_at_us is not None and not group.has_breakers:
-            rows = find_newest_rows(columns.wire_index, columns.event_time, gateway_rows, selection.newest_at_us)
+        if selection is not None and selection.analog_range is not None and not group.has_breakers:
+            rows = find_rows(columns.wire_index, columns.event_time, gateway_rows, *selection.analog_range)
             columns, gateway_rows = columns.select_rows(rows), gateway_rows.copy()
             gateway_rows[:, 1] = np.searchsorted(rows, gateway_rows[:, 1])
             # Each kernel then has one signature.

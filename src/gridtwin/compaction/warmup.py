@@ -19,6 +19,6 @@ def warm_up_kernels() -> None:
     assign_sections(indexes, columns.wire_index, columns.event_time, columns.quality, np.zeros(0, np.bool_), numbers)
     for column in columns:
         column.setflags(write=False)
-    kernels.find_newest_rows(columns.wire_index, columns.event_time, gateway_rows, 0)
+    kernels.find_rows(columns.wire_index, columns.event_time, gateway_rows, 0, 0, True)
     kernels.locate_batches(columns.event_time, columns.batch_distance, gateway_rows, numbers, numbers)
     kernels.scatter_readings(*columns[:-1], indexes, numbers, numbers, kernels.view_readings(data))

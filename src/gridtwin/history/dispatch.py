@@ -1,7 +1,6 @@
 """An API node's side of history queries: it keeps no state, and asks the least loaded worker."""
 
 import asyncio
-import math
 from functools import partial
 from typing import TypeVar
 
@@ -30,7 +29,9 @@ async def dispatch_query(context: NodeContext, query: HistoryQuery, response_typ
 
     if len(workers) > 1:
         calls = (worker.call(request, int, LOAD_TIMEOUT_S) for worker in workers)
-        loads = dict(zip(workers, await asyncio.gather(*calls, return_exceptions=True), strict=True))
-        workers.sort(key=lambda worker: load if isinstance(load := loads[worker], int) else math.inf)
+        results = zip(workers, await asyncio.gather(*calls, return_exceptions=True), strict=True)
+        loads = {worker: load for worker, load in results if isinstance(load, int)}
+        # After a refusal, a retry is answered sooner than a request to a worker that may be paused.
+        workers = sorted(loads, key=loads.__getitem__) or workers
     attempts = [partial(ask_worker, worker) for worker in workers]
     return (await call_hedged(attempts, HEDGE_DELAY_S))[1]

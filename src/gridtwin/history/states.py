@@ -28,6 +28,8 @@ MAX_OPEN_STATE_COUNT = 16
 MAX_OPEN_STATES_PER_OWNER = 8
 MAX_STARTED_STATE_COUNT = 2
 """The frames of one state are read while another is estimated."""
+RETRY_DELAY_S = 2.0
+"""A full queue takes longer than this to drain, and earlier retries would use up the caller's rate limit."""
 
 STAGE_SECONDS = Histogram("gridtwin_history_stage_seconds", "Time of each stage of a new past state", ["stage"])
 
@@ -91,9 +93,11 @@ class PastStates:
 
     def _start_task(self, owner: str, key: str, manifest: Manifest, time_us: int) -> None:
         if len(self._tasks) >= MAX_OPEN_STATE_COUNT:
-            raise UnavailableError(f"{MAX_OPEN_STATE_COUNT} past states are queued, which is the limit", 0.5)
+            raise UnavailableError(f"{MAX_OPEN_STATE_COUNT} past states are queued, which is the limit", RETRY_DELAY_S)
         if self._owner_counts[owner] >= MAX_OPEN_STATES_PER_OWNER:
-            raise UnavailableError(f"{owner} has {MAX_OPEN_STATES_PER_OWNER} past states queued, the limit", 0.5)
+            raise UnavailableError(
+                f"{owner} has {MAX_OPEN_STATES_PER_OWNER} past states queued, the limit", RETRY_DELAY_S
+            )
         self._owner_counts[owner] += 1
         self._tasks[key] = asyncio.create_task(self._compute_answer(key, manifest, time_us))
         self._tasks[key].add_done_callback(partial(self._remove_task, owner, key))

@@ -89,7 +89,7 @@ def _read_compacted_segment(
         is_current = group.min_time_us <= time_us <= group.max_time_us + max_age_us
         return group.has_future_readings or (is_current and not is_replaced)
 
-    selection = RowSelection(is_needed, time_us if is_whole else None)
+    selection = RowSelection(is_needed, (time_us - MAX_READING_AGE_US, time_us, is_whole))
     entries = list(view.read_selection(segment, indexes, areas, selection))[::-1]
     if is_whole:
         yield from (entry for entry in entries if is_override(entry.payload))
