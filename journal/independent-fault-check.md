@@ -71,7 +71,7 @@ without one that meets the coverage target. Gaps under 500 ms were not recorded.
 | Two replicas at once | 2,620 | 5,135 |
 | Power loss on all machines, with 1 to 3 s until the restart | 6,661 | about 10,500 |
 
-The three bold figures miss the 1,000 ms target for one fault, and are not fixed. Versions continued in each case, but
+The three bold figures miss the 1,000 ms target for one fault; [failover](failover.md) has the later diagnosis. Versions continued in each case, but
 did not meet the coverage target. Saturated log machines are the likely cause, since the other faults of the same kinds
 on log nodes left no such gap; during the clock fault, the command that set the clock itself took 2.1 s. That is not
 proven: the node logs are not synced, and the later power losses removed those lines.

@@ -15,7 +15,7 @@ latency is therefore part of freshness, and its failover is part of the 1,000 ms
 | etcd3gw | 6.6 / 13.2 | 167 | 12 | Synchronous |
 
 With etcd's default election timeout of 1,000 ms the prototype's failover took 0.96 to 1.81 s; with 300 ms, 0.34 to
-0.51 s. We use 300 ms with pre-vote. Spurious elections under a saturated disk have not been measured.
+0.51 s. The first release used 300 ms with pre-vote; [it is now 200 ms](failover.md#etcd). Spurious elections under a saturated disk have not been measured.
 
 ## Failover is the client's problem too
 
@@ -51,7 +51,33 @@ not; otherwise it waits for a quorum, removes its old ID and joins under a new o
 the peers have a data directory, deadlocks on paper when one member starts first: the others wait for a quorum that
 needs them. The price is one more Python process per member, and that the first start needs all three.
 
-A member that starts on an *old* copy of its data is not detected. The administrator's guide forbids it.
+A member on an *old* copy has the same problem, and etcd does not notice it while no leader remembers the member's index.
+With the only other copy of a write down, the old member and the third form a quorum without that write;
+`test_member_with_an_old_disk_does_not_form_a_quorum_that_lacks_a_confirmed_write` builds that schedule. Now each node writes
+its member's revision to its disk every second, and then reports it to the other two. One whose disk has a lower revision than
+a peer remembers treats the disk as empty. The revision serves as the counter because it needs no clock and survives a rejoin.
+It waits for one peer, not both, since two members must recover from a power loss; so a peer that was down since the copy was
+taken vouches wrongly.
+
+## A store that is lost for good
+
+An empty store made the sequencer start again at version 1, which breaks P6 for every number.
+
+| Option | Verdict |
+|---|---|
+| Restore etcd's or SQLite's own snapshot | The head is old, so numbers are reused |
+| Snapshot, and skip as many numbers as could have been issued since | Needs a trusted clock, and loses every version since the snapshot although all are in the log |
+| Find the newest manifest by reading blobs backwards | Most streams hold no manifest, and would be read whole |
+| Tag manifests in the entry header, and search the segment indexes (chosen) | No cost on the write path, and no new format: the tag uses the event-time field, which blobs left at 0 |
+
+Manifest K is in the log before K + 1 commits, so the lost head was the newest tagged manifest or its successor. The restore
+skips that one number, and API nodes serve no "latest" until the next commit, because a client may have seen it.
+
+The snapshot is needed only for the index of write-once answers. Mirroring that index into the log would add a synced write to
+every query, for a failure outside the fault model, so answers since the snapshot are computed again.
+
+An old copy of the *embedded* store is not detected. A check against the log at each start would make the store wait for every
+shard, and then one lost shard would stop all areas.
 
 ## Embedded store
 

@@ -1,4 +1,6 @@
 import asyncio
+import contextlib
+import random
 from types import NoneType, SimpleNamespace
 
 import msgspec
@@ -8,7 +10,7 @@ from hypothesis import strategies as st
 
 from gridtwin.errors import GridtwinError, InvalidInputError, NotFoundError, UnavailableError
 from gridtwin.protocol.rpc import RpcClient, RpcServer, call_hedged
-from gridtwin.protocol.rpc_framing import FrameKind, FrameParser, encode_frame
+from gridtwin.protocol.rpc_framing import PROTOCOL_VERSION, FrameKind, FrameParser, encode_frame
 from gridtwin.runtime.config import Address
 
 
@@ -97,6 +99,26 @@ def test_chunk_boundaries_do_not_change_frames(bodies, chunk_size):
     parser = FrameParser()
     chunks = [data[start : start + chunk_size] for start in range(0, len(data), chunk_size)]
     assert [bytes(frame.body) for chunk in chunks for frame in parser.parse_frames(chunk)] == bodies
+
+
+async def test_mutated_frames_leave_the_server_answering(server, client):
+    generator = random.Random(1)
+    hello = b"".join(encode_frame(FrameKind.HELLO, PROTOCOL_VERSION, b"", b"token"))
+    request = b"".join(encode_frame(FrameKind.REQUEST, 1, b"Echo", msgspec.msgpack.encode(Echo(b"data"))))
+    failures = []
+    asyncio.get_running_loop().set_exception_handler(lambda loop, details: failures.append(details))
+    for _ in range(500):
+        data = bytearray(hello + request * 2)
+        for _ in range(generator.randint(1, 3)):
+            data[generator.randrange(len(data))] = generator.randrange(256)
+        reader, writer = await asyncio.open_connection(server.address.host, server.address.port)
+        writer.write(data)
+        writer.write_eof()
+        with contextlib.suppress(ConnectionError):
+            await reader.read()
+        writer.close()
+    assert failures == []
+    assert await client.call(Echo(b"x"), Echo, 60) == Echo(b"x")
 
 
 def test_oversized_frame_is_refused_from_its_header():

@@ -127,6 +127,23 @@ def test_worker_returns_only_after_all_its_links_have_recovered():
         assert all(item[0] for _, manifest in world.commits for item in read_areas(world, manifest).values())
 
 
+@pytest.mark.parametrize("kind", ["pause", "isolate", "slow"])
+def test_flapping_worker_gets_areas_ever_more_rarely(kind):
+    async def run_scenario(world):
+        await asyncio.sleep(2)
+        for _ in range(12):
+            end_fault = world.inject_fault(kind, WORKERS[1])
+            await asyncio.sleep(0.7)
+            end_fault()
+            await asyncio.sleep(1.8)
+
+    world = run_simulation(run_scenario, 0)
+    check_safety(world)
+    assert get_max_gap_s(world, 1.5) <= 1.0
+    worker_counts = [len(manifest.parts) for time_s, manifest in world.commits if time_s > 1.5]
+    assert 1 <= sum(after < before for before, after in pairwise(worker_counts)) <= 5
+
+
 def test_slow_log_costs_neither_a_frame_nor_a_worker():
     async def run_scenario(world):
         world.solve_duration_s = dict.fromkeys(WORKERS, 0.1)
