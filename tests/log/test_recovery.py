@@ -184,6 +184,15 @@ def test_another_nodes_directory_is_refused(tmp_path):
         IdentityFile(tmp_path / "identity", "log-2")
 
 
+async def test_a_changed_shard_count_is_refused_unless_the_new_shard_is_for_results(tmp_path):
+    async with LogCluster(tmp_path) as cluster:
+        ref = await retry_call(cluster.blobs.put, b"x")
+    with pytest.raises(InvalidInputError, match=r"has 2 shards of readings, but .* was written with 1"):
+        IdentityFile(tmp_path / "a0" / "log.identity", "a0").confirm_shard_count(2)
+    async with LogCluster(tmp_path, result_shard_count=1) as cluster:
+        assert await retry_call(cluster.blobs.get, ref) == b"x"
+
+
 async def append_until(cluster, name, is_finished):
     acknowledged = set()
     while not is_finished():

@@ -27,6 +27,8 @@ class Identity(msgspec.Struct, frozen=True):
     """The node has created a shard directory, so a missing one means that entries are lost."""
     registered_token: int | None = None
     proposed_token: int | None = None
+    shard_count: int | None = None
+    """Of the shards of readings, when this node first served one. It determines which areas the node has stored."""
 
 
 def propose_token(identity: Identity, record: NodeRecord | None, token: int) -> Identity:
@@ -71,6 +73,15 @@ class IdentityFile:
     def update(self, **changes: object) -> None:
         with self._lock:
             self._store(msgspec.structs.replace(self.value, **changes))
+
+    def confirm_shard_count(self, shard_count: int) -> None:
+        if self.value.shard_count is None:
+            self.update(shard_count=shard_count)
+        if self.value.shard_count != shard_count:
+            raise InvalidInputError(
+                f"the configuration has {shard_count} shards of readings, but {self._path.parent} was written with "
+                f"{self.value.shard_count}; each added shard must be counted in result_shard_count"
+            )
 
     def propose_token(self, record: NodeRecord | None, token: int) -> None:
         with self._lock:

@@ -103,6 +103,8 @@ class LogService:
                 (store.directory / CORRUPTION_MARKER_NAME).touch()
 
     def _open_store(self, shard: int) -> tuple[SegmentStore, dict[int, tuple[int, int]]]:
+        if shard < self._context.config.shard_count:
+            self._identity.confirm_shard_count(self._context.config.shard_count)
         directory = self._context.data_directory / f"shard-{shard}"
         catalog_path = directory / "catalog.sqlite"
         has_catalog = catalog_path.exists() and catalog_path.stat().st_size > 0

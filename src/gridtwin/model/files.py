@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from gridtwin.errors import InvalidInputError
+from gridtwin.runtime.files import write_file_atomically
 
 MAX_FILE_BYTES = 2**31 - 2**20
 
@@ -39,14 +40,6 @@ def write_file(path: Path, chunks: Iterable[bytes | memoryview]) -> None:
             return
         target = path.resolve()
         target.parent.mkdir(parents=True, exist_ok=True)
-        temporary_path = target.with_name(f".{target.name}.{os.getpid()}.tmp")
-        try:
-            with temporary_path.open("wb") as file:
-                file.writelines(chunks)
-                file.flush()
-                os.fsync(file.fileno())
-            temporary_path.replace(target)
-        finally:
-            temporary_path.unlink(missing_ok=True)
+        write_file_atomically(target, *chunks, mode=0o666)
     except OSError as error:
         raise InvalidInputError(f"cannot write {path}: {error.strerror}") from error

@@ -42,12 +42,15 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
-def write_file_atomically(path: Path, data: bytes, *, mode: int = 0o600) -> None:
-    """Replace `path` durably; after a crash it holds either its previous content or `data`."""
+def write_file_atomically(path: Path, *chunks: bytes | memoryview, mode: int = 0o600) -> None:
+    """Replace `path` durably; after a crash it holds either its previous content or all of `chunks`."""
     temporary_path = path.with_name(f".{path.name}.{os.getpid()}.tmp")
-    with os.fdopen(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, mode), "wb") as file:
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
-    temporary_path.replace(path)
+    try:
+        with os.fdopen(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, mode), "wb") as file:
+            file.writelines(chunks)
+            file.flush()
+            os.fsync(file.fileno())
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
     sync_directory(path.parent)
