@@ -49,7 +49,7 @@ process, which reproduces the gaps. There were five causes.
 | The hedge after a fixed 50 ms made every saturated replica build every frame | Twice the mean latency, up to 200 ms |
 | After 350 ms the version went out without the shard, which helps nobody if the shard is merely slow | 550 ms; two workers that report the wait extend the attempt's deadline |
 | A replica had to prove completeness up to 200 ms before *now*. One whose proof always takes longer could never answer. | Up to 80 ms before the as-of time, which is the same for a prompt request |
-| Slow acknowledgements had doubled gateways' timeouts up to 4 s, so they stayed on a silent replica. Values turn unknown when a gateway is 1 s late. | Silence is limited to 500 ms. A handshake that turns out unnecessary is kept as a standby, so there are at most two per gateway. |
+| Slow acknowledgements had doubled gateways' timeouts up to 4 s, so they stayed on a silent replica. Its voltages turn unknown when a gateway is 1 s late. | Silence is limited to 500 ms. A handshake that turns out unnecessary is kept as a standby, so there are at most two per gateway. |
 
 The last was a surprise: versions had all their frames and still lacked 5% of the values, spread evenly over the areas. It showed
 only in the gateways' acknowledgement times, which reached 3 s for a 3 s fault.

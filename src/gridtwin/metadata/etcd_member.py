@@ -58,7 +58,7 @@ async def run_node(context: NodeContext) -> None:
     witness = RevisionWitness(context)
     data_directory = context.data_directory / "etcd"
     has_data = (data_directory / "member" / "wal").is_dir()
-    if has_data and await witness.is_disk_old():
+    if has_data and await witness.is_disk_old(lambda: _is_any_peer_running(context)):
         moved_to = data_directory.rename(data_directory.with_name(f"etcd.old-{time.time_ns()}"))
         logger.error("etcd_disk_is_old", moved_to=str(moved_to))
         has_data = False
@@ -124,6 +124,11 @@ async def _prepare_empty_member(context: NodeContext) -> ClusterState:
             await asyncio.sleep(RETRY_INTERVAL_S)
     finally:
         await store.close()
+
+
+async def _is_any_peer_running(context: NodeContext) -> bool:
+    others = [member for member in context.config.get_nodes("etcd") if member != context.node]
+    return any([await _fetch_member_state(context, member) is not None for member in others])
 
 
 async def _fetch_member_state(context: NodeContext, member: NodeConfig) -> bool | None:

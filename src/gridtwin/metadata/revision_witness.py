@@ -6,6 +6,7 @@ revision that it has reached, and then tells the other two, which record it on t
 
 import asyncio
 import contextlib
+from collections.abc import Awaitable, Callable
 
 import msgspec
 import structlog
@@ -16,6 +17,7 @@ from gridtwin.runtime.files import write_file_atomically
 
 TIMEOUT_S = 1.0
 RETRY_INTERVAL_S = 0.2
+MAX_UNANSWERED_COUNT = 5
 
 logger = structlog.get_logger()
 
@@ -38,10 +40,14 @@ class RevisionWitness:
             self._revisions = msgspec.json.decode(self._path.read_bytes(), type=dict[str, int])
         context.server.register(ExchangeRevision, self._handle_exchange)
 
-    async def is_disk_old(self) -> bool:
+    async def is_disk_old(self, is_any_peer_running: Callable[[], Awaitable[bool]]) -> bool:
         """Wait until another member answers; without one there is no quorum either."""
-        revision = self._revisions.get(self._name, 0)
+        revision, unanswered_count = self._revisions.get(self._name, 0), 0
         while not (known_revisions := await self._exchange_revision(revision)) and self._clients:
+            # A member of release 0.1.0 runs but has no handler, and must not block a rolling upgrade.
+            unanswered_count = unanswered_count + 1 if await is_any_peer_running() else 0
+            if unanswered_count == MAX_UNANSWERED_COUNT:
+                break
             await asyncio.sleep(RETRY_INTERVAL_S)
         return any(known > revision for known in known_revisions)
 
