@@ -66,4 +66,4 @@ class VariantRunner:
             self._report_step()
             if plan not in self._plans:
                 raise _DiscardedVariantError
-        return Variant(plan.description, outcome.lost_mw, outcome.trip_count)
+        return Variant(plan.description, outcome.lost_mw, sum(outcome.trip_counts))

@@ -198,11 +198,32 @@ def test_screened_variants_equal_fully_simulated_ones(synthetic_system, monkeypa
         return [(item.lost_mw, item.trip_count) for entry in ranges if entry for item in entry.variants], len(steps)
 
     actual, actual_step_count = run_variants()
-    monkeypatch.setattr(variants, "NEGLIGIBLE_STRESS", -1)
-    monkeypatch.setattr(variants, "CRITICAL_STRESS", -np.inf)
+    monkeypatch.setattr(variants, "_run_screened_cascade", lambda *_: None)
     expected, expected_step_count = run_variants()
     np.testing.assert_allclose(actual, expected, atol=0.5)
     assert actual_step_count < 0.9 * expected_step_count
+
+
+def test_variant_that_reaches_an_independent_cascade_is_simulated_again(synthetic_system, monkeypatch):
+    system, state, grid = synthetic_system, create_exact_state(synthetic_system), synthetic_system.grid
+    x_km = grid.substations.x_km[grid.buses.substation_index]
+    hide_buses(system, state, x_km < np.quantile(x_km, 0.1))
+    branch_ids = [np.random.default_rng(seed).choice(grid.branches.id, 30, False) for seed in (24, 37, 50)]
+    screened, run_screened_cascade = [], variants._run_screened_cascade
+
+    def record_result(*arguments):
+        screened.append(result := run_screened_cascade(*arguments))
+        return result
+
+    def list_max_losses():
+        jobs = [[("lose_branch", item) for item in ids.tolist()] for ids in branch_ids]
+        return [run_actions(system, state, actions).outcome_range.max_lost_mw for actions in jobs]
+
+    monkeypatch.setattr(variants, "_run_screened_cascade", record_result)
+    actual_mw = list_max_losses()
+    assert None in screened
+    monkeypatch.setattr(variants, "_run_screened_cascade", lambda *_: None)
+    assert actual_mw == pytest.approx(list_max_losses(), abs=0.5)
 
 
 def create_pandapower_network(grid, state):

@@ -1,4 +1,8 @@
-"""Variants of a what-if's unknown inputs."""
+"""Variants of a what-if's unknown inputs.
+
+Actions in many areas start many separate cascades, and a variant changes few of them. It therefore blocks the relays
+of the others, and takes their losses from the main cascade.
+"""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -13,7 +17,9 @@ from gridtwin.whatif.cascade import NEGLIGIBLE_STRESS, BaseCase, Outcome, run_ca
 
 LOAD_UNCERTAINTY = 0.25
 CRITICAL_STRESS = 0.95
-"""Two steps interact if both change a relay that reaches this stress."""
+"""Two steps interact if both change a relay that reaches this stress, alone or together."""
+MIN_INDEPENDENT_FRACTION = 0.4
+"""With fewer of the main cascade's steps independent, screening saves less than a restart would cost."""
 SCREENING_MARGIN = 2.0
 """Later trips are assumed to amplify a variant's difference from the main cascade by at most this factor."""
 
@@ -62,44 +68,70 @@ def run_variant(
     variant_base = solve_base_case(case, base.published_mva)
     if (np.isnan(variant_base.solution.magnitude_pu) & ~np.isnan(base.solution.magnitude_pu)).any():
         return Variant(plan.description, None, 0)
-    first, last = main
     is_varied = np.concatenate([(case.is_closed != base.case.is_closed).any(axis=0), plan.is_scaled])
-    screen, is_blocked = _Screen(last), np.zeros(len(is_varied), np.bool_)
-    for outcome in run_cascade(variant_base, outage, is_blocked):
+    result = _run_screened_cascade(variant_base, outage, _Screen(*main, is_varied), report_step)
+    if result is None:
+        for outcome in run_cascade(variant_base, outage):  # noqa: B007
+            report_step()
+        result = outcome.lost_mw, sum(outcome.trip_counts)
+    return Variant(plan.description, *result)
+
+
+def _run_screened_cascade(
+    base: BaseCase, outage: Outage, screen: "_Screen", report_step: Callable[[], None]
+) -> tuple[float, int] | None:
+    """Return the loss and the trip count, with the independent steps taken from the main cascade.
+
+    Return None if a step that should have happened by then turns out not to be independent.
+    """
+    main, is_blocked = screen.main, np.zeros(len(screen.main.stress), np.bool_)
+    for outcome in run_cascade(base, outage, is_blocked):
         report_step()
-        if len(outcome.steps) == 1:
-            difference = np.abs(outcome.stress - first.stress)
-            # A switched branch differs in any step that changes its flow, although it may carry nothing at first.
-            screen.is_critical |= last.peak_stress + SCREENING_MARGIN * difference >= 1
-            screen.is_critical[: len(case.grid.branches)] |= is_varied[: len(case.grid.branches)]
-            screen.is_reached |= is_varied | (difference > NEGLIGIBLE_STRESS)
-        else:
-            screen.is_reached[outcome.footprints[-1]] = True
-        screen.is_critical |= outcome.peak_stress >= CRITICAL_STRESS
-        screen.find_coupled_steps()
-        is_blocked[:] = (last.peak_stress >= 1) & ~screen.is_reached
-    lost_mw = outcome.lost_mw + sum(last.steps[index].lost_mw for index in screen.independent_steps)
-    trip_count = sum(outcome.trip_counts) + sum(last.trip_counts[index] for index in screen.independent_steps)
-    return Variant(plan.description, round(lost_mw, 3), trip_count)
+        if any(main.steps[index].time_s < outcome.steps[-1].time_s for index in screen.add_step(outcome)):
+            return None
+        is_blocked[:] = screen.find_blocked_relays()
+    lost_mw = outcome.lost_mw + sum(main.steps[index].lost_mw for index in screen.independent_steps)
+    trip_count = sum(outcome.trip_counts) + sum(main.trip_counts[index] for index in screen.independent_steps)
+    return round(lost_mw, 3), trip_count
 
 
 class _Screen:
     """Divides the main cascade's later steps into those that a variant may change, and independent ones."""
 
-    def __init__(self, main: Outcome) -> None:
-        self._footprints = main.footprints
+    def __init__(self, first: Outcome, main: Outcome, is_varied: BoolArray) -> None:
+        self.main, self._first_stress, self._rise = main, first.stress, main.peak_stress - first.stress
         self.independent_steps = list(range(1, len(main.steps)))
-        self.is_critical = main.peak_stress >= CRITICAL_STRESS
-        self.is_reached = np.zeros(len(main.stress), np.bool_)
+        self._is_reached = is_varied.copy()
         """The relays that the variant changes, directly or through steps that are not independent."""
+        self._is_critical = main.peak_stress >= CRITICAL_STRESS
+        # A switched branch may carry nothing at first, and matter in any step that changes its flow.
+        branch_count = len(main.is_carrying)
+        self._is_critical[:branch_count] |= is_varied[:branch_count]
 
-    def find_coupled_steps(self) -> None:
-        """Remove each step that changes a reached and critical relay, and add the relays that it changes."""
-        while self.independent_steps:
-            is_shared = self.is_reached & self.is_critical
-            coupled = [index for index in self.independent_steps if is_shared.take(self._footprints[index]).any()]
-            if not coupled:
-                return
+    def add_step(self, variant: Outcome) -> list[int]:
+        """Take the variant's newest step into account, and return the steps that are no longer independent."""
+        if not self.independent_steps:
+            return []
+        if len(variant.steps) == 1:
+            difference = np.abs(variant.stress - self._first_stress)
+            self._is_critical |= self.main.peak_stress + SCREENING_MARGIN * difference >= 1
+            self._is_reached |= difference > NEGLIGIBLE_STRESS
+        else:
+            self._is_reached[variant.footprints[-1]] = True
+        self._is_critical |= variant.peak_stress + self._rise >= CRITICAL_STRESS
+        removed: list[int] = []
+        while coupled := self._find_coupled_steps():
             for index in coupled:
                 self.independent_steps.remove(index)
-                self.is_reached[self._footprints[index]] = True
+                self._is_reached[self.main.footprints[index]] = True
+            removed += coupled
+        if len(variant.steps) == 1 and len(self.independent_steps) < MIN_INDEPENDENT_FRACTION * len(self.main.steps):
+            self.independent_steps = []
+        return removed
+
+    def find_blocked_relays(self) -> BoolArray:
+        return np.asarray((self.main.peak_stress >= 1) & ~self._is_reached & bool(self.independent_steps))
+
+    def _find_coupled_steps(self) -> list[int]:
+        is_shared = self._is_reached & self._is_critical
+        return [index for index in self.independent_steps if is_shared.take(self.main.footprints[index]).any()]
