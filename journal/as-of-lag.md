@@ -23,3 +23,29 @@ A tenth-size storm, both runs at the same time on a busy shared machine, so the 
 The guess was that 70 ms less lag would be 70 ms less latency. The median gained 30 ms and the 90th percentile 9 ms: a
 step does not show until its own gateway has flushed, and then often not until the neighbours have. Accuracy missed its
 limit of 1.5. The lag stays at 120 ms.
+
+## Gateways that are later than the lag
+
+A starved `islanding.toml` had an error ratio of 112. Replays showed that slow versions alone do little harm and late gateways
+much: a frame then mixes moments, and one bus shown live after its trip is enough for such a ratio.
+
+| Option | Result |
+|---|---|
+| Withhold all values of a late gateway | Not built. A log node's failover makes 8% of the gateways late, which would miss the coverage target for that time. |
+| Withhold its voltages and positions once newer readings contradict it | Built (`estimation/silence.py`) |
+| Wait in each attempt for late gateways | Not built. Nothing distinguishes the start of an outage from lateness, so every outage would stop all versions. |
+| **Raise the lag while gateways that keep reporting are late** | Built (`versions/lateness.py`). A gateway that has advanced since the last attempt has shown that it is late and not silent. |
+
+2,000 buses, four breaker operations per second, eight groups of gateways with exponentially distributed lateness, version gaps
+and cancellations. Means of four replays each; the third row's lag was limited to 2 s:
+
+| Mean lateness | 0.3 s | | 1.2 s | | |
+|---|---|---|---|---|---|
+| | Versions with an RMS voltage error over 0.001 | Median RMS power error, MW | Such versions | Power error | Unknown |
+| Before | 23% | 0.32 | 68% | 1.65 | 21% |
+| Withholding | 19% | 0.31 | 23% | 1.67 | 22% |
+| Also the extra lag | 6% | 0.14 | 7% | 0.53 | 6% |
+
+With punctual gateways the power error is 0.13 MW. The extra lag starts only when half of the attempts of 2 s had over 3% late
+gateways, so a failover or one slow clock costs no freshness. The versions before that, and lateness beyond the limit of 1.5 s,
+still mix moments. Their labels hold, because no reading is over 5 s old, but their sigmas are too small.

@@ -41,3 +41,9 @@ The last column was chosen, with three changes that remove its iterations from t
 - **Protecting voltage readings.** A lone voltage sensor was rejected with a contradictory pair of powers, so one that is
   more plausible than its replacement is now kept. That alone let a false solution stand, with 0.3 per unit labelled observed.
   A reading far from its own estimate now makes its surroundings unknown.
+- **A quarantine covered only the readings in use at that moment.** A mis-scaled gateway's voltage reading stayed outside it,
+  with nothing left to check it: 0.51 per unit was published as observed in 10 of 73 replayed versions, each with 30 times the
+  usual RMS voltage error. A quarantine now extends to all of the gateway's readings.
+- **All stale readings as one cheap explanation.** For tens of milliseconds after a switching event nearly every reading of
+  the area and its neighbours is stale, so any two faulty sensors discounted about 700 readings, for up to 2 s. The
+  remainder did not converge. The explanation now costs one fault per 100 readings.

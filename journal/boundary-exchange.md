@@ -55,3 +55,8 @@ pair in one hop. It is quadratic in the workers, which is acceptable up to about
   again in the first version with complete readings.
 - Bad-data tests in the first round of a flat start blamed good readings for a neighbour's linearization error. They now
   wait until no area reports a distorted step.
+- One version after a resynchronization, 1,047 voltages were wrong by up to 0.13 per unit and 55% of the grid was unknown
+  (`islanding.toml`, seed 3, replayed at 1.6 versions/s). Two buses had been behind branches under test while their island was
+  rotated. The branches returned to closed without a new screening, with 0.35 rad across them, and the step's linearization
+  error of 26,000 sigma pulled the whole grid. A branch that becomes closed now always triggers screening, and an area that is
+  still off by 1,000 sigma before the last round withdraws even if it has rejected nothing.

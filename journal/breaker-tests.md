@@ -35,12 +35,42 @@ Every test yields a set of the four hypotheses. Sets from both areas of a tie in
 - **A silent gateway vouched for a line whose far end had just opened**, which gave a charging flow that never existed.
   Its report is now void from the far end's operation on.
 
+## Faults that a starved cluster showed
+
+These wrong answers had been seen while the cluster was starved of CPU. `experiments/replay_estimator.py` reproduced
+each in about a minute, in virtual time, with chosen version intervals, gaps, cancellations and gateway lateness.
+
+**A wrong position for 15 s** (`bad_telemetry.toml`, seed 3) had nothing to do with starvation, which was the first guess. A
+breaker falsely reported `open` on a line with 2 Mvar, 17 sensor sigmas. A reported branch was tested only once a residual was
+large enough for *rejection*, and that tolerance grows with the reading's age and with the area's misfit. Now a flow reading
+at a branch that is reported open starts the test directly, at 5.5 sigmas of the fused value. That ended this breaker's 11 s
+in the replay; another went from 3.9 to 1.9 s, the wait for a reading after the report.
+
+**Ties whose ends disagreed** needed a late gateway, not a version gap. 16 replays of a 2,000-bus grid with four breaker
+operations per second gave 37 violations of P11, with the earlier change for this fault in place, and two causes:
+
+- One end reported `open` and was modelled with zero flow. The other end's gateway was late, so its report was void and its
+  flow free. That flow, from readings before the trip, refuted the `open`: the tie was published as closed, with 0 MW at one end
+  and 30 MW at the other. An end whose gateway has been silent since before the far end operated now gives no evidence. Also,
+  a branch whose published position differs from the modelled one publishes no flows.
+- At a de-energized bus with an unreported tie breaker, the neighbour published the raw flow reading, beside an injection of
+  exactly 0. The area now sends the flow that it would publish itself.
+
+The same 16 replays then had no violation.
+
+**4.4 to 4.9 s of wrong position without starvation** is a trip just after a region falls silent. The last report counted for
+5 s, and the version that ends it is displayed 0.3 s later, or seconds later on a slow cluster. So the limit could be missed at
+any speed. Live versions now withhold a silent gateway's positions after 2 s, which took one such trip in the storm from 3.9 to
+0.8 s. Positions do not count for coverage. The wrong time is at most 2 s plus the age of the displayed version, so it can still
+exceed 5 s if versions are over 3 s old. Only withholding at the first missed flush would exclude that, and it would blank
+positions at every reconnection.
+
 ## Not solved
 
 A trip wholly inside a region that has been silent for under 5 s shows only if it disturbs fresh readings at the region's
 border. Until the old readings expire, they are published as observed. One bus shown at 1 per unit after it lost its supply
 is enough for an error ratio of 25 to 42 in the storm. Withholding the whole region would cost 1.9% of coverage in those
-seconds, so only its voltages are withheld, from 1 s of silence on. Wrong flows remain, and so does the first second.
+seconds, so its voltages are withheld from 1 s of silence on, and its positions from 2 s. Wrong flows remain, and so does the first second.
 
 Declaring an island without a source de-energized when its voltage readings preceded a nearby switching event was wrong: behind
 a false `open`, live buses were shown at 0 for 20 s. Such an island is now unknown.

@@ -38,8 +38,15 @@ of its area's sensors that are rejected. By itself that took bad telemetry from 
  Old angles keep a lower
 weight, because they also biased voltages (4.8% beyond 3 sigma instead of 1.0%).
 
-Limits: the term needs a few seconds of history, so it is absent from a single estimate, and too small just after a start or
-a move of the area. It is an average over time: just after a power flow about 1.5% of values lie beyond 3 sigma, and half a
+The term depended on the version interval, because a deviation accumulates whole intervals of change: 71% of the values were
+within 1 sigma at 60 ms, and about 88% at 620 ms. That explains the 75 to 79% of slower clusters. With the square divided by
+its expected growth, one recording of `normal.toml` gave 70.7, 70.6 and 70.4% at 60, 180 and 480 ms. An area that moved to another
+worker lost the term, which left up to 67% of the angles beyond 3 sigma; the new worker now derives it from the published sigmas.
+
+A maximum-likelihood fit with four more features (a faster average, two area-wide means and the reading's own residual) gained
+nothing: 0.48% beyond 3 sigma at 71% within 1, against 0.49%.
+
+Limits: the term needs a few seconds of history, so it is absent from a single estimate, and too small just after a start. It is an average over time: just after a power flow about 1.5% of values lie beyond 3 sigma, and half a
 second later about 0.3%.
 
 ## Steps must show at once

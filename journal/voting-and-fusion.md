@@ -14,8 +14,12 @@ it is either a real step, which must show at once, or a bad reading, which must 
 | Disagreement gives no value | Every gross error costs coverage |
 
 Sensors report a large change by exception, so the silence of a sensor whose gateway has been heard since is evidence
-that nothing changed. Older readings vote only on that evidence, and only within 1 s, which bounds the delay for sensors
+that nothing changed. Older readings vote only on that evidence, and only within 2.5 s, which bounds the delay for sensors
 that are merely polled. Two newer readings that agree always win.
+
+The window was 1 s at first. Sensors report every 2 s, so a sensor with a gross error was often over 1 s newer than its two
+good neighbours, and won. On flows that nothing else checks, that published errors of 16 to 28 MW in 4 of 73 replayed versions of
+`bad_telemetry.toml`, seed 3. The window now exceeds the reporting period.
 
 The limit for agreement was 4 sigmas at first. That outvoted 5e-5 of clean sensors, and each such case moved nearby
 estimates by up to 1.2 sigmas from the reference. At 6 sigmas none is expected among a million.

@@ -133,21 +133,37 @@ def test_a_reset_estimator_gives_the_bytes_of_a_new_one(system):
     assert case.estimate(estimator).branches.tobytes() == case.estimate().branches.tobytes()
 
 
+def generate_lagging_cases(system, load_swing, step_count):
+    """Yield a case every 0.1 s, in which 15% of the sensors have a new reading."""
+    random, held, load_mw = np.random.default_rng(0), create_case(system), system.grid.buses.load_p_mw
+    for step in range(1, step_count):
+        swing = 1 + load_swing * np.sin(step / 5 + np.arange(len(load_mw)) / 200)
+        case = create_case(system, step, time_s=0.1 * step, load_p_mw=load_mw * swing)
+        is_held = (random.random(len(case.value)) > 0.15) & (system.sensors.kind != SensorKind.BREAKER)
+        case.value[is_held], case.time_us[is_held] = held.value[is_held], held.time_us[is_held]
+        yield (held := case)
+
+
 def test_sigmas_cover_the_lag_of_old_readings_only_while_the_grid_changes(system):
-    def run(load_swing):
-        estimator, random = Estimator(system), np.random.default_rng(0)
-        held, load_mw, fractions = create_case(system), system.grid.buses.load_p_mw, []
-        for step in range(1, 50):
-            swing = 1 + load_swing * np.sin(step / 5 + np.arange(len(load_mw)) / 200)
-            case = create_case(system, step, time_s=0.1 * step, load_p_mw=load_mw * swing)
-            is_held = (random.random(len(case.value)) > 0.15) & (system.sensors.kind != SensorKind.BREAKER)
-            case.value[is_held], case.time_us[is_held] = held.value[is_held], held.time_us[is_held]
-            held, errors = case, get_errors(case, case.estimate(estimator, is_live=True))
+    def measure_fractions(load_swing):
+        estimator, fractions = Estimator(system), []
+        for case in generate_lagging_cases(system, load_swing, 50):
+            errors = get_errors(case, case.estimate(estimator, is_live=True))
             fractions.append([(errors < 1).mean(), (errors < 3).mean()])
         return np.mean(fractions[25:], axis=0)
 
-    assert 0.66 < run(0.0)[0] < 0.8
-    assert run(0.004)[1] > 0.99
+    assert 0.66 < measure_fractions(0.0)[0] < 0.8
+    assert measure_fractions(0.004)[1] > 0.99
+
+
+def test_sigmas_keep_their_lag_term_when_an_area_moves(system):
+    estimator, successor = Estimator(system), Estimator(system)
+    *cases, last_case = generate_lagging_cases(system, 0.004, 25)
+    states = [case.estimate(estimator, is_live=True) for case in cases]
+    for area, state in enumerate(last_case.split_state(states[-1])):
+        successor.adopt(area, state)
+    expected, actual = (last_case.estimate(item, is_live=True).buses["sigma"][:, 1] for item in (estimator, successor))
+    assert 0.8 < np.median(actual / expected) < 1.25
 
 
 def test_invalid_arguments_are_named(system):

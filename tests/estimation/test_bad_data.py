@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from gridtwin.estimation.estimator import Estimator
+from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.frame import RejectionReason
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import Label, Reason
@@ -165,3 +166,30 @@ def test_load_steps_show_at_once_although_the_flow_sensors_around_them_have_not_
     shown = (state.buses["value"] - before.bus_truth)[buses, 2] / (case.bus_truth - before.bus_truth)[buses, 2]
     assert shown.min() > 0.8
     assert len(state.rejections) < 0.001 * len(sensors)
+
+
+def test_a_reading_that_returns_joins_the_quarantine_of_its_gateway(system):
+    sensors, estimator = system.sensors, Estimator(system)
+    gateway = sensors.gateway_index[find_flow_sensors(create_case(system), False, 3)[-1]]
+    is_voltage = (sensors.gateway_index == gateway) & (sensors.kind == SensorKind.VOLTAGE_PU)
+    for step in range(3):
+        case = create_case(system, step, time_s=0.05 * step)
+        case.value[(sensors.gateway_index == gateway) & np.isin(sensors.kind, POWER_KINDS)] *= -1
+        case.is_present[is_voltage] = step == 2
+        state = case.estimate(estimator, is_live=step > 0)
+    assert (state.buses["label"][sensors.element_index[is_voltage], 0] != Label.OBSERVED).all()
+
+
+def test_two_faulty_sensors_after_a_switching_event_do_not_discount_all_earlier_readings(system):
+    estimator = Estimator(system)
+    create_case(system).estimate(estimator)
+    case = create_case(system, 1, time_s=1.0)
+    case.time_us[system.sensors.kind != SensorKind.BREAKER] -= 50_000
+    branches = find_meshed_branches(system, False, 3)
+    case.value[case.find_sensors(SensorKind.P_FLOW_MW, branches, 0)] += 77
+    frames = case.get_frames()
+    area, row = case.find_breaker_row(branches[0], 0)
+    frames[area].breakers["change_age_us"][row] = 20_000
+    state = estimate_frames(system, frames, case.as_of_us, estimator, is_live=True)
+    assert get_coverage(state) == 1
+    assert get_errors(case, state).max() < 5

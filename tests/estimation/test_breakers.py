@@ -19,6 +19,7 @@ from tests.estimation.support import (
     assert_power_balances,
     create_case,
     create_system,
+    find_leaf,
     find_meshed_branches,
     get_coverage,
     get_errors,
@@ -227,3 +228,37 @@ def test_readings_refute_the_model_status_of_a_branch_without_breaker_sensors(ar
     assert len(state.rejections) == 0
     assert get_errors(case, state).max() < 5
     assert get_coverage(state) > 0.99
+
+
+def test_a_small_measured_flow_refutes_an_open_report_although_the_readings_are_old(system):
+    healthy = create_case(system, noise=0)
+    sigma_mw = np.full((len(system.grid.branches), 2), np.inf)
+    sensors = np.flatnonzero(system.sensors.kind == SensorKind.P_FLOW_MW)
+    sigma_mw[system.sensors.element_index[sensors], system.sensors.side[sensors]] = system.sensors.sigma[sensors]
+    flow_sigmas = np.abs(healthy.branch_truth[:, :2]).max(axis=1) / sigma_mw[:, 0]
+    is_candidate = (flow_sigmas > 7) & (flow_sigmas < 10) & (np.abs(healthy.branch_truth[:, 0]) > 7 * sigma_mw[:, 0])
+    branches = [
+        branch for branch in np.flatnonzero(is_candidate) if len(healthy.find_sensors(SensorKind.BREAKER, branch, 0))
+    ]
+    assert branches
+    for branch in branches[:4]:
+        case = create_case(system, noise=0)
+        case.time_us[system.sensors.kind != SensorKind.BREAKER] -= 1_500_000
+        case.value[case.find_sensors(SensorKind.BREAKER, branch, 0)] = Position.OPEN
+        assert_no_wrong_position(case, case.estimate(is_live=True))
+
+
+def test_a_branch_that_leaves_its_test_does_not_start_from_a_misaligned_angle(system):
+    """A bus behind free branches keeps its angle while the rest of its island is rotated."""
+    estimator, case = Estimator(system), create_case(system)
+    bus, branch, _ = find_leaf(case, [SensorKind.P_FLOW_MW])
+    case.estimate(estimator)
+    area = np.searchsorted(system.partition.bus_start, bus, side="right") - 1
+    tables = estimator.get_area(int(area)).tables
+    tables.branches["modelled"][branch - system.partition.branch_start[area]] = 0
+    tables.estimate_point[bus - system.partition.bus_start[area], 0] += 0.5
+    case = create_case(system, 1, time_s=0.05)
+    state = case.estimate(estimator, is_live=True)
+    assert estimator.round_count == 1
+    assert get_coverage(state) == 1
+    assert get_errors(case, state).max() < 5

@@ -186,12 +186,3 @@ def test_a_false_open_report_does_not_de_energize_a_bus_that_shows_a_voltage(nea
     state = estimate_frames(case.system, frames, case.as_of_us)
     assert state.energized["label"][bus] == Label.UNKNOWN
     assert state.breakers["label"][case.find_breaker(branch, 1 - side)] == Label.UNKNOWN
-
-
-def test_a_live_version_withholds_the_voltages_of_a_gateway_that_has_fallen_silent():
-    case = create_case(create_system(300, 4))
-    is_silent = case.system.sensors.gateway_index == 7
-    case.time_us[is_silent] -= 2_000_000
-    voltages = case.estimate(is_live=True).buses[:, 0]
-    assert np.flatnonzero(voltages["label"] == Label.UNKNOWN).tolist() == np.unique(case.home_bus[is_silent]).tolist()
-    assert get_coverage(case.estimate()) == 1

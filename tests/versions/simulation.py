@@ -100,7 +100,9 @@ class Process:
                 raise UnavailableError("every replica is down")
             # The replica is as far behind as the request's previous cuts permit.
             offset = max((int(cut) for cut in previous_cuts), default=0) + self.world.generator.randrange(2)
-            return SimpleNamespace(frames=[as_of_us] * len(areas), cut=b"%d" % offset)
+            age_us = np.full(10, self.world.get_gateway_age_us(as_of_us), np.int32)
+            frame = SimpleNamespace(as_of_us=as_of_us, gateway_age_us=age_us)
+            return SimpleNamespace(frames=[frame] * len(areas), cut=b"%d" % offset)
 
         await asyncio.sleep(min(self.world.frame_delay_s, timeout_s))
         return await self.call_stores(create_frames, max(0, timeout_s - self.world.frame_delay_s))
@@ -168,9 +170,9 @@ class TracingEstimator:
             if int(bytes(await exchange.receive(other, 0))) != as_of_us:
                 self.world.failures.append("a boundary message crossed attempts")
         states = {area: create_unknown_state(1, 0, 0) for area in frames}
-        for area, frame_time_us in frames.items():
-            if frame_time_us is not None:
-                states[area].buses[0, 2] = (frame_time_us // 1000, 0, Label.INFERRED, 0, 0)
+        for area, frame in frames.items():
+            if frame is not None:
+                states[area].buses[0, 2] = (frame.as_of_us // 1000, 0, Label.INFERRED, 0, 0)
         return states
 
 
@@ -178,6 +180,7 @@ class World:
     def __init__(self, seed):
         self.loop = asyncio.get_running_loop()
         self.generator = random.Random(seed)
+        self.get_gateway_age_us = lambda as_of_us: 0
         nodes = [NodeConfig(name, name.split("-")[0], 1, name) for name in WORKERS + SEQUENCERS]
         nodes += [NodeConfig(f"log-{shard}", "log", 1, shard=shard) for shard in range(2)]
         self.config = ClusterConfig(1, tuple(nodes))

@@ -209,3 +209,15 @@ def test_reader_finds_every_version_by_number_and_time():
             await reader.find_version_at(0)
 
     run_simulation(run_scenario, 0)
+
+
+def test_as_of_time_waits_for_gateways_that_stay_late():
+    async def run_scenario(world):
+        world.get_gateway_age_us = lambda as_of_us: max(as_of_us - int((world.loop.time() + 0.5) * 1e6), 0)
+        await asyncio.sleep(3)
+
+    world = run_simulation(run_scenario, 0)
+    check_safety(world)
+    manifest = world.commits[-1][1]
+    assert get_max_gap_s(world, 2) < 0.2
+    assert 0.5 < world.commits[-1][0] + 1 - manifest.as_of_us / 1e6 < 1

@@ -18,6 +18,7 @@ from gridtwin.estimation import (
     layout,
     physics,
     readings,
+    silence,
     sparse,
     steps,
     suspects,
@@ -189,7 +190,8 @@ class Area:
         is_known = np.isfinite(voltage).all(axis=1) & (voltage[:, 1] > readings.MIN_VOLTAGE_PU)
         tables.estimate_point[: tables.own_count][is_known] = voltage[is_known]
         self._is_flat = self._is_cold = self._is_cold and bool(is_known.mean() < 0.5)
-        tables.trends["previous"] = np.nan
+        lag.adopt_sigmas(tables, state, self._base_mva)
+        self._history_s, self._published_at_us = lag.VOLATILITY_TIME_S, 0
         self._needs_screening = True
         self._rejections = np.array(state.rejections, REJECTION_DTYPE)
         # A quantity was rejected if all of its sensors were; fewer were outvoted or disputed.
@@ -249,10 +251,12 @@ class Area:
         is_needed |= readings.load_quantities(
             tables, self._quantity_map, frame.quantities, frame.gateway_age_us, times_us
         )
+        bad_data.extend_quarantines(tables, self._gateway_count)
         steps.discount_hidden_steps(tables, tie_table, max(elapsed_us, 0))
         is_needed |= readings.classify_buses(tables)
         suspects.expire_suspicions(tables, elapsed_us)
         is_needed |= breakers.start_tests(tables, False)
+        is_needed |= breakers.assign_modes(tables, True)
         is_estimated = False
         if is_needed or self._needs_screening:
             is_estimated = self._screening.run(self._is_flat, self._rejects_bad_data, budget)
@@ -387,7 +391,7 @@ class Area:
         if current.remaining_count == 0:
             return Change.NONE
         is_troubled = np.count_nonzero(tables.rows["verdict"]) >= MIN_TROUBLED_ROW_COUNT
-        if current.is_live and is_troubled and error > WITHDRAWAL_SIGMAS:
+        if current.is_live and error > WITHDRAWAL_SIGMAS and (is_troubled or current.remaining_count == 1):
             convergence.drop_diverging_rows(tables, DISTORTION_SIGMAS)
             self._has_failed, self._screening.is_trusted = True, False
             return Change.WITHDRAWAL
@@ -464,13 +468,17 @@ class Area:
         if self._has_failed:
             state = create_unknown_state(*counts)
             state.buses["reason"] = state.branches["reason"] = state.energized["reason"] = Reason.NOT_CONVERGED
+            if is_live:
+                silence.withhold_unconfirmed_values(
+                    tables, frame.gateway_age_us, state.buses, state.energized, breaker_states
+                )
             return replace(state, breakers=breaker_states, rejections=self._rejections)
         buses = np.zeros((tables.own_count, len(BUS_COLUMNS)), ANALOG_DTYPE)
         energized = np.zeros(tables.own_count, ENERGIZED_DTYPE)
         branches = np.zeros((self._branch_count, len(BRANCH_COLUMNS)), ANALOG_DTYPE)
         interval_s = (as_of_us - self._published_at_us) / 1e6
         is_continued = 0 <= interval_s < lag.VOLATILITY_TIME_S
-        self._published_at_us, self._history_s = as_of_us, self._history_s + interval_s if is_continued else 0.0
+        self._published_at_us, self._history_s = as_of_us, self._history_s + interval_s * is_continued
         rejected_share = len(self._rejections) / max(len(self._sensor_index.sensor_quantity), 1) if is_live else 0.0
         lag.update_lag_variances(tables, interval_s if is_continued else 0.0, self._history_s, rejected_share)
         if self._has_suspicious_rows:
@@ -481,7 +489,7 @@ class Area:
         self._needs_variances |= self._variance_age >= VARIANCE_PERIOD - self.index % 5
         labels.label_buses(tables, self._is_critical, self._base_mva, buses, energized)
         if is_live:
-            labels.withhold_silent_voltages(tables, frame.gateway_age_us, buses)
+            silence.withhold_unconfirmed_values(tables, frame.gateway_age_us, buses, energized, breaker_states)
         labels.label_branches(tables, self._is_critical, tie_table, self._base_mva, branches)
         if is_distorted:
             tables.estimate_point[:] = tables.point

@@ -21,13 +21,14 @@ from gridtwin.estimation.layout import (
     MODE_SHORT,
     MODE_SHUNT,
     MODE_ZERO,
+    OPEN,
     TO_CLOSED,
     UNDETERMINED,
     UNREPORTED,
     Structure,
     Tables,
 )
-from gridtwin.estimation.readings import is_determined, is_observed, is_usable
+from gridtwin.estimation.readings import REPORTED_CHANGE_SIGMAS, is_determined, is_observed, is_outdated, is_usable
 
 REFUTATION_SIGMAS = 5.5
 PROBATION_ATTEMPT_COUNT = 2
@@ -133,6 +134,8 @@ def get_estimated_flow(tables: Tables, index: int) -> Flow:
     end, first_row = tables.ends[index], 2 * (tables.flow_start + index)
     if not (end.is_own and tables.buses[end.bus].is_solved):
         return get_measured_flow(tables, index)
+    if is_outdated(tables.ends, index):  # The readings around it precede the operation too.
+        return 0.0, 0.0, math.inf, math.inf, widen_integer(tables.buses[end.bus].reading)
     p, q = tables.rows[first_row], tables.rows[first_row + 1]
     return (
         tables.estimates[first_row],
@@ -144,15 +147,21 @@ def get_estimated_flow(tables: Tables, index: int) -> Flow:
 
 
 @compile_entry
-def assign_modes(tables: Tables, is_isolated: bool) -> None:
-    """Set each end's mode and flow source. In an isolated solve, every tie has a free flow."""
+def assign_modes(tables: Tables, is_isolated: bool) -> bool:
+    """Set each end's mode and flow source. In an isolated solve, every tie has a free flow.
+
+    Return whether an interior branch has become closed, so that the voltages at its ends need not agree yet.
+    """
     ends, source = tables.ends, tables.flow_source
+    has_closed = False
     for index in range(len(tables.branches)):
         branch = tables.branches[index]
         is_free = (
             branch.is_tested or branch.is_contradicted or (branch.is_tie and (is_isolated or branch.is_forced_free))
         )
-        modelled = branch.modelled = 0 if is_free else select_hypotheses(ends, index, branch.accepted)
+        modelled = 0 if is_free else select_hypotheses(ends, index, branch.accepted)
+        has_closed |= modelled == BOTH_CLOSED and branch.modelled != BOTH_CLOSED and not branch.is_tie
+        branch.modelled = modelled
         for side in range(2):
             end, closed_here = ends[2 * index + side], TO_CLOSED if side else FROM_CLOSED
             if modelled == BOTH_CLOSED:
@@ -166,6 +175,26 @@ def assign_modes(tables: Tables, is_isolated: bool) -> None:
             has_variable = end.mode in (MODE_FREE, MODE_SHORT)
             is_shared = end.mode == MODE_SHORT and side == 1
             source[2 * index + side] = FLOW_PARTNER if is_shared else (FLOW_OWN if has_variable else FLOW_NONE)
+    return has_closed
+
+
+@compile_helper
+def _is_open_end_loaded(tables: Tables, index: int) -> bool:
+    """Return whether branch `index` has a reported opening that a later flow reading refutes."""
+    ends = tables.ends
+    if ends[2 * index].report != OPEN and ends[2 * index + 1].report != OPEN:
+        return False
+    change_age_us = min(ends[2 * index].change_age_us, ends[2 * index + 1].change_age_us)
+    for end_index in (2 * index, 2 * index + 1):
+        expected = 0j if ends[end_index].report == OPEN else ends[end_index].open_term
+        for part in range(2):
+            row_index = 2 * (tables.flow_start + end_index) + part
+            row, past = tables.rows[row_index], tables.history[row_index]
+            # The fused value may include sensors that the opening moved by less than their reporting threshold.
+            tolerance = REPORTED_CHANGE_SIGMAS * past.sensor_sigma * (past.oldest_age_us > change_age_us)
+            if is_usable(row) and is_refuted(row.measured, 1 / row.reading_weight, tolerance + 2 * abs(expected)):
+                return True
+    return False
 
 
 @compile_entry
@@ -190,7 +219,7 @@ def start_tests(tables: Tables, is_screening: bool) -> bool:
             # Flows that are measured at both ends and balance need no solve.
             is_proven = accepted == BOTH_CLOSED and sent[2] + received[2] < math.inf
             branch.is_tested = is_screening and not is_proven
-        if branch.is_suspect:
+        if branch.is_suspect or (not branch.is_tie and _is_open_end_loaded(tables, index)):
             branch.is_tested, is_needed = is_screening, True
     return is_needed
 

@@ -31,11 +31,10 @@ from gridtwin.estimation.layout import (
     Tables,
 )
 from gridtwin.estimation.physics import wrap_angle
-from gridtwin.estimation.readings import DEAD_VOLTAGE_PU, is_determined, is_observed, is_rejected
+from gridtwin.estimation.readings import DEAD_VOLTAGE_PU, is_determined, is_observed, is_outdated, is_rejected
 from gridtwin.estimation.sparse import compute_probe, multiply_covariance
 from gridtwin.estimation.ties import get_evidence_age
 from gridtwin.model.frame import NO_AGE_US, Evidence
-from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import Label, Reason, ValueFlag
 
 _UNKNOWN, _OBSERVED, _INFERRED = int(Label.UNKNOWN), int(Label.OBSERVED), int(Label.INFERRED)
@@ -47,7 +46,6 @@ _NO_ANGLE_REFERENCE, _FROM_FLOWS = int(Reason.NO_ANGLE_REFERENCE), int(Reason.IN
 _NO_EVIDENCE, _CONTRADICTED, _OVERRIDE = int(Reason.NO_EVIDENCE), int(Reason.CONTRADICTED), int(Reason.OVERRIDE)
 _CRITICAL, _CONFLICT, _OVERRIDE_FLAG = int(ValueFlag.CRITICAL), int(ValueFlag.CONFLICT), int(ValueFlag.OVERRIDE)
 _OVERRIDE_EVIDENCE = int(Evidence.OVERRIDE)
-MAX_SILENCE_US = 1_000_000
 EXACT_EXCESS_RATIO = 1e-4
 """A value can depend very weakly on an undetermined one at the same bus, so it then needs a stricter test."""
 
@@ -156,17 +154,6 @@ def label_buses(
             state.reason = _CONTRADICTED if bus.energization == DISPUTED else _UNOBSERVABLE
 
 
-@compile_entry
-def withhold_silent_voltages(tables: Tables, gateway_age_us: RecordArray, values: RecordArray) -> None:
-    """Withhold the voltage of a bus whose gateway has fallen silent: an unreported trip may have cut it off."""
-    for index in range(tables.own_count):
-        bus = tables.buses[index]
-        if bus.gateway >= 0 and MAX_SILENCE_US < gateway_age_us[bus.gateway] <= MAX_READING_AGE_US and bus.is_solved:
-            for column in range(2):
-                _write_value(values[index, column], 0.0, 0.0, _UNKNOWN, _NO_EVIDENCE)
-                values[index, column].flags = 0
-
-
 @compile_helper
 def _write_far_flow(target: RecordArray, record: RecordArray, part: int, base_mva: float) -> None:
     value, variance = (record["q"], record["q_variance"]) if part else (record["p"], record["p_variance"])
@@ -183,7 +170,9 @@ def _is_withheld(tables: Tables, index: int) -> bool:
     if end.mode not in (MODE_FREE, MODE_REMOTE):
         return False
     is_open = branch.published != 0 and branch.published & (TO_CLOSED if index % 2 else FROM_CLOSED) == 0
-    return bool(is_open or (branch.is_tie and tables.ends[index ^ 1].mode != MODE_ZERO))
+    return bool(
+        is_open or is_outdated(tables.ends, index) or (branch.is_tie and tables.ends[index ^ 1].mode != MODE_ZERO)
+    )
 
 
 @compile_entry
@@ -194,6 +183,8 @@ def label_branches(
     for index in range(len(values)):
         branch = tables.branches[index]
         is_open = branch.modelled != 0 and branch.modelled & layout.BOTH_CLOSED == 0
+        # The free flow at one end can refute the report from which the other end was modelled as open.
+        is_model_refuted = is_open and branch.published & branch.modelled == 0
         largest, largest_sigma = -1.0, 0.0
         for side in range(2):
             end = ends[2 * index + side]
@@ -202,6 +193,9 @@ def label_branches(
             is_far = not end.is_own and branch.modelled != layout.BOTH_CLOSED
             for part in range(2):
                 target, row_index = values[index, 2 * side + part], 2 * (tables.flow_start + 2 * index + side) + part
+                if is_model_refuted:
+                    _write_value(target, 0.0, 0.0, _UNKNOWN, _TOPOLOGY_UNKNOWN)
+                    continue
                 if end.mode == MODE_ZERO or (is_open and end.open_term == 0):
                     _write_zero(target, rows[row_index], _BREAKER_OPEN)
                 elif bus.is_solved and (buses[end.bus].is_unsettled or buses[end.far_bus].is_unsettled):

@@ -8,10 +8,13 @@ estimates. On a steady grid, or with fresh readings, the term vanishes. See jour
 
 import math
 
+import numpy as np
+
 from gridtwin.estimation.compilation import compile_entry
 from gridtwin.estimation.layout import Tables
 from gridtwin.estimation.physics import wrap_angle
-from gridtwin.estimation.readings import AVERAGE_TIME_S, is_determined
+from gridtwin.estimation.readings import AVERAGE_TIME_S, REPORTED_CHANGE_SIGMAS, is_determined
+from gridtwin.model.state import State
 
 NOISE_MARGINS = (0.4, 0.4, 0.1)
 GAINS = (0.4, 0.9, 1.9)
@@ -19,19 +22,29 @@ GAINS = (0.4, 0.9, 1.9)
 VOLATILITY_TIME_S = 5.0
 VOLATILITY_GAIN_PER_S = 3.0
 DEVIATION_GAIN_PER_S = 1.5
-REPORTED_CHANGE_SIGMAS = 3.0
-"""Sensors report a larger change at once, so it leaves no lag."""
+INTERVAL_GAIN = 1.2
 MAX_ANGLE_CHANGE_RAD = 0.01
 FAULT_VARIANCE_RATIO = 0.7
 SATURATING_REJECTED_SHARE = 0.0015
 """Where many sensors are rejected, others have faults that are still too small to detect, so variances grow."""
 
 
+def adopt_sigmas(tables: Tables, state: State, base_mva: float) -> None:
+    """Continue another worker's lag terms, which its published sigmas contain."""
+    variances, own_count = tables.trends["adopted_variance"], tables.own_count
+    buses = np.nan_to_num(state.buses["sigma"] * [1, np.pi / 180, 1 / base_mva, 1 / base_mva]) ** 2
+    flows = np.nan_to_num(state.branches["sigma"][:, :4] / base_mva) ** 2
+    variances[: 2 * own_count] = buses[:, [1, 0]].ravel()
+    variances[2 * tables.injection_start :][: 2 * own_count] = buses[:, 2:].ravel()
+    variances[2 * tables.flow_start :][: flows.size] = flows.ravel()
+    tables.trends["previous"] = np.nan
+
+
 @compile_entry
 def update_lag_variances(tables: Tables, interval_s: float, history_s: float, rejected_share: float) -> None:
     """Add the current estimate to each row's trend, and set its `lag_variance`.
 
-    `interval_s` is the time since the previous estimate, and `history_s` the time since the first one, 0 at first.
+    `interval_s` is the time since the previous estimate, and `history_s` the length of the record, 0 at first.
     `rejected_share` is the share of the area's sensors that are listed as rejected.
     """
     rows, trends, history, estimates = tables.rows, tables.trends, tables.history, tables.estimates
@@ -39,6 +52,9 @@ def update_lag_variances(tables: Tables, interval_s: float, history_s: float, re
     fault_factor = FAULT_VARIANCE_RATIO * min(rejected_share / SATURATING_REJECTED_SHARE, 1.0)
     decay = math.exp(-interval_s / AVERAGE_TIME_S)
     rate = -math.expm1(-interval_s / VOLATILITY_TIME_S) / max(-math.expm1(-history_s / VOLATILITY_TIME_S), 1e-9)
+    # A deviation accumulates whole intervals of change, so its square would grow with the version interval.
+    spread = 2 * interval_s / AVERAGE_TIME_S
+    interval_factor = -math.expm1(-spread) / spread * INTERVAL_GAIN if spread > 0 else INTERVAL_GAIN
     for index in range(2 * tables.current_start):
         row, trend = rows[index], trends[index]
         change = estimates[index] - trend.previous
@@ -53,12 +69,15 @@ def update_lag_variances(tables: Tables, interval_s: float, history_s: float, re
         if is_angle:
             change, limit = wrap_angle(change) if math.isfinite(change) else change, MAX_ANGLE_CHANGE_RAD**2
         deviation = trend.deviation + change if change**2 <= limit and is_determined(row) else 0.0
-        if history_s == 0:
-            deviation = trend.volatility = 0.0
+        if interval_s == 0:
+            deviation = 0.0
+        gain = age_s * GAINS[kind]
+        if trend.adopted_variance > 0 and gain > 0:
+            lag_variance = trend.adopted_variance / (1 + fault_factor) - row.variance
+            trend.volatility = max(lag_variance, 0.0) / (gain * VOLATILITY_GAIN_PER_S)
+        trend.adopted_variance, square = 0.0, interval_factor * deviation**2
         trend.deviation = deviation * decay
-        trend.volatility += rate * (deviation**2 - noise_share * row.variance - trend.volatility)
-        recent = max(deviation**2 - 4 * noise_share * row.variance, 0.0)
-        trend.lag_variance = (
-            age_s * GAINS[kind] * (VOLATILITY_GAIN_PER_S * max(trend.volatility, 0.0) + DEVIATION_GAIN_PER_S * recent)
-        )
+        trend.volatility += rate * (square - noise_share * row.variance - trend.volatility)
+        recent = max(square - 4 * noise_share * row.variance, 0.0)
+        trend.lag_variance = gain * (VOLATILITY_GAIN_PER_S * max(trend.volatility, 0.0) + DEVIATION_GAIN_PER_S * recent)
         trend.lag_variance += fault_factor * (row.variance + trend.lag_variance)

@@ -109,6 +109,7 @@ END_DTYPE = np.dtype(
         ("breaker", "i4"),  # The row in the frame; -1 without one.
         ("gateway", "i4"),  # Of the breaker's sensor, within the area.
         ("change_age_us", "i4"),  # Since the breaker last operated.
+        ("silence_us", "i4"),  # The age of its report if its gateway is silent; otherwise 0.
         ("step_size", "f4"),  # Of the latest step in an injection nearby; 0 without one.
         ("step_age_us", "i4"),
         ("is_step_new", "?"),
@@ -181,6 +182,7 @@ TREND_DTYPE = np.dtype(
         ("deviation", "f4"),  # Of the estimate from its moving average.
         ("volatility", "f4"),  # The moving average of the squared deviation, less the share of noise.
         ("lag_variance", "f4"),
+        ("adopted_variance", "f4"),  # As published by the area's previous worker; 0 once it has been used.
     ]
 )
 

@@ -39,6 +39,8 @@ RETRY_INTERVAL_US = 1_000_000
 """A rejected reading that no other reading can check is tried again this often."""
 INNOVATION_SIGMAS = 10.0
 """A reading this far from the previous estimate, in its sensor's sigma, is a step or an error."""
+REPORTED_CHANGE_SIGMAS = 3.0
+"""Sensors report a larger change at once, and a smaller one only periodically."""
 MIN_ERROR_SIGMAS = 6.0
 DRIFT_SIGMAS_PER_S = 4.0
 """Sensors report only large changes at once, so a good reading's error can grow with its age at this rate."""
@@ -93,6 +95,12 @@ def is_test_powerful(row: RecordArray, past: RecordArray) -> bool:
     return bool(spread < max(3 / row["reading_weight"], (past["gross_error"] / 8) ** 2))
 
 
+@compile_inline
+def is_outdated(ends: RecordArray, index: int) -> bool:
+    """Return whether the gateway of end `index` has been silent since before the far end operated."""
+    return bool(ends[index].silence_us > ends[index ^ 1].change_age_us)
+
+
 @compile_entry
 def load_reports(tables: Tables, breakers: RecordArray, gateway_age_us: RecordArray) -> tuple[bool, int]:
     """Return whether a breaker's report changed, and the age of the area's latest switching event."""
@@ -105,10 +113,11 @@ def load_reports(tables: Tables, breakers: RecordArray, gateway_age_us: RecordAr
         has_position = breaker.evidence in (_FRESH, _OVERRIDE) and breaker.position in (OPEN, CLOSED)
         # Both ends of a branch usually operate together, so a report from before the far end's operation is void.
         is_silent = gateway_age_us[end.gateway] > SILENT_GATEWAY_AGE_US and breaker.evidence == _FRESH
+        end.silence_us = breaker.evidence_age_us if is_silent else 0
         if is_silent:
             far_end = tables.ends[index ^ 1]
             far_age_us = breakers[far_end.breaker].change_age_us if far_end.breaker >= 0 else far_end.change_age_us
-            has_position &= breaker.evidence_age_us <= far_age_us
+            has_position &= end.silence_us <= far_age_us
         report = breaker.position if has_position else UNREPORTED
         end.change_age_us = breaker.change_age_us if has_position else NO_AGE_US
         switching_age_us = min(switching_age_us, end.change_age_us)

@@ -27,6 +27,8 @@ SQUARES_PER_FAULT = 100.0
 GROSS_ERROR_SIGMAS = 30.0
 """Smaller normalized residuals can come from errors in line parameters, so they implicate no gateway or breaker."""
 STALE_COST = 0.5
+STALE_READING_COST = 0.01
+"""Just after a switching event nearly all readings are stale, and two faulty ones must not discount them all."""
 MAX_TRUSTED_SIGMAS = 50.0
 MAX_DEVIATION_PU = 0.65
 MAX_REJECTED_SHARE = 0.12
@@ -226,7 +228,8 @@ class Screening:
         gateway, is_stale = self._tables.history["gateway"], self._tables.rows["is_stale"]
         groups = []
         if is_stale[is_rejected].mean() >= MIN_STALE_SHARE:
-            groups.append((is_used & is_stale, STALE_COST, DISCOUNTED))
+            group = is_used & is_stale
+            groups.append((group, STALE_COST + STALE_READING_COST * int(group.sum()), DISCOUNTED))
         if self._initial_score < GROSS_ERROR_SIGMAS:
             return groups
         votes = np.bincount(gateway[is_used], (4.0 * is_rejected + was_suspicious)[is_used])

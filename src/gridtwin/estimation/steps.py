@@ -8,8 +8,8 @@ import numpy as np
 
 from gridtwin.arrays import RecordArray
 from gridtwin.estimation.compilation import compile_allocating, compile_helper, widen_integer
-from gridtwin.estimation.lag import REPORTED_CHANGE_SIGMAS
 from gridtwin.estimation.layout import Tables
+from gridtwin.estimation.readings import REPORTED_CHANGE_SIGMAS
 
 MAX_HOP_COUNT = 3
 NEIGHBOUR_HOP_COUNT = 2

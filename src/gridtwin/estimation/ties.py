@@ -25,6 +25,7 @@ from gridtwin.estimation.layout import (
     ALL_HYPOTHESES,
     BOTH_CLOSED,
     CLOSED,
+    DEAD,
     FORCED_FREE,
     MODE_SERIES,
     TIE_CONTRADICTED,
@@ -34,7 +35,7 @@ from gridtwin.estimation.layout import (
     Tables,
 )
 from gridtwin.estimation.physics import MAX_MAGNITUDE_PU, MIN_MAGNITUDE_PU, compute_voltage_ratio, wrap_angle
-from gridtwin.estimation.readings import is_observed, is_rejected, is_usable
+from gridtwin.estimation.readings import is_observed, is_outdated, is_rejected, is_usable
 
 
 @compile_helper
@@ -67,6 +68,10 @@ def describe_tie_ends(tables: Tables, is_estimated: bool, is_global: bool, tie_t
         record, branch = tie_table[end.tie_slot], tables.branches[index // 2]
         flow = get_estimated_flow(tables, index) if is_estimated else get_measured_flow(tables, index)
         record.p, record.q, record.p_variance, record.q_variance, record.reading = flow
+        if is_global and not tables.buses[end.bus].is_solved:
+            # The neighbour publishes this flow, which must balance with the values of the bus.
+            record.p = record.q = 0.0
+            record.p_variance = record.q_variance = 0.0 if tables.buses[end.bus].energization == DEAD else math.inf
         record.angle, record.magnitude = point[end.bus, 0], point[end.bus, 1]
         ratio = compute_voltage_ratio(
             end.drop_slope, end.drop_offset, point[end.bus, 1], point[len(tables.buses) + index]
@@ -77,9 +82,12 @@ def describe_tie_ends(tables: Tables, is_estimated: bool, is_global: bool, tie_t
         record.step_size, record.step_age_us = end.step_size if end.is_step_new else 0.0, end.step_age_us
         record.accepted = branch.retained if is_global else ALL_HYPOTHESES
         record.flags = (TIE_IDLE if branch.is_idle else TIE_CONTRADICTED) if branch.is_contradicted else 0
+        is_current = not is_outdated(tables.ends, index)
         for part in range(2):
             row = tables.rows[2 * (tables.flow_start + index) + part]
-            record.flags |= (TIE_P_OBSERVED * is_observed(row) + TIE_P_REJECTED * is_rejected(row)) << part
+            record.flags |= (
+                TIE_P_OBSERVED * (is_observed(row) and is_current) + TIE_P_REJECTED * is_rejected(row)
+            ) << part
 
 
 @compile_helper

@@ -22,7 +22,7 @@ from gridtwin.telemetry.marks import is_distrusted
 AGREEMENT_SIGMAS = 6.0
 """Two estimates of one value agree within this many standard deviations of their difference."""
 ZERO_WEIGHT_AGE_US = 2 * MAX_READING_AGE_US
-VOTE_WINDOW_US = 1_000_000
+VOTE_WINDOW_US = 2_500_000
 """Readings that are more than this older than a contradicting reading have no vote against it."""
 
 NOISE_PERIOD_SHIFT = 18

@@ -54,6 +54,8 @@ class RunAttempt(msgspec.Struct):
 class AttemptResult(msgspec.Struct):
     part: PartRef
     stage_durations_s: dict[str, float]
+    lateness_counts: list[int] = []
+    """From `LatenessMeter.count_gateways`."""
 
 
 class AttemptSolved(msgspec.Struct):

@@ -17,6 +17,7 @@ from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
 from gridtwin.runtime.context import NodeContext
 from gridtwin.versions.head import HeadWriter, TermLostError
+from gridtwin.versions.lateness import LagController
 from gridtwin.versions.links import check_worker_links
 from gridtwin.versions.membership import PROBATION_S, WorkerMonitor, place_areas
 from gridtwin.versions.messages import (
@@ -60,6 +61,7 @@ class _Attempt:
     results: dict[str, AttemptResult] = field(default_factory=dict)
     failed_worker: str | None = None
     is_solved: bool = False
+    extra_lag_us: int = 0
     delayed_workers: set[str] = field(default_factory=set)
 
 
@@ -74,6 +76,7 @@ class Sequencer:
         self._monitor = WorkerMonitor(list(self._addresses))
         self._writer = HeadWriter(context.metadata, blob_store)
         self._statistics = PipelineStatistics()
+        self._lag_controller = LagController()
         self._get_time_s: Callable[[], float] = asyncio.get_running_loop().time
         self._changed = asyncio.Event()
         self._running_s = 0.0
@@ -190,11 +193,13 @@ class Sequencer:
         settings = self._context.config.estimation
         while True:
             lagged_time_us = self._context.clock.get_time_us() - int(settings.as_of_lag_ms * 1000)
-            as_of_us = max(as_of_us + 1000, lagged_time_us // 1000 * 1000)
+            extra_lag_us = self._lag_controller.get_extra_lag_us(self._get_time_s())
+            as_of_us = max(as_of_us + 1000, (lagged_time_us - extra_lag_us) // 1000 * 1000)
             self._attempt_number += 1
             attempt_id = AttemptId(self._writer.head.term, generation_number, self._attempt_number)
             pending = {name for name in workers if self._placement[name]}
             attempt = _Attempt(attempt_id, as_of_us, self._get_time_s(), self._get_deadline_s(), pending)
+            attempt.extra_lag_us = max(lagged_time_us - as_of_us, 0)
             self._attempts.append(attempt)
             for name in sorted(pending):
                 request = RunAttempt(attempt_id, as_of_us, self._context.node.name, generations.pop(name, None))
@@ -241,6 +246,8 @@ class Sequencer:
             attempt = self._attempts.popleft()
         self._changed.set()
         finished_at_s = self._get_time_s()
+        histograms = (result.lateness_counts for result in attempt.results.values())
+        self._lag_controller.record_attempt(finished_at_s, attempt.extra_lag_us, histograms)
         parts = tuple(sorted((result.part for result in attempt.results.values()), key=lambda part: part.areas))
         self._commit_started_at_s = self._running_s
         try:
@@ -308,6 +315,7 @@ class Sequencer:
     def _get_status(self) -> dict[str, object]:
         status: dict[str, object] = {"is_leader": self._is_leader, "term": self._writer.head.term}
         if self._is_leader:
+            status["extra_lag_ms"] = self._lag_controller.get_extra_lag_us(self._get_time_s()) // 1000
             status |= {"area_counts": self._placement, **self._statistics.get_summary()}
         return status
 

@@ -21,6 +21,7 @@ from gridtwin.telemetry.client import FrameClient
 from gridtwin.versions.exchange import MessageRouter, SocketExchange
 from gridtwin.versions.frames import FrameFetcher
 from gridtwin.versions.heartbeat import start_heartbeat_thread
+from gridtwin.versions.lateness import LatenessMeter
 from gridtwin.versions.links import check_links, find_standby_shards, keep_frame_links
 from gridtwin.versions.manifest import Manifest, PartRef
 from gridtwin.versions.messages import (
@@ -68,6 +69,7 @@ class Worker:
         self._fetcher = FrameFetcher(frame_client, context.config.shard_count)
         self._reader = VersionReader(context, blob_store)
         self._router = MessageRouter()
+        self._lateness_meter = LatenessMeter()
         self._addresses = {node.name: node.rpc_address for node in context.config.nodes}
         self._api_clients = [context.peers.get(node.rpc_address) for node in context.config.get_nodes("api")]
         self._solve_lock = asyncio.Lock()
@@ -150,7 +152,7 @@ class Worker:
             "solve": solved_at_s - fetched_at_s,
             "store": time.monotonic() - solved_at_s,
         }
-        return AttemptResult(part, durations_s)
+        return AttemptResult(part, durations_s, self._lateness_meter.count_gateways(request.as_of_us, frames))
 
     async def _adopt_base(self, generation: _Generation) -> None:
         """Load the warm starts and verdicts of the areas that another worker published last."""

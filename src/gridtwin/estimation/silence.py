@@ -1,0 +1,64 @@
+"""Withholds live values that a switching event could have falsified since their gateway last reported.
+
+The labels permit readings of up to 5 s, but a version is displayed some time after its as-of time. A position that was
+published for the full 5 s would be shown wrong for longer than that. See journal/breaker-tests.md.
+"""
+
+import math
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, RecordArray
+from gridtwin.estimation.compilation import compile_allocating, compile_helper
+from gridtwin.estimation.layout import DISCOUNTED, Tables
+from gridtwin.estimation.readings import SILENT_GATEWAY_AGE_US, is_outdated
+from gridtwin.model.frame import NO_AGE_US
+from gridtwin.model.sensors import MAX_READING_AGE_US
+from gridtwin.model.state import Label, Reason
+
+MAX_VOLTAGE_SILENCE_US = 1_000_000
+MAX_POSITION_SILENCE_US = 2_000_000
+_UNKNOWN, _NO_EVIDENCE, _OVERRIDE = int(Label.UNKNOWN), int(Reason.NO_EVIDENCE), int(Reason.OVERRIDE)
+
+
+@compile_helper
+def _find_superseded_gateways(tables: Tables, is_superseded: BoolArray) -> None:
+    """Mark the gateways with a reading or a report that newer ones of other gateways contradict."""
+    for index in range(2 * tables.link_start):
+        if tables.rows[index].verdict == DISCOUNTED:
+            is_superseded[tables.history[index].gateway] = True
+    for index in range(len(tables.ends)):
+        if is_outdated(tables.ends, index):
+            is_superseded[tables.ends[index].gateway] = True
+
+
+@compile_allocating
+def withhold_unconfirmed_values(
+    tables: Tables, gateway_age_us: RecordArray, buses: RecordArray, energized: RecordArray, breakers: RecordArray
+) -> None:
+    """Withhold the voltages, energization and positions of gateways that have been silent for long or superseded."""
+    is_silent = (gateway_age_us > SILENT_GATEWAY_AGE_US) & (gateway_age_us <= MAX_READING_AGE_US)
+    if not is_silent.any():
+        return
+    is_superseded = np.zeros(len(gateway_age_us), np.bool_)
+    _find_superseded_gateways(tables, is_superseded)
+    for index in range(tables.own_count):
+        gateway = tables.buses[index].gateway
+        if gateway < 0 or not is_silent[gateway]:
+            continue
+        for column in range(2 if is_superseded[gateway] or gateway_age_us[gateway] > MAX_VOLTAGE_SILENCE_US else 0):
+            target = buses[index, column]
+            target.value = target.sigma = math.nan
+            target.label, target.reason, target.flags = _UNKNOWN, _NO_EVIDENCE, 0
+        if is_superseded[gateway] or gateway_age_us[gateway] > MAX_POSITION_SILENCE_US:
+            energized[index].value, energized[index].label, energized[index].reason = 0, _UNKNOWN, _NO_EVIDENCE
+    for index in range(len(tables.ends)):
+        end = tables.ends[index]
+        if end.breaker < 0 or not is_silent[end.gateway]:
+            continue
+        breaker = breakers[end.breaker]
+        limit_us = SILENT_GATEWAY_AGE_US if is_superseded[end.gateway] else MAX_POSITION_SILENCE_US
+        is_old = min(breaker.evidence_age_us, gateway_age_us[end.gateway]) > limit_us
+        if is_old and breaker.label != _UNKNOWN and breaker.reason != _OVERRIDE:
+            breaker.position, breaker.label, breaker.reason, breaker.flags = 0, _UNKNOWN, _NO_EVIDENCE, 0
+            breaker.evidence_age_us = NO_AGE_US

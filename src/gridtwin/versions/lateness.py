@@ -1,0 +1,81 @@
+"""Moves the as-of time back while many gateways report late, so that frames stay snapshots of one moment.
+
+A frame that mixes late and punctual gateways describes no grid that ever existed. A gateway is *late* if it keeps
+reporting but has not reached the as-of time. A silent one is not, so an outage delays nothing.
+See journal/as-of-lag.md.
+"""
+
+import math
+from collections import deque
+from collections.abc import Iterable, Mapping
+
+import numpy as np
+
+from gridtwin.model.frame import Frame
+from gridtwin.model.sensors import MAX_READING_AGE_US
+
+LATENESS_BOUNDS_US = (*(round(20_000 * 1.5**index) for index in range(11)), MAX_READING_AGE_US)
+"""The upper bounds of a histogram's bins. The first bin counts as punctual."""
+TOLERATED_LATE_SHARE = 0.03
+TOLERATED_LATE_COUNT = 2
+MAX_EXTRA_LAG_US = 1_500_000
+"""The lag adds to the time for which a silent gateway's breaker can be shown wrong, which must stay below 5 s."""
+WINDOW_S = 2.0
+"""Lateness is ignored unless it affects half of the attempts of this period, or has just been found to persist."""
+MIN_WINDOW_ATTEMPT_COUNT = 4
+MIN_HOLD_S = 3.0
+MAX_HOLD_S = 24.0
+
+
+class LatenessMeter:
+    """Compares a worker's frames with those of its previous attempt."""
+
+    def __init__(self) -> None:
+        self._areas: list[int] = []
+        self._reported_until_us = np.zeros(0, np.int64)
+
+    def count_gateways(self, as_of_us: int, frames: Mapping[int, Frame | None]) -> list[int]:
+        """Return the histogram of the gateways' lateness, or [] if the previous attempt had other areas."""
+        ages_us = {area: frame.gateway_age_us for area, frame in frames.items() if frame is not None}
+        age_us = np.concatenate([np.zeros(0, np.int64), *ages_us.values()])
+        previous_areas, self._areas = self._areas, list(ages_us)
+        previous_us, self._reported_until_us = self._reported_until_us, as_of_us - age_us
+        if previous_areas != self._areas:
+            return []
+        is_late = (self._reported_until_us > previous_us) & (age_us <= LATENESS_BOUNDS_US[-1])
+        bins = np.searchsorted(LATENESS_BOUNDS_US, age_us * is_late)
+        return list(np.bincount(bins, minlength=len(LATENESS_BOUNDS_US)).tolist())
+
+
+class LagController:
+    """Chooses the time by which the as-of time trails the clock beyond `as_of_lag_ms`.
+
+    Frames do not show how early punctual gateways are. So the extra lag ends after a hold time without lateness, and
+    the hold time doubles if lateness then returns.
+    """
+
+    def __init__(self) -> None:
+        self._attempts: deque[tuple[float, bool]] = deque()
+        self._extra_lag_us, self._hold_s, self._held_until_s = 0, MIN_HOLD_S, -math.inf
+
+    def get_extra_lag_us(self, now_s: float) -> int:
+        return self._extra_lag_us if now_s < self._held_until_s else 0
+
+    def record_attempt(self, now_s: float, extra_lag_us: int, histograms: Iterable[list[int]]) -> None:
+        """`extra_lag_us` is what the attempt used, and `histograms` are its workers' from `count_gateways`."""
+        counts = [sum(column) for column in zip(*filter(None, histograms), strict=True)]
+        tolerated_count = max(TOLERATED_LATE_SHARE * sum(counts), TOLERATED_LATE_COUNT)
+        last_bin = next((index for index in range(len(counts)) if sum(counts[index + 1 :]) <= tolerated_count), 0)
+        attempts = self._attempts
+        attempts.append((now_s, last_bin > 0))
+        while len(attempts) > MIN_WINDOW_ATTEMPT_COUNT and attempts[0][0] < now_s - WINDOW_S:
+            attempts.popleft()
+        has_returned = now_s < self._held_until_s + WINDOW_S
+        is_persistent = 2 * sum(is_late for _, is_late in attempts) >= max(len(attempts), MIN_WINDOW_ATTEMPT_COUNT)
+        if last_bin == 0 or not (has_returned or is_persistent):
+            return
+        if now_s >= self._held_until_s:
+            self._hold_s = min(2 * self._hold_s, MAX_HOLD_S) if has_returned else MIN_HOLD_S
+        required_us = min(extra_lag_us + LATENESS_BOUNDS_US[last_bin], MAX_EXTRA_LAG_US)
+        self._extra_lag_us = max(self.get_extra_lag_us(now_s), required_us)
+        self._held_until_s = now_s + self._hold_s

@@ -1,0 +1,103 @@
+"""Live versions while gateways are late or silent, so that a frame mixes readings from before and after an event."""
+
+import numpy as np
+import pytest
+
+from gridtwin.estimation.estimator import Estimator
+from gridtwin.estimation.local import estimate_frames
+from gridtwin.model.sensors import Position, SensorKind
+from gridtwin.model.state import Label, Reason
+from tests.estimation.support import (
+    assert_ties_agree,
+    create_case,
+    create_system,
+    find_leaf,
+    find_meshed_branches,
+    get_coverage,
+)
+
+
+@pytest.fixture(scope="module")
+def system():
+    return create_system(1000, 16)
+
+
+def get_breaker_gateway(case, branch, side):
+    return case.system.sensors.gateway_index[case.find_sensors(SensorKind.BREAKER, branch, side)[0]]
+
+
+def hold_readings(case, earlier_case, is_held):
+    case.value[is_held], case.time_us[is_held] = earlier_case.value[is_held], earlier_case.time_us[is_held]
+
+
+def estimate_after_operation(case, estimator, branch, side):
+    """Return two successive states, because a neighbouring area learns of an operation one attempt later."""
+    frames = case.get_frames()
+    area, row = case.find_breaker_row(branch, side)
+    frames[area].breakers["change_age_us"][row] = 100_000
+    return [estimate_frames(case.system, frames, case.as_of_us, estimator, is_live=True) for _ in range(2)]
+
+
+@pytest.mark.parametrize(
+    ("silence_s", "has_voltages", "has_positions"), [(0.9, True, True), (1.9, False, True), (2.1, False, False)]
+)
+def test_a_live_version_withholds_what_a_silent_gateway_no_longer_confirms(silence_s, has_voltages, has_positions):
+    case = create_case(create_system(300, 4))
+    sensors = case.system.sensors
+    is_silent = sensors.gateway_index == 7
+    case.time_us[is_silent] -= round(silence_s * 1e6)
+    state, buses = case.estimate(is_live=True), np.unique(case.home_bus[is_silent]).tolist()
+    assert np.flatnonzero(state.buses["label"][:, 0] == Label.UNKNOWN).tolist() == ([] if has_voltages else buses)
+    assert np.flatnonzero(state.energized["label"] == Label.UNKNOWN).tolist() == ([] if has_positions else buses)
+    is_withheld = is_silent[case.system.breakers.sensor_index] & (not has_positions)
+    np.testing.assert_array_equal(state.breakers["label"] == Label.UNKNOWN, is_withheld)
+    assert (state.breakers["position"][is_withheld] == 0).all()
+    offline_state = case.estimate()
+    assert get_coverage(offline_state) == 1
+    assert (offline_state.breakers["label"] == Label.OBSERVED).all()
+
+
+def test_a_de_energized_bus_of_a_silent_gateway_may_have_been_restored(system):
+    bus, branch, side = find_leaf(create_case(system), [SensorKind.BREAKER])
+    case = create_case(system, open_ends=[(branch, side)])
+    case.time_us[system.sensors.gateway_index == get_breaker_gateway(case, branch, side)] -= 1_500_000
+    assert case.estimate(is_live=True).buses["reason"][bus, 0] == Reason.NO_EVIDENCE
+
+
+@pytest.mark.parametrize("late_side", [0, 1])
+def test_old_flows_of_a_late_gateway_do_not_refute_the_opening_of_a_tie(system, late_side):
+    before = create_case(system, 1, time_s=-0.3)
+    charged = [
+        branch for branch in find_meshed_branches(system, True, 20) if system.grid.branches.from_susceptance_pu[branch]
+    ]
+    for branch in charged[:3]:
+        estimator, case = Estimator(system), create_case(system, open_ends=[(branch, 0), (branch, 1)])
+        before.estimate(estimator)
+        gateway_area = np.searchsorted(system.partition.gateway_start, system.sensors.gateway_index, side="right") - 1
+        hold_readings(case, before, gateway_area == case.find_breaker_row(branch, late_side)[0])
+        breaker = case.find_breaker(branch, 1 - late_side)
+        for state in estimate_after_operation(case, estimator, branch, 1 - late_side):
+            assert_ties_agree(system, state)
+            assert state.breakers["position"][breaker] != Position.CLOSED
+            assert not (np.abs(state.branches["value"][branch, [0, 2]]) > 1).any()
+        assert state.breakers["position"][breaker] == Position.OPEN
+
+
+def test_a_de_energized_bus_balances_although_the_breaker_of_its_tie_is_unreported(system):
+    branches, healthy = system.grid.branches, create_case(system)
+    tie = next(
+        branch
+        for branch in find_meshed_branches(system, True, 20)
+        if branches.from_susceptance_pu[branch]
+        and len(healthy.find_sensors(SensorKind.VOLTAGE_PU, branches.to_bus_index[branch]))
+        and branches.to_bus_index[branch] not in system.grid.generators.bus_index
+    )
+    bus = branches.to_bus_index[tie]
+    incident = np.flatnonzero((branches.from_bus_index == bus) | (branches.to_bus_index == bus))
+    case = create_case(system, open_ends=[(branch, side) for branch in incident for side in (0, 1)])
+    case.is_present[case.find_sensors(SensorKind.BREAKER, tie, 1)] = False
+    case.value[case.find_sensors(SensorKind.P_FLOW_MW, tie, 1)] = 0.15
+    state = case.estimate(is_live=True)
+    assert state.buses["reason"][bus, 0] == Reason.DE_ENERGIZED
+    assert not np.nan_to_num(state.branches["value"][tie, :4]).any()
+    assert_ties_agree(system, state)
