@@ -28,8 +28,8 @@ def list_message_types(worker):
 
 
 async def test_job_is_not_queued_behind_a_long_one():
-    slow = create_worker(WhatIfProgress(None, 1, running_time_s=5))
-    fast = create_worker(WhatIfProgress(None, 2, running_time_s=0.1), WhatIfProgress("queued", 3))
+    slow = create_worker(WhatIfProgress(None, 1, blocking_time_s=5))
+    fast = create_worker(WhatIfProgress(None, 2, blocking_time_s=0.1), WhatIfProgress("queued", 3))
     await create_dispatcher(slow, fast).submit_job(REQUEST, "operator")
     assert list_message_types(fast) == [GetWhatIfProgress, SubmitWhatIf]
 

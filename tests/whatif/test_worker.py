@@ -42,6 +42,7 @@ async def worker(monkeypatch):
         return result
 
     monkeypatch.setattr(node, "run_study", run_held_study)
+    monkeypatch.setattr(node, "LONG_JOB_S", TIMEOUT_S)
     task = asyncio.create_task(node.WhatIfWorker(context, reader, answers).run())
     yield control
     control.is_released.set()
@@ -72,6 +73,19 @@ async def test_cancelled_running_job_stores_nothing_and_can_be_submitted_again(w
     assert (worker.get_stored_keys(), worker.result_count) == ([get_result_key(next_id)], 1 + holds_result)
     await wait_until_done(worker, submit_job(worker, 3))
     assert worker.get_stored_keys()[-1] == get_result_key(cancelled_id)
+
+
+async def test_one_more_job_starts_beside_a_long_one(worker, monkeypatch):
+    monkeypatch.setattr(node, "LONG_JOB_S", 0)
+    job_ids = [submit_job(worker, branch_id) for branch_id in (3, 4, 5)]
+    async with asyncio.timeout(TIMEOUT_S):
+        while worker.send(GetWhatIfProgress(job_ids[1])).status == "queued":
+            await asyncio.sleep(0.01)
+    await worker.send(WaitForWhatIf(job_ids[2], 0.05))
+    assert [worker.send(GetWhatIfProgress(job_id)).status for job_id in job_ids] == ["running", "running", "queued"]
+    worker.is_released.set()
+    for job_id in job_ids:
+        await wait_until_done(worker, job_id)
 
 
 async def test_cancelled_jobs_leave_the_queue(worker):

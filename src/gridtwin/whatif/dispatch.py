@@ -104,7 +104,7 @@ class WhatIfDispatcher:
                 if progress.status == status:
                     return worker, progress
         # Durations are heavy-tailed, so a job that has run for long is expected to need about as long again.
-        worker, _ = min(replies, key=lambda reply: reply[1].open_job_count * TYPICAL_JOB_S + reply[1].running_time_s)
+        worker, _ = min(replies, key=lambda reply: reply[1].open_job_count * TYPICAL_JOB_S + reply[1].blocking_time_s)
         return worker, await worker.call(SubmitWhatIf(request, owner), WhatIfProgress, WORKER_TIMEOUT_S)
 
     async def cancel_job(self, job_id: str) -> None:

@@ -33,8 +33,8 @@ class WhatIfProgress(msgspec.Struct):
     open_job_count: int
     step_count: int = 0
     error: str | None = None
-    running_time_s: float = 0.0
-    """Of the job that this worker is running, whichever that is."""
+    blocking_time_s: float = 0.0
+    """How long the running jobs have kept this worker from starting another."""
 
     @property
     def is_open(self) -> bool:

@@ -42,6 +42,9 @@ from gridtwin.whatif.study import run_study
 
 MAX_REMEMBERED_JOB_COUNT = 4096
 MAX_REMEMBERED_VERSION_COUNT = 64
+LONG_JOB_S = 1.5
+"""After this, the next job starts beside the running one. A few cascades take 50 times as long as the median."""
+MAX_RUNNING_JOB_COUNT = 2
 JOB_SECONDS = Histogram("gridtwin_what_if_seconds", "Time that a worker spent on one what-if")
 
 logger = structlog.get_logger()
@@ -80,11 +83,12 @@ class WhatIfWorker:
         self._queue = FairQueue[_Job]()
         self._has_job = asyncio.Event()
         self._positions: OrderedDict[int, ByteArray] = OrderedDict()
-        self._executor = ThreadPoolExecutor(1)
-        """Always the same thread, because each thread's malloc arena would keep the memory of one job."""
+        self._executor = ThreadPoolExecutor(MAX_RUNNING_JOB_COUNT)
+        """Always the same threads, because each thread's malloc arena would keep the memory of one job."""
         self._last_state: tuple[int, State] | None = None
         """The version that the last job ran on, which the jobs of a burst share."""
-        self._started_at_s: float | None = None
+        self._start_times_s: dict[_Job, float] = {}
+        """Of the running jobs."""
         context.server.register(SubmitWhatIf, self._submit_job)
         context.server.register(GetWhatIfProgress, lambda request: self._get_progress(request.job_id))
         context.server.register(WaitForWhatIf, self._wait_for_job)
@@ -93,27 +97,34 @@ class WhatIfWorker:
         context.add_status("what_if", lambda: {"queued_job_count": len(self._queue)})
 
     async def run(self) -> None:
-        while True:
-            while len(self._queue) == 0:
-                self._has_job.clear()
-                await self._has_job.wait()
-            job = self._queue.take_job()
-            job.status, self._started_at_s = "running", time.monotonic()
-            try:
-                await self._run_job(job)
-                job.status = "done"
-            except _CancelledJobError:
-                pass
-            except UnavailableError:
-                # The next request for the job's status submits it again.
-                if job.status == "running":
-                    self._jobs.pop(job.id, None)
-            except Exception as error:
-                logger.exception("what_if_failed", job_id=job.id)
-                job.status, job.error = "failed", str(error) if isinstance(error, GridtwinError) else repr(error)
-            JOB_SECONDS.observe(time.monotonic() - self._started_at_s)
-            self._started_at_s = None
-            job.has_ended.set()
+        slots = asyncio.Semaphore(MAX_RUNNING_JOB_COUNT)
+        async with asyncio.TaskGroup() as group:
+            while True:
+                await slots.acquire()
+                while len(self._queue) == 0:
+                    self._has_job.clear()
+                    await self._has_job.wait()
+                job = self._queue.take_job()
+                job.status, self._start_times_s[job] = "running", time.monotonic()
+                task = group.create_task(self._supervise_job(job))
+                task.add_done_callback(lambda _: slots.release())
+                await asyncio.wait([task], timeout=LONG_JOB_S)
+
+    async def _supervise_job(self, job: _Job) -> None:
+        try:
+            await self._run_job(job)
+            job.status = "done"
+        except _CancelledJobError:
+            pass
+        except UnavailableError:
+            # The next request for the job's status submits it again.
+            if job.status == "running":
+                self._jobs.pop(job.id, None)
+        except Exception as error:
+            logger.exception("what_if_failed", job_id=job.id)
+            job.status, job.error = "failed", str(error) if isinstance(error, GridtwinError) else repr(error)
+        JOB_SECONDS.observe(time.monotonic() - self._start_times_s.pop(job))
+        job.has_ended.set()
 
     async def _run_job(self, job: _Job) -> None:
         request, outage = job.request, job.outage
@@ -177,11 +188,13 @@ class WhatIfWorker:
         return self._get_progress(message.job_id)
 
     def _get_progress(self, job_id: str) -> WhatIfProgress:
-        open_job_count = len(self._queue) + (self._started_at_s is not None)
-        running_time_s = 0.0 if self._started_at_s is None else time.monotonic() - self._started_at_s
+        open_job_count, now_s = len(self._queue) + len(self._start_times_s), time.monotonic()
+        blocking_time_s = now_s - max(self._start_times_s.values(), default=now_s)
+        if len(self._start_times_s) < MAX_RUNNING_JOB_COUNT:
+            blocking_time_s = min(blocking_time_s, LONG_JOB_S)
         if (job := self._jobs.get(job_id)) is None:
-            return WhatIfProgress(None, open_job_count, running_time_s=running_time_s)
-        return WhatIfProgress(job.status, open_job_count, job.step_count, job.error, running_time_s)
+            return WhatIfProgress(None, open_job_count, blocking_time_s=blocking_time_s)
+        return WhatIfProgress(job.status, open_job_count, job.step_count, job.error, blocking_time_s)
 
     async def _list_switched_breakers(self, message: ListSwitchedBreakers) -> list[str]:
         manifests = await self._reader.get_manifest(message.version), await self._reader.get_head()
