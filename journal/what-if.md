@@ -44,7 +44,43 @@ whole grid, which led to the next section. Timed alternately, three jobs took a 
 | Reusing the response to the slack in every solve | Wrong: a stale one made a solvable case on case1354pegase diverge. It is now renewed when it matters |
 
 Not built: iterating only on the changed region. By count it saves little, since a solve takes about three global
-iterations and would still need two or three. Float32 factors are untried.
+iterations and would still need two or three.
+
+### Why not the library
+
+A step needs two power flows (the trip, then the reactive limits). The 60 recorded jobs described below take 2,225 steps
+with their variants, so a job needs about 74 power flows. At lightsim2grid's best, 0.26 s, that is 19 CPU seconds for the
+mean job, or ten cores at one job per 2 s; a job of six steps would miss the target. Even with a free symbolic analysis,
+its three numeric factorizations cost 0.18 s per power flow. Ours takes 0.012 to 0.016 s in all. The library therefore does
+what is rare and where robustness counts: cold starts. Branch admittances and coupler flows are shared with it in
+`model/power_flow.py`, and `tests/whatif/test_network.py` holds the two solvers to 0.05 MW of each other.
+
+### Second pass
+
+One full storm supplied 20 versions with their requests, and 40 more requests of the same mix were run on those
+versions. In the main cascades, refactorization took 29% of the time, substitution 22% and the mismatch 11%. Counts are
+for 8 of the jobs (212 power flows); times are from a busy shared machine.
+
+| Change, each by itself | Effect |
+|---|---|
+| Renew an ancestor column only once its pending change exceeds a tolerance: 0 / 0.03 / 0.1 / 0.3 / 1 pu | Refactorization 1.76 / 0.61 / 0.65 / 0.55 / 0.63 s; 734 / 807 / 875 / 955 / 1,165 substitutions. Outcomes changed at 1; 0.02 is used |
+| Sum the diagonal of Y per node | A mismatch takes 0.75 ms instead of 1.9 |
+| Accept an older response to the slack (0.02 for 0.002), but never after a divergence | 58 renewals instead of 163 |
+| Substitution as vector operations | 1.5 ms instead of 1.9 |
+| Single-precision factor, below 2e4 pu of admittance | Substitutions 0.75 to 0.97 s instead of 1.2 to 1.6, with the same iteration count |
+| Nested dissection (METIS) | Rejected: 28% less work per path, but 9% more entries and slower substitutions |
+| Columns sorted by level and length, or read in descending order | No gain: a substitution waits for memory, not for branch prediction |
+| Check reactive limits at 1 MW of mismatch, then converge | No gain: 15% fewer iterations, but 53% more solves to set up |
+| Tolerance of 0.1 MW | Rejected: 20% fewer iterations, but a distribution feeder's loads are that small |
+
+Timed alternately on 13 of the storm's jobs, the mean was 1.04, 1.02 and 1.07 CPU seconds before, and 0.50, 0.52 and 0.60
+with these changes and the screening below. The profile is now flat: substitution 23%, refactorization 14%, mismatch 12%.
+Each step is still a few passes over the whole grid.
+
+Of the 60 main cascades, 56 kept their loss within 0.5 MW and two within 0.11%. The other two are collapses of a large part of the
+grid, and one went from 265 to 92 GW; on case300, two outages went from 9.5 to 15.6 GW. Where Newton's method gives up
+decides the pocket, so such results now carry a warning. Splitting the grid as out-of-step protection would, instead of
+de-energizing the pocket, is untried.
 
 ## False blackouts
 
@@ -72,10 +108,26 @@ Two variants triple a job's work. With 2 to 4% of the buses hidden:
 |---|---|
 | Start from the main cascade's end wherever no unknown is near | No gain (mean 5.1 against 5.3 CPU seconds), and two of 12 jobs got other ranges |
 | Vary all unknown loads, so that variants can start beside the main cascade | Worse (6.8 s): 25% more load in a whole region cascades by itself, to 18 GW instead of 1.5 |
-| Skip a variant whose first step differs only far from every pickup | Equal losses within 0.01 MW; halves 4 of 16 jobs, but saves only 8% of the mean. Chosen |
+| Skip a variant whose first step differs only far from every pickup | Equal losses within 0.01 MW; halves 4 of 16 jobs, but saves only 8% of the mean. Replaced |
 | Run the two variants in threads | Kept; it shortens the wait only where cores are free |
 
-## Result: the 3 s target is missed
+The skip was all or nothing: one changed relay made a variant repeat all 40 areas' cascades. Starting from the main
+cascade's end had failed because neighbourhoods of changed flows merge across the grid. Relays that are close to their
+pickup do not: two steps now count as coupled only if both move such a relay by over 0.5%. A variant blocks the relays of
+the steps that are not coupled to it, and adds their losses from the main cascade.
+
+| 60 recorded jobs, 79 variants | Variant steps | In cascades under 60 steps | Variants that differ from a full simulation |
+|---|---|---|---|
+| Simulate everything | 1,678 | 877 | |
+| All-or-nothing skip (earlier solver) | 1,429 | 606 | |
+| Block independent steps, and unblock them when reached | 1,174 | 476 | 1: 1,334 MW for 1,888 |
+| Also superpose both rises, and restart if a step is reached too late. Chosen | 1,213 | 515 | 0 |
+
+In the wrong one, a branch overloaded only under the variant's trips and a blocked cascade together. On a 2,500-bus grid with
+30 outages and 10% hidden, where little is independent, 9 of 297 variants differ from a full simulation by a trip or over
+0.5 MW, and by 2.5% of the loss at most. Long cascades are one coupled group and gain nothing.
+
+## Before the second pass: the 3 s target was missed
 
 | 38,000 buses, one process, 60 jobs, no queue | Mean CPU, s | Wall p50 / p95 / max, s |
 |---|---|---|
@@ -99,6 +151,51 @@ limits, gave p95 23, 29 and 71 s on 1.4 cores. The live path was overloaded in t
 The burst's effect on freshness is not established. In the only run that held its schedule, p99 rose from 433 to 756 ms,
 over the limit of 25%; in the others it went from 595 ms to never shown, and fell from 4,308 to 1,049 ms.
 
+## Queueing
+
+Durations are heavy-tailed: the median recorded job took 0.6 CPU seconds, and the four with over 60 steps took 54% of the
+total. The dispatcher counted jobs, so it queued behind a long one as readily as behind a short one; it now adds the time
+that a worker has been blocked. That was not enough. Storm seed 103 has two cascades of 200 steps and one of 75, and on a
+busy machine four of its 23 jobs timed out. A worker now starts a second job beside one that has run for 1.5 s.
+
+Workers seemed to leak 1.1 to 1.9 GiB per minute. In one process, memory is level after the first job with variants
+(+130 MB). But jobs ran on any thread of the default executor, and each thread's malloc arena kept a job's peak. With a
+dedicated executor the storm showed 0.05 GiB per minute.
+
+## Bursts
+
+A burst of 90 once raised p99 freshness from 433 to 756 ms at 4,000 buses, on a busy machine. Its work falls on the API node
+and on etcd, which the live path shares:
+
+| Cause | Change |
+|---|---|
+| All 90 submissions ran at once on one event loop, each with four etcd operations | An API node admits one per 50 ms, people in turn |
+| Each waiting job asked both workers 4 to 20 times per second | One request per second waits at the worker that has the job |
+| Each waiting client caused two linearizable reads and a blob read per second | Stored requests are cached, and the client waits 5 s for a queued job |
+| Each job read and decoded the same version, in 50 ms | The worker keeps the last one |
+
+These were not measured one by one. At 40 admissions per second, a small cluster's busiest etcd member still went from 0.3 to
+0.9 cores and the API node to 0.6, hence 20. One version is still delivered 50 ms late, while the 90 requests are accepted and
+audited.
+
+The first full-size run gave 518 ms against 392, all in the four seconds after the burst. It proved nothing: the
+machine was busy, and in `storm.toml` one region returns and another expires in those seconds. `what_if_burst.toml` has
+the same outages in both halves. On a quiet machine it gave 306 ms with the burst and 303 without, and the jobs' p95 was 28.5 s.
+
+## Result: the 3 s target depends on the seed
+
+With 23 jobs, p95 is the second slowest, so a storm meets the target only if it draws at most one long cascade.
+
+| Storm, 38,000 buses | p95, s |
+|---|---|
+| Before the second pass, quiet machine, seeds 101 / 102 / 103 | 5.7 / 12.5 / 30.0 |
+| After it, quiet machine, seed 102 | 2.95 |
+| After it, busy machine, seed 103, one job at a time | Four jobs timed out |
+
+Seed 103 cannot meet it: its two longest jobs need 8 and 9 CPU seconds without variants. A lower step limit would meet
+the target, but the collapses of seed 103 come after steps 90 and 145, and it would hide them. What remains is a step
+whose cost follows the disturbed region, and variants that start before the main cascade has ended.
+
 ## Against ground truth
 
 `experiments/compare_what_if_with_truth.py`: 38,000 buses, an estimate from noisy readings, 60 jobs per row. Flows are
@@ -112,5 +209,8 @@ grid and exact state; the table shows the effect of input errors and says nothin
 | 40 random outages: jobs with the same trips | 59 | 59 | 48 |
 | ... true trips that were predicted | 441 of 442 | 441 of 441 | 432 of 446 |
 | ... error of the loss in MW, p50 / max (true median 320) | 0.2 / 1.9 | 0.2 / 1.7 | 0.6 / 219 |
+
+The 0.2% column was repeated after the second pass: the same flow errors, 60 and 58 jobs with the same trips, 440 of 440
+trips predicted, and a loss error of 0.2 / 2.1 MW.
 
 Long cascades are sensitive: solver tolerances alone moved a 90-step job between 4,019 and 4,706 MW.
