@@ -21,7 +21,7 @@ def pin_log_nodes(pid, core):
 
 def main():
     core, busy_process = int(sys.argv[1]), None
-    with subprocess.Popen(sys.argv[2:], stdout=subprocess.PIPE, text=True) as bench:
+    with subprocess.Popen(sys.argv[2:], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as bench:
         try:
             for line in bench.stdout:
                 print(line, end="", flush=True)
