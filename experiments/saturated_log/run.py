@@ -12,7 +12,7 @@ import psutil
 
 
 def pin_log_nodes(pid, core):
-    for child in psutil.Process(pid).children():
+    for child in psutil.Process(pid).children(recursive=True):
         with contextlib.suppress(psutil.Error, OSError, IndexError):
             if child.cmdline()[-1].startswith(("log-", "spare-")):
                 for thread in child.threads():
