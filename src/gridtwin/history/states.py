@@ -1,6 +1,7 @@
 """State at time T as known at version K: stored parts, a stored answer, or a new estimate that is stored first."""
 
 import asyncio
+import time
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +9,7 @@ from dataclasses import fields
 from functools import partial
 
 import numpy as np
+import structlog
 from prometheus_client import Histogram
 
 from gridtwin.errors import UnavailableError
@@ -30,8 +32,12 @@ MAX_STARTED_STATE_COUNT = 2
 """The frames of one state are read while another is estimated."""
 RETRY_DELAY_S = 2.0
 """A full queue takes longer than this to drain, and earlier retries would use up the caller's rate limit."""
+SLOW_STATE_S = 2.0
+STAGES = ("queue", "frames", "estimate", "store")
 
 STAGE_SECONDS = Histogram("gridtwin_history_stage_seconds", "Time of each stage of a new past state", ["stage"])
+
+logger = structlog.get_logger()
 
 
 class PastEstimator:
@@ -41,8 +47,9 @@ class PastEstimator:
         self._system = system
         self._estimator = Estimator(system, is_exact=False)
         self._estimator.prepare(range(system.partition.area_count))
-        # The first estimate builds the matrix structures of the normal topology, which takes half as long again.
-        self.estimate_state(_create_normal_frames(system), 1)
+        # These build the matrix structures of a silent and of the normal grid, so that time and memory are level.
+        for evidence in (Evidence.NONE, Evidence.FRESH):
+            self.estimate_state(_create_normal_frames(system, evidence), 1)
 
     def estimate_state(self, frames: dict[int, Frame], time_us: int) -> EncodedAreas:
         self._estimator.reset()
@@ -107,25 +114,32 @@ class PastStates:
         self._owner_counts -= Counter([owner])
 
     async def _compute_answer(self, key: str, manifest: Manifest, time_us: int) -> bytes:
+        times_s = [time.monotonic()]
         async with self._semaphore:
-            with STAGE_SECONDS.labels("frames").time():
-                frames, _ = await self._scans.fetch_frames(manifest, time_us, range(self._area_count))
-            with STAGE_SECONDS.labels("estimate").time():
-                loop = asyncio.get_running_loop()
-                answer = await loop.run_in_executor(self._executor, self._estimator.estimate_state, frames, time_us)
-        with STAGE_SECONDS.labels("store").time():
-            return await self._answers.put_answer(key, encode_record(answer))
+            times_s.append(time.monotonic())
+            frames, _ = await self._scans.fetch_frames(manifest, time_us, range(self._area_count))
+            times_s.append(time.monotonic())
+            loop = asyncio.get_running_loop()
+            answer = await loop.run_in_executor(self._executor, self._estimator.estimate_state, frames, time_us)
+            times_s.append(time.monotonic())
+        stored = await self._answers.put_answer(key, encode_record(answer))
+        durations_s = dict(zip(STAGES, np.diff([*times_s, time.monotonic()]).round(3).tolist(), strict=True))
+        for stage, duration_s in durations_s.items():
+            STAGE_SECONDS.labels(stage).observe(duration_s)
+        if sum(durations_s.values()) > SLOW_STATE_S:
+            logger.info("past_state_slow", version=manifest.version, time_us=time_us, durations_s=durations_s)
+        return stored
 
 
-def _create_normal_frames(system: System) -> dict[int, Frame]:
-    """Return frames without analog readings, in which every breaker reports the position that the model has."""
+def _create_normal_frames(system: System, evidence: Evidence) -> dict[int, Frame]:
+    """Return frames without analog readings, in which every breaker has `evidence` of its position in the model."""
     branches, partition, branch_index = system.grid.branches, system.partition, system.breakers.branch_index
     is_closed = np.where(
         system.breakers.side, branches.is_to_closed[branch_index], branches.is_from_closed[branch_index]
     )
     breakers = np.zeros(len(is_closed), BREAKER_EVIDENCE_DTYPE)
     breakers["position"] = np.where(is_closed, Position.CLOSED, Position.OPEN)
-    breakers["evidence"], breakers["change_age_us"] = Evidence.FRESH, NO_AGE_US
+    breakers["evidence"], breakers["change_age_us"] = evidence, NO_AGE_US
     return {
         area: Frame(
             np.zeros(partition.quantity_start[area + 1] - partition.quantity_start[area], QUANTITY_DTYPE),

@@ -155,6 +155,7 @@ class SummaryCache:
             spans = spans[is_needed]
             yield from self._read_spans(segment, spans[np.isin(spans["entry_index"], indexes)])
         yield summary.read_section("claims")
+        yield summary.read_section("replaced", period - 1)
         for earlier in range(min(period, kernels.PERIOD_COUNT) - 1, max(status_period, 0) - 1, -1):
             yield summary.read_section("status", earlier)
             if earlier >= analog_period:
@@ -184,9 +185,9 @@ class SummaryCache:
         summary.write_section("spans", 0, get_array_bytes(spans[:span_count]))
         summary.write_section("claims", 0, get_array_bytes(_merge_claims(claims[:claim_count])))
         for period in range(kernels.PERIOD_COUNT):
-            analog_size, status_size = kernels.take_period(accumulator, period, workspace.analog, workspace.status)
-            summary.write_section("analog", period, workspace.analog[:analog_size].data)
-            summary.write_section("status", period, workspace.status[:status_size].data)
+            sizes = kernels.take_period(accumulator, period, workspace.outputs)
+            for name, output, size in zip(kernels.SECTION_NAMES, workspace.outputs, sizes, strict=True):
+                summary.write_section(name, period, output[:size].data)
         self._workspace = workspace
 
 

@@ -29,6 +29,8 @@ MAX_READINGS_PER_SENSOR = 6
 BATCH_SENSOR_COUNT = MAX_READING_COUNT // MAX_READINGS_PER_SENSOR
 NOT_SUMMARIZED = -1
 """The periods of a batch that has readings marked FUTURE or outside the summary's periods."""
+SECTION_NAMES = ("status", "analog", "replaced")
+"""The outputs of a period. "replaced" has the analog readings whose sensor has one in the next period too."""
 
 NEWEST_DTYPE = np.dtype([("stamp", "<u4"), ("low", "<f4"), ("high", "<f4")])
 """`stamp` is (1 + the offset in the period) << 8 | quality, or 0. The two values differ in a conflict."""
@@ -79,7 +81,7 @@ class Workspace:
         self._newest = np.zeros((PERIOD_COUNT, 1 + sensor_count), NEWEST_DTYPE)
         self._reports = np.zeros((PERIOD_COUNT, 1 + sensor_count, 2, 2), np.int32)
         output_size = sensor_count * (HEADER_SIZE + MAX_READINGS_PER_SENSOR * READING_SIZE)
-        self.analog, self.status = np.zeros((2, 1 + output_size), np.uint8)
+        self.outputs: ByteArray = np.zeros((len(SECTION_NAMES), 1 + output_size), np.uint8)
 
     def create_accumulator(self, first_period: int) -> Accumulator:
         layout, gateway_count = self._layout, len(self._layout.gateway_area)
@@ -202,28 +204,37 @@ def _write_header(output: ByteArray, size: int, gateway: int, base_time_us: int,
 
 
 @compile_leaf_kernel
-def take_period(accumulator: Accumulator, period: int, analog: ByteArray, status: ByteArray) -> tuple[int, int]:
-    """Move the period's analog and breaker readings to batches without claims, and return the size of each output."""
-    analog_size = status_size = 0
+def take_period(accumulator: Accumulator, period: int, outputs: ByteArray) -> tuple[int, int, int]:
+    """Move the period's readings to batches without claims, and return the size of each of SECTION_NAMES.
+
+    Periods must be taken in increasing order.
+    """
+    status, analog, replaced = outputs[0], outputs[1], outputs[2]
+    status_size = analog_size = replaced_size = 0
     base_time_us = (accumulator.first_period + period) << BUCKET_SHIFT
     for gateway in range(len(accumulator.gateway_periods)):
         if not accumulator.gateway_periods[gateway] >> period & 1:
             continue
         first_sensor, end_sensor = accumulator.gateway_sensor_start[gateway : gateway + 2]
         newest = accumulator.newest[period, accumulator.gateway_rows[gateway, 0] :]
+        # The first period has been taken, so it is empty.
+        following = accumulator.newest[(period + 1) % PERIOD_COUNT, accumulator.gateway_rows[gateway, 0] :]
         status_shift = accumulator.gateway_rows[gateway, 1] - accumulator.gateway_status_start[gateway]
         for start in range(0, end_sensor - first_sensor, BATCH_SENSOR_COUNT):
             end = min(start + BATCH_SENSOR_COUNT, end_sensor - first_sensor)
             max_size = (end - start) * MAX_READINGS_PER_SENSOR * READING_SIZE
-            analogs = analog[analog_size + HEADER_SIZE :][:max_size].view(READING_DTYPE)
             statuses = status[status_size + HEADER_SIZE :][:max_size].view(READING_DTYPE)
-            analog_count = status_count = 0
+            analogs = analog[analog_size + HEADER_SIZE :][:max_size].view(READING_DTYPE)
+            others = replaced[replaced_size + HEADER_SIZE :][:max_size].view(READING_DTYPE)
+            status_count = analog_count = replaced_count = 0
             for wire_index in range(start, end):
                 slot, status_index = newest[wire_index], accumulator.status_index[first_sensor + wire_index]
                 stamp, low, high = slot["stamp"], slot["low"], slot["high"]
                 slot["stamp"] = 0
                 if status_index < 0:
-                    analog_count += _write_reading(analogs, analog_count, wire_index, stamp, low)
+                    is_replaced = following[wire_index]["stamp"] != 0
+                    analog_count += _write_reading(analogs, analog_count, wire_index, stamp * (not is_replaced), low)
+                    replaced_count += _write_reading(others, replaced_count, wire_index, stamp * is_replaced, low)
                     if (high != low) & (stamp != 0):
                         analog_count += _write_reading(analogs, analog_count, wire_index, stamp, high)
                 elif stamp:
@@ -237,6 +248,7 @@ def take_period(accumulator: Accumulator, period: int, analog: ByteArray, status
                             if time << 8 != stamp or position != low:
                                 status_count += _write_reading(statuses, status_count, wire_index, time << 8, position)
                         times[0] = times[1] = 0
-            analog_size = _write_header(analog, analog_size, gateway, base_time_us, analog_count)
             status_size = _write_header(status, status_size, gateway, base_time_us, status_count)
-    return analog_size, status_size
+            analog_size = _write_header(analog, analog_size, gateway, base_time_us, analog_count)
+            replaced_size = _write_header(replaced, replaced_size, gateway, base_time_us, replaced_count)
+    return status_size, analog_size, replaced_size

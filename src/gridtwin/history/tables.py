@@ -4,11 +4,11 @@ In a storm, 99% of the readings near that time are replaced by newer ones. Entri
 before they reach the table. Thinning does not change the frames, in any order of entries.
 """
 
+import bisect
 import itertools
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
-from functools import partial
 
 import numpy as np
 
@@ -63,11 +63,14 @@ def read_past_table(
         if segment.format == SegmentFormat.COMPACTED:
             compacted.append(_read_compacted_segment(view, segment, indexes, cut_ends, areas, time_us))
             continue
-        for block, group in itertools.groupby(reversed(indexes), partial(get_block, segment)):
+        while indexes:
+            block = get_block(segment, indexes[-1])
+            position = bisect.bisect_left(indexes, block.start)
             if _is_divided(block, cut_ends):
-                raw.append(view.read_segment_backwards(segment, sorted(group), areas))
+                raw.append(view.read_segment_backwards(segment, indexes[position:], areas))
             else:
-                raw.append(summaries.read_entries(segment, sorted(group), time_us, areas))
+                raw.append(summaries.read_entries(segment, indexes[position:], time_us, areas))
+            del indexes[position:]
     return build_past_table(layout, itertools.chain(*raw, _read_in_threads(compacted)), counts, areas, time_us)
 
 

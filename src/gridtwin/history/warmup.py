@@ -18,5 +18,5 @@ def warm_up_kernels() -> None:
     accumulator = workspace.create_accumulator(0)
     spans, claims = np.zeros(0, summary_kernels.SPAN_DTYPE), np.zeros(0, summary_kernels.CLAIM_DTYPE)
     summary_kernels.accumulate_payload(accumulator, np.frombuffer(b"", np.uint8), spans, claims)
-    summary_kernels.take_period(accumulator, 0, workspace.analog, workspace.status)
+    summary_kernels.take_period(accumulator, 0, workspace.outputs)
     breaker_index.warm_up_kernels()
