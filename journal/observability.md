@@ -38,13 +38,62 @@ pays for two more columns and has no bias. LAPACK cannot skip a pivot, so the di
 - **A lower threshold** (0.1 instead of 0.03 as the largest conditional sigma) withheld less where single quantities were
   lost, but published an undeterminable voltage. At 0.4, whole cases diverged.
 
-## Known weakness
+## Expiring readings, and the second root
 
-With many unpaired readings, a weakly determined voltage can converge to the other root of its quadratic equation. In a
-replay with random single quantities missing, errors reached 0.5 per unit. Inferred voltages more than 0.25 per unit beyond
-all measured ones of their area are now withheld; smaller errors of this kind remain possible.
+In one storm run, 8 values were inferred that the reference found undeterminable (-12.6 MW with a sigma of 10, against a
+true -1.5). The property test had not shown it, because it loses sensors evenly. Two reproductions did:
 
-The property tests do not cover everything. In one storm run, as a silent region's readings expired one by one, 8 values in
-two of five sampled versions were inferred although the reference finds them undeterminable (for example -12.6 MW with a sigma
-of 10, against a true -1.5). The benchmark counts that as a violation of P5. The likely cause is a direction that is weakly
-determined at our linearization point and not at the true one; it has not been diagnosed or fixed.
+- **Expiry:** 400 buses in 4 areas; the analog readings of 120 buses expire in random order, in 12 steps; 40 seeds.
+- **Replay:** 2,000 buses with the storm's impairments, and five outages of 20% with two unreported trips each.
+
+| Of 480 versions of the expiry | Live, before | Live, after | Flat start, before | Flat start, after |
+|---|---|---|---|---|
+| With a value that is inferred but undeterminable | 21 | 0 | 21 | 0 |
+| With an error over 6 sigma | 12 | 0 | 19 | 0 |
+| Determinable values withheld | 4.8% | 1.5% | 4.4% | 1.3% |
+| Mean rounds | 2.1 | 2.1 | 11.3 | 5.4 |
+
+Reused variances were the first suspect, but flat starts failed as often. There were five causes.
+
+| Cause | Seen | Change |
+|---|---|---|
+| Where a flow is undetermined, the loss term makes the rank depend on an arbitrary linearization point, and Gauss-Newton does not converge | Most leaks, and three quarters of the withheld values | Relax the branch: free flows, no equations. By itself: 4.4% to 0.9% withheld, 11.3 to 5.7 rounds |
+| P follows only from the reactive loss, so its sign is open | 132 MW with a sigma of 8, against a true -120 | Relax that branch too. Withheld values rose to 1.3% |
+| An unpaired current picks the wrong sign, or gives a voltage from P and Q | -8.4 MW with a sigma of 0.2, against a true 8.4 | Use it only if the flow is nearly linear or the second root is 4 sigma away, and never if it is critical |
+| Two readings with a leverage of 0.5 each expire together, and the variances are reused | A sigma 13 times too small | Recompute when the *sum* of removed leverages exceeds 0.6 |
+| A flow follows from a loop through a branch that has tripped unreported | Replay only: 9 of 300 versions had leaks, mostly beside such a trip; now none | After 3 s of silence, infer nothing at that gateway. It withholds about 0.4% of the storm's values for 2 s per outage |
+
+Rows that touch an undetermined flow are all critical, so removing them loses nothing that is determinable. Relaxing a weak
+branch does lose values. The property test now withholds 0% with silent regions or lost gateways, 0.4% with lost pairs and
+2.9% with lost single quantities (1.3% before).
+
+| Rejected option | Why |
+|---|---|
+| A probe limit of 1e-4 of the variance for all values | Left a tenth of the leaks, withheld 1% more, and did nothing for convergence or roots |
+| Exact rank of a decoupled model, per area | One bus in six is at a tie, where the analysis would have to guess. Not built |
+| Restoring the equations in every attempt | Two or three rounds in every version, for as long as any part is unobservable |
+
+**The reference has false positives.** After the change it still called values undeterminable in 30 of 480 versions, which
+the SVD at the true state determines. In the cases examined, a flow that follows only from a loss has no real solution for
+the noisy readings, so the reference probably converges to the apex of the parabola, where the derivative vanishes. The
+"after" columns count a value only if both agree. The replay, which uses the reference alone, had no such case.
+
+## A trip between two silent gateways
+
+Their last readings and their `closed` reports count for 5 s, and contradict the newer readings around them. Dropping old
+readings was one of the explanations that screening compares, but it kept the reports, so the best fit put 544 MW on an open
+line with a sigma of 0.4, or blamed 300 good sensors. The same trip after the readings had expired was harmless. So a
+gateway that has been silent for 250 ms, and has two contradicted quantities, now expires at once, reports included.
+
+| 32 trips on 1,000 buses | Flat start, before | After | Live, before | After |
+|---|---|---|---|---|
+| Values over 5 sigma outside the range from old to new truth | 852 | 21 | 314 | 4 |
+| Unknown values | 804 | 2,021 | 1,732 | 2,565 |
+
+The rest are three small trips whose effect on the old readings stays within the tolerance for their age.
+
+## The critical flag across areas
+
+An area can solve for the effect of its own critical sensors, but a neighbour needs that effect at all of its boundary buses.
+It now travels as a fourth right-hand side. Hiding it in the two probes was rejected: near an unobservable region their
+rounding noise is as large as the effect.

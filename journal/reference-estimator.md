@@ -37,6 +37,9 @@ Regenerating the readings of the last 5 s takes another 8 s at the storm's rate.
 - ACTIVSg70k did not converge in 40 iterations: 63 quantities alternated between two points, 0.44 sigma apart. The
   cause was a few current readings whose noise put them above the 4 sigma threshold although the true current was
   near zero, where |I| has a kink. One value was 12.5 sigma off. Testing the estimated current too brought that to 5.3.
+- A limit on the *estimated* current made the reference irreproducible: any other estimator decides some currents near the
+  limit differently, and each moves a flow by up to 1.4 sigma. Both now use a current that *reads* at least 6 sigma. The
+  reference keeps a limit of 1 sigma on its estimate, for readings from before a trip.
 - With a step damping of 1, the first step from ground truth moved unobservable regions by 0.47 rad, and their zero
   injections then took 30 iterations to settle. A warm start now uses 100.
 

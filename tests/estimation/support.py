@@ -143,7 +143,7 @@ def create_case(system, seed=0, open_ends=(), *, noise=1.0, time_s=0.0, true_gri
     value += noise * np.nan_to_num(sensors.sigma) * np.random.default_rng(seed).standard_normal(len(sensors))
     as_of_us = AS_OF_US + round(time_s * 1e6)
     branches = ends[:, :, :2].reshape(-1, 4)
-    # Whether a current this close to zero is used depends on the iterate, here as in the reference.
+    # A live estimate omits a current this close to zero, and the reference does not.
     is_present = (sensors.kind != SensorKind.CURRENT_KA) | (value > 10 * sensors.sigma)
     time_us = np.full(len(sensors), as_of_us)
     return Case(system, is_closed, flow.is_energized, buses, branches, value, is_present, time_us, as_of_us)

@@ -5,6 +5,7 @@ import itertools
 import numpy as np
 import pytest
 
+from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.sensors import Readings, SensorKind
 from gridtwin.model.state import Label, Reason, ValueFlag
@@ -12,11 +13,13 @@ from gridtwin.telemetry.offline import build_frames
 from tests.estimation.support import (
     POWER_KINDS,
     assert_power_balances,
+    assert_ties_agree,
     create_case,
     create_system,
     find_leaf,
     find_undeterminable,
     flatten_state,
+    get_coverage,
     get_errors,
     get_reference_sigma,
     get_region,
@@ -124,3 +127,66 @@ def test_arrival_order_and_duplicates_change_nothing():
     shuffled = Readings(*(column[order] for column in vars(readings).values()))
     state = estimate_frames(case.system, build_frames(case.system, shuffled, case.as_of_us), case.as_of_us)
     assert state.branches.tobytes() == case.estimate().branches.tobytes()
+
+
+def expire_region(seed):
+    """Yield the same case again and again, as the analog readings of a region expire in random order."""
+    system, random = create_system(400, 4, 12), np.random.default_rng(seed)
+    case = create_case(system, seed)
+    is_silent = get_region(system.grid, random.integers(400), 120)[case.home_bus]
+    is_silent &= system.sensors.kind != SensorKind.BREAKER
+    order = random.random(len(is_silent))
+    for share in (0, 0.2, 0.4, 0.5, 0.6, 0.7, 0.75, 0.8, 0.85, 0.9, 0.95, 1):
+        case.is_present &= ~(is_silent & (order < share))
+        case.time_us[:] = case.as_of_us = case.as_of_us + 50_000
+        yield case
+
+
+@pytest.mark.parametrize("is_live", [True, False])
+@pytest.mark.parametrize("seed", [1, 3, 13, 19, 25, 38])
+def test_expiring_readings_leave_no_undetermined_value_no_second_root_and_no_outdated_sigma(seed, is_live):
+    estimator = Estimator(create_system(400, 4, 12))
+    for step, case in enumerate(expire_region(seed)):
+        state = case.estimate(estimator if is_live else None, is_live)
+        assert get_errors(case, state).max() < 6, f"step={step}"
+        assert_ties_agree(case.system, state)
+        if 7 <= step <= 9:
+            assert not ((flatten_state(state, "label") == Label.INFERRED) & find_undeterminable(case)).any()
+
+
+def test_an_unobservable_region_with_closed_branches_converges_and_returns_with_its_readings():
+    *_, case = expire_region(1)
+    estimator = Estimator(case.system)
+    state = case.estimate(estimator)
+    assert estimator.round_count <= 6
+    assert (flatten_state(state, "reason") != Reason.NOT_CONVERGED).all()
+    for _ in range(2):
+        case.estimate(estimator, is_live=True)
+    assert estimator.round_count == 1
+    assert get_coverage(create_case(case.system, time_s=0.7).estimate(estimator, is_live=True)) == 1
+
+
+def test_nothing_is_inferred_at_a_silent_gateway_whose_readings_are_expiring():
+    case = create_case(create_system(300, 4))
+    bus, branch, _ = find_leaf(case, FLOW_KINDS)
+    gateway = case.system.sensors.gateway_index
+    is_silent = gateway == gateway[case.find_sensors(SensorKind.VOLTAGE_PU, bus)[0]]
+    case.is_present[case.find_sensors(POWER_KINDS[:2], bus)] = False
+    case.is_present[case.find_sensors(FLOW_KINDS[1], branch)] = False
+    for silence_us, expected_label in ((2_000_000, Label.INFERRED), (4_000_000, Label.UNKNOWN)):
+        case.time_us[is_silent] = case.as_of_us - silence_us
+        state = case.estimate(is_live=True)
+        assert state.buses["label"][bus, 2] == expected_label
+        assert Label.OBSERVED in state.branches["label"][branch]
+
+
+@pytest.mark.parametrize("is_live", [True, False])
+def test_the_critical_flag_crosses_areas(is_live):
+    case = create_case(create_system(300, 4))
+    angle_sensors = np.flatnonzero(case.system.sensors.kind == SensorKind.ANGLE_DEG)
+    estimator = Estimator(case.system)
+    assert not case.estimate(estimator, is_live).buses["flags"][:, 1].any()
+    case.is_present[angle_sensors[1:]] = False
+    for _ in range(1 + is_live):
+        state = case.estimate(estimator, is_live)
+    assert (state.buses["flags"][:, 1] == ValueFlag.CRITICAL).all()

@@ -12,12 +12,14 @@ from gridtwin.estimation import (
     bad_data,
     breakers,
     convergence,
+    critical,
     islands,
     labels,
     lag,
     layout,
     physics,
     readings,
+    relaxation,
     silence,
     sparse,
     steps,
@@ -25,6 +27,7 @@ from gridtwin.estimation import (
     ties,
 )
 from gridtwin.estimation.boundary import Boundary, BoundaryBlock
+from gridtwin.estimation.expiry import GatewayExpiry
 from gridtwin.estimation.layout import Structure
 from gridtwin.estimation.rejections import SensorIndex, list_rejections
 from gridtwin.estimation.screening import GROSS_ERROR_SIGMAS, MAX_TRUSTED_SIGMAS, MIN_SCORE_RATIO, Budget, Screening
@@ -122,7 +125,8 @@ class Area:
         self._bus_order = order_buses(self.tables, self._boundary_buses)
         self._offsets = np.zeros((len(self._boundary_buses), 2))
         self._structures: OrderedDict[tuple[bool, bytes], Structure] = OrderedDict()
-        self._screening = Screening(self.tables, lambda: self._get_structure(True))
+        self._expiry = GatewayExpiry(self.tables, self._gateway_count)
+        self._screening = Screening(self.tables, lambda: self._get_structure(True), self._expiry)
         self._row_marks = np.zeros(len(self.tables.rows), np.bool_)
         self._is_critical = self._row_marks.copy()
         self._initial_tables: list[tuple[ByteArray, ByteArray]] = []
@@ -151,6 +155,9 @@ class Area:
         self._is_unsettled = self._has_suspicious_rows = self._needs_retest = False
         self._loaded_at_us = self._published_at_us = 0
         self._history_s = 0.0
+        self._expiry.load_ages(np.zeros(self._gateway_count, np.int32))
+        self._relaxation = relaxation.Relaxation(self.tables)
+        self._critical_errors, self._has_critical = np.zeros(len(self.tables.rows)), False
         self._is_covariance_queued = self._is_batch_due = False
         self._modes, self._variance_age = b"", 0
         self._variance_structure: Structure | None = None
@@ -251,8 +258,10 @@ class Area:
         is_needed |= readings.load_quantities(
             tables, self._quantity_map, frame.quantities, frame.gateway_age_us, times_us
         )
+        self._expiry.load_ages(frame.gateway_age_us)
         bad_data.extend_quarantines(tables, self._gateway_count)
         steps.discount_hidden_steps(tables, tie_table, max(elapsed_us, 0))
+        is_needed |= self._relaxation.restore_branches(as_of_us, tie_table)
         is_needed |= readings.classify_buses(tables)
         suspects.expire_suspicions(tables, elapsed_us)
         is_needed |= breakers.start_tests(tables, False)
@@ -303,6 +312,7 @@ class Area:
     ) -> None:
         tables = self.tables
         ties.apply_islands(tables, island_table, self.components, tie_table, slot_accepted)
+        self._relaxation.restore_ties(tie_table)
         steps.discount_hidden_steps(tables, tie_table, -1)
         breakers.assign_modes(tables, False)
         self._structure = self._get_structure(False)
@@ -332,25 +342,34 @@ class Area:
         self._needs_variances |= change > INTERIOR_WEIGHT_CHANGE or self._screening.has_analyzed
         self._modes, self._screening.has_analyzed = modes, False
         sparse.assemble_gain(tables, structure)
+        if self._has_critical:
+            critical.add_critical_errors(tables, structure, self._critical_errors)
         scale = sparse.factorize_gain(tables, structure, 0.0)
         if not sparse.export_boundary(structure, self._offsets, scale, self.block.information):
             self.block.information[:] = 0.0
             self._has_failed = True
 
-    def review_solution(self, current: Round) -> Change:
+    def review_solution(self, current: Round, tie_table: RecordArray) -> Change:
         """Complete the solve from the block's result, test it, and return what the next round must redo."""
         tables, structure = self.tables, self._structure
         if self._has_failed:
             return Change.NONE
         sparse.import_boundary(structure, self._offsets, self.block.result, self.block.has_new_covariance)
         sparse.substitute_backward(structure)
+        has_new_critical = False
         if self.block.has_new_covariance or self._needs_variances:
             sparse.compute_variances(tables, structure)
+            self._has_critical, has_new_critical = critical.draw_critical_errors(tables, self._critical_errors)
             self._variance_structure, self._needs_variances, self._variance_age = structure, False, 0
         is_current = self.block.needs_covariance and self.block.has_new_covariance
         tables.variance_error[0] = 0.0 if is_current else VARIANCE_ERROR
         self.block.needs_covariance &= not is_current
         sparse.project_solution(tables, structure)
+        if self._relaxation.relax_branches(tie_table) and current.remaining_count > 0:
+            breakers.assign_modes(tables, False)
+            self._structure = self._get_structure(False)
+            tables.estimate_point[:] = tables.point  # The step is arbitrary along the weak directions.
+            return Change.LINEARIZATION
         # The last step is never shortened: all areas must publish the same boundary voltages.
         fraction = physics.take_step(tables, structure, current.remaining_count > 0)
         physics.evaluate_rows(tables, structure, False)
@@ -374,6 +393,8 @@ class Area:
             change = self._request_correction(current, max(error, (fraction < 1) * 10 * DISTORTION_SIGMAS), score)
         else:
             change = self._request_refinement(current, step)
+            if change == Change.NONE and has_new_critical and not current.is_live:
+                change = Change.MODEL
         # Half a step ends between two points that full steps alternate between.
         is_stalled = current.index > 1 and not is_converged and error > 0.5 * self._previous_error
         self._previous_error = error
@@ -396,6 +417,9 @@ class Area:
             self._has_failed, self._screening.is_trusted = True, False
             return Change.WITHDRAWAL
         if error < 0.2 * score and (current.is_settled or current.remaining_count < UNSETTLED_ROUND_COUNT):
+            if self._expiry.expire_contradicted_gateways(self._structure):
+                breakers.start_tests(tables, False)
+                return Change.TOPOLOGY
             if score > URGENT_SIGMAS and current.may_search:
                 return Change.SEARCH
             is_escalated = score > GROSS_ERROR_SIGMAS and suspects.escalate_probations(tables)
@@ -426,12 +450,14 @@ class Area:
         # An island whose last angle reading is rejected needs another reference.
         return Change.TOPOLOGY if angle_count and not angles["weight"].any() else Change.MODEL
 
-    def load_fault_kernels(self) -> None:
+    def load_fault_kernels(self, tie_table: RecordArray) -> None:
         """Call, after a clean attempt, the kernels that only faulty readings need."""
         tables, structure = self.tables, self._structure
         suspects.find_suspects(tables, self._row_marks, True)
         breakers.settle_tests(tables, True)
         bad_data.reject_rows(tables, structure, MIN_SCORE_RATIO)
+        relaxation.count_evidence(tables, tie_table)
+        critical.add_critical_errors(tables, structure, self._critical_errors)
         suspects.free_idle_branches(tables)
         suspects.escalate_probations(tables)
         bad_data.discount_earlier_rows(tables, 0, False)
@@ -470,7 +496,7 @@ class Area:
             state.buses["reason"] = state.branches["reason"] = state.energized["reason"] = Reason.NOT_CONVERGED
             if is_live:
                 silence.withhold_unconfirmed_values(
-                    tables, frame.gateway_age_us, state.buses, state.energized, breaker_states
+                    tables, frame.gateway_age_us, state.buses, state.energized, breaker_states, state.branches
                 )
             return replace(state, breakers=breaker_states, rejections=self._rejections)
         buses = np.zeros((tables.own_count, len(BUS_COLUMNS)), ANALOG_DTYPE)
@@ -483,14 +509,16 @@ class Area:
         lag.update_lag_variances(tables, interval_s if is_continued else 0.0, self._history_s, rejected_share)
         if self._has_suspicious_rows:
             bad_data.defer_rejection(tables, self._row_marks)
-        if self._variance_age == 0:
-            labels.find_critical_rows(tables, self._structure, self._is_critical)
+        if self._variance_age <= 1:  # Other areas' critical rows arrive one attempt after the variances that show them.
+            critical.find_critical_rows(tables, self._structure, self._critical_errors, self._is_critical)
         self._variance_age += 1
         self._needs_variances |= self._variance_age >= VARIANCE_PERIOD - self.index % 5
         labels.label_buses(tables, self._is_critical, self._base_mva, buses, energized)
-        if is_live:
-            silence.withhold_unconfirmed_values(tables, frame.gateway_age_us, buses, energized, breaker_states)
         labels.label_branches(tables, self._is_critical, tie_table, self._base_mva, branches)
+        if is_live:
+            silence.withhold_unconfirmed_values(
+                tables, frame.gateway_age_us, buses, energized, breaker_states, branches
+            )
         if is_distorted:
             tables.estimate_point[:] = tables.point
         return State(buses, energized, branches, breaker_states, self._rejections)

@@ -38,6 +38,7 @@ SWITCHING_CHANGE_RATIO = 0.2
 SWITCHING_CHANGE_SIGMAS = 5.0
 STALE_PREFERENCE = 1.5
 MAX_REJECTIONS_PER_PASS = 24
+MIN_ROOT_SIGMAS = 4.0
 
 
 @compile_helper
@@ -259,6 +260,21 @@ def readmit_rows(tables: Tables, is_exact: bool) -> bool:
     return is_changed
 
 
+@compile_helper
+def _is_current_unambiguous(tables: Tables, index: int) -> bool:
+    """Return whether the other readings fix the flow at end `index` so well that its current has only one solution."""
+    flow_row, current_row = 2 * (tables.flow_start + index), 2 * tables.ends[index].current_element
+    row, p, q = tables.rows[current_row], tables.rows[flow_row], tables.rows[flow_row + 1]
+    # These variances exclude the current's own information.
+    radial_variance = row.variance / max(1 - row.weight * row.variance, MIN_REDUNDANCY)
+    variance = p.variance + q.variance + radial_variance - row.variance
+    diameter = 2 * tables.estimates[current_row]
+    is_linear = variance * math.sqrt(row.reading_weight) < diameter
+    # The long axis of the flow's error ellipse meets the circle of constant current again at this distance.
+    root_sigmas = diameter * math.sqrt(radial_variance) / variance
+    return bool(is_linear or root_sigmas > MIN_ROOT_SIGMAS)
+
+
 @compile_entry
 def corroborate_currents(tables: Tables, is_exact: bool) -> bool:
     """Decide which unpaired current readings may be used. Return whether that requires another solve."""
@@ -277,10 +293,10 @@ def corroborate_currents(tables: Tables, is_exact: bool) -> bool:
                 _reject_row(tables, 2 * end.current_element, error, True)
         if not is_current_large(tables, end):
             continue
+        is_checked &= _is_current_unambiguous(tables, index)
         if past.is_corroborated and row.weight > 0 and not is_checked:
             past.is_corroborated, is_changed = False, True
         elif row.weight == 0 and not past.is_corroborated and is_checked:
-            is_directed = tables.estimates[2 * end.current_element] ** 2 > p.variance + q.variance
-            past.is_corroborated = is_directed and row.variance * row.reading_weight < 0.5 / MIN_REDUNDANCY
-            is_changed |= is_exact and past.is_corroborated
+            past.is_corroborated = True
+            is_changed |= is_exact
     return is_changed

@@ -6,7 +6,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, IndexArray
 from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper, compile_inline
-from gridtwin.estimation.layout import DIVERGED, Tables
+from gridtwin.estimation.layout import DIVERGED, MODE_SERIES, MODE_SHORT, Tables
 from gridtwin.estimation.physics import MAX_MAGNITUDE_PU, MIN_MAGNITUDE_PU
 from gridtwin.estimation.readings import is_determined, is_observed
 
@@ -107,6 +107,12 @@ def mark_unsettled_buses(
         is_outlier = not lowest - MAX_VOLTAGE_SPREAD_PU < estimates[2 * index + 1] < highest + MAX_VOLTAGE_SPREAD_PU
         if is_outlier and buses[index].is_solved and is_determined(tables.rows[2 * index + 1]):
             hop_count[index], is_unsettled = 2, True
+    for index in range(len(tables.ends)):
+        end = tables.ends[index]
+        has_current = end.current_element >= 0 and tables.rows[2 * end.current_element].weight > 0
+        is_modelled = has_current or end.mode in (MODE_SERIES, MODE_SHORT)
+        if tables.branches[index // 2].is_relaxed and end.is_own and is_modelled:
+            hop_count[end.bus], is_unsettled = 2, True  # No round was left to solve without this branch.
     if is_unsettled:
         home = np.empty(tables.link_start, np.int32)
         _list_home_buses(tables, home)

@@ -174,7 +174,7 @@ class Estimator:
             )
             changes = []
             for area in areas:
-                changes.append(area.review_solution(current))
+                changes.append(area.review_solution(current, self._tie_table))
                 area.describe_solution(self._tie_table)
             await self._exchange_summaries(attempt, areas, changes, 2 * round_index + 1)
             self.round_count = round_index + 1

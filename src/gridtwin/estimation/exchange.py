@@ -8,6 +8,8 @@ from collections.abc import Mapping, Sequence
 from typing import Protocol, TypeAlias
 
 Payload: TypeAlias = bytes | bytearray | memoryview
+FORMAT_VERSION = 2
+"""Of all payloads. It is part of each tag, so a worker never receives a payload of another format."""
 
 MAX_RADIX = 16
 """Up to this many workers send to each other directly. The tail of a round grows quickly with a larger fan-out."""
@@ -46,7 +48,7 @@ def create_memory_exchanges(worker_count: int) -> list[MemoryExchange]:
 
 def create_tag(round_index: int, sequence: int) -> int:
     """Return the tag of message `sequence` (below 2**32) in a round. Sequence 0 is the round's area summaries."""
-    return round_index << 40 | sequence
+    return FORMAT_VERSION << 56 | round_index << 40 | sequence
 
 
 def _choose_radix(worker_count: int) -> int:

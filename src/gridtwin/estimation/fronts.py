@@ -13,7 +13,7 @@ from gridtwin.estimation.compilation import (
     make_unsigned,
     widen_integer,
 )
-from gridtwin.estimation.layout import SIDE_COUNT
+from gridtwin.estimation.layout import PROBE_COUNT, SIDE_COUNT
 from gridtwin.estimation.sparse import ROUNDING_RATIO, compute_probe
 
 COVARIANCE_TOLERANCE = 0.08
@@ -96,7 +96,7 @@ def eliminate_front(
         pivot = line[0]
         is_fixed[row] = not pivot > threshold
         if is_fixed[row]:
-            for side in range(1, SIDE_COUNT):
+            for side in range(1, 1 + PROBE_COUNT):
                 probe = prescribed[side, row] = compute_probe(pivot, scale, front.seed + row, side)
                 for other in range(size):
                     forward[side, other] -= probe * matrix[min(row, other), max(row, other)]

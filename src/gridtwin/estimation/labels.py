@@ -2,14 +2,10 @@
 
 import math
 
-import numpy as np
-
 from gridtwin.arrays import BoolArray, RecordArray
 from gridtwin.estimation import layout
-from gridtwin.estimation.bad_data import MIN_REDUNDANCY
 from gridtwin.estimation.breakers import select_hypotheses
 from gridtwin.estimation.compilation import (
-    compile_allocating,
     compile_entry,
     compile_helper,
     compile_inline,
@@ -27,12 +23,10 @@ from gridtwin.estimation.layout import (
     OPEN,
     TO_CLOSED,
     UNREPORTED,
-    Structure,
     Tables,
 )
 from gridtwin.estimation.physics import wrap_angle
 from gridtwin.estimation.readings import DEAD_VOLTAGE_PU, is_determined, is_observed, is_outdated, is_rejected
-from gridtwin.estimation.sparse import compute_probe, multiply_covariance
 from gridtwin.estimation.ties import get_evidence_age
 from gridtwin.model.frame import NO_AGE_US, Evidence
 from gridtwin.model.state import Label, Reason, ValueFlag
@@ -48,22 +42,6 @@ _CRITICAL, _CONFLICT, _OVERRIDE_FLAG = int(ValueFlag.CRITICAL), int(ValueFlag.CO
 _OVERRIDE_EVIDENCE = int(Evidence.OVERRIDE)
 EXACT_EXCESS_RATIO = 1e-4
 """A value can depend very weakly on an undetermined one at the same bus, so it then needs a stricter test."""
-
-
-@compile_allocating
-def find_critical_rows(tables: Tables, structure: Structure, is_critical: BoolArray) -> None:
-    """Mark the rows whose value rests on a sensor of this area that no other reading checks."""
-    rows = tables.rows
-    errors, effects = np.zeros(len(rows)), np.zeros(len(rows))
-    has_critical = False
-    for index in range(2 * tables.link_start):
-        row = rows[index]
-        if row.weight * row.variance > 1 - MIN_REDUNDANCY and row.reading_weight > 0 and row.sensor_count <= 1:
-            errors[index], has_critical = math.sqrt(row.weight) * compute_probe(1.0, 0.0, index, 1), True
-    if has_critical:
-        multiply_covariance(structure, errors, effects)
-    for index in range(2 * tables.link_start):
-        is_critical[index] = effects[index] ** 2 > 0.01 * rows[index].variance + 1e-18
 
 
 @compile_inline
@@ -164,9 +142,20 @@ def _write_far_flow(target: RecordArray, record: RecordArray, part: int, base_mv
 
 
 @compile_helper
-def _is_withheld(tables: Tables, index: int) -> bool:
+def _is_relaxed_tie(tables: Tables, tie_table: RecordArray, index: int) -> bool:
+    branch = tables.branches[index]
+    if not branch.is_tie or branch.modelled != layout.BOTH_CLOSED:
+        return False
+    flags = tie_table[tables.ends[2 * index].tie_slot].flags | tie_table[tables.ends[2 * index + 1].tie_slot].flags
+    return bool(flags & layout.TIE_RELAXED)
+
+
+@compile_helper
+def _is_withheld(tables: Tables, tie_table: RecordArray, index: int) -> bool:
     """Return whether a free flow could disagree, by its noise, with a published position or with the neighbour."""
     end, branch = tables.ends[index], tables.branches[index // 2]
+    if _is_relaxed_tie(tables, tie_table, index // 2):
+        return True
     if end.mode not in (MODE_FREE, MODE_REMOTE):
         return False
     is_open = branch.published != 0 and branch.published & (TO_CLOSED if index % 2 else FROM_CLOSED) == 0
@@ -185,6 +174,7 @@ def label_branches(
         is_open = branch.modelled != 0 and branch.modelled & layout.BOTH_CLOSED == 0
         # The free flow at one end can refute the report from which the other end was modelled as open.
         is_model_refuted = is_open and branch.published & branch.modelled == 0
+        free_reason = _UNOBSERVABLE if branch.modelled == layout.BOTH_CLOSED else _TOPOLOGY_UNKNOWN
         largest, largest_sigma = -1.0, 0.0
         for side in range(2):
             end = ends[2 * index + side]
@@ -201,8 +191,8 @@ def label_branches(
                 elif bus.is_solved and (buses[end.bus].is_unsettled or buses[end.far_bus].is_unsettled):
                     _write_value(target, 0.0, 0.0, _UNKNOWN, _NOT_CONVERGED)
                     continue
-                elif _is_withheld(tables, 2 * index + side):
-                    _write_value(target, 0.0, 0.0, _UNKNOWN, _TOPOLOGY_UNKNOWN)
+                elif _is_withheld(tables, tie_table, 2 * index + side):
+                    _write_value(target, 0.0, 0.0, _UNKNOWN, free_reason)
                     continue
                 elif is_far:
                     _write_far_flow(target, tie_table[end.tie_slot], part, base_mva)
@@ -213,7 +203,7 @@ def label_branches(
                         target, 0.0, 0.0, _UNKNOWN, _CONTRADICTED if bus.energization == DISPUTED else _UNOBSERVABLE
                     )
                 else:
-                    reason = _TOPOLOGY_UNKNOWN if end.mode in (MODE_FREE, MODE_REMOTE) else _UNOBSERVABLE
+                    reason = free_reason if end.mode in (MODE_FREE, MODE_REMOTE) else _UNOBSERVABLE
                     _write_row(target, tables, row_index, tables.estimates[row_index], base_mva, reason)
                     target.flags = _CRITICAL if is_critical[row_index] and target.label != _UNKNOWN else 0
                 flags = 0 if end.is_own else widen_integer(tie_table[end.tie_slot].flags) >> part

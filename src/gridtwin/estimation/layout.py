@@ -53,8 +53,9 @@ DIVERGED = 3
 QUARANTINED = 4  # Rejected together with all readings of its gateway.
 
 PROBE_COUNT = 2
-SIDE_COUNT = 1 + PROBE_COUNT
-"""Right-hand sides per solve: the Gauss-Newton step, and random vectors of the gain matrix's null space."""
+CRITICAL_SIDE = 1 + PROBE_COUNT
+SIDE_COUNT = 2 + PROBE_COUNT
+"""Right-hand sides per solve: the Gauss-Newton step, random vectors of the null space, and critical sensors' errors."""
 
 BUS_DTYPE = np.dtype(
     [
@@ -138,6 +139,7 @@ BRANCH_DTYPE = np.dtype(
         ("modelled", "u1"),  # Those of `accepted` that agree best with the reports.
         ("retained", "u1"),  # Those of `accepted` that the whole grid's estimate does not refute either.
         ("published", "u1"),  # Those of `retained` that agree best with the reports.
+        ("is_relaxed", "?"),  # Closed, but with free flows, because the readings determine them too weakly.
         ("is_forced_free", "?"),  # Contradicted here or, for a tie, in the neighbouring area.
     ],
     align=True,
@@ -213,6 +215,7 @@ TIE_P_REJECTED = 4
 TIE_Q_REJECTED = 8
 TIE_CONTRADICTED = 16
 TIE_IDLE = 32  # Contradicted only if both ends report closed.
+TIE_RELAXED = 64
 
 COMPONENT_DTYPE = np.dtype(
     [

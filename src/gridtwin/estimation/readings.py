@@ -48,7 +48,7 @@ MAX_DRIFT_AGE_S = 1.5
 ANGLE_DRIFT_RATE = 10.0
 """The variance that an angle reading gains per second, in its sensor's variance: every load change moves all angles."""
 SIGNIFICANT_SIGMAS = 6.0
-MIN_CURRENT_SIGMAS = 4.0
+MIN_CURRENT_SIGMAS = 6.0
 """A smaller current magnitude is not a differentiable function of the flow within its noise."""
 LINEAR_CURRENT_SIGMAS = 12.0
 AVERAGE_TIME_S = 0.5
@@ -283,9 +283,9 @@ def classify_buses(tables: Tables) -> bool:
 @compile_inline
 def is_current_large(tables: Tables, end: RecordArray) -> bool:
     row = tables.rows[2 * end["current_element"]]
-    sigma = tables.history[2 * end["current_element"]].sensor_sigma
+    variance = tables.history[2 * end["current_element"]].variance
     has_flow = end["mode"] != MODE_ZERO
-    return bool(has_flow and is_usable(row) and row.measured > MIN_CURRENT_SIGMAS * sigma)
+    return bool(has_flow and is_usable(row) and row.measured > MIN_CURRENT_SIGMAS * math.sqrt(variance))
 
 
 @compile_entry
@@ -321,7 +321,7 @@ def set_weights(tables: Tables, structure: Structure, is_isolated: bool, is_exac
             continue
         row = rows[2 * end.current_element]
         row.weight = 0.0
-        if is_solved and not is_isolated and is_current_large(tables, end):
+        if is_solved and not (is_isolated or tables.branches[index // 2].is_relaxed) and is_current_large(tables, end):
             is_paired = is_usable(rows[first_row]) and is_usable(rows[first_row + 1])
             far_row = 2 * (tables.flow_start + (index ^ 1))
             is_paired |= end.mode != MODE_FREE and is_usable(rows[far_row]) and is_usable(rows[far_row + 1])

@@ -10,6 +10,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray
 from gridtwin.estimation import bad_data, breakers, convergence, islands, physics, readings, sparse, suspects
+from gridtwin.estimation.expiry import GatewayExpiry
 from gridtwin.estimation.layout import ACCEPTED, COMPONENT_DTYPE, DISCOUNTED, QUARANTINED, Structure, Tables
 
 DAMPING = 0.3
@@ -45,7 +46,8 @@ class Budget:
 
 
 class Screening:
-    def __init__(self, tables: Tables, get_structure: Callable[[], Structure]) -> None:
+    def __init__(self, tables: Tables, get_structure: Callable[[], Structure], expiry: GatewayExpiry) -> None:
+        self._expiry = expiry
         self._tables = tables
         self._get_structure = get_structure
         self._components = np.zeros(tables.own_count, COMPONENT_DTYPE)
@@ -75,7 +77,8 @@ class Screening:
         self.is_trusted = not rejects_bad_data or (
             is_plausible and max(self._score, self._error, self._residual) < MAX_TRUSTED_SIGMAS
         )
-        budget.solve_count -= 0 if is_flat else granted - self._remaining_count
+        if not is_flat and granted < np.inf:
+            budget.solve_count -= granted - self._remaining_count
         return is_estimated
 
     def _settle_area(self, is_flat: bool, rejects_bad_data: bool) -> bool:
@@ -89,6 +92,8 @@ class Screening:
         has_searched = False
         for _ in range(MAX_LEVEL_COUNT):
             if self._analyze() > 0 and rejects_bad_data:
+                if self._expiry.expire_contradicted_gateways(self._structure):
+                    return self._settle_area(is_flat, rejects_bad_data)
                 if not has_searched and self._remaining_count > 0 and self._find_suspects():
                     has_searched = True
                     self._apply_topology(False)

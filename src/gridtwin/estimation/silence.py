@@ -9,7 +9,7 @@ import math
 import numpy as np
 
 from gridtwin.arrays import BoolArray, RecordArray
-from gridtwin.estimation.compilation import compile_allocating, compile_helper
+from gridtwin.estimation.compilation import compile_allocating, compile_helper, compile_inline
 from gridtwin.estimation.layout import DISCOUNTED, Tables
 from gridtwin.estimation.readings import SILENT_GATEWAY_AGE_US, is_outdated
 from gridtwin.model.frame import NO_AGE_US
@@ -18,7 +18,10 @@ from gridtwin.model.state import Label, Reason
 
 MAX_VOLTAGE_SILENCE_US = 1_000_000
 MAX_POSITION_SILENCE_US = 2_000_000
-_UNKNOWN, _NO_EVIDENCE, _OVERRIDE = int(Label.UNKNOWN), int(Reason.NO_EVIDENCE), int(Reason.OVERRIDE)
+MAX_INFERENCE_SILENCE_US = 3_000_000
+"""Readings then begin to expire, so that powers follow from loops of branches whose breakers have not reported."""
+_UNKNOWN, _INFERRED = int(Label.UNKNOWN), int(Label.INFERRED)
+_NO_EVIDENCE, _OVERRIDE = int(Reason.NO_EVIDENCE), int(Reason.OVERRIDE)
 
 
 @compile_helper
@@ -32,11 +35,36 @@ def _find_superseded_gateways(tables: Tables, is_superseded: BoolArray) -> None:
             is_superseded[tables.ends[index].gateway] = True
 
 
+@compile_inline
+def _withhold_value(target: RecordArray) -> None:
+    target["value"] = target["sigma"] = math.nan
+    target["label"], target["reason"], target["flags"] = _UNKNOWN, _NO_EVIDENCE, 0
+
+
+@compile_helper
+def _withhold_inferred_powers(tables: Tables, index: int, buses: RecordArray, branches: RecordArray) -> None:
+    bus = tables.buses[index]
+    for column in range(2, 4):
+        if buses[index, column].label == _INFERRED and bus.zero_injection_weight == 0:
+            _withhold_value(buses[index, column])
+    for position in range(bus.incident_start, bus.incident_stop):
+        branch = tables.incident_ends[position] // 2
+        for column in range(4 if branch < len(branches) else 0):
+            if branches[branch, column].label == _INFERRED:
+                _withhold_value(branches[branch, column])
+                _withhold_value(branches[branch, 4])
+
+
 @compile_allocating
 def withhold_unconfirmed_values(
-    tables: Tables, gateway_age_us: RecordArray, buses: RecordArray, energized: RecordArray, breakers: RecordArray
+    tables: Tables,
+    gateway_age_us: RecordArray,
+    buses: RecordArray,
+    energized: RecordArray,
+    breakers: RecordArray,
+    branches: RecordArray,
 ) -> None:
-    """Withhold the voltages, energization and positions of gateways that have been silent for long or superseded."""
+    """Withhold values of gateways that have been silent for long or superseded."""
     is_silent = (gateway_age_us > SILENT_GATEWAY_AGE_US) & (gateway_age_us <= MAX_READING_AGE_US)
     if not is_silent.any():
         return
@@ -47,9 +75,9 @@ def withhold_unconfirmed_values(
         if gateway < 0 or not is_silent[gateway]:
             continue
         for column in range(2 if is_superseded[gateway] or gateway_age_us[gateway] > MAX_VOLTAGE_SILENCE_US else 0):
-            target = buses[index, column]
-            target.value = target.sigma = math.nan
-            target.label, target.reason, target.flags = _UNKNOWN, _NO_EVIDENCE, 0
+            _withhold_value(buses[index, column])
+        if gateway_age_us[gateway] > MAX_INFERENCE_SILENCE_US:
+            _withhold_inferred_powers(tables, index, buses, branches)
         if is_superseded[gateway] or gateway_age_us[gateway] > MAX_POSITION_SILENCE_US:
             energized[index].value, energized[index].label, energized[index].reason = 0, _UNKNOWN, _NO_EVIDENCE
     for index in range(len(tables.ends)):

@@ -17,9 +17,10 @@ from gridtwin.estimation.compilation import (
     compile_helper,
     make_unsigned,
 )
-from gridtwin.estimation.layout import SIDE_COUNT, Structure, Tables
+from gridtwin.estimation.layout import PROBE_COUNT, SIDE_COUNT, Structure, Tables
 
-MAX_REMOVED_LEVERAGE = 0.97
+MAX_REMOVED_LEVERAGE = 0.6
+"""Removing rows whose leverages sum to s multiplies no variance by more than 1 / (1 - s)."""
 ROUNDING_RATIO = 1e-13
 """A pivot below this fraction of the largest entry that was cancelled to obtain it is a rounding error."""
 
@@ -134,7 +135,7 @@ def factorize_gain(tables: Tables, structure: Structure, damping: float) -> floa
         scales[column, 0], scales[column, 1] = scale, major_inverse * major_inverse
         if major_inverse == 0.0 or minor_inverse == 0.0:
             unknown = 2 * structure.variable_slot[column]
-            for side in range(1, SIDE_COUNT):
+            for side in range(1, 1 + PROBE_COUNT):
                 if major_inverse == 0.0:
                     prescribed[column, major, side] = compute_probe(major_pivot, scale, unknown + major, side)
                 if minor_inverse == 0.0:
@@ -257,13 +258,13 @@ def compute_variances(tables: Tables, structure: Structure) -> None:
 def measure_weight_change(tables: Tables) -> float:
     """Return the largest relative change in a row's variance that its weight has caused since `compute_variances`."""
     rows, weights, largest = tables.rows, tables.variance_weights, 0.0
+    removed_leverage = 0.0
     for index in range(2 * tables.link_start):
         row = rows[index]
         is_added = weights[index] == 0 and row.weight > 0
-        if row.weight == 0 and weights[index] * row.variance > MAX_REMOVED_LEVERAGE:
-            return math.inf
+        removed_leverage += weights[index] * row.variance if row.weight == 0 else 0.0
         largest = max(largest, abs(row.weight - weights[index]) * (row.variance + (row.excess if is_added else 0.0)))
-    return largest
+    return math.inf if removed_leverage > MAX_REMOVED_LEVERAGE else largest
 
 
 @compile_entry

@@ -32,6 +32,7 @@ from gridtwin.estimation.layout import (
     TIE_IDLE,
     TIE_P_OBSERVED,
     TIE_P_REJECTED,
+    TIE_RELAXED,
     Tables,
 )
 from gridtwin.estimation.physics import MAX_MAGNITUDE_PU, MIN_MAGNITUDE_PU, compute_voltage_ratio, wrap_angle
@@ -82,6 +83,7 @@ def describe_tie_ends(tables: Tables, is_estimated: bool, is_global: bool, tie_t
         record.step_size, record.step_age_us = end.step_size if end.is_step_new else 0.0, end.step_age_us
         record.accepted = branch.retained if is_global else ALL_HYPOTHESES
         record.flags = (TIE_IDLE if branch.is_idle else TIE_CONTRADICTED) if branch.is_contradicted else 0
+        record.flags |= TIE_RELAXED * branch.is_relaxed
         is_current = not is_outdated(tables.ends, index)
         for part in range(2):
             row = tables.rows[2 * (tables.flow_start + index) + part]

@@ -5,6 +5,7 @@ from functools import cache
 import numpy as np
 
 from gridtwin.estimation.estimator import Estimator
+from gridtwin.estimation.layout import TIE_END_DTYPE
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, QUANTITY_DTYPE, Frame
 from gridtwin.model.grid import Branches, Buses, Generators, Grid, Substations
@@ -42,4 +43,4 @@ def warm_up_kernels() -> None:
     frame = Frame(quantities, np.zeros(0, BREAKER_EVIDENCE_DTYPE), np.zeros(0, EXCLUDED_DTYPE), np.zeros(1, np.int32))
     estimator = Estimator(system)
     estimate_frames(system, [frame, frame], 1, estimator, is_live=True)
-    estimator.get_area(0).load_fault_kernels()
+    estimator.get_area(0).load_fault_kernels(np.zeros(2, TIE_END_DTYPE))

@@ -19,8 +19,10 @@ from gridtwin.verification.normal_equations import NormalEquations
 CONSTRAINT_SIGMA_PU = 1e-5
 """The standard deviation of a zero injection."""
 REFERENCE_ANGLE_SIGMA_RAD = 1e-8
-MIN_CURRENT_SIGMAS = 4.0
-"""|I| has no derivative at zero, so a current read or estimated within this many sigmas of zero is unused."""
+MIN_CURRENT_SIGMAS = 6.0
+"""|I| has no derivative at zero, so a current read within this many sigmas of zero is unused."""
+MIN_ESTIMATED_CURRENT_SIGMAS = 1.0
+"""So is one that the other readings put this close to zero, as after a trip."""
 FLAT_START_DAMPING = 1.0
 WARM_START_DAMPING = 100.0
 """The information that holds each variable at its value from the previous iteration."""
@@ -102,7 +104,8 @@ class _Measurements:
     kind: Int64Array
 
     def drop_small_currents(self, quantities: FloatArray) -> None:
-        is_small = np.minimum(self.value, quantities[self.row]) * self.root_weight < MIN_CURRENT_SIGMAS
+        is_small = self.value * self.root_weight < MIN_CURRENT_SIGMAS
+        is_small |= quantities[self.row] * self.root_weight < MIN_ESTIMATED_CURRENT_SIGMAS
         self.root_weight[(self.kind == SensorKind.CURRENT_KA) & is_small] = 0.0
 
     def weigh(

@@ -1,0 +1,61 @@
+"""Finds the values that rest on a critical sensor: one that no other reading checks.
+
+Each critical row gets a random error of about one sigma, and the values that move are marked. An area solves for its
+own rows at once. Their effect on other areas travels through the next sweep, as the right-hand side CRITICAL_SIDE.
+"""
+
+import math
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, FloatArray
+from gridtwin.estimation.bad_data import MIN_REDUNDANCY
+from gridtwin.estimation.compilation import compile_allocating, compile_entry
+from gridtwin.estimation.layout import CRITICAL_SIDE, Structure, Tables
+from gridtwin.estimation.sparse import compute_probe, multiply_covariance
+
+MIN_EFFECT_SIGMAS = 0.1
+
+
+@compile_entry
+def draw_critical_errors(tables: Tables, errors: FloatArray) -> tuple[bool, bool]:
+    """Set `errors` to each critical row's weighted error. Return whether there is any, and whether any is new."""
+    has_critical = has_new = False
+    for index in range(2 * tables.link_start):
+        row = tables.rows[index]
+        is_critical = (
+            row.weight * row.variance > 1 - MIN_REDUNDANCY and row.reading_weight > 0 and row.sensor_count <= 1
+        )
+        has_critical, has_new = has_critical or is_critical, has_new or (is_critical and errors[index] == 0)
+        errors[index] = math.sqrt(row.weight) * compute_probe(1.0, 0.0, index, 1) if is_critical else 0.0
+    return has_critical, has_new
+
+
+@compile_entry
+def add_critical_errors(tables: Tables, structure: Structure, errors: FloatArray) -> None:
+    """Add H' `errors` to the assembled right-hand side CRITICAL_SIDE."""
+    for index in range(2 * tables.link_start):
+        if errors[index] != 0 and tables.rows[index].weight > 0:
+            for entry in range(structure.entry_start[index // 2], structure.entry_start[index // 2 + 1]):
+                for part in range(2):
+                    derivative = structure.jacobian[entry, 2 * (index % 2) + part]
+                    structure.forward[structure.entry_variable[entry], part, CRITICAL_SIDE] += (
+                        derivative * errors[index]
+                    )
+
+
+@compile_allocating
+def find_critical_rows(tables: Tables, structure: Structure, errors: FloatArray, is_critical: BoolArray) -> None:
+    """Mark the rows that the area's own `errors` move, or those that the latest sweep carried."""
+    rows, jacobian, solution = tables.rows, structure.jacobian, structure.solution
+    own_effects = np.zeros(len(rows))
+    if errors.any():
+        multiply_covariance(structure, errors, own_effects)
+    for index in range(2 * tables.link_start):
+        effect, column = 0.0, 2 * (index % 2)
+        for entry in range(structure.entry_start[index // 2], structure.entry_start[index // 2 + 1]):
+            variable = structure.entry_variable[entry]
+            effect += jacobian[entry, column] * solution[variable, 0, CRITICAL_SIDE]
+            effect += jacobian[entry, column + 1] * solution[variable, 1, CRITICAL_SIDE]
+        limit = MIN_EFFECT_SIGMAS**2 * rows[index].variance + 1e-18
+        is_critical[index] = max(effect**2, own_effects[index] ** 2) > limit

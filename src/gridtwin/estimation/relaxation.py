@@ -1,0 +1,119 @@
+"""Removes the equations of closed branches whose flow the readings leave open, or determine only through the losses.
+
+The loss is quadratic in the flow. Where the flow is uncertain, the linearization therefore has an arbitrary rank, a
+second solution and slow convergence. A *relaxed* branch has a free flow at each end instead, which is linear: whatever
+rested on its equations becomes undetermined. Its currents are unused. See journal/observability.md.
+"""
+
+import math
+
+from gridtwin.arrays import RecordArray
+from gridtwin.estimation.bad_data import MIN_REDUNDANCY
+from gridtwin.estimation.compilation import compile_entry, compile_helper
+from gridtwin.estimation.layout import LIVE, MODE_SERIES, MODE_SHORT, UNREPORTED, Tables
+from gridtwin.estimation.readings import is_observed, is_usable
+
+RETRY_INTERVAL_US = 1_000_000
+"""Evidence far away can determine a flow too, so all equations are restored this often."""
+MIN_FLOW_SIGMAS = 5.0
+"""A flow with a smaller sigma, in the area's typical sensor sigmas, is never weak."""
+MAX_CURVATURE_SIGMAS = 0.3
+"""The limit on the loss that an error of one sigma in the flow causes by itself, in typical sensor sigmas."""
+MIN_ANISOTROPY = 3.0
+MAX_LOSS_SHARE = 0.3
+"""A component whose sigma is MIN_ANISOTROPY times the other's may cause this share of the other's, through the loss."""
+
+
+@compile_helper
+def _is_weak(tables: Tables, index: int) -> bool:
+    """Return whether the branch equations are far from linear within the uncertainty of end `index`'s flow."""
+    rows, typical_sigma = tables.rows, tables.typical_sigma
+    near, far = 2 * (tables.flow_start + index), 2 * (tables.flow_start + (index ^ 1))
+    impedance = tables.branches[index // 2].impedance
+    for part in range(2):
+        row, other = rows[near + part], rows[near + 1 - part]
+        variance = row.variance + row.excess
+        if variance < (MIN_FLOW_SIGMAS * typical_sigma) ** 2 or is_observed(row) or is_observed(rows[far + part]):
+            continue
+        if abs(impedance) * variance > MAX_CURVATURE_SIGMAS * typical_sigma:
+            return True
+        # P changes the reactive loss through the reactance, and Q the active loss through the resistance.
+        slope = 2 * abs((impedance.real if part else impedance.imag) * (tables.values[near + part]))
+        other_sigma = max(math.sqrt(other.variance + other.excess), 0.5 * typical_sigma)
+        sigma = math.sqrt(variance)
+        if sigma > MIN_ANISOTROPY * other_sigma and slope * sigma > MAX_LOSS_SHARE * other_sigma:
+            return True
+    return False
+
+
+@compile_helper
+def _is_current_critical(tables: Tables, index: int) -> bool:
+    """Return whether a value rests on the current at end `index` alone, as a voltage does on P, Q and the current."""
+    element = tables.ends[index].current_element
+    if element < 0:
+        return False
+    row = tables.rows[2 * element]
+    return bool(abs(row.weight * row.variance - 1) < MIN_REDUNDANCY)  # A reused variance can give a leverage above 1.
+
+
+@compile_entry
+def _mark_weak_branches(tables: Tables) -> bool:
+    """Set `is_relaxed` on the closed branches that the latest solve shows to be weak. Return whether there is any."""
+    ends, is_found = tables.ends, False
+    for index in range(len(ends)):
+        end = ends[index]
+        is_closed = end.mode in (MODE_SERIES, MODE_SHORT) and end.is_own and tables.buses[end.bus].is_solved
+        if (is_closed and _is_weak(tables, index)) or _is_current_critical(tables, index):
+            tables.branches[index // 2].is_relaxed = is_found = True
+    return is_found
+
+
+@compile_entry
+def count_evidence(tables: Tables, tie_table: RecordArray) -> tuple[int, int]:
+    """Count the area's usable readings and trusted reports, and those at the far ends of its ties."""
+    own_count = far_count = 0
+    for index in range(2 * tables.current_start):
+        own_count += is_usable(tables.rows[index])
+    for index in range(len(tables.ends)):
+        end, branch = tables.ends[index], tables.branches[index // 2]
+        if end.is_own:
+            own_count += end.report != UNREPORTED and not (branch.is_suspect or branch.is_contradicted)
+        else:
+            record = tie_table[end.tie_slot]
+            far_count += int(record.report != UNREPORTED and not branch.is_forced_free) + int(record.reading == LIVE)
+    return own_count, far_count
+
+
+class Relaxation:
+    """Keeps an area's branches relaxed over attempts, until their flows may have become determinable."""
+
+    def __init__(self, tables: Tables) -> None:
+        self._tables = tables
+        self._has_relaxed = self._is_retry_due = False
+        self._own_count = self._far_count = self._period = 0
+
+    def relax_branches(self, tie_table: RecordArray) -> bool:
+        """Relax the branches that the latest solve shows to be weak. Return whether there is any."""
+        if not _mark_weak_branches(self._tables):
+            return False
+        self._has_relaxed = True
+        self._own_count, self._far_count = count_evidence(self._tables, tie_table)
+        return True
+
+    def restore_branches(self, as_of_us: int, tie_table: RecordArray) -> bool:
+        """Call this after loading a frame. Return whether equations were restored, which requires screening."""
+        previous_period, self._period = self._period, as_of_us // RETRY_INTERVAL_US
+        if not self._has_relaxed:
+            return False
+        previous_count, self._own_count = self._own_count, count_evidence(self._tables, tie_table)[0]
+        if self._is_retry_due or self._own_count > previous_count or self._period != previous_period:
+            self._tables.branches["is_relaxed"] = self._has_relaxed = self._is_retry_due = False
+        return not self._has_relaxed
+
+    def restore_ties(self, tie_table: RecordArray) -> None:
+        """Restore the ties if a neighbour has gained evidence; the other branches follow in the next attempt."""
+        if self._has_relaxed:
+            previous_count, self._far_count = self._far_count, count_evidence(self._tables, tie_table)[1]
+            if self._far_count > previous_count:
+                self._tables.branches["is_relaxed"] &= ~self._tables.branches["is_tie"]
+                self._is_retry_due = True
