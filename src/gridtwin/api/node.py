@@ -15,6 +15,7 @@ from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
 from gridtwin.runtime.context import NodeContext
+from gridtwin.runtime.process import retain_freed_memory
 from gridtwin.telemetry.client import FrameClient
 
 IDLE_CONNECTION_TIMEOUT_S = 75.0
@@ -59,6 +60,7 @@ async def serve_http(services: Services) -> AsyncIterator[None]:
 
 
 async def run_node(context: NodeContext) -> None:
+    retain_freed_memory()
     shards = ShardClient(context)
     services = Services(context, shards, BlobStore(shards), FrameClient(shards))
     await asyncio.to_thread(services.elements.prepare)

@@ -12,6 +12,8 @@ from gridtwin.errors import InvalidInputError
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
 THREAD_COUNT_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS")
+AVX512_FLAGS = frozenset({"avx512f", "avx512cd", "avx512bw", "avx512dq", "avx512vl"})
+"""What OpenBLAS's SkylakeX kernels need."""
 BACKGROUND_NICENESS = 15
 MAX_OPEN_FILE_COUNT = 1 << 20
 M_TRIM_THRESHOLD = -1
@@ -24,6 +26,9 @@ def configure_environment() -> None:
     """Make BLAS single-threaded and the kernel cache writable. Call this before importing NumPy or Numba."""
     for variable in THREAD_COUNT_VARIABLES:
         os.environ.setdefault(variable, "1")
+    # OpenBLAS selects by model number, which hypervisors hide, and then runs the merges at half the speed.
+    if AVX512_FLAGS.issubset(_read_processor_flags()):
+        os.environ.setdefault("OPENBLAS_CORETYPE", "SkylakeX")
     if "NUMBA_CACHE_DIR" not in os.environ and not os.access(PACKAGE_DIRECTORY, os.W_OK):
         os.environ["NUMBA_CACHE_DIR"] = str(_select_writable_cache_directory())
 
@@ -75,6 +80,12 @@ def get_temporary_directory() -> Path:
 
 def get_kernel_cache_directory() -> Path:
     return Path(os.environ.get("NUMBA_CACHE_DIR") or PACKAGE_DIRECTORY / "__pycache__")
+
+
+def _read_processor_flags() -> list[str]:
+    with contextlib.suppress(OSError), Path("/proc/cpuinfo").open() as file:
+        return next((line.split() for line in file if line.startswith("flags")), [])
+    return []
 
 
 def _select_writable_cache_directory() -> Path:
