@@ -39,6 +39,8 @@ class UsageLog:
         self._names, self._roles = list(names), list(roles)
         self._cpu_s: list[dict[object, FloatArray]] = [{} for _ in names]
         self._rows: list[tuple[int, int, float, float, int]] = []
+        self.stolen_samples_s: list[tuple[float, float]] = []
+        """Pairs of a time and the CPU time that a hypervisor has withheld from this machine."""
 
     def add_sample(
         self, time_us: int, name: str, cpu_s: Mapping[object, tuple[float, float]], resident_bytes: int
@@ -51,6 +53,9 @@ class UsageLog:
         self._rows.append((time_us, index, total_s, compaction_s, resident_bytes))
 
     def build_record(self, findings: Findings) -> ServerRecord:
+        if len(self.stolen_samples_s) > 1:
+            elapsed_s, stolen_s = np.ptp(self.stolen_samples_s, axis=0)
+            findings.add_maximum("stolen_cores", stolen_s / elapsed_s)
         return ServerRecord(self._names, self._roles, np.array(self._rows, USAGE_DTYPE), findings)
 
 
@@ -60,6 +65,7 @@ def sample_processes(log: UsageLog, nodes: Sequence[NodeConfig], pids: Mapping[s
     The time of a descendant that has exited, even between two samples, is in its parent's `children_*` times.
     """
     time_us = read_time_us()
+    log.stolen_samples_s.append((time_us / 1e6, getattr(psutil.cpu_times(), "steal", 0.0)))
     owner = {pids[node.name]: node.name for node in nodes if node.name in pids}
     total_s = dict.fromkeys((node.name for node in nodes), 0.0)
     cpu_s: dict[str, dict[object, tuple[float, float]]] = {name: {} for name in total_s}
