@@ -27,6 +27,7 @@ readings/s, 26 s), with the files in the page cache, on a busy shared machine wh
 | Summaries; a batch is read again if its time *range* includes T's period | 1.5 to 2.0 | 0.5 |
 | A bit mask of the periods in which a batch has readings; payloads joined to 256 KiB, not per segment | 1.1 to 1.2 | 0.5 |
 | Reused memory without huge pages; one pass for both outputs | 0.8 | 0.4 |
+| Packed batches; summaries of blocks instead of segments; a separate section for readings that the next period replaces | 0.7 to 0.8 | 0.4 |
 
 **Stopping early does not work.** That was the plan: every sensor reports within 2 s, so stop once all are found. In a
 storm some gateway of every shard is silent, and entries mix gateways, so the scan always runs to the end.
@@ -34,10 +35,10 @@ storm some gateway of every shard is silent, and entries mix gateways, so the sc
 **Snapshots of the table** were not built. A snapshot is valid only for cuts that contain its own, and the 8 s of entries
 that arrive after T would still have to be read.
 
-**A summary** reduces one sealed segment to each sensor's newest reading per 0.52 s period of event time, and the first
-and last report of each breaker position. It is about 13% of the segment. It is in the ordinary batch format and passes
+**A summary** reduces a block of 128 entries (2.6 s) to each sensor's newest reading per 0.52 s period of event time, and the first
+and last report of each breaker position. It is about 6 MB a second for a shard in the storm. It is in the ordinary batch format and passes
 through the ordinary table, so there is no second implementation of frames, and a random test compares it with the plain
-scan. Since readings form a set, a summary is valid in every cut that contains the segment. Only the period that contains
+scan. Since readings form a set, a summary is valid in every cut that contains the block. Only the period that contains
 T needs raw batches, which the summary lists as checksummed byte ranges.
 
 I guessed that late readings travel in batches of their own. They share a batch with punctual ones, so a fifth of all
@@ -46,26 +47,58 @@ branches. Removing the branch gained nothing measurable; the variance was the ke
 
 Summaries are a cache in unnamed files, not part of the log: they would add 1.3 bytes to a budget of 6 per reading.
 
-| One shard | Time |
+| One shard | Core-seconds |
 |---|---|
-| With summaries | 0.12 s |
-| Raw, creating the summaries first | 1.6 s |
-| Compacted | 7 core-seconds, of which half is Parquet decoding; up to four threads share it |
+| Storm, with summaries | 0.12 on a quiet machine, 0.17 to 0.2 on a busy one |
+| Normal day, with summaries | 0.11 |
+| Storm, compacted in format 1 | 7 |
+| Storm, compacted in [format 2](compaction.md#row-groups-for-past-states) | 0.7 to 1.1; up to 1.5 if K's cut ends inside the segments. Up to four threads share it. |
+| Normal day, compacted in format 2, with the cut inside the segments | 1.1 |
 | Finding the segments among 100, 1,000, 10,000 and 100,000 | 0.9, 0.8, 0.7 and 0.9 ms |
 
-**The compacted storm misses the target.** Row groups are by gateway, which is what makes a reading small, so no time
-range can be skipped. Untried: keeping each period's summary in the compacted file, or dividing a query's areas among the
-three replicas.
+A storm query still reads 7M readings of each shard to keep 0.65M. Reading 1.7M fewer, through the separate section, gained
+less than the machine's noise: thinning, the table and the frames each take a quarter, and page faults in the new table
+a tenth.
+
+### Why 24 one-core shards timed out
+
+Two causes multiplied. Summaries were made of sealed segments that had filled within 20 s. With a sixth of the load a
+segment takes 23 s, so none was ever summarized, and every query read 24 s of every shard. The scanner did that at
+niceness 15, whose weight is 3% of a core that the log node and its network already filled. Both were found by reading
+the code against the load figures, not by a trace. Blocks are now summarized in open segments too, and the niceness is 6.
+Indexing used to hold the scanner for up to 0.3 s; it now runs between requests, one block at a time.
+
+That first version had a trap. At 70M readings/s on 25 saturated shards, queries were still refused 30 s after the load had
+ended. The likely cause: waiting scans always went first, so a scanner that had fallen behind made no summary again, and
+history nodes computed states whose callers had long gone. The blocks that a scan missed now get as much time as the scan
+took, and a state that has waited 10 s is refused.
+
+### The background reads
+
+Writes bypass the page cache, so summarizing reads the storm back from the disk: 200 MB/s, and 105 with packed batches.
+
+| Option | Verdict |
+|---|---|
+| Buffered writes on the scanner's replica | Not built. It costs that replica [four times the CPU and up to 324 ms in acknowledgements](log-write-path.md). |
+| The log node pipes entries to the scanner | Not built. The batches of T's period would then come from the disk, about 80 MB in 10,000 reads for each query, which at one query a second saves little. The sequential read is what keeps them in the page cache. |
+| Summarize only while queries arrive | Not built. The first console to open in a storm would read 10 minutes, 60 GB, at once. |
+| **Read once, and pace what is not recent** | Chosen. A restarted scanner used to read its 10 minutes as fast as it could. |
 
 ## The estimate
 
 | Option | Result |
 |---|---|
 | Keep the estimator's warm start between queries | Refuted on paper: the previous query may have known more, and its verdicts leak. |
-| Start from the version that was current at T | Not built. It leaks nothing, but it starts from the topology and verdicts that the late readings are meant to correct. |
+| Start from the voltages of a nearby state | About 20% faster, before the cost of fetching and decoding that state. The prototype also lost a third of the flows to unknown, which was not diagnosed. |
 | Estimate only the requested areas | Not built: two answers for one (T, K) would disagree on their ties. |
-| **`Estimator.reset()` and a flat start** | Chosen. 0.75 to 1.0 s in 4 or 5 rounds; 1.2 to 1.45 s for the two of seven times that took 18 rounds. A test checks that a query leaves no trace. |
+| `Estimator.reset()` and an exact flat start | 1.2 to 1.4 s in 4 to 8 rounds, each with covariances. A trip with late gateways took all 22 rounds and left 40 of 160 flows unknown. |
+| The same, with covariances only when weights change | About 0.85 s; sigmas moved by up to 50% |
+| **A flat start to the live tolerance** | Chosen. 0.81 to 0.91 s in 2 to 4 rounds, timed alternately with the exact one, and the same RMS error on ten states to 0.001 MW. Most of the exact rounds served currents close to zero, which live versions omit too. The trip takes 2 rounds and leaves 22 unknown. A test checks that a query leaves no trace. |
 | Four threads that exchange boundaries as workers do (`experiments/threaded_history_estimator.py`) | Worse: 1.1 to 3.8 s and 2 to 4 times the CPU. Tens of thousands of short kernel calls hand the GIL back and forth. It was measured on a saturated machine, which exaggerates that. |
+
+Of what remains, 40% is the areas' screening, 17% the merge tree and 6% the encoding. A live version costs about half as
+much, which bounds what any warm start can gain. A node now estimates a silent and a normal grid as it starts: building their
+matrix structures made the first query half as long again, and looked like a leak of 0.6 GiB.
 
 Two rules were refuted before any code. *Answers are write-once in the log*: the log has no order, so two nodes would store
 different answers; a compare-and-swap in the metadata store chooses. *Recomputing gives the same bytes*: not across
@@ -106,16 +139,26 @@ Beside live traffic (`gridtwin bench`), none of which reported a P8 or P9 violat
 | The storm on a quiet machine, with the log in memory | 2.7 | 1.7 |
 | The storm on a quiet machine whose one disk could not sustain the writes (three seeds) | 7.5 to 11.5 | 3.8 to 8.8 |
 | The storm, twice, on a machine so saturated that the live estimate missed its own targets | 26 and 27 | 5.9 and 15.5 |
+| Reconnection, one history node, exact estimates | Timed out | 17 |
+| Reconnection, one history node, live tolerance, on a busy machine | 6.0 | 2.1 |
+| The storm, live tolerance and blocks, on a busy machine with the log in memory | 1.5 | |
 
-Low priority does what it should on a saturated machine: history starves first. Writes bypass the page cache, so
-summarizing reads the storm back from the disk, about 200 MB/s, which a disk at its limit cannot spare. In the
-reconnection scenario, the only run with ten times the history, queries timed out behind a full queue; the cause is not
-known.
+Low priority does what it should on a saturated machine: history starves first. The timeouts during replay had nothing to do
+with replay. That scenario had one history node, and an exact estimate took over a second, so at one query a second the
+queue only grew. With the cheaper estimate that node was still busy or waiting for a core all the time, so the scenario now has
+the default of two. In the storm, history nodes take 0.86 cores and scanners about as much; the aim of one core in all is missed.
 
-A slow request used to be hedged only by time. One test run then hung for 120 s with a history node paused. The likely
-cause is a transient refusal by the healthy node, after which the request waited for the paused one. Requests to history
-nodes and scanners now probe their node every second.
+A slow request used to be hedged only by time. One test run then hung for 120 s with a history node paused. A transient
+refusal by the healthy node, such as a killed scanner causes, sent the request on to the paused one. Requests to history
+nodes and scanners now probe their node every second, and a node that misses the load probe is not asked while another
+answers it. A test reproduces that sequence.
 
-Late readings matter where they carry news. For a trip whose gateways were late (120 buses), they took the flows at T from
-40 of 160 unknown and an RMS error of 6 MW to none unknown and 0.05 MW. In the storm's steady state they replace readings
-of the same value, and the error of the values that both states know does not fall (ratios of 0.75, 1.0 and 1.03).
+The benchmark once reported that late readings changed the error by factors of 1.08, 0.95 and 0.91. The measure was at fault:
+it compared a live version, which has memory, with a past estimate, which has none. Two past estimates of one T differ
+consistently: flows' RMS errors fell from 0.069 to 0.067, 0.074 to 0.070 and 0.067 to 0.064 MW. The gain is small because
+the storm's late readings carry no steps. Where they carry news it is large: for a trip whose gateways were late (120 buses),
+they took the flows at T from 22 of 160 unknown and an RMS error of 2.4 MW to none unknown and about 0.05 MW.
+
+**Not solved:** a T inside the reconnection scenario's backlog reads 11% of all replay (0.1 s a shard), because an entry
+of at least 64 KiB joins gateways that are up to half an hour apart. Smaller entries would triple their number on the
+log's event loops. A dense backlog should have one gateway in most entries; that was not measured.

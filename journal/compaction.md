@@ -57,6 +57,30 @@ queried history raw. On a disk that is half full it waits 10 s.
 Parquet's page checksums cover neither page headers nor the footer, and the rebuilding kernel does not check indexes.
 So each row group has a checksum of its decoded columns instead; the tests flip bits throughout a file.
 
+## Row groups for past states
+
+In format 1 a row group held all readings of some gateways, so a past state decoded every segment that its 24 s touch:
+7 core-seconds a shard in the storm. It needs only each sensor's newest reading. Format 2 divides a segment into periods. A
+reading that a newer one replaces within its period goes to that period's row groups, and the others share row groups.
+Breaker reports have their own, which also makes breaker events cheap. The index records for each row group the time by
+which all of its rows are replaced, so the reader knows nothing about periods. Nothing is stored twice.
+
+| Readings in a period | Storm, 14M readings: bytes each | Rows decoded | Normal day, 8.6M: bytes each | Rows decoded |
+|---|---|---|---|---|
+| Undivided | 3.76 | 14.3M | 4.81 | 8.6M |
+| 3M | 4.44 | 3.9M | 5.28 | 4.6M |
+| 1.5M | 4.74 | 2.4M | 5.52 | 2.2M |
+| 0.75M | 5.26 | 1.9M | | |
+
+The bytes go to event times, whose runs get shorter, and to the `sensor_id` dictionary of each row group. A period has 12
+readings per sensor, and live readings that would need over 4 s for that are not divided, since a normal day has little
+room below 6 bytes. Whole shards then take 4.96 bytes in the storm and 5.13 on a normal day, and a storm query 0.7 to 1.1
+core-seconds (busy machine). Parquet decoding is 40% of that, half of it the delta-encoded times.
+
+Keeping the scanner's summary in the file was the other candidate. It adds 1.3 bytes, and T's own period would still
+decode whole segments. Plain time slices need no rule about replacement, but decode 30M rows a shard instead of about 13M.
+Neither was built.
+
 ## Index
 
 Segments are indexed in SQLite by the bit length of their time span and their start, so an overlap query is one range

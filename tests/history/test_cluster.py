@@ -255,13 +255,13 @@ async def test_queries_outlast_a_killed_scanner_and_a_paused_history_node(cluste
     expected = await client.export_past_state(cluster.time_us, cluster.late)
     await client.export_past_state(cluster.time_us + 3, cluster.late)
     log_nodes = [psutil.Process(pid) for name, pid in supervisor.get_pids().items() if name.startswith("log")]
-    scanners = [
-        child for node in log_nodes for child in node.children() if "gridtwin.history.scanner" in child.cmdline()
-    ]
-    assert scanners
-    for scanner in scanners:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            scanner.kill()
+    killed_count = 0
+    for child in [child for node in log_nodes for child in node.children()]:
+        with contextlib.suppress(psutil.NoSuchProcess):  # This includes a child that has exited and is not yet reaped.
+            if "gridtwin.history.scanner" in child.cmdline():
+                child.kill()
+                killed_count += 1
+    assert killed_count
     supervisor.pause_node("history-0")
     try:
         assert await client.export_past_state(cluster.time_us, cluster.late) == expected

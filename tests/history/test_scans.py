@@ -16,6 +16,9 @@ from gridtwin.history.breaker_index import BreakerIndex
 from gridtwin.history.events import create_event_report
 from gridtwin.history.indexer import Indexer
 from gridtwin.history.log_view import LogView
+from gridtwin.history.messages import ScanFrames
+from gridtwin.history.scanner import Scanner
+from gridtwin.history.scanner_process import ScanJob
 from gridtwin.history.tables import read_past_table
 from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.log.cuts import encode_cut
@@ -290,3 +293,17 @@ def test_a_past_table_decodes_a_small_part_of_a_compacted_segment(log, monkeypat
     table = read_past_table(get_layout(), log.view, log.summaries, log.get_cuts(), get_time_us(10.505))
     assert table.arrays.slots[get_sensor("v-far")]["stamp"] >> 8 == get_time_us(10.5)
     assert sum(row_counts) < 150
+
+
+@pytest.mark.usefixtures("small_blocks")
+def test_missed_blocks_are_summarized_although_other_scans_are_always_waiting(log):
+    for step in range(7):
+        log.append_readings("gw-far", [("v-far", step, 1.0)])
+    scanner = Scanner(get_layout(), log.view, log.summaries)
+    job = ScanJob(ScanFrames(log.get_cuts(), get_time_us(7), []), log.store.list_open_segments())
+    responses = set()
+    for _ in range(3):
+        responses.add(bytes(scanner.run_job(job).response))
+        scanner.run_background_work(lambda: True)
+    assert [block for _, block in log.summaries._summaries] == [range(3, 6), range(3)]
+    assert len(responses) == 1

@@ -50,7 +50,8 @@ class StoredAnswers(dict):
         return self.setdefault(key, answer)
 
 
-async def test_the_queue_refuses_beyond_its_limits_and_a_failed_scan_stores_nothing(small_system):
+async def test_the_queue_refuses_beyond_its_limits_and_a_failed_scan_stores_nothing(small_system, monkeypatch):
+    monkeypatch.setattr("gridtwin.history.states.MAX_QUEUE_WAIT_S", np.inf)
     case, answers, is_released, scanned_times_us = create_case(small_system), StoredAnswers(), asyncio.Event(), []
 
     async def fetch_frames(manifest, time_us, areas):
@@ -82,3 +83,10 @@ async def test_the_queue_refuses_beyond_its_limits_and_a_failed_scan_stores_noth
     assert await repeated == results[0] == await read_state("another", 2)
     assert sorted(scanned_times_us) == list(range(1, MAX_OPEN_STATE_COUNT + 1))
     assert (len(answers), states.open_count) == (MAX_OPEN_STATE_COUNT - 1, 0)
+
+
+async def test_a_state_that_waited_too_long_is_refused_without_a_scan(small_system, monkeypatch):
+    monkeypatch.setattr("gridtwin.history.states.MAX_QUEUE_WAIT_S", -1.0)
+    states = PastStates(small_system, None, StoredAnswers(), None)
+    with pytest.raises(UnavailableError, match="was queued for"):
+        await states.read_encoded_areas("person", SimpleNamespace(version=1, as_of_us=10**6), 1, [0])

@@ -44,6 +44,16 @@ class Indexer:
                 if key not in recent_keys and segment.format == SegmentFormat.RAW:
                     backlog_bytes += segment.file_bytes
 
+    def index_missed_blocks(self) -> Iterator[None]:
+        """Summarize the complete blocks that the latest scan had to read in full, and yield after each."""
+        blocks, self._cache.missed_blocks = self._cache.missed_blocks, []
+        open_segments = self._view.list_open_segments()
+        for segment, block in blocks:
+            if len(block) == summaries.BLOCK_ENTRY_COUNT or all(segment is not item for item in open_segments):
+                self._cache.evict_summaries()
+                self._cache.create_summary(segment, block)
+                yield
+
     def _index_segment(self, segment: Segment, is_open: bool) -> Iterator[None]:
         # Progress is recorded before each step, so that an unreadable segment is tried once.
         key = segment.stream_id, segment.first_index

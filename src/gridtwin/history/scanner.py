@@ -43,19 +43,27 @@ class Scanner:
         self._breakers = BreakerIndex(layout, view)
         self._indexer = Indexer(view, summaries, self._breakers)
         self._index_time_us: int | None = None
+        self._job_duration_s = 0.0
 
     def run_job(self, job: ScanJob) -> ScanResult:
         self._view.set_open_segments(job.open_segments)
-        response, detail = None, None
+        response, detail, start_s = None, None, time.monotonic()
         try:
             response = self._run_scan(job.scan)
         except GridtwinError as error:
             detail = ErrorDetail(error.code, str(error), getattr(error, "retry_after_s", None))
+        self._job_duration_s = time.monotonic() - start_s
         damaged_segments, self._view.damaged_segments = list(self._view.damaged_segments), set()
         return ScanResult(msgspec.Raw(msgspec.msgpack.encode(response)), detail, damaged_segments)
 
     def run_background_work(self, is_job_waiting: Callable[[], bool]) -> None:
-        """Continue the pass that the latest IndexSegments requested, until it ends or a job is waiting."""
+        """Summarize what the latest job missed, and continue the pass that IndexSegments requested."""
+        # Missed blocks get as much time as the job took. Otherwise a queue of slow scans would keep every scan slow.
+        deadline_s = time.monotonic() + self._job_duration_s
+        with contextlib.suppress(GridtwinError):
+            for _ in self._indexer.index_missed_blocks():
+                if time.monotonic() > deadline_s and is_job_waiting():
+                    return
         if self._index_time_us is None or is_job_waiting():
             return
         with contextlib.suppress(GridtwinError):

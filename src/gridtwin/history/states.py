@@ -30,6 +30,8 @@ MAX_OPEN_STATE_COUNT = 16
 MAX_OPEN_STATES_PER_OWNER = 8
 MAX_STARTED_STATE_COUNT = 2
 """The frames of one state are read while another is estimated."""
+MAX_QUEUE_WAIT_S = 10.0
+"""A state that waited longer is refused, because its caller may have gone. A caller that has not asks again."""
 RETRY_DELAY_S = 2.0
 """A full queue takes longer than this to drain, and earlier retries would use up the caller's rate limit."""
 SLOW_STATE_S = 2.0
@@ -117,6 +119,9 @@ class PastStates:
         times_s = [time.monotonic()]
         async with self._semaphore:
             times_s.append(time.monotonic())
+            if (wait_s := times_s[1] - times_s[0]) > MAX_QUEUE_WAIT_S:
+                message = f"the past state was queued for {wait_s:.1f} s; expected at most {MAX_QUEUE_WAIT_S:g} s"
+                raise UnavailableError(message, RETRY_DELAY_S)
             frames, _ = await self._scans.fetch_frames(manifest, time_us, range(self._area_count))
             times_s.append(time.monotonic())
             loop = asyncio.get_running_loop()

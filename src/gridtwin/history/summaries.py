@@ -92,6 +92,8 @@ class SummaryCache:
         self._workspace: kernels.Workspace | None = None
         self._summaries: dict[tuple[int, range], Summary] = {}
         self._size_bytes = 0
+        self.missed_blocks: list[tuple[Segment, range]] = []
+        """The blocks that were read without a summary. The caller clears it."""
 
     def read_entries(self, segment: Segment, indexes: list[int], time_us: int, areas: list[int]) -> Iterator[Entry]:
         """Yield entries, newest first, that give the same frames at `time_us` as the whole block of `indexes`.
@@ -99,7 +101,9 @@ class SummaryCache:
         `indexes` are all of the block's entries that overlap the lookback.
         """
         block = get_block(segment, indexes[0])
-        if (summary := self._summaries.get((segment.stream_id, block))) is not None:
+        if (summary := self._summaries.get((segment.stream_id, block))) is None:
+            self.missed_blocks.append((segment, block))
+        else:
             try:
                 for payload in join_payloads(self._read_summary(segment, summary, time_us, indexes)):
                     yield Entry(segment.stream_id, block.start, 0, 0, payload)
@@ -111,7 +115,8 @@ class SummaryCache:
 
     def create_summary(self, segment: Segment, block: range) -> None:
         """Summarize the complete `block`, unless that would gain nothing."""
-        if not _is_summarizable(segment) or get_block_bytes(segment, block) < MIN_BLOCK_BYTES:
+        is_missing = _is_summarizable(segment) and (segment.stream_id, block) not in self._summaries
+        if not is_missing or get_block_bytes(segment, block) < MIN_BLOCK_BYTES:
             return
         # An override or a wrong clock stretches the bounds of a few entries.
         times_us = sorted(segment.locations[index - segment.first_index].max_event_us for index in block)
