@@ -58,3 +58,27 @@ With the machine at a load average of 68, twelve nodes received only 5.9 cores b
 storm, with refusals for the rest. In a later run of the whole system, also on a busy machine and with fewer frame
 requests, they acknowledged all 19.9M readings/s on 6.1 cores, with 27 retries and a p50 / p99 of 81 / 748 ms. The
 untried gains are smaller frame rows, and rebuilding only the changed quantities.
+
+## Where a storm node's CPU goes
+
+Thread CPU time around each handler, in thousandths of a core for one of twelve nodes in the full storm, with packing and without
+TLS, at 9 versions/s on a busy shared machine:
+
+| Work | Takes | For each |
+|---|---|---|
+| Send acknowledgements | 80 | 16 microseconds a batch; 13 are the kernel's, which on loopback also does the gateway's receive and wake-up |
+| Read batches | 56 | 11 microseconds a batch |
+| Validate, admit and pack | 39 | |
+| Write to `/dev/shm`, and wake the writer threads | 125 | 0.85 ms a write |
+| Pushes and statuses | 75 | |
+| Apply readings to the table | 112 | |
+| Vote and send frames | 50 | |
+
+| Change | Effect by itself | Kept |
+|---|---|---|
+| Read and acknowledge unencrypted sockets in two Numba kernels that call `recv` and `send` | 145 to 124, on two replicas of one run | Yes |
+| Reno instead of the host's BBR for the acknowledgements | 124 to 115 in that run, which is near the noise | No: it overrides the host's policy |
+| Group commit every 33 ms instead of 20 | About 15 less | No: 7 ms more mean wait |
+
+I expected the kernels to halve the cost of a batch, and the longer interval to save a third of the log's. In both cases the
+operating system's work for each byte and each socket dominates.

@@ -58,3 +58,7 @@ readings did not get measurably faster. With warm caches the selection takes 2.6
 reading, but in the real access pattern the total is about 28 ns. The rest is probably cache misses: a quiet
 gateway's batch has a dozen readings, and a chain of five dependent loads. One-pass fusion did gain (0.10 to 0.065 cores), which paid for the noise
 estimation.
+
+With [packed batches](packed-batches.md) a table decodes one reading of each run. Collecting the due readings of many batches and
+storing them in one loop lets the cache misses overlap: a serving table at 20 frames/s went from 78 and 113 to 67 and 68
+thousandths of a core, in two runs side by side. Of the rest, a third is those misses and a third is decoding.

@@ -8,6 +8,7 @@ import pytest
 
 from gridtwin.compaction import sections, writer
 from gridtwin.compaction.codec import ParquetCodec
+from gridtwin.compaction.kernels import find_batches
 from gridtwin.compaction.reader import expand_payloads
 from gridtwin.compaction.writer import compact_payloads
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
@@ -15,6 +16,7 @@ from gridtwin.log.entries import Entry
 from gridtwin.log.segment import CorruptSegmentError, Segment, SegmentWriter
 from gridtwin.model.storage import save_system
 from gridtwin.protocol.batch import HEADER_SIZE, READING_DTYPE, Batch, encode_batch
+from gridtwin.protocol.packing import BatchPacker
 from gridtwin.telemetry.layout import TableLayout, get_gateway_areas
 from gridtwin.telemetry.table import TelemetryTable
 from tests.compaction.support import START_US, STEP_US, create_payloads, decode_batches
@@ -150,7 +152,12 @@ async def test_the_compactor_process_compacts_and_reports_a_damaged_input(small_
     save_system(small_system, tmp_path / "model")
     segment = Segment(4, 0, [])
     segment_writer = SegmentWriter(tmp_path / "raw", segment)
-    segment_writer.write_entries([Entry(4, index, 0, 0, payload) for index, payload in enumerate(payloads)])
+    offsets = np.empty(len(payloads[3]) // HEADER_SIZE, np.int64)
+    count = find_batches(np.frombuffer(payloads[3], np.uint8), np.array(small_system.gateway_sensor_start), offsets)
+    packed = BatchPacker().pack_batches(bytearray(payloads[3]), offsets[:count].astype(np.int32))
+    assert len(packed) < len(payloads[3])
+    stored = [*payloads[:3], packed, *payloads[4:]]
+    segment_writer.write_entries([Entry(4, index, 0, 0, payload) for index, payload in enumerate(stored)])
     segment_writer.close()
     codec = ParquetCodec(tmp_path / "model", has_idle_priority=False)
     try:

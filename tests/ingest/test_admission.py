@@ -66,3 +66,17 @@ def test_a_standing_queue_lowers_the_limits_and_a_burst_does_not():
     for _ in range(200):
         admission.record_pending(0, 0.02)
     assert admit_batch(admission, 0, 100, pending_bytes=pending_bytes)
+
+
+def test_slow_rounds_refuse_only_large_batches_of_heavy_gateways_and_one_pause_refuses_nothing():
+    admission = Admission(2)
+    admission.gateways["usage_bytes"] = 1e9, 1e3
+    admission.advance_time(1.0)
+
+    admission.record_group(2.0, 2.0)
+    assert not admission.must_refuse_large_batch(0, 2.0)
+    for _ in range(20):
+        admission.record_group(0.2, 0.02)
+    assert admission.must_refuse_large_batch(0, 0.2)
+    assert not admission.must_refuse_large_batch(0, 0.01)
+    assert not admission.must_refuse_large_batch(1, 0.2)

@@ -272,3 +272,24 @@ def test_a_change_that_a_stall_made_old_is_repeated_in_the_batch_that_claims_its
     recent, other = buffer.take_batches(NOW_US + 6_000_000)
     assert [np.frombuffer(batch.body, READING_DTYPE)["value"].tolist() for batch in recent + other] == [[OPEN], [OPEN]]
     assert recent[0].base_time_us == NOW_US + 6_000_000
+
+
+async def test_only_the_newest_batches_are_resent_after_leaving_a_slow_replica(shard, monkeypatch):
+    monkeypatch.setattr("gridtwin.client.gateway_delivery.MAX_LIVE_AGE_S", TIMEOUT_S)
+    for log in shard.logs:
+        log.is_stalled = True
+    client = shard.create_client(flush_interval_s=None)
+    client.start()
+    await client.wait_until_connected()
+    live, now_us = client._delivery.live, get_system_time_us()
+    first_connection = live.link.connection
+    for number in range(20):
+        client.submit_encoded(
+            create_batches(get_wire_index("v"), now_us + number, number)[0].body, now_us + number, 0, number
+        )
+    await wait_until(lambda: live.link.connection is not first_connection)
+    assert sorted(item.token for item in live.in_flight.values()) == [16, 17, 18, 19]
+    for log in shard.logs:
+        log.resume()
+    await client.drain(TIMEOUT_S)
+    assert shard.read_values("v") == list(range(20))

@@ -269,3 +269,13 @@ async def test_batches_are_packed_only_when_every_replica_can_decode_them(shard,
     assert await connection.receive() == 1
     assert np.frombuffer(shard.entries[0].payload, HEADER_DTYPE, 1)["format_version"] == record_version
     assert shard.read_values("v") == list(range(99, -1, -1))
+
+
+async def test_a_node_that_is_short_of_cpu_refuses_large_batches_and_stores_small_ones(shard, monkeypatch):
+    monkeypatch.setattr("gridtwin.ingest.admission.Admission.must_refuse_large_batch", lambda *_: True)
+    connection = await shard.connect()
+    connection.writer.write(create_message(1, ["v"] * 2000))
+    refusal = await connection.receive()
+    assert (refusal.batch_id, refusal.cause, refusal.retry_after_ms > 0) == (1, "overloaded", True)
+    connection.writer.write(create_message(2))
+    assert await connection.receive() == 2

@@ -1,6 +1,7 @@
 """Delivers a gateway's batches: recent ones on the live channel, newest first, and the others on credit."""
 
 import asyncio
+import math
 import random
 import time
 from collections import deque
@@ -25,7 +26,11 @@ MAX_LIVE_AGE_S = 3.0
 """A batch that has waited longer than this moves to the replay channel."""
 MAX_IN_FLIGHT_BYTES = 8 << 20
 MAX_IN_FLIGHT_COUNT = 4096
-"""A refusal lowers this limit to one batch, and each acknowledgement raises it by one."""
+"""A refusal lowers this limit to one batch, and each prompt acknowledgement raises it by one."""
+MAX_QUEUE_DELAY_S = 0.5
+"""An acknowledgement that takes this much longer than the fastest one halves the batches in flight."""
+SWITCH_IN_FLIGHT_COUNT = 4
+"""The limit after leaving a node that was slow. If all are, a larger resend would only grow old in the next socket."""
 MAX_REPLAY_START_DELAY_S = 1.0
 """Replay connections open at a random time within this delay, after the live connections of a reconnection storm."""
 REPLAY_IDLE_TIMEOUT_S = 10.0
@@ -87,6 +92,7 @@ class _Channel:
         """By batch ID, what was in flight on a connection when the link left it. That node can still answer."""
         self._batch_id = 0
         self._window = MAX_IN_FLIGHT_COUNT
+        self._min_latency_s = math.inf
         self._response_time_s = 0.0
 
     def create_hello(self) -> wire.Hello:
@@ -130,6 +136,8 @@ class _Channel:
         raise NotImplementedError
 
     def handle_disconnection(self) -> None:
+        if self.get_response_wait_s(time.monotonic()) > self.timeout_s:
+            self._window = min(self._window, SWITCH_IN_FLIGHT_COUNT)
         for item in self.in_flight.values():
             if not item.is_done:
                 self.enqueue_item(item)
@@ -149,8 +157,12 @@ class _Channel:
         if item is None:
             item = self._abandoned.pop(batch_id, None)
         else:
-            self._response_time_s = time.monotonic()
-            self._window += self._window < MAX_IN_FLIGHT_COUNT
+            self._response_time_s = now_s = time.monotonic()
+            self._min_latency_s = min(self._min_latency_s, now_s - item.sent_s)
+            if now_s - item.sent_s - 2 * self.lag_s < self._min_latency_s + MAX_QUEUE_DELAY_S:
+                self._window += self._window < MAX_IN_FLIGHT_COUNT
+            else:
+                self._window = min(self._window, len(self.in_flight) // 2 + 1)
             self.in_flight_bytes -= item.message_size
         if item is not None and (batch := item.batch) is not None:
             self.delivery.finish_item(item)
@@ -205,6 +217,11 @@ class _LiveChannel(_Channel):
     def handle_connection(self, welcome: wire.Welcome) -> None:
         self.delivery.callbacks.on_welcome(welcome)
         self.send_queued(time.monotonic())
+
+    def handle_acknowledgement(self, batch_id: int) -> None:
+        super().handle_acknowledgement(batch_id)
+        if self.queue:
+            self.send_queued(time.monotonic())
 
     def is_healthy(self, now_s: float) -> bool:
         """Until this holds, a replay connection would only add to whatever delays the live one."""

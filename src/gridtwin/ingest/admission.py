@@ -25,16 +25,30 @@ SLOW_ROUND_S = 0.5
 """Shorter rounds need no refusals: the longer a round, the more batches share each read and each write."""
 MAX_SLOW_DURATION_S = 1.5
 """After rounds of reading have been slow for this long, the CPU is the limit and heavy gateways are refused too."""
+ROUND_BUDGET_S = 0.1
+MAX_OVER_BUDGET_DURATION_S = 0.3
+MIN_LARGE_BATCH_BYTES = 16 << 10
+"""Refusing a batch of this size costs far less than storing it. Once rounds keep exceeding their budget, the large
+batches of heavy gateways are refused for the rest of each round, so that the other gateways do not time out."""
 
-MIN_REPLAY_RATE = 300_000.0
+MAX_RETRY_BYTES_PER_S = 50e6
+"""Retry delays are spaced so that refused data returns to this node at no more than this rate."""
+MIN_RETRY_BYTES_PER_S = 1e6
+RETRY_SHARE = 0.2
+"""Reading a refused batch takes CPU time too. While that is the limit, the rate is this share of the accepted rate."""
+
+MIN_REPLAY_RATE = 450_000.0
 """In readings per second and per log node. With a minimum, replay also ends on a node that is never idle."""
 INITIAL_REPLAY_RATE = 500_000.0
 MAX_REPLAY_RATE = 20_000_000.0
+REPLAY_RATE_STEP = 30_000.0
 MIN_CREDIT = 8192
 MAX_CREDIT = 131_072
 CONTROL_INTERVAL_S = 0.2
-LIVE_DELAY_LIMIT_S = 0.015
-"""Replay slows down while live commits take this much longer than they did without replay."""
+MAX_LIVE_DELAY_LIMIT_S = 0.015
+LIVE_DELAY_LIMIT_S = 0.006
+"""Replay slows down while live commits take this much longer than they did without replay. On a slower node the limit
+is that time without replay, up to MAX_LIVE_DELAY_LIMIT_S."""
 
 GATEWAY_DTYPE = np.dtype(
     [
@@ -110,10 +124,10 @@ class ReplayRate:
         if not is_replaying:
             self._idle_delay_s += 0.1 * (min(delay_s, 0.05) - self._idle_delay_s)
             self.readings_per_s += 0.1 * (INITIAL_REPLAY_RATE - self.readings_per_s)
-        elif delay_s > self._idle_delay_s + LIVE_DELAY_LIMIT_S:
+        elif delay_s > self._idle_delay_s + max(LIVE_DELAY_LIMIT_S, min(self._idle_delay_s, MAX_LIVE_DELAY_LIMIT_S)):
             self.readings_per_s = max(MIN_REPLAY_RATE, 0.8 * self.readings_per_s)
         else:
-            self.readings_per_s = min(MAX_REPLAY_RATE, 1.05 * self.readings_per_s + 0.1 * MIN_REPLAY_RATE)
+            self.readings_per_s = min(MAX_REPLAY_RATE, 1.05 * self.readings_per_s + REPLAY_RATE_STEP)
 
 
 class Admission(Generic[Waiter]):
@@ -124,11 +138,12 @@ class Admission(Generic[Waiter]):
         self.replay_rate = ReplayRate()
         self.waiters: dict[int, tuple[Waiter, int]] = {}
         """The gateways that have requested credit, with their backlog in readings, in the order of their requests."""
-        self._mean_usage_bytes = 0.0
+        self._usage_bytes = self._mean_usage_bytes = 0.0
         self._spare_credit = float(MIN_CREDIT)
         self._control_elapsed_s = 0.0
         self._has_demand = False
         self._slow_duration_s = 0.0
+        self._over_budget_duration_s = 0.0
         self._standing_duration_s = 0.0
 
     def admit_batches(
@@ -158,6 +173,16 @@ class Admission(Generic[Waiter]):
         is_slow = duration_s > SLOW_ROUND_S
         self._slow_duration_s = self._slow_duration_s + min(duration_s, SLOW_ROUND_S) if is_slow else 0.0
 
+    def record_group(self, round_s: float, elapsed_s: float) -> None:
+        """Record a group commit, `round_s` after its round was due and `elapsed_s` after the last one."""
+        step_s = min(elapsed_s, ROUND_BUDGET_S / 2) * (1.0 if round_s > ROUND_BUDGET_S else -0.1)
+        duration_s = min(max(self._over_budget_duration_s + step_s, 0.0), 2 * MAX_OVER_BUDGET_DURATION_S)
+        self._over_budget_duration_s = duration_s
+
+    def must_refuse_large_batch(self, gateway: int, round_s: float) -> bool:
+        is_short_of_cpu = round_s > ROUND_BUDGET_S and self._over_budget_duration_s > MAX_OVER_BUDGET_DURATION_S
+        return is_short_of_cpu and self.is_heavy(gateway)
+
     def record_pending(self, live_pending_bytes: int, elapsed_s: float) -> None:
         """Record the pending bytes before a group commit, `elapsed_s` after the last call."""
         step_s = min(elapsed_s, MAX_STANDING_DURATION_S / 4)
@@ -166,6 +191,11 @@ class Admission(Generic[Waiter]):
 
     def _get_limit_divisor(self) -> int:
         return STANDING_LIMIT_DIVISOR if self._standing_duration_s > MAX_STANDING_DURATION_S else 1
+
+    def get_retry_bytes_per_s(self) -> float:
+        if self._over_budget_duration_s <= MAX_OVER_BUDGET_DURATION_S:
+            return MAX_RETRY_BYTES_PER_S
+        return min(max(RETRY_SHARE * self._usage_bytes / USAGE_DECAY_S, MIN_RETRY_BYTES_PER_S), MAX_RETRY_BYTES_PER_S)
 
     def is_heavy(self, gateway: int) -> bool:
         return bool(self.gateways["usage_bytes"][gateway] > self._mean_usage_bytes)
@@ -179,7 +209,8 @@ class Admission(Generic[Waiter]):
             return
         usage_bytes = self.gateways["usage_bytes"]
         usage_bytes *= math.exp(-self._control_elapsed_s / USAGE_DECAY_S)
-        self._mean_usage_bytes = float(usage_bytes.sum()) / max(1, int(np.count_nonzero(usage_bytes >= 1.0)))
+        self._usage_bytes = float(usage_bytes.sum())
+        self._mean_usage_bytes = self._usage_bytes / max(1, int(np.count_nonzero(usage_bytes >= 1.0)))
         self.replay_rate.adjust_rate(self._has_demand)
         self._control_elapsed_s, self._has_demand = 0.0, False
 

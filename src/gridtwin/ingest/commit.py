@@ -12,7 +12,7 @@ import numpy as np
 from gridtwin.arrays import Int64Array, RecordArray
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.ingest import metrics
-from gridtwin.ingest.admission import Admission
+from gridtwin.ingest.admission import MIN_LARGE_BATCH_BYTES, Admission
 from gridtwin.ingest.connection import GatewayConnection, write_messages
 from gridtwin.ingest.validation import RESULT_DTYPE, Verdict, create_rejection, validate_batches
 from gridtwin.log.entries import EntryId, StreamKind
@@ -25,9 +25,7 @@ from gridtwin.protocol.packing import BatchPacker
 PACKED_RECORD_VERSION = 2
 MAX_GROUP_BYTES = 2 << 20
 MIN_RETRY_DELAY_S = 0.05
-MAX_RETRY_DELAY_S = 2.0
-RETRY_BYTES_PER_S = 50e6
-"""Retry delays are spaced so that refused data returns to this node at no more than this rate."""
+MAX_RETRY_DELAY_S = 4.0
 REFUSAL_COST_BYTES = 10_000
 """The fixed CPU cost of one refusal, as the size of a batch that costs as much to receive."""
 REJECTION_PENALTY_S = 0.002
@@ -65,12 +63,18 @@ class GroupCollector:
     """Collects batches until `commit_group` is called, or until MAX_GROUP_BYTES."""
 
     def __init__(self, committer: "Committer") -> None:
+        self.scheduled_s = 0.0
+        """When the present round of reading was due."""
         self._committer = committer
         self._connections: list[GatewayConnection] = []
         self._chunks: list[bytes] = []
         self._size = 0
 
     def add_batch(self, connection: GatewayConnection, message: bytes) -> None:
+        if len(message) >= MIN_LARGE_BATCH_BYTES and self._committer.refuse_early(
+            connection, message, self.scheduled_s
+        ):
+            return
         self.add_batches([connection], message)
 
     def add_batches(self, connections: list[GatewayConnection], messages: bytes) -> None:
@@ -79,13 +83,13 @@ class GroupCollector:
         self._chunks.append(messages)
         self._size += len(messages)
         if self._size >= MAX_GROUP_BYTES:
-            self.commit_group(time.monotonic())
+            self.commit_group()
 
-    def commit_group(self, scheduled_s: float) -> None:
+    def commit_group(self) -> None:
         connections, chunks = self._connections, self._chunks
         if chunks:
             self._connections, self._chunks, self._size = [], [], 0
-            self._committer.commit_batches(connections, chunks, scheduled_s)
+            self._committer.commit_batches(connections, chunks, min(self.scheduled_s, time.monotonic()))
 
 
 class Committer:
@@ -101,13 +105,23 @@ class Committer:
         self._is_breaker = np.array(system.sensors.kind == SensorKind.BREAKER)
         self._is_on_change = np.array(system.sensors.is_on_change & self._is_breaker)
         self._packer = BatchPacker()
-        self._retry_time_s = 0.0
+        self._retry_time_s = self._commit_time_s = 0.0
         self._acknowledged_readings = {
             kind: metrics.ACKNOWLEDGED_READINGS.labels(kind.name.lower())
             for kind in (StreamKind.LIVE, StreamKind.REPLAY)
         }
 
+    def refuse_early(self, connection: GatewayConnection, message: bytes, scheduled_s: float) -> bool:
+        """Refuse a large batch before it is copied and validated if the CPU is the limit. Returns whether it did."""
+        must_refuse = self._admission.must_refuse_large_batch(connection.gateway_index, time.monotonic() - scheduled_s)
+        if must_refuse:
+            self._refuse_as_overloaded(connection, [message])
+        return must_refuse
+
     def commit_batches(self, connections: list[GatewayConnection], chunks: list[bytes], scheduled_s: float) -> None:
+        now_s = time.monotonic()
+        self._admission.record_group(now_s - scheduled_s, now_s - self._commit_time_s)
+        self._commit_time_s = now_s
         payload = bytearray().join(chunks)
         results = np.zeros(len(connections), RESULT_DTYPE)
         acknowledgements = np.empty(len(connections) * _ACKNOWLEDGEMENT_SIZE, np.uint8)
@@ -129,7 +143,7 @@ class Committer:
             self._append_entry(StreamKind.LIVE, payload, results, min_time_us, max_time_us, responses)
             return
 
-        self._answer_exceptions(connections, chunks, results)
+        self._answer_exceptions(connections, chunks, payload, results)
         for kind, rows in _divide_entries(results):
             selected = results[rows]
             responses = _Responses(
@@ -142,10 +156,11 @@ class Committer:
             self._append_entry(kind, payload, selected, min_time_us, max_time_us, responses)
 
     def _answer_exceptions(
-        self, connections: list[GatewayConnection], chunks: list[bytes], results: RecordArray
+        self, connections: list[GatewayConnection], chunks: list[bytes], payload: bytearray, results: RecordArray
     ) -> None:
         rows = np.flatnonzero((results["verdict"] > Verdict.REPLAY) | (results["invalid_count"] > 0))
-        received = memoryview(b"".join(chunks) if len(rows) else b"")  # Validation has changed its own copy.
+        # Validation has overwritten the invalid readings in `payload`.
+        received = memoryview(b"".join(chunks) if results["invalid_count"].any() else payload)
         refused: defaultdict[tuple[GatewayConnection, int], list[Body]] = defaultdict(list)
         exceptions = results[["offset", "size", "verdict"]][rows].tolist()
         for row, (offset, size, verdict) in zip(rows.tolist(), exceptions, strict=True):
@@ -159,20 +174,21 @@ class Committer:
             metrics.REJECTED_BATCHES.inc(rejection.is_whole_batch)
             metrics.REJECTED_READINGS.inc(rejection.invalid_count)
         for (connection, verdict), batches in refused.items():
-            size = sum(map(len, batches))
             if verdict == Verdict.OVERLOADED:
-                delay_s = self._reserve_retry_delay(connection, size + REFUSAL_COST_BYTES * len(batches))
-                _refuse_batches(connection, batches, "overloaded", delay_s)
-                connection.suspend_reading(delay_s)
+                self._refuse_as_overloaded(connection, batches)
             else:
                 _refuse_batches(connection, batches, "needs_credit", 4 * MIN_RETRY_DELAY_S)
-                connection.add_penalty(size / UNCREDITED_BYTES_PER_S)
+                connection.add_penalty(sum(map(len, batches)) / UNCREDITED_BYTES_PER_S)
 
-    def _reserve_retry_delay(self, connection: GatewayConnection, size: int) -> float:
-        now_s = time.monotonic()
-        self._retry_time_s = min(max(self._retry_time_s, now_s) + size / RETRY_BYTES_PER_S, now_s + MAX_RETRY_DELAY_S)
+    def _refuse_as_overloaded(self, connection: GatewayConnection, batches: list[Body]) -> None:
+        now_s, size = time.monotonic(), sum(map(len, batches)) + REFUSAL_COST_BYTES * len(batches)
+        self._retry_time_s = min(
+            max(self._retry_time_s, now_s) + size / self._admission.get_retry_bytes_per_s(), now_s + MAX_RETRY_DELAY_S
+        )
         share = 1.0 if self._admission.is_heavy(connection.gateway_index) else 0.25
-        return max(MIN_RETRY_DELAY_S, share * (self._retry_time_s - now_s))
+        delay_s = max(MIN_RETRY_DELAY_S, share * (self._retry_time_s - now_s))
+        _refuse_batches(connection, batches, "overloaded", delay_s)
+        connection.suspend_reading(delay_s)
 
     def _append_entry(
         self,

@@ -126,13 +126,15 @@ class IngestServer:
         reported_count = 0
         while True:
             scheduled_s = max(scheduled_s + interval_s, time.monotonic())
+            for collector in self._collectors.values():
+                collector.scheduled_s = scheduled_s
             await poller.read_sockets(scheduled_s)
             self._admission.record_pending(self._replica.get_pending_bytes(StreamKind.LIVE), time.monotonic() - now_s)
-            self._collectors["live"].commit_group(scheduled_s)
+            self._collectors["live"].commit_group()
             now_s = time.monotonic()
             self._admission.record_round(now_s - scheduled_s)
             if now_s - replay_s >= REPLAY_INTERVAL_S:
-                self._collectors["replay"].commit_group(now_s)
+                self._collectors["replay"].commit_group()
                 self._grant_credits(now_s - replay_s)
                 replay_s = now_s
             if now_s - report_s >= REPORT_INTERVAL_S:

@@ -6,8 +6,9 @@ import numpy as np
 from numba import types
 
 from gridtwin.arrays import ByteArray, IndexArray
+from gridtwin.ingest.admission import MIN_LARGE_BATCH_BYTES
 from gridtwin.jit import compile_leaf_kernel
-from gridtwin.protocol.batch import BATCH_MESSAGE_TYPE, FORMAT_VERSION, HEADER_DTYPE, HEADER_SIZE, MAX_BATCH_SIZE
+from gridtwin.protocol.batch import BATCH_MESSAGE_TYPE, FORMAT_VERSION, HEADER_DTYPE, HEADER_SIZE
 
 _SIGNATURE = types.intp(types.intc, types.uintp, types.uintp, types.intc)
 _receive = types.ExternalFunction("recv", _SIGNATURE)
@@ -19,7 +20,7 @@ _SEND_FLAGS = int(socket.MSG_NOSIGNAL)
 def receive_batches(descriptors: IndexArray, buffer: ByteArray, max_size: int, ends: IndexArray) -> tuple[int, int]:
     """Read each nonblocking socket once, while `buffer` has room for `max_size`, and write where its data ends.
 
-    The end is inverted (~) unless the data is exactly one batch. Returns the sockets read and the largest read.
+    The end is inverted (~) unless the data is exactly one small batch. Returns the sockets read and the largest read.
     """
     end = largest_size = 0
     for index in range(len(descriptors)):
@@ -27,7 +28,7 @@ def receive_batches(descriptors: IndexArray, buffer: ByteArray, max_size: int, e
             return index, largest_size
         size = max(_receive(descriptors[index], buffer.ctypes.data + np.uintp(end), np.uintp(max_size), 0), 0)
         header = buffer[end : end + HEADER_SIZE].view(HEADER_DTYPE)[0]
-        is_batch = HEADER_SIZE <= size <= MAX_BATCH_SIZE and header["size"] == size
+        is_batch = HEADER_SIZE <= size < MIN_LARGE_BATCH_BYTES and header["size"] == size
         is_batch &= header["message_type"] == BATCH_MESSAGE_TYPE and header["format_version"] == FORMAT_VERSION
         end += size
         ends[index] = end if is_batch else ~end

@@ -53,6 +53,8 @@ class ClusterSpec(Section, frozen=True):
     """Each shard has three log nodes."""
     result_shard_count: Count = 0
     spare_log_count: Count = 0
+    log_core_count: PositiveCount | None = None
+    """Confines the log nodes to this many cores in all, so that gateways on the same machine can overload them."""
     replace_after_s: PositiveSeconds = 60.0
     worker_count: PositiveCount = 2
     sequencer_count: PositiveCount = 1

@@ -17,7 +17,6 @@ from gridtwin.cluster.kernels import ProgressCallback, compile_kernels
 from gridtwin.cluster.supervisor import Supervisor
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.model.system import System
-from gridtwin.protocol.batch import READING_SIZE
 from gridtwin.runtime.config_file import load_config
 from gridtwin.runtime.launcher import bind_to_parent
 from gridtwin.runtime.process import get_core_count
@@ -49,6 +48,8 @@ from gridtwin.verification.resources import (
 from gridtwin.verification.summary import Findings, Part, Participant
 
 REPLICA_COUNT = 3
+STORED_READING_BYTES = 7
+"""Packed, with a margin for padding and results."""
 START_DELAY_S = 1.0
 CONNECT_TIME_S = 0.008
 """The time that a process needs to connect one gateway with TLS."""
@@ -67,7 +68,10 @@ def prepare_run(scenario: Scenario, seed: int, report_progress: ProgressCallback
 def _require_disk_space(scenario: Scenario, directory: Path) -> None:
     reading_count = scenario.traffic.readings_per_s * scenario.length_us / 1e6
     reading_count += scenario.backlog.reading_count if scenario.backlog else 0
-    required_gb, free_gb = reading_count * READING_SIZE * REPLICA_COUNT / 1e9, shutil.disk_usage(directory).free / 1e9
+    required_gb, free_gb = (
+        reading_count * STORED_READING_BYTES * REPLICA_COUNT / 1e9,
+        shutil.disk_usage(directory).free / 1e9,
+    )
     if required_gb > free_gb:
         raise InvalidInputError(
             f"the scenario writes about {required_gb:.1f} GB, but {directory} has {free_gb:.1f} GB free; "

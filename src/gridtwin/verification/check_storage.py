@@ -91,6 +91,9 @@ def measure_traffic(simulation: Simulation, gateways: GatewayRecord, findings: F
     findings.add_sum("missed_schedule_count", not summary.is_schedule_held)
     if summary.backlog_start_us and summary.backlog_end_us:
         findings.add_maximum("backlog_duration_s", (summary.backlog_end_us - summary.backlog_start_us) / 1e6)
+    answered_us = flushes["acknowledged_at_us"]
+    is_in_period = (answered_us >= simulation.measurement_start_us) & (answered_us < simulation.end_us)
+    findings.add_sum("accepted_reading_count", flushes["reading_count"][is_in_period].sum())
     flushes = flushes[flushes["sent_at_us"] >= simulation.measurement_start_us]
     is_acknowledged = flushes["acknowledged_at_us"] > 0
     latency_ms = np.where(is_acknowledged, (flushes["acknowledged_at_us"] - flushes["sent_at_us"]) / 1000, NEVER_MS)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import threading
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
@@ -67,11 +68,16 @@ def build_command_prefixes(scenario: Scenario, config: ClusterConfig) -> dict[st
     if any(fault.action in disk_faults.INJECTIONS for fault in scenario.node_faults):
         disk_faults.require_strace()
     faults = [(fault.action, node) for fault in scenario.node_faults for node in find_candidate_nodes(config, fault)]
-    return {
+    prefixes = {
         node.name: network_faults.get_command_prefix(config, node)
         for action, node in faults
         if action in network_faults.DIRECTIONS
     }
+    if (core_count := scenario.cluster.log_core_count) is not None:
+        cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[-core_count:]))
+        for node in config.get_nodes("log"):
+            prefixes[node.name] = [*prefixes.get(node.name, []), "taskset", "--cpu-list", cores]
+    return prefixes
 
 
 class FaultInjector:

@@ -136,6 +136,7 @@ def build_report(simulation: Simulation, findings: Findings) -> Report:
         "step_count": len(simulation.get_steps()),
         "offered_readings_per_s": round(figures.pop("offered_reading_count") / duration_s),
         "acknowledged_readings_per_s": round(figures.pop("acknowledged_reading_count") / duration_s),
+        "accepted_readings_per_s": round(figures.pop("accepted_reading_count", 0) / duration_s),
         "is_schedule_held": not figures.pop("missed_schedule_count"),
     }
     report |= {name: get_percentile_ms(histograms.get(key), percent) for name, (key, percent) in PERCENTILES.items()}
