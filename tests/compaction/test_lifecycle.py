@@ -5,6 +5,7 @@ import json
 import shutil
 import subprocess
 import time
+from unittest.mock import Mock
 
 import pytest
 
@@ -14,7 +15,10 @@ from gridtwin.log.administration import compact_log
 from gridtwin.log.archive import open_object_store
 from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.log.entries import StreamKind
+from gridtwin.log.maintenance import Maintenance
+from gridtwin.log.segment import RECORD_VERSION
 from gridtwin.protocol.rpc import RpcPool
+from gridtwin.runtime.config import LogConfig
 from gridtwin.runtime.launcher import bind_to_parent
 from tests.compaction.support import ThreadCodec, create_payloads, decode_batches
 from tests.log.harness import SECURITY, TIMEOUT_S, LogCluster, flip_byte, retry_call, wait_until
@@ -208,3 +212,13 @@ async def test_reads_go_through_an_s3_archive(small_system, codec, tmp_path, s3_
     await check_archiving(
         small_system, codec, tmp_path, archive="s3://readings/grid", archive_endpoint_url=s3_endpoint_url
     )
+
+
+@pytest.mark.parametrize(("record_version", "search_count"), [(1, 0), (RECORD_VERSION, 1)])
+async def test_compaction_waits_for_an_older_peer_but_not_for_a_silent_one(record_version, search_count):
+    replica = Mock()
+    replica.core.streams = {}
+    replica.core.peers = {"silent": Mock(status=None), "other": Mock(status=Mock(record_version=record_version))}
+    replica.store.catalog.find_local_segments.return_value = []
+    await Maintenance(replica, Mock(), LogConfig()).compact_segments()
+    assert replica.store.catalog.find_local_segments.call_count == search_count

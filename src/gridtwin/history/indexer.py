@@ -5,12 +5,11 @@ from collections.abc import Iterator
 from gridtwin.history import summaries
 from gridtwin.history.breaker_index import BreakerIndex
 from gridtwin.history.log_view import LogView
+from gridtwin.history.messages import INDEX_WINDOW_US
 from gridtwin.log.entries import StreamKind, get_stream_kind
 from gridtwin.log.segment import Segment, SegmentFormat
 from gridtwin.protocol.batch import MAX_EVENT_TIME_US
 
-WINDOW_US = 630_000_000
-"""The 10 minutes of events that the console shows, and their lookback."""
 RECENT_US = 30_000_000
 MAX_BACKLOG_BYTES = 16 << 20
 """A pass ends once it has read this much of what is not recent, so that a restarted scanner spares the disk."""
@@ -32,7 +31,7 @@ class Indexer:
             for segment in view.list_open_segments()
             if get_stream_kind(segment.stream_id) == StreamKind.LIVE and segment.locations
         }
-        keys = open_keys.union(view.catalog.find_overlapping_segments(now_us - WINDOW_US, MAX_EVENT_TIME_US))
+        keys = open_keys.union(view.catalog.find_overlapping_segments(now_us - INDEX_WINDOW_US, MAX_EVENT_TIME_US))
         self._next_indexes = {key: self._next_indexes.get(key, key[1]) for key in keys}
         self._cache.evict_summaries()
         recent_keys = open_keys.union(view.catalog.find_overlapping_segments(now_us - RECENT_US, MAX_EVENT_TIME_US))

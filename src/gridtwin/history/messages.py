@@ -5,6 +5,9 @@ import numpy as np
 
 from gridtwin.protocol.history import ElementKind
 
+INDEX_WINDOW_US = 630_000_000
+"""The 10 minutes of events that the console shows, and their lookback."""
+
 LATE_READING_DTYPE = np.dtype(
     [
         ("sensor_index", "<i4"),
@@ -138,7 +141,8 @@ class ScanBreakerChanges(Scan, frozen=True):
 class IndexSegments(Scan, frozen=True):
     """Keeps the scanner running and lets it summarize recent entries between other scans. It is answered at once."""
 
-    now_us: int
+    start_us: int
+    """INDEX_WINDOW_US before the present."""
 
 
 AnyScan = ScanFrames | ScanLateReadings | ScanBreakerChanges | IndexSegments

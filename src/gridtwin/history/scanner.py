@@ -75,7 +75,7 @@ class Scanner:
     def _run_scan(self, scan: messages.AnyScan) -> object:
         layout, view, now_s = self._layout, self._view, time.monotonic()
         if isinstance(scan, messages.IndexSegments):
-            self._index_time_us = scan.now_us
+            self._index_time_us = scan.start_us + messages.INDEX_WINDOW_US
             return None
         if isinstance(scan, messages.ScanBreakerChanges):
             arguments = scan.cuts, scan.start_us, scan.end_us, scan.breaker_index

@@ -80,7 +80,8 @@ class ScanClient:
     async def request_indexing(self, shard: int, now_us: int) -> None:
         with contextlib.suppress(UnavailableError):
             member = (await self._order_members(shard, INDEX_PROBE_HEDGE_DELAY_S))[0]
-            request, deadline_s = messages.IndexSegments({}, now_us), time.monotonic() + INDEX_TIMEOUT_S
+            request = messages.IndexSegments({}, now_us - messages.INDEX_WINDOW_US)
+            deadline_s = time.monotonic() + INDEX_TIMEOUT_S
             await self._shards.call_member(member, request, types.NoneType, deadline_s, CHANNEL)
 
     async def _scan_shards(

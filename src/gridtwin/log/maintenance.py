@@ -13,7 +13,7 @@ from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log import metrics
 from gridtwin.log.disk import DiskState, classify_disk_usage, measure_capacity
 from gridtwin.log.replica import Replica
-from gridtwin.log.segment import CorruptSegmentError, Segment, SegmentFormat, compute_file_checksum
+from gridtwin.log.segment import RECORD_VERSION, CorruptSegmentError, Segment, SegmentFormat, compute_file_checksum
 from gridtwin.log.status import count_missing_entries
 from gridtwin.log.transfer import SegmentTransfer
 from gridtwin.runtime.config import LogConfig
@@ -128,7 +128,10 @@ class Maintenance:
 
     async def compact_segments(self) -> None:
         """Compact the segments for which this replica is responsible, and copy the others from its peers."""
-        has_progressed = self._store.codec is not None
+        # During an upgrade, an older peer would copy files that it cannot read.
+        statuses = (peer.status for peer in self._replica.core.peers.values())
+        is_readable = all(status is None or status.record_version >= RECORD_VERSION for status in statuses)
+        has_progressed = self._store.codec is not None and is_readable
         while has_progressed:
             has_progressed = False
             before_us = self._get_due_time_us(self._config.compact_after_s) if self._config.compaction else 0
