@@ -61,3 +61,33 @@ there every gateway was also refused.
   answer, store the batch three times, and end up waiting for replay credit without ever having seen a response. It now
   accepts a late acknowledgement, which also cancels the copies that are still queued.
 - A node refused an unsynced batch only after 10 s, which is as long as the gateways wait. It now does so after 5 s.
+
+## Five times capacity
+
+With packing, one shard on three cores accepts 69M readings/s, and one machine cannot generate five times that. So
+`overload.toml` confines the shard to one core, where it accepts about 11M. The figure is the readings acknowledged during the
+period; the earlier figure also counted the 10 s after it. These are single runs of 15 to 25 s on a busy shared machine, whose
+speed varied by a factor of two, so compare within a row.
+
+| Version | Accepted at an offered 11M to 13M | At 55M to 75M |
+|---|---|---|
+| Before (with the 10 s after the run) | 12.6M | **1.0M** |
+| The client limits its batches in flight by delay; large batches of heavy gateways are refused after 100 ms of a round | 8.6M | 6.4M |
+| Refused data returns at a fifth of the accepted rate (both runs with costly instrumentation) | 4.5M | 4.2M |
+| Large batches are refused before they are copied and validated | 8.0M | 10.7M |
+
+The limits on pending bytes never triggered, because the queue was in the sockets. A round took seconds, so every client timed out
+and resent up to 8 MiB to the next replica, and then to the third. The nodes spent the run on those old copies. It is the
+bufferbloat problem, and the client now has the usual answer: a window that halves when acknowledgements are late.
+
+That left the cost of refusing. More bytes were refused than accepted, and reading, copying and validating them took about a
+fifth of the event loop's time. Small batches are still refused only after rounds of 0.5 s, for the reason in the first table.
+
+Overload still costs freshness: the heavy gateways' sensors expire, and no version meets the coverage target.
+
+## Replay that freshness does not notice
+
+`reconnect.toml` replayed at 16 to 17M readings/s where 5M are required, and the p99 freshness rose by 26 to 27%. A frame request
+waits in the same event loop as a commit, so the 15 ms that replay was allowed to add to commits was too generous. The allowance
+is now the delay without replay, between 6 and 15 ms, and the minimum rate is 450,000 readings/s for each node. With a fixed 6 ms,
+on a busy shared machine, replay ran at 7.2M readings/s and raised the median acknowledgement from 19 to 25 ms.

@@ -82,3 +82,5 @@ TLS, at 9 versions/s on a busy shared machine:
 
 I expected the kernels to halve the cost of a batch, and the longer interval to save a third of the log's. In both cases the
 operating system's work for each byte and each socket dominates.
+
+A branch-free first pass of validation was slower: 4.1 instead of 3.5 ns per reading.

@@ -62,3 +62,5 @@ estimation.
 With [packed batches](packed-batches.md) a table decodes one reading of each run. Collecting the due readings of many batches and
 storing them in one loop lets the cache misses overlap: a serving table at 20 frames/s went from 78 and 113 to 67 and 68
 thousandths of a core, in two runs side by side. Of the rest, a third is those misses and a third is decoding.
+Prefetching each slot as its reading is collected, and the first 768 bytes of the batch after next, gained a further 16% for a
+replica without requests and 7% for a serving one (four pairs that shared one core).

@@ -15,11 +15,10 @@ A run is readings of one sensor with one quality and distinct event times. A ste
 from typing import Any
 
 import numpy as np
-from numba import types
 from numba.cpython.unsafe.numbers import leading_zeros
-from numba.extending import intrinsic
 
 from gridtwin.arrays import BoolArray, ByteArray, IndexArray, RecordArray
+from gridtwin.intrinsics import load_word, store_word
 from gridtwin.jit import compile_kernel, compile_leaf_kernel
 from gridtwin.protocol.batch import (
     BATCH_MESSAGE_TYPE,
@@ -48,30 +47,6 @@ _WORD_READING_DTYPE = np.dtype([("wire_index", "<u2"), ("value", "<u4"), ("stamp
 _NO_SENSORS = np.zeros(0, np.bool_)
 
 
-@intrinsic  # type: ignore[untyped-decorator]
-def _load_word(typing_context: Any, data: Any, offset: Any) -> Any:
-    """Return the int64 at any byte offset. The same through a slice and a view takes several times as long."""
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        return builder.load(_get_word_pointer(context, builder, signature, arguments), align=1)
-
-    return types.int64(data, types.int64), generate_code
-
-
-@intrinsic  # type: ignore[untyped-decorator]
-def _store_word(typing_context: Any, data: Any, offset: Any, word: Any) -> Any:
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        builder.store(arguments[2], _get_word_pointer(context, builder, signature, arguments), align=1)
-        return context.get_dummy_value()
-
-    return types.none(data, types.int64, types.int64), generate_code
-
-
-def _get_word_pointer(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-    start = context.make_array(signature.args[0])(context, builder, arguments[0]).data
-    return builder.bitcast(builder.gep(start, [arguments[1]]), context.get_value_type(types.int64).as_pointer())
-
-
 @compile_leaf_kernel
 def _get_width(number: int) -> int:
     return int(64 - leading_zeros(_to_int64(number)))
@@ -80,14 +55,14 @@ def _get_width(number: int) -> int:
 @compile_leaf_kernel
 def _read_field(data: ByteArray, position: int, width: int) -> int:
     """`position` is in bits, and `width` is at most 56."""
-    return int(_load_word(data, position >> 3) >> (position & 7) & (1 << width) - 1)
+    return int(load_word(data, position >> 3) >> (position & 7) & (1 << width) - 1)
 
 
 @compile_leaf_kernel
 def _write_field(data: ByteArray, position: int, carry: int, field: int, width: int) -> tuple[int, int]:
     """`carry` is the bits of the incomplete byte at `position`. Returns both for the next field."""
     word = carry | field << (position & 7)
-    _store_word(data, position >> 3, word)
+    store_word(data, position >> 3, word)
     return position + width, word >> ((position & 7) + width & ~7)
 
 
@@ -192,7 +167,7 @@ def _pack_readings(readings: RecordArray, output: ByteArray, scratch: RecordArra
         key = _get_key(run[-1], index_width, time_width)
         at = _write_run(run, key, key_width, count_width, time_width, output, at)
     size = (at[0] + 7) >> 3
-    _store_word(output, size, 0)
+    store_word(output, size, 0)
     return size + PADDING_SIZE
 
 

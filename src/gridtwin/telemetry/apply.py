@@ -7,6 +7,7 @@ import numpy as np
 from numba.typed import List
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, RecordArray
+from gridtwin.intrinsics import prefetch_item
 from gridtwin.jit import compile_kernel, compile_leaf_kernel
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality
 from gridtwin.protocol.batch import HAS_FUTURE_READINGS, HEADER_DTYPE, HEADER_SIZE
@@ -32,6 +33,8 @@ PENDING_DTYPE = np.dtype(
 )
 """A batch that has readings after its area's as-of time."""
 
+_PREFETCH_BATCH_COUNT = 2
+_PREFETCH_BYTES = 768
 _ZERO = np.uint64(0)
 _FUTURE = int(Quality.FUTURE)
 _OPEN = int(Position.OPEN)
@@ -125,6 +128,7 @@ def _apply_batch(table: TableArrays, payload: ByteArray, offset: int, after_us: 
     if until_us < base_us:
         return count
     first_sensor = table.gateway_sensor_start[header["gateway_index"]]
+    slots = table.slots
     readings, due, is_breaker = table.batch_readings, table.due_readings, table.is_breaker[first_sensor:]
     # The as-of time never decreases, so an analog reading that has expired can never be used.
     is_recent = base_us + header["newest_offset_us"] >= until_us - MAX_READING_AGE_US
@@ -140,6 +144,7 @@ def _apply_batch(table: TableArrays, payload: ByteArray, offset: int, after_us: 
         is_due = (np.uint64((stamp >> 8) - low_us) <= width_us) & (stamp & _FUTURE == 0)
         if not is_recent:
             is_due &= is_breaker[wire_index]
+        prefetch_item(slots, np.uint64(first_sensor + wire_index * is_due))
         count += is_due  # Without a branch, because the condition is unpredictable.
     if count < DUE_READING_COUNT:
         return count
@@ -253,18 +258,27 @@ def apply_pending(
 
     Returns the new pending count and the number of the first payload that is still referenced.
     """
-    kept_count = due_count = 0
+    selected = np.empty(pending_count, PENDING_DTYPE)
+    kept_count = selected_count = due_count = 0
     for index in range(pending_count):
         batch = pending[index]
         as_of_us = area_as_of_us[batch["area"]]
         is_passed = batch["newest_time_us"] <= as_of_us
         if is_passed or (is_area_exact[batch["area"]] and batch["applied_until_us"] < as_of_us):
-            payload = payloads[batch["payload_number"] - first_payload_number]
-            due_count = _apply_batch(table, payload, batch["offset"], batch["applied_until_us"], as_of_us, due_count)
+            selected[selected_count] = pending[index]
+            selected_count += 1
             batch["applied_until_us"] = as_of_us
         if not is_passed:
             pending[kept_count] = pending[index]
             kept_count += 1
+    for index in range(selected_count):
+        batch = selected[min(index + _PREFETCH_BATCH_COUNT, selected_count - 1)]
+        payload = payloads[batch["payload_number"] - first_payload_number]
+        for offset in range(batch["offset"], batch["offset"] + _PREFETCH_BYTES, 64):
+            prefetch_item(payload, np.uint64(offset))
+        batch = selected[index]
+        payload, as_of_us = payloads[batch["payload_number"] - first_payload_number], area_as_of_us[batch["area"]]
+        due_count = _apply_batch(table, payload, batch["offset"], batch["applied_until_us"], as_of_us, due_count)
     _store_due_readings(table, due_count)
     released_count = pending[0]["payload_number"] - first_payload_number if kept_count else len(payloads)
     del payloads[:released_count]
