@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.exchange import create_memory_exchanges
 from gridtwin.estimation.placement import assign_areas
-from gridtwin.model.sensors import Quality
+from gridtwin.model.sensors import MAX_READING_AGE_US, Quality
 from gridtwin.model.state import Label, concatenate_states
 from gridtwin.protocol import batch
 from gridtwin.simulator.encoding import encode_flushes
@@ -29,7 +29,7 @@ from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.table import TelemetryTable
 from gridtwin.verification.accuracy import SampleEvaluation, collect_inputs
 from gridtwin.verification.check_state import Observable, StateChecker
-from gridtwin.verification.check_subscribers import STALE_AFTER_US, format_offset, is_wrong_status_undetectable
+from gridtwin.verification.check_subscribers import format_offset, is_wrong_status_undetectable
 from gridtwin.verification.inspector import plan_samples
 from gridtwin.verification.records import WRONG_BREAKER_DTYPE, StateSample
 from gridtwin.verification.subscriber import STEP_SHARE
@@ -40,6 +40,7 @@ START_US = 1_800_000_000_000_000
 PROCESS_COUNT = 8
 """The gateways of one simulated process are late together."""
 DELIVERY_US = 5_000
+GROUP_COMMIT_US = 20_000
 RESOLUTIONS = np.array([1e-6, 1e-4, 1e-3, 1e-3, 1e-3, 1e-3])
 SIGMA_LIMITS = np.array([0.02, 9.0, 5.0, 5.0, 5.0, 5.0])
 
@@ -96,7 +97,9 @@ class GatewayFleet:
         ]
         knots_us = self._lateness_us[process]
         lateness_us = np.interp(end_us, 1e6 * np.arange(len(knots_us)), knots_us)
-        self._queues[process].append([np.maximum.accumulate(START_US + end_us + DELIVERY_US + lateness_us), messages])
+        committed_at_us = np.ceil((end_us + lateness_us + 2_500 * process) / GROUP_COMMIT_US) * GROUP_COMMIT_US
+        arrivals_us = START_US + committed_at_us - 2_500 * process + DELIVERY_US
+        self._queues[process].append([np.maximum.accumulate(arrivals_us), messages])
 
     def deliver_flushes(self, now_us):
         while START_US + self._flush_index * self._simulation.scenario.flush_interval_us <= now_us:
@@ -182,7 +185,7 @@ class Replay:
         self.steps = simulation.get_steps()
         self.shown_at_us, self.missed_counts = np.zeros(len(self.steps), np.int64), np.zeros(len(self.steps), int)
         self._changes = simulation.get_breaker_changes()
-        self.wrong_since_us, self.wrong_periods, self._previous_as_of_us = {}, [], 0
+        self.wrong_since_us, self.wrong_periods, self._previous_version = {}, [], None
         self._planned_us = [time_us for time_us, _ in plan_samples(simulation)]
         self.samples, self.worst_samples, self.rows = [], [], []
 
@@ -275,17 +278,22 @@ class Replay:
             self.missed_counts[index] += not is_shown
 
     def _record_breakers(self, sample, truth):
-        """A position is wrong from its true change, or from its display, until a version corrects it."""
-        breakers, changes = sample.state.breakers, self._changes[self._changes["time_us"] <= sample.as_of_us]
-        wrong = np.flatnonzero((breakers["label"] != Label.UNKNOWN) & (breakers["position"] != truth.breaker_positions))
-        end_us = min(sample.received_at_us, self._previous_as_of_us + STALE_AFTER_US)
-        for breaker in self.wrong_since_us.keys() - set(wrong.tolist() if end_us == sample.received_at_us else ()):
-            self.wrong_periods.append((breaker, self.wrong_since_us.pop(breaker), end_us))
-        is_recent = (changes["time_us"] > self._previous_as_of_us) & (end_us == sample.received_at_us)
+        """A position is wrong from its true change, or from its display, until it is corrected or expires."""
+        breakers, changes, now_us = sample.state.breakers, self._changes, sample.received_at_us
+        expires_at_us = sample.as_of_us + MAX_READING_AGE_US - breakers["evidence_age_us"].astype(np.int64)
+        is_wrong = (breakers["label"] != Label.UNKNOWN) & (breakers["position"] != truth.breaker_positions)
+        is_wrong &= expires_at_us > now_us
+        previous_as_of_us, previous_expiries_us = self._previous_version or (sample.as_of_us, expires_at_us)
+        for breaker in list(self.wrong_since_us):
+            if not is_wrong[breaker] or previous_expiries_us[breaker] < now_us:
+                end_us = min(now_us, previous_expiries_us[breaker])
+                self.wrong_periods.append((breaker, self.wrong_since_us.pop(breaker), end_us))
+        is_recent = (previous_as_of_us < changes["time_us"]) & (changes["time_us"] <= sample.as_of_us)
+        is_recent &= previous_expiries_us[changes["breaker_index"]] >= now_us
         changed_at_us = dict(changes[is_recent][["breaker_index", "time_us"]].tolist())
-        for breaker in wrong.tolist():
-            self.wrong_since_us.setdefault(breaker, changed_at_us.get(breaker, sample.received_at_us))
-        self._previous_as_of_us = sample.as_of_us
+        for breaker in np.flatnonzero(is_wrong).tolist():
+            self.wrong_since_us.setdefault(breaker, changed_at_us.get(breaker, now_us))
+        self._previous_version = sample.as_of_us, expires_at_us * (breakers["label"] != Label.UNKNOWN)
 
     def print_report(self):
         simulation = self.simulation

@@ -47,3 +47,6 @@ The last column was chosen, with three changes that remove its iterations from t
 - **All stale readings as one cheap explanation.** For tens of milliseconds after a switching event nearly every reading of
   the area and its neighbours is stale, so any two faulty sensors discounted about 700 readings, for up to 2 s. The
   remainder did not converge. The explanation now costs one fault per 100 readings.
+- **A quarantine ended when nothing could check it.** On a radial feeder whose sensors each had another scale error, the vote left
+  few values, the quarantine ended for want of contradictions, and four buses were published at 0.8 per unit in a third of the versions
+  (`bad_telemetry.toml`, seed 102). Wide disagreement among a gateway's redundant sensors now starts and holds a quarantine by itself.

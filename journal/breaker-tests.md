@@ -44,7 +44,8 @@ each in about a minute, in virtual time, with chosen version intervals, gaps, ca
 breaker falsely reported `open` on a line with 2 Mvar, 17 sensor sigmas. A reported branch was tested only once a residual was
 large enough for *rejection*, and that tolerance grows with the reading's age and with the area's misfit. Now a flow reading
 at a branch that is reported open starts the test directly, at 5.5 sigmas of the fused value. That ended this breaker's 11 s
-in the replay; another went from 3.9 to 1.9 s, the wait for a reading after the report.
+in the replay; another went from 3.9 to 1.9 s, the wait for a reading after the report. The first version of this test allowed
+for the line's charging in P as well as in Q, and missed a flow of 0.9 MW for 18 s on seed 102.
 
 **Ties whose ends disagreed** needed a late gateway, not a version gap. 16 replays of a 2,000-bus grid with four breaker
 operations per second gave 37 violations of P11, with the earlier change for this fault in place, and two causes:
@@ -56,14 +57,14 @@ operations per second gave 37 violations of P11, with the earlier change for thi
 - At a de-energized bus with an unreported tie breaker, the neighbour published the raw flow reading, beside an injection of
   exactly 0. The area now sends the flow that it would publish itself.
 
-The same 16 replays then had no violation.
+The same 16 replays then had no violation. Since there may be a third cause, the area that publishes a tie now also evaluates
+P11 itself, on its final values and the neighbour's, and withholds a tie that fails (`estimation/agreement.py`).
 
 **4.4 to 4.9 s of wrong position without starvation** is a trip just after a region falls silent. The last report counted for
 5 s, and the version that ends it is displayed 0.3 s later, or seconds later on a slow cluster. So the limit could be missed at
 any speed. Live versions now withhold a silent gateway's positions after 2 s, which took one such trip in the storm from 3.9 to
-0.8 s. Positions do not count for coverage. The wrong time is at most 2 s plus the age of the displayed version, so it can still
-exceed 5 s if versions are over 3 s old. Only withholding at the first missed flush would exclude that, and it would blank
-positions at every reconnection.
+0.8 s. Positions do not count for coverage. If versions are seconds old, the clients end the display themselves, when the
+evidence is 5 s old.
 
 ## Not solved
 

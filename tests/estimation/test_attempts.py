@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from gridtwin.errors import InvalidInputError
+from gridtwin.estimation.area import Area
 from gridtwin.estimation.estimator import WARM_ROUND_LIMIT, Estimator
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.estimation.placement import assign_areas
@@ -174,3 +175,24 @@ def test_invalid_arguments_are_named(system):
         Estimator(system, "other")
     with pytest.raises(InvalidInputError, match="area=16"):
         Estimator(system).prepare([16])
+
+
+@pytest.mark.parametrize("column", [0, 1])
+def test_a_tie_is_withheld_if_its_areas_end_with_different_voltages(system, monkeypatch, column):
+    (tie,) = find_meshed_branches(system, True, 1)
+    bus, describe_solution = system.grid.branches.to_bus_index[tie], Area.describe_solution
+    far_area = np.searchsorted(system.partition.bus_start, bus, side="right") - 1
+
+    def describe_displaced_solution(area, tie_table):
+        if area.index == far_area:
+            index = bus - system.partition.bus_start[far_area]
+            area.tables.estimate_point[index, column] += 1e-3
+            area.tables.estimates[2 * index + column] += 1e-3
+        describe_solution(area, tie_table)
+
+    estimator = Estimator(system)
+    create_case(system).estimate(estimator)
+    monkeypatch.setattr(Area, "describe_solution", describe_displaced_solution)
+    state = create_case(system, 1, time_s=0.05).estimate(estimator, is_live=True)
+    assert (state.branches["reason"][tie] == Reason.NOT_CONVERGED).all()
+    assert get_coverage(state) > 0.99

@@ -193,3 +193,17 @@ def test_two_faulty_sensors_after_a_switching_event_do_not_discount_all_earlier_
     state = estimate_frames(system, frames, case.as_of_us, estimator, is_live=True)
     assert get_coverage(state) == 1
     assert get_errors(case, state).max() < 5
+
+
+def test_a_gateway_whose_redundant_sensors_disagree_is_rejected_although_nothing_else_checks_it():
+    system = create_system(1000, 8, sensors_per_bus=37)
+    sensors, estimator = system.sensors, Estimator(system)
+    is_faulty = (sensors.gateway_index == 20) & (sensors.kind != SensorKind.BREAKER)
+    gains = np.random.default_rng(0).choice([0.5, 0.8, 1.25, 2.0], is_faulty.sum())
+    for step in range(3):
+        case = create_case(system, step, time_s=0.05 * step)
+        case.is_present &= is_faulty | (sensors.kind == SensorKind.BREAKER)
+        case.value[is_faulty] *= gains
+        state = case.estimate(estimator, is_live=True)
+        assert (state.buses["label"] != Label.OBSERVED).all()
+        assert (state.branches["label"] != Label.OBSERVED).all()

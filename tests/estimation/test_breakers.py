@@ -230,7 +230,8 @@ def test_readings_refute_the_model_status_of_a_branch_without_breaker_sensors(ar
     assert get_coverage(state) > 0.99
 
 
-def test_a_small_measured_flow_refutes_an_open_report_although_the_readings_are_old(system):
+@pytest.mark.parametrize("open_side", [0, 1])
+def test_a_small_measured_flow_refutes_an_open_report_although_the_readings_are_old(system, open_side):
     healthy = create_case(system, noise=0)
     sigma_mw = np.full((len(system.grid.branches), 2), np.inf)
     sensors = np.flatnonzero(system.sensors.kind == SensorKind.P_FLOW_MW)
@@ -238,13 +239,15 @@ def test_a_small_measured_flow_refutes_an_open_report_although_the_readings_are_
     flow_sigmas = np.abs(healthy.branch_truth[:, :2]).max(axis=1) / sigma_mw[:, 0]
     is_candidate = (flow_sigmas > 7) & (flow_sigmas < 10) & (np.abs(healthy.branch_truth[:, 0]) > 7 * sigma_mw[:, 0])
     branches = [
-        branch for branch in np.flatnonzero(is_candidate) if len(healthy.find_sensors(SensorKind.BREAKER, branch, 0))
+        branch for branch in np.flatnonzero(is_candidate) if len(healthy.find_sensors(SensorKind.BREAKER, branch)) > 1
     ]
+    branches.sort(key=lambda branch: -system.grid.branches.from_susceptance_pu[branch])
     assert branches
     for branch in branches[:4]:
         case = create_case(system, noise=0)
         case.time_us[system.sensors.kind != SensorKind.BREAKER] -= 1_500_000
-        case.value[case.find_sensors(SensorKind.BREAKER, branch, 0)] = Position.OPEN
+        case.is_present[case.find_sensors(range(SensorKind.P_FLOW_MW, SensorKind.BREAKER), branch, 1)] = False
+        case.value[case.find_sensors(SensorKind.BREAKER, branch, open_side)] = Position.OPEN
         assert_no_wrong_position(case, case.estimate(is_live=True))
 
 

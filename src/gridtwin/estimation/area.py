@@ -9,6 +9,7 @@ import numpy as np
 from gridtwin.arrays import ByteArray, FloatArray, RecordArray
 from gridtwin.errors import InvalidInputError
 from gridtwin.estimation import (
+    agreement,
     bad_data,
     breakers,
     convergence,
@@ -18,6 +19,7 @@ from gridtwin.estimation import (
     lag,
     layout,
     physics,
+    quarantine,
     readings,
     relaxation,
     silence,
@@ -134,7 +136,9 @@ class Area:
         self._frame: Frame
         self._structure: Structure
 
-        first, stop = (int(index) for index in system.gateway_sensor_start[partition.gateway_start[area : area + 2]])
+        gateways = slice(partition.gateway_start[area], partition.gateway_start[area + 1] + 1)
+        self._gateway_sensor_start = np.array(system.gateway_sensor_start[gateways], np.int32)
+        first, stop = (int(index) for index in self._gateway_sensor_start[[0, -1]])
         sensors, quantity = builder.get_analog_sensors(area)
         sensor_quantity = np.full(stop - first, -1, np.int32)
         sensor_quantity[sensors - first] = quantity
@@ -259,7 +263,7 @@ class Area:
             tables, self._quantity_map, frame.quantities, frame.gateway_age_us, times_us
         )
         self._expiry.load_ages(frame.gateway_age_us)
-        bad_data.extend_quarantines(tables, self._gateway_count)
+        is_needed |= quarantine.extend_quarantines(tables, frame.excluded, self._gateway_sensor_start)
         steps.discount_hidden_steps(tables, tie_table, max(elapsed_us, 0))
         is_needed |= self._relaxation.restore_branches(as_of_us, tie_table)
         is_needed |= readings.classify_buses(tables)
@@ -515,6 +519,7 @@ class Area:
         self._needs_variances |= self._variance_age >= VARIANCE_PERIOD - self.index % 5
         labels.label_buses(tables, self._is_critical, self._base_mva, buses, energized)
         labels.label_branches(tables, self._is_critical, tie_table, self._base_mva, branches)
+        agreement.withhold_disagreeing_ties(tables, tie_table, self._base_mva, branches)
         if is_live:
             silence.withhold_unconfirmed_values(
                 tables, frame.gateway_age_us, buses, energized, breaker_states, branches

@@ -201,20 +201,6 @@ def _is_consistent(tables: Tables, index: int) -> bool:
     return bool(abs(row.residual) < max(limit, 0.7 * _get_error_tolerance(tables, index)))
 
 
-@compile_allocating
-def extend_quarantines(tables: Tables, gateway_count: int) -> None:
-    """Add a quarantined gateway's other readings, such as those that have just returned: nothing can check them."""
-    rows, history = tables.rows, tables.history
-    is_quarantined = np.zeros(gateway_count, np.bool_)
-    for index in range(2 * tables.link_start):
-        if rows[index].verdict == QUARANTINED:
-            is_quarantined[history[index].gateway] = True
-    for index in range(2 * tables.link_start if is_quarantined.any() else 0):
-        past = history[index]
-        if rows[index].reading_weight > 0 and is_quarantined[past.gateway] and past.gross_error < math.inf:
-            rows[index].verdict, past.gross_error = QUARANTINED, 0.0
-
-
 @compile_helper
 def _review_quarantine(tables: Tables, gateway: int) -> bool:
     """End a gateway's quarantine, except for its contradicted readings, if those are few. Return whether it ended."""
@@ -241,7 +227,7 @@ def readmit_rows(tables: Tables, is_exact: bool) -> bool:
         row = rows[index]
         if row.verdict == QUARANTINED and history[index].gateway > reviewed_gateway:
             reviewed_gateway = widen_integer(history[index].gateway)
-            is_changed |= _review_quarantine(tables, reviewed_gateway)
+            is_changed |= not history[index].is_quarantine_held and _review_quarantine(tables, reviewed_gateway)
         if (
             row.verdict in (ACCEPTED, DIVERGED, QUARANTINED)
             or row.reading_weight == 0

@@ -188,13 +188,15 @@ def _is_open_end_loaded(tables: Tables, index: int) -> bool:
         return False
     change_age_us = min(ends[2 * index].change_age_us, ends[2 * index + 1].change_age_us)
     for end_index in (2 * index, 2 * index + 1):
-        expected = 0j if ends[end_index].report == OPEN else ends[end_index].open_term
-        for part in range(2):
+        charging = 0j if ends[end_index].report == OPEN else ends[end_index].open_term
+        for part, expected in enumerate((charging.real, charging.imag)):
             row_index = 2 * (tables.flow_start + end_index) + part
             row, past = tables.rows[row_index], tables.history[row_index]
             # The fused value may include sensors that the opening moved by less than their reporting threshold.
             tolerance = REPORTED_CHANGE_SIGMAS * past.sensor_sigma * (past.oldest_age_us > change_age_us)
-            if is_usable(row) and is_refuted(row.measured, 1 / row.reading_weight, tolerance + 2 * abs(expected)):
+            # The charging power lies between 0, at a de-energized bus, and its value at the highest voltage.
+            middle = 0.5 * (1 + VOLTAGE_TOLERANCE) * expected
+            if is_usable(row) and is_refuted(row.measured - middle, 1 / row.reading_weight, tolerance + abs(middle)):
                 return True
     return False
 

@@ -171,6 +171,7 @@ HISTORY_DTYPE = np.dtype(
         ("oldest_age_us", "i4"),
         ("tolerance", "f4"),  # A smaller error is no reason for rejection.
         ("gateway", "i4"),
+        ("is_quarantine_held", "?"),  # Its gateway's redundant sensors disagree with each other in this frame.
         ("is_corroborated", "?"),  # For a current: other readings determine the flow's direction.
     ],
     align=True,

@@ -36,7 +36,7 @@ from gridtwin.estimation.layout import (
     Tables,
 )
 from gridtwin.estimation.physics import MAX_MAGNITUDE_PU, MIN_MAGNITUDE_PU, compute_voltage_ratio, wrap_angle
-from gridtwin.estimation.readings import is_observed, is_outdated, is_rejected, is_usable
+from gridtwin.estimation.readings import is_determined, is_observed, is_outdated, is_rejected, is_usable
 
 
 @compile_helper
@@ -73,11 +73,13 @@ def describe_tie_ends(tables: Tables, is_estimated: bool, is_global: bool, tie_t
             # The neighbour publishes this flow, which must balance with the values of the bus.
             record.p = record.q = 0.0
             record.p_variance = record.q_variance = 0.0 if tables.buses[end.bus].energization == DEAD else math.inf
-        record.angle, record.magnitude = point[end.bus, 0], point[end.bus, 1]
+        record.angle, record.magnitude = wrap_angle(point[end.bus, 0]), point[end.bus, 1]
+        if is_global and not (tables.buses[end.bus].is_solved and is_determined(tables.rows[2 * end.bus + 1])):
+            record.magnitude = 0.0 if tables.buses[end.bus].energization == DEAD else math.nan
         ratio = compute_voltage_ratio(
             end.drop_slope, end.drop_offset, point[end.bus, 1], point[len(tables.buses) + index]
         )
-        record.far_angle = point[end.bus, 0] + cmath.phase(ratio)
+        record.far_angle = record.angle + cmath.phase(ratio)
         record.age_us, record.change_age_us = get_evidence_age(tables, index), end.change_age_us
         record.component, record.report = tables.buses[end.bus].component, end.report
         record.step_size, record.step_age_us = end.step_size if end.is_step_new else 0.0, end.step_age_us
