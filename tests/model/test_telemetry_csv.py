@@ -89,3 +89,21 @@ def test_files_may_have_only_a_header(tmp_path):
 def test_errors_name_the_row_and_the_value(tmp_path, old, new, message):
     with pytest.raises(InvalidInputError, match=message):
         read_files(tmp_path, SENSORS.replace(old, new), READINGS.replace(old, new))
+
+
+@pytest.mark.parametrize(("delimiter", "separator"), [(";", "."), ("\t", ",")])
+def test_possible_thousands_separator_is_refused_unless_another_row_decides(tmp_path, delimiter, separator):
+    def read_values(*rows):
+        lines = [("sensor_id", "event_time", "value"), *((sensor_id, EVENT_TIME, value) for sensor_id, value in rows)]
+        text = "".join(f"{delimiter.join((*cells[:2], cells[2].replace('.', separator)))}\n" for cells in lines)
+        return read_files(tmp_path, SENSORS, text)[1].value.tolist()
+
+    with pytest.raises(InvalidInputError, match=f"row 3.*value='-1{separator}220'; expected no thousands separator"):
+        read_values(("p-3ü", "999"), ("p-3ü", "-1.220"))
+    assert read_values(("p-3ü", "0.999"), ("p-3ü", "-1.220")) == [0.999, -1.22]
+    assert read_values(("v-35", "1.013"), ("p-3ü", "-1.220")) == [1.013, -1.22]
+
+
+def test_id_in_another_encoding_is_refused_instead_of_changed(tmp_path):
+    with pytest.raises(InvalidInputError, match=r"row 3: sensor_id=.*save the file as UTF-8"):
+        read_files(tmp_path, SENSORS, READINGS, "cp1252")

@@ -79,9 +79,10 @@ class CsvTable:
         rows = pc.index_in(self._columns[name], value_set=pc.ascii_rtrim(key_bytes.cast(pa.string()), "\0"))
         return np.where(_to_mask(rows.is_valid()), _to_numpy(rows, np.int32), -1).astype(np.int64)
 
-    def get_numbers(self, name: str) -> FloatArray:
-        """Return NaN for a value that is not a decimal number."""
+    def get_numbers(self, name: str, is_small: BoolArray | bool = False) -> FloatArray:
+        """Return NaN for a value that is not a decimal number. The rows with `is_small` cannot reach 1000."""
         column = self._columns[name]
+        self._reject_digit_groups(name, is_small)
         if self._delimiter != "," and pc.any(pc.match_substring(column, ",")).as_py():
             # With a decimal comma, a point would be a thousands separator; "1.234" is then ambiguous.
             has_point = _to_mask(pc.match_substring(column, "."))
@@ -118,9 +119,22 @@ class CsvTable:
         except InvalidInputError as error:
             raise InvalidInputError(f"{self._describe_row(index, name)}: {error}") from error
 
+    def _reject_digit_groups(self, name: str, is_small: BoolArray | bool) -> None:
+        """Refuse a column in which every separator, as in 1.234, could also be a spreadsheet's thousands separator."""
+        if self._delimiter == ",":
+            return
+        column, separator = self._columns[name], "." if self._delimiter == ";" else ","
+        has_separator = _to_mask(pc.match_substring(column, separator))
+        is_grouped = _to_mask(pc.match_substring_regex(column, rf"^[+-]?[1-9]\d{{0,2}}[{separator}]\d{{3}}$"))
+        if not (has_separator & (~is_grouped | is_small)).any():
+            expected = f"no thousands separator, or one more decimal digit if {separator!r} is the decimal separator"
+            self.require(~is_grouped, name, expected)
+
     def _require_values(self, name: str) -> None:
-        is_printable = pc.match_substring_regex(self._columns[name], r"^[^\x00-\x1f]+$")
-        self.require(_to_mask(is_printable), name, "a value without control characters")
+        column = self._columns[name]
+        is_printable = pc.match_substring_regex(column, r"^[^\x00-\x1f]+$")
+        self.require(_to_mask(is_printable), name, "a non-empty value without control characters")
+        self.require(~_to_mask(pc.match_substring(column, "\ufffd")), name, "valid UTF-8; save the file as UTF-8")
 
     def _describe_row(self, index: int, name: str) -> str:
         key_name, keys = next(iter(self._columns.items()))

@@ -81,7 +81,8 @@ def _convert_readings(table: CsvTable, sensors: Sensors) -> Readings:
     table.require(quality >= 0, "quality", f"one or more of {', '.join(_QUALITIES)}")
     is_breaker = sensors.kind[sensor_index] == SensorKind.BREAKER
     positions = [position.name.lower() for position in Position]
-    position, number = table.get_words("value", positions), table.get_numbers("value")
+    position = table.get_words("value", positions)
+    number = table.get_numbers("value", is_small=sensors.kind[sensor_index] <= SensorKind.ANGLE_DEG)
     is_number = np.abs(number) < MAX_MAGNITUDE
     # A reading that is flagged is no evidence, so its value may be missing.
     is_flagged = quality != Quality.GOOD
