@@ -5,6 +5,7 @@ import psutil
 import pytest
 
 from gridtwin.cluster.processes import MAX_LOG_FILE_BYTES, ProcessSet
+from gridtwin.errors import UnavailableError
 from tests.polling import has_exited, wait_until
 
 
@@ -42,3 +43,11 @@ def test_log_file_is_bounded(processes, tmp_path):
     wait_until(lambda: (tmp_path / "log").stat().st_size <= MAX_LOG_FILE_BYTES)
     processes.close()
     assert 0 < (tmp_path / "log.1").stat().st_size <= 2 * MAX_LOG_FILE_BYTES
+
+
+def test_failure_to_start_names_its_cause_and_is_retried(processes, tmp_path):
+    processes.add("idle", ["sleep", "600"], tmp_path / "absent" / "log")
+    with pytest.raises(UnavailableError, match=r"process idle cannot be started: .*absent/log"):
+        processes.start(["idle"])
+    (tmp_path / "absent").mkdir()
+    wait_until(processes.get_pids)

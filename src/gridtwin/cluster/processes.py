@@ -14,6 +14,7 @@ from gridtwin.errors import NotFoundError, UnavailableError
 from gridtwin.runtime.launcher import bind_to_parent
 
 POLL_INTERVAL_S = 0.05
+START_TIMEOUT_S = 120.0
 STOP_TIMEOUT_S = 6.0
 MIN_RESTART_DELAY_S = 0.05
 MAX_RESTART_DELAY_S = 5.0
@@ -32,6 +33,8 @@ class _Child:
     is_exit_expected: bool = False
     start_time_s: float = 0.0
     """When the process started or, if there is none, when it may start."""
+    start_error: OSError | None = None
+    """Why the last attempt to start the process failed."""
     crash_count: int = 0
     consecutive_crash_count: int = 0
 
@@ -60,10 +63,13 @@ class ProcessSet:
             for child in children:
                 child.should_run, child.environment = True, environment or {}
                 if child.process is None:
-                    child.start_time_s = 0.0
+                    child.start_time_s, child.start_error = 0.0, None
             self._condition.notify_all()
-            if not self._condition.wait_for(lambda: all(child.start_time_s for child in children), 120.0):
-                raise UnavailableError(f"the processes {list(names)} could not be started")
+            if not self._condition.wait_for(lambda: all(child.start_time_s for child in children), START_TIMEOUT_S):
+                raise UnavailableError(f"the processes {list(names)} did not start within {START_TIMEOUT_S:g} s")
+            for name, child in zip(names, children, strict=True):
+                if child.start_error is not None:
+                    raise UnavailableError(f"process {name} cannot be started: {child.start_error}")
 
     def stop(self, names: Sequence[str], signal_number: int = signal.SIGTERM, *, restart: bool = False) -> None:
         """Return once the current processes have exited; SIGKILL follows after `STOP_TIMEOUT_S`."""
@@ -149,17 +155,23 @@ class ProcessSet:
                 if child.consecutive_crash_count.bit_count() == 1:
                     self._report_crash(name, exit_status)
         if child.process is None and child.should_run and now_s >= child.start_time_s:
-            with child.log_path.open("ab") as log_file:
-                # A process group, not a session: Linux's autogroups would cancel niceness between sessions.
-                child.process = subprocess.Popen(
-                    child.command,
-                    stdin=subprocess.DEVNULL,
-                    stdout=log_file,
-                    stderr=subprocess.STDOUT,
-                    env={**os.environ, **child.environment},
-                    process_group=0,
-                )
-            child.start_time_s = now_s
+            try:
+                child.process, child.start_error, child.start_time_s = _start_process(child), None, now_s
+            except OSError as error:
+                child.start_error, child.start_time_s = error, now_s + MIN_RESTART_DELAY_S
+
+
+def _start_process(child: _Child) -> subprocess.Popen[bytes]:
+    with child.log_path.open("ab") as log_file:
+        # A process group, not a session: Linux's autogroups would cancel niceness between sessions.
+        return subprocess.Popen(
+            child.command,
+            stdin=subprocess.DEVNULL,
+            stdout=log_file,
+            stderr=subprocess.STDOUT,
+            env={**os.environ, **child.environment},
+            process_group=0,
+        )
 
 
 def _signal_group(process: subprocess.Popen[bytes], signal_number: int) -> None:
