@@ -31,6 +31,19 @@ def redact_credentials(logger: object, method_name: str, line: Any) -> str:
     return _CREDENTIAL_PATTERN.sub("<credential>", line)
 
 
+def shorten_tls_disconnection(record: logging.LogRecord) -> bool:
+    """Replace uvloop's traceback for a TLS write to a closed socket with one line.
+
+    It occurs when `create_connection` is cancelled or times out just as the handshake ends, before any message is sent.
+    """
+    error = record.exc_info[1] if record.exc_info else None
+    is_closed_socket = isinstance(error, RuntimeError) and str(error).endswith("the handler is closed")
+    if is_closed_socket and str(record.msg).startswith("Fatal error on SSL protocol"):
+        structlog.get_logger().info("tls_connection_lost")
+        return False
+    return True
+
+
 def configure_logging(node_name: str) -> None:
     level_name = os.environ.get(LOG_LEVEL_VARIABLE, "info")
     level = logging.getLevelNamesMapping().get(level_name.upper())
@@ -62,4 +75,5 @@ def configure_logging(node_name: str) -> None:
         )
     )
     logging.basicConfig(handlers=[library_handler], level=logging.WARNING, force=True)
+    logging.getLogger("asyncio").addFilter(shorten_tls_disconnection)
     logging.captureWarnings(True)
