@@ -3,7 +3,7 @@ from collections import Counter, defaultdict
 import pytest
 
 from gridtwin.cluster.layout import Layout, choose_layout, choose_multi_host_layout
-from gridtwin.cluster.placement import place_nodes
+from gridtwin.cluster.placement import place_nodes, read_hosts_file
 from gridtwin.errors import InvalidInputError
 from gridtwin.runtime.config import ClusterConfig
 from gridtwin.runtime.config_file import validate_config
@@ -50,3 +50,22 @@ def test_spare_avoids_the_hosts_of_etcd():
     nodes = place_nodes(layout, [f"host-{index}" for index in range(14)])
     log_hosts = {node.host for node in nodes if node.role == "log"}
     assert log_hosts.isdisjoint(node.host for node in nodes if node.role == "etcd")
+
+
+def test_hosts_file_may_have_comments_and_a_byte_order_mark(tmp_path):
+    (tmp_path / "hosts").write_text("# Rack 1\r\na@rack1  # spare\r\n\r\n b \r\n", encoding="utf-8-sig")
+    assert read_hosts_file(tmp_path / "hosts") == ["a@rack1", "b"]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_message"), [("a\n10.0.0.2 b\n", "line 2 is '10.0.0.2 b'"), ("\n", "lists no host")]
+)
+def test_hosts_file_needs_one_host_per_line(tmp_path, text, expected_message):
+    (tmp_path / "hosts").write_text(text)
+    with pytest.raises(InvalidInputError, match=expected_message):
+        read_hosts_file(tmp_path / "hosts")
+
+
+def test_host_names_that_differ_in_case_are_one_machine():
+    with pytest.raises(InvalidInputError, match="host='a' 2 times"):
+        place_nodes(Layout(), ["a", "b", "A"])

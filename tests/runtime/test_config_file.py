@@ -57,3 +57,8 @@ def test_invalid_configuration_names_the_cause(config_path, original, replacemen
 def test_missing_file(tmp_path):
     with pytest.raises(InvalidInputError, match=r"cluster\.toml is unreadable"):
         load_config(tmp_path)
+
+
+def test_byte_order_mark_is_ignored(config_path):
+    config_path.write_text(config_path.read_text(), encoding="utf-8-sig")
+    assert load_config(config_path).nodes == CONFIG.nodes

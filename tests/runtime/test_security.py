@@ -2,9 +2,13 @@ import ssl
 
 import pytest
 
+from gridtwin.cli.log import add_node
+from gridtwin.cluster.layout import Layout
+from gridtwin.cluster.placement import place_nodes
 from gridtwin.errors import InvalidInputError
 from gridtwin.runtime.certificates import create_secrets
-from gridtwin.runtime.config import Address
+from gridtwin.runtime.config import Address, ClusterConfig
+from gridtwin.runtime.config_file import save_config
 from gridtwin.runtime.profile import ConnectionProfile, load_profile, save_profile
 from gridtwin.runtime.security import Security
 
@@ -79,3 +83,10 @@ def test_adding_a_host_keeps_existing_secrets(security):
     added = Security(security.paths.directory, "host-c.example")
     assert added.node_token == security.node_token
     perform_handshake(added.mutual_client_context, security.get_node_server_context(ADDRESS))
+
+
+def test_adding_a_node_never_creates_another_cluster_key(tmp_path):
+    save_config(ClusterConfig(1, place_nodes(Layout(), ["a", "b", "c"])), tmp_path / "cluster.toml")
+    with pytest.raises(InvalidInputError, match=r"ca\.key is required to issue a certificate for host=d"):
+        add_node(tmp_path, "spare-0", host="d")
+    assert [path.name for path in tmp_path.iterdir()] == ["cluster.toml"]

@@ -44,7 +44,7 @@ def create_cluster(
 
     from gridtwin.cluster.initialization import get_profile_path, initialize_cluster, require_empty_directory
     from gridtwin.cluster.layout import choose_layout, choose_multi_host_layout
-    from gridtwin.model.files import read_file
+    from gridtwin.cluster.placement import read_hosts_file
     from gridtwin.runtime.config_file import load_config
     from gridtwin.runtime.process import get_core_count
 
@@ -53,7 +53,7 @@ def create_cluster(
     require_empty_directory(directory)
     host_list = hosts.replace(",", " ").split()
     if hosts_file:
-        host_list += read_file(hosts_file).decode(errors="replace").split()
+        host_list += read_hosts_file(hosts_file)
     settings: dict[str, Any] = {}
     if scenario:
         from gridtwin.simulator.deployment import get_cluster_settings, get_layout
@@ -99,11 +99,11 @@ def create_cluster(
 
 def create_certificates(config_path: ConfigArgument) -> None:
     """Issue certificates for the hosts that have been added to the configuration."""
-    from gridtwin.runtime.certificates import create_secrets
+    from gridtwin.runtime.certificates import certify_hosts
     from gridtwin.runtime.config_file import load_config
     from gridtwin.runtime.security import Security
 
     config = load_config(config_path)
     secrets_directory = Security.from_config(config).paths.directory
-    create_secrets(secrets_directory, (node.host for node in config.nodes))
+    certify_hosts(secrets_directory, (node.host for node in config.nodes))
     typer.echo(f"Every host has a certificate in {secrets_directory / 'hosts'}")

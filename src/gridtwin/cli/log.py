@@ -56,7 +56,7 @@ def add_node(
     from msgspec.structs import replace
 
     from gridtwin.cluster.placement import allocate_ports
-    from gridtwin.runtime.certificates import create_secrets
+    from gridtwin.runtime.certificates import certify_hosts
     from gridtwin.runtime.config import ClusterConfig, NodeConfig
     from gridtwin.runtime.config_file import load_config, resolve_config_path, save_config, validate_config
     from gridtwin.runtime.files import read_toml
@@ -67,7 +67,7 @@ def add_node(
         port = allocate_ports(3) if is_loopback(host) else max(node.ports.stop for node in config.nodes)
     nodes = (*config.nodes, NodeConfig(name, "log", port, host, failure_domain=failure_domain))
     validate_config(replace(config, nodes=nodes))
-    create_secrets(Path(config.secrets_directory), [host])
+    certify_hosts(Path(config.secrets_directory), [host])
     # The loaded configuration has absolute paths, which would not be valid on other machines.
     save_config(replace(read_toml(path, ClusterConfig), nodes=nodes), path)
     typer.echo(f"Added {name}. Give {host} the updated cluster directory, then run: gridtwin node {path} {name}")

@@ -4,10 +4,12 @@ import fcntl
 import socket
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from pathlib import Path
 from typing import NamedTuple
 
 from gridtwin.cluster.layout import ETCD_MEMBER_COUNT, Layout
 from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.model.files import decode_text, read_file
 from gridtwin.runtime.config import NodeConfig, Role
 from gridtwin.runtime.config_file import REPLICA_COUNT, validate_host
 from gridtwin.runtime.process import get_temporary_directory
@@ -54,6 +56,20 @@ def parse_host(text: str) -> Host:
     name, _, failure_domain = text.strip().partition("@")
     validate_host(name)
     return Host(name, failure_domain or None)
+
+
+def read_hosts_file(path: Path) -> list[str]:
+    """Return the `HOST` or `HOST@FAILURE_DOMAIN` on each line. `#` starts a comment."""
+    hosts = []
+    for line_number, line in enumerate(decode_text(read_file(path)).split("\n"), 1):
+        words = line.partition("#")[0].split()
+        # Two words are usually an address and its name. As two hosts, one machine could get two replicas of a shard.
+        if len(words) > 1:
+            raise InvalidInputError(f"{path}: line {line_number} is {line[:80]!r}; expected one host per line")
+        hosts += words
+    if not hosts:
+        raise InvalidInputError(f"{path} lists no host; expected one host per line")
+    return hosts
 
 
 def place_nodes(layout: Layout, hosts: Sequence[str] = (), base_port: int | None = None) -> tuple[NodeConfig, ...]:
@@ -129,7 +145,7 @@ def _is_port_free(port: int) -> bool:
 
 
 def _validate_hosts(hosts: Sequence[Host]) -> None:
-    name, count = Counter(host.name for host in hosts).most_common(1)[0]
+    name, count = Counter(host.name.lower() for host in hosts).most_common(1)[0]
     if count > 1:
         raise InvalidInputError(f"hosts lists host={name!r} {count} times")
     domains = sorted({host.domain for host in hosts})

@@ -12,6 +12,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from gridtwin.errors import InvalidInputError
+from gridtwin.runtime.files import write_file_atomically
 from gridtwin.runtime.security import SecretPaths
 
 VALIDITY = datetime.timedelta(days=3650)
@@ -25,9 +26,15 @@ def create_secrets(directory: Path, hosts: Iterable[str]) -> None:
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     (directory / "hosts").mkdir(mode=0o700, exist_ok=True)
     if not paths.cluster_key.exists():
-        _write_secret(paths.cluster_key, secrets.token_hex(32).encode())
+        write_file_atomically(paths.cluster_key, secrets.token_hex(32).encode())
     if not paths.ca_certificate.exists():
         _create_authority(paths)
+    certify_hosts(directory, hosts)
+
+
+def certify_hosts(directory: Path, hosts: Iterable[str]) -> None:
+    """Issue the missing certificates of `hosts` with the existing authority in `directory`."""
+    paths = SecretPaths(directory)
     missing_hosts = [host for host in set(hosts) if not paths.get_host_certificate(host).exists()]
     if not missing_hosts:
         return
@@ -37,7 +44,7 @@ def create_secrets(directory: Path, hosts: Iterable[str]) -> None:
     assert isinstance(ca_key, ec.EllipticCurvePrivateKey)
     ca_name = x509.load_pem_x509_certificate(paths.ca_certificate.read_bytes()).subject
     for host in missing_hosts:
-        _write_secret(paths.get_host_certificate(host), _create_host_certificate(host, ca_name, ca_key))
+        write_file_atomically(paths.get_host_certificate(host), _create_host_certificate(host, ca_name, ca_key))
 
 
 def _create_authority(paths: SecretPaths) -> None:
@@ -60,8 +67,8 @@ def _create_authority(paths: SecretPaths) -> None:
         .add_extension(usage, critical=True)
         .sign(key, hashes.SHA256())
     )
-    _write_secret(paths.ca_key, _encode_key(key))
-    _write_secret(paths.ca_certificate, certificate.public_bytes(serialization.Encoding.PEM))
+    write_file_atomically(paths.ca_key, _encode_key(key))
+    write_file_atomically(paths.ca_certificate, certificate.public_bytes(serialization.Encoding.PEM))
 
 
 def _create_host_certificate(host: str, ca_name: x509.Name, ca_key: ec.EllipticCurvePrivateKey) -> bytes:
@@ -109,8 +116,3 @@ def _encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
     return key.private_bytes(
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )
-
-
-def _write_secret(path: Path, data: bytes) -> None:
-    path.touch(mode=0o600)
-    path.write_bytes(data)

@@ -21,7 +21,7 @@ def read_toml(path: Path, document_type: type[Document], *, format_version: int 
             data = file.read(MAX_TOML_BYTES + 1)
         if len(data) > MAX_TOML_BYTES:
             raise InvalidInputError(f"{path} exceeds the limit of {MAX_TOML_BYTES} bytes")
-        table = tomllib.loads(data.decode())
+        table = tomllib.loads(data.decode("utf-8-sig"))
         if (found_version := table.get("format_version", format_version)) != format_version:
             raise InvalidInputError(f"{path}: format_version={found_version!r}; expected {format_version}")
         return msgspec.convert(table, document_type)
