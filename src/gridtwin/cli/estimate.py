@@ -53,7 +53,7 @@ def estimate_state(
     from gridtwin.cli.compilation_progress import report_compilation
     from gridtwin.offline import estimate_files
 
-    with report_compilation(partial(typer.echo, err=True)):
+    with report_compilation(partial(typer.echo, err=True), ("estimation", "telemetry")):
         result = estimate_files(model, sensors, readings, as_of_us, areas, not keep_bad_data)
     state = result.state
     content = export_state(result.system, state, None, 1, result.as_of_us, file_format)

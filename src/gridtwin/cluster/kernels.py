@@ -10,7 +10,7 @@ import importlib.metadata
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 
 from gridtwin.runtime.launcher import bind_to_parent, get_module_command
@@ -22,7 +22,8 @@ from gridtwin.runtime.process import (
 )
 
 PROGRESS_INTERVAL_S = 10.0
-COMPILATION_MESSAGE = "Compiling numerical kernels (a minute or two, only after an installation or upgrade)"
+MAX_COMPILER_COUNT = 8
+COMPILATION_MESSAGE = "Compiling numerical kernels (up to two minutes, only after an installation or upgrade)"
 
 ProgressCallback = Callable[[str], None]
 
@@ -44,7 +45,9 @@ def compile_kernels(report_progress: ProgressCallback = ignore_progress) -> bool
         fcntl.flock(stamp_file, fcntl.LOCK_EX)
         stamp_file.seek(0)
         if stamp_file.read() != fingerprint:
-            if not _run_warmups(report_progress):
+            report_progress(COMPILATION_MESSAGE)
+            packages = sorted(path.parent.name for path in PACKAGE_DIRECTORY.glob("*/warmup.py"))
+            if not compile_packages(packages, report_progress):
                 return False
             stamp_file.truncate(0)
             stamp_file.write(fingerprint)
@@ -56,9 +59,13 @@ def _compute_fingerprint() -> str:
     return hashlib.sha256(repr((sys.version, importlib.metadata.version("numba"), sources)).encode()).hexdigest()
 
 
-def _run_warmups(report_progress: ProgressCallback) -> bool:
-    packages = sorted(path.parent.name for path in PACKAGE_DIRECTORY.glob("*/warmup.py"))
-    report_progress(COMPILATION_MESSAGE)
+def get_compiler_count() -> int:
+    """Return the number of processes among which one package's compilation is divided."""
+    return min(get_core_count() // 2, MAX_COMPILER_COUNT) or 1
+
+
+def compile_packages(packages: Sequence[str], report_progress: ProgressCallback) -> bool:
+    """Compile the kernels of `packages` into the cache, in subprocesses. Return whether all succeeded."""
     start_time_s = report_time_s = time.monotonic()
     has_succeeded = True
     processes: list[subprocess.Popen[str]] = []
@@ -92,4 +99,7 @@ def _run_warmups(report_progress: ProgressCallback) -> bool:
 
 
 if __name__ == "__main__":
-    importlib.import_module(f"gridtwin.{sys.argv[1]}.warmup").warm_up_kernels()
+    warmup = importlib.import_module(f"gridtwin.{sys.argv[1]}.warmup")
+    if hasattr(warmup, "fill_kernel_cache") and get_compiler_count() > 1:
+        warmup.fill_kernel_cache(get_compiler_count())
+    warmup.warm_up_kernels()

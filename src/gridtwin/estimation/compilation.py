@@ -5,7 +5,7 @@ import re
 from collections.abc import Callable
 from functools import cache, wraps
 from pathlib import Path
-from typing import Any, cast
+from typing import Any, TypeAlias, cast, get_args, get_origin
 
 import numba
 import numpy as np
@@ -14,12 +14,37 @@ from gridtwin.jit import Function
 
 _IMPORT = re.compile(r"^from gridtwin\.(estimation\.\w+|model\.(?:frame|state)) import", re.MULTILINE)
 
+Signatures: TypeAlias = dict[Any, tuple[Any, ...]]
+"""The argument types of each Numba dispatcher."""
+_recordings: list[Signatures] = []
+
 
 @cache
 def _hash_sources(module: str) -> str:
     """Hash a module of `gridtwin` together with the modules from which it imports kernels or constants."""
     source = Path(__file__).parents[1].joinpath(*module.split(".")).with_suffix(".py").read_text(encoding="utf-8")
     return hashlib.sha256("".join([source, *map(_hash_sources, _IMPORT.findall(source))]).encode()).hexdigest()
+
+
+def _create_placeholder(annotation: Any) -> Any:
+    """Return a result of the type `annotation`, made of ones, or Ellipsis if that type contains an array."""
+    if get_origin(annotation) is tuple:
+        items = tuple(map(_create_placeholder, get_args(annotation)))
+        return Ellipsis if Ellipsis in items else items
+    return None if annotation is None else annotation(1) if annotation in (bool, int, float) else Ellipsis
+
+
+def record_signatures(run: Callable[[], None]) -> Signatures:
+    """Call `run` and return the signatures of the kernels that it needs, without compiling or executing them.
+
+    Kernels that return arrays are compiled and executed, because the types of later calls depend on their results.
+    """
+    _recordings.append({})
+    try:
+        run()
+        return _recordings[-1]
+    finally:
+        _recordings.pop()
 
 
 def _compile_cached(function: Function, **options: bool) -> Function:
@@ -32,8 +57,12 @@ def _compile_cached(function: Function, **options: bool) -> Function:
 
     def call_first(*arguments: Any) -> Any:
         nonlocal target
+        signature = tuple(map(numba.typeof, arguments))
+        if _recordings and (placeholder := _create_placeholder(function.__annotations__["return"])) is not Ellipsis:
+            _recordings[-1][kernel] = signature
+            return placeholder
         # Dispatch on `Tables` takes 3 to 7 microseconds, ten times as long as a call of the compiled function.
-        target = kernel.compile(tuple(map(numba.typeof, arguments)))
+        target = kernel.compile(signature)
         return target(*arguments)
 
     target = call_first

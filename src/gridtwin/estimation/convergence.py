@@ -108,11 +108,11 @@ def mark_unsettled_buses(
         if is_outlier and buses[index].is_solved and is_determined(tables.rows[2 * index + 1]):
             hop_count[index], is_unsettled = 2, True
     for index in range(len(tables.ends)):
-        end = tables.ends[index]
-        has_current = end.current_element >= 0 and tables.rows[2 * end.current_element].weight > 0
-        is_modelled = has_current or end.mode in (MODE_SERIES, MODE_SHORT)
-        if tables.branches[index // 2].is_relaxed and end.is_own and is_modelled:
-            hop_count[end.bus], is_unsettled = 2, True  # No round was left to solve without this branch.
+        if tables.branches[index // 2].is_relaxed and tables.ends[index].is_own:
+            end = tables.ends[index]
+            has_current = end.current_element >= 0 and tables.rows[2 * end.current_element].weight > 0
+            if has_current or end.mode in (MODE_SERIES, MODE_SHORT):
+                hop_count[end.bus], is_unsettled = 2, True  # No round was left to solve without this branch.
     if is_unsettled:
         home = np.empty(tables.link_start, np.int32)
         _list_home_buses(tables, home)

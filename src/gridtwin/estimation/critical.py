@@ -48,8 +48,12 @@ def add_critical_errors(tables: Tables, structure: Structure, errors: FloatArray
 def find_critical_rows(tables: Tables, structure: Structure, errors: FloatArray, is_critical: BoolArray) -> None:
     """Mark the rows that the area's own `errors` move, or those that the latest sweep carried."""
     rows, jacobian, solution = tables.rows, structure.jacobian, structure.solution
+    has_own = errors.any()
+    if not (has_own or solution[:, :, CRITICAL_SIDE].any()):
+        is_critical.fill(False)
+        return
     own_effects = np.zeros(len(rows))
-    if errors.any():
+    if has_own:
         multiply_covariance(structure, errors, own_effects)
     for index in range(2 * tables.link_start):
         effect, column = 0.0, 2 * (index % 2)

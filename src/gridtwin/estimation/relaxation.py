@@ -25,46 +25,39 @@ MAX_LOSS_SHARE = 0.3
 
 
 @compile_helper
-def _is_weak(tables: Tables, index: int) -> bool:
-    """Return whether the branch equations are far from linear within the uncertainty of end `index`'s flow."""
-    rows, typical_sigma = tables.rows, tables.typical_sigma
-    near, far = 2 * (tables.flow_start + index), 2 * (tables.flow_start + (index ^ 1))
-    impedance = tables.branches[index // 2].impedance
-    for part in range(2):
-        row, other = rows[near + part], rows[near + 1 - part]
-        variance = row.variance + row.excess
-        if variance < (MIN_FLOW_SIGMAS * typical_sigma) ** 2 or is_observed(row) or is_observed(rows[far + part]):
-            continue
-        if abs(impedance) * variance > MAX_CURVATURE_SIGMAS * typical_sigma:
-            return True
-        # P changes the reactive loss through the reactance, and Q the active loss through the resistance.
-        slope = 2 * abs((impedance.real if part else impedance.imag) * (tables.values[near + part]))
-        other_sigma = max(math.sqrt(other.variance + other.excess), 0.5 * typical_sigma)
-        sigma = math.sqrt(variance)
-        if sigma > MIN_ANISOTROPY * other_sigma and slope * sigma > MAX_LOSS_SHARE * other_sigma:
-            return True
-    return False
-
-
-@compile_helper
-def _is_current_critical(tables: Tables, index: int) -> bool:
-    """Return whether a value rests on the current at end `index` alone, as a voltage does on P, Q and the current."""
-    element = tables.ends[index].current_element
-    if element < 0:
+def _is_weak(tables: Tables, index: int, part: int) -> bool:
+    """Return whether the branch equations are far from linear within the uncertainty of end `index`'s P or Q."""
+    rows, row_index = tables.rows, 2 * (tables.flow_start + index) + part
+    row, other = rows[row_index], rows[row_index ^ 1]
+    if is_observed(row) or is_observed(rows[2 * (tables.flow_start + (index ^ 1)) + part]):
         return False
-    row = tables.rows[2 * element]
-    return bool(abs(row.weight * row.variance - 1) < MIN_REDUNDANCY)  # A reused variance can give a leverage above 1.
+    impedance, sigma = tables.branches[index // 2].impedance, math.sqrt(row.variance + row.excess)
+    if abs(impedance) * sigma**2 > MAX_CURVATURE_SIGMAS * tables.typical_sigma:
+        return True
+    # P changes the reactive loss through the reactance, and Q the active loss through the resistance.
+    slope = 2 * abs((impedance.real if part else impedance.imag) * tables.values[row_index])
+    other_sigma = max(math.sqrt(other.variance + other.excess), 0.5 * tables.typical_sigma)
+    return bool(sigma > MIN_ANISOTROPY * other_sigma and slope * sigma > MAX_LOSS_SHARE * other_sigma)
 
 
 @compile_entry
 def _mark_weak_branches(tables: Tables) -> bool:
     """Set `is_relaxed` on the closed branches that the latest solve shows to be weak. Return whether there is any."""
-    ends, is_found = tables.ends, False
-    for index in range(len(ends)):
-        end = ends[index]
-        is_closed = end.mode in (MODE_SERIES, MODE_SHORT) and end.is_own and tables.buses[end.bus].is_solved
-        if (is_closed and _is_weak(tables, index)) or _is_current_critical(tables, index):
-            tables.branches[index // 2].is_relaxed = is_found = True
+    rows, ends, is_found = tables.rows, tables.ends, False
+    min_variance = (MIN_FLOW_SIGMAS * tables.typical_sigma) ** 2
+    for row_index in range(2 * tables.flow_start, 2 * tables.current_start):
+        if rows[row_index].variance + rows[row_index].excess > min_variance:
+            index = row_index // 2 - tables.flow_start
+            end = ends[index]
+            is_closed = end.mode in (MODE_SERIES, MODE_SHORT) and end.is_own and tables.buses[end.bus].is_solved
+            if is_closed and _is_weak(tables, index, row_index % 2):
+                tables.branches[index // 2].is_relaxed = is_found = True
+    # P, Q and a critical current determine a voltage. A reused variance can give a leverage above 1.
+    for element in range(tables.current_start, tables.link_start):
+        if abs(rows[2 * element].weight * rows[2 * element].variance - 1) < MIN_REDUNDANCY:
+            for index in range(len(ends)):
+                if ends[index].current_element == element:
+                    tables.branches[index // 2].is_relaxed = is_found = True
     return is_found
 
 

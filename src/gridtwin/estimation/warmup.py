@@ -1,9 +1,13 @@
 """Compiles or loads every estimation kernel."""
 
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
 from functools import cache
+from typing import Any
 
 import numpy as np
 
+from gridtwin.estimation.compilation import record_signatures
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.layout import TIE_END_DTYPE
 from gridtwin.estimation.local import estimate_frames
@@ -12,6 +16,9 @@ from gridtwin.model.grid import Branches, Buses, Generators, Grid, Substations
 from gridtwin.model.sensors import SensorKind, Sensors
 from gridtwin.model.system import Breakers, Partition, Quantities, System
 from gridtwin.model.tables import create_filled_table
+
+_pending: list[tuple[Any, tuple[Any, ...]]] = []
+"""Dispatchers with their signatures. Forked processes inherit them."""
 
 
 def _create_system() -> System:
@@ -35,12 +42,30 @@ def _create_system() -> System:
     )
 
 
-@cache
-def warm_up_kernels() -> None:
+def call_kernels() -> None:
     system = _create_system()
     quantities = np.zeros(1, QUANTITY_DTYPE)
     quantities["value"] = quantities["variance"] = 1.0
     frame = Frame(quantities, np.zeros(0, BREAKER_EVIDENCE_DTYPE), np.zeros(0, EXCLUDED_DTYPE), np.zeros(1, np.int32))
-    estimator = Estimator(system)
-    estimate_frames(system, [frame, frame], 1, estimator, is_live=True)
+    # While signatures are recorded, placeholder results fail the bad-data tests, which ends an attempt early.
+    for rejects_bad_data in (True, False):
+        estimator = Estimator(system, rejects_bad_data=rejects_bad_data)
+        estimate_frames(system, [frame, frame], 1, estimator, is_live=True)
     estimator.get_area(0).load_fault_kernels(np.zeros(2, TIE_END_DTYPE))
+
+
+@cache
+def warm_up_kernels() -> None:
+    call_kernels()
+
+
+def _compile_pending(index: int) -> None:
+    kernel, signature = _pending[index]
+    kernel.compile(signature)
+
+
+def fill_kernel_cache(process_count: int) -> None:
+    """Compile the kernels in `process_count` forked processes. The caller must have no other threads."""
+    _pending[:] = record_signatures(call_kernels).items()
+    with ProcessPoolExecutor(process_count, multiprocessing.get_context("fork")) as executor:
+        list(executor.map(_compile_pending, range(len(_pending))))
