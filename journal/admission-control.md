@@ -89,5 +89,5 @@ Overload still costs freshness: the heavy gateways' sensors expire, and no versi
 
 `reconnect.toml` replayed at 16 to 17M readings/s where 5M are required, and the p99 freshness rose by 26 to 27%. A frame request
 waits in the same event loop as a commit, so the 15 ms that replay was allowed to add to commits was too generous. The allowance
-is now the delay without replay, between 6 and 15 ms, and the minimum rate is 450,000 readings/s for each node. With a fixed 6 ms,
+is now the delay without replay, between 6 and 15 ms. With a fixed 6 ms,
 on a busy shared machine, replay ran at 7.2M readings/s and raised the median acknowledgement from 19 to 25 ms.

@@ -1,5 +1,6 @@
 """The segment parser and the catalog, on arbitrary and damaged input."""
 
+import asyncio
 import os
 import sqlite3
 
@@ -11,7 +12,7 @@ from gridtwin.errors import GridtwinError, InvalidInputError
 from gridtwin.log import segment as segment_module
 from gridtwin.log.catalog import Catalog, CorruptCatalogError
 from gridtwin.log.cuts import decode_cut, encode_cut
-from gridtwin.log.entries import Entry
+from gridtwin.log.entries import Entry, StreamKind
 from gridtwin.log.segment import (
     BLOCK_BYTES,
     HEADER_BYTES,
@@ -23,6 +24,7 @@ from gridtwin.log.segment import (
     recover_segment,
 )
 from gridtwin.log.store import SegmentStore
+from gridtwin.log.writer import DiskWriter
 
 STREAM_ID = 0x1234 << 2
 fuzz = settings(
@@ -140,3 +142,13 @@ def test_a_changed_catalog_row_is_detected(tmp_path):
     with pytest.raises(CorruptCatalogError, match="checksum"):
         catalog.find_segment(STREAM_ID, 0)
     catalog.close()
+
+
+async def test_replay_entries_of_one_turn_share_a_write(tmp_path):
+    store, synced = SegmentStore(tmp_path), asyncio.Queue()
+    writer = DiskWriter(store, lambda _, count, __: synced.put_nowait(count), synced.put_nowait)
+    for index in range(5):
+        writer.write_entry(Entry(int(StreamKind.REPLAY), index, 0, 0, b"readings"))
+    assert await synced.get() == 5
+    writer.close()
+    store.close()

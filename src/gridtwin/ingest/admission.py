@@ -37,9 +37,8 @@ MIN_RETRY_BYTES_PER_S = 1e6
 RETRY_SHARE = 0.2
 """Reading a refused batch takes CPU time too. While that is the limit, the rate is this share of the accepted rate."""
 
-MIN_REPLAY_RATE = 450_000.0
+MIN_REPLAY_RATE = 300_000.0
 """In readings per second and per log node. With a minimum, replay also ends on a node that is never idle."""
-INITIAL_REPLAY_RATE = 500_000.0
 MAX_REPLAY_RATE = 20_000_000.0
 REPLAY_RATE_STEP = 30_000.0
 MIN_CREDIT = 8192
@@ -109,7 +108,7 @@ class ReplayRate:
     """Finds the spare capacity by raising the rate until live commits slow down, whatever resource limits them."""
 
     def __init__(self) -> None:
-        self.readings_per_s = INITIAL_REPLAY_RATE
+        self.readings_per_s = MIN_REPLAY_RATE
         self._idle_delay_s = 0.0
         self._delays_s: list[float] = []
 
@@ -123,7 +122,7 @@ class ReplayRate:
         delay_s = delays_s[len(delays_s) * 3 // 4] if delays_s else self._idle_delay_s
         if not is_replaying:
             self._idle_delay_s += 0.1 * (min(delay_s, 0.05) - self._idle_delay_s)
-            self.readings_per_s += 0.1 * (INITIAL_REPLAY_RATE - self.readings_per_s)
+            self.readings_per_s += 0.1 * (MIN_REPLAY_RATE - self.readings_per_s)
         elif delay_s > self._idle_delay_s + max(LIVE_DELAY_LIMIT_S, min(self._idle_delay_s, MAX_LIVE_DELAY_LIMIT_S)):
             self.readings_per_s = max(MIN_REPLAY_RATE, 0.8 * self.readings_per_s)
         else:

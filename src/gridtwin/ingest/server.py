@@ -28,8 +28,9 @@ from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, encode_overri
 
 MAX_CONNECTIONS_PER_GATEWAY = 8
 """One more closes the gateway's oldest connection."""
-REPLAY_INTERVAL_S = 0.035
-"""Between group commits of the replay connections, and between grants of credit."""
+CREDIT_INTERVAL_S = 0.035
+REPLAY_INTERVAL_S = 0.11
+"""Between group commits of the replay connections. Each takes syncs from the disk, and wakes every replica."""
 REPORT_INTERVAL_S = 1.0
 
 
@@ -122,7 +123,7 @@ class IngestServer:
 
     async def _commit_forever(self, poller: SocketPoller) -> None:
         interval_s = self._context.config.ingest.group_commit_ms / 1000
-        now_s = scheduled_s = replay_s = report_s = time.monotonic()
+        now_s = scheduled_s = replay_s = credit_s = report_s = time.monotonic()
         reported_count = 0
         while True:
             scheduled_s = max(scheduled_s + interval_s, time.monotonic())
@@ -135,8 +136,10 @@ class IngestServer:
             self._admission.record_round(now_s - scheduled_s)
             if now_s - replay_s >= REPLAY_INTERVAL_S:
                 self._collectors["replay"].commit_group()
-                self._grant_credits(now_s - replay_s)
                 replay_s = now_s
+            if now_s - credit_s >= CREDIT_INTERVAL_S:
+                self._grant_credits(now_s - credit_s)
+                credit_s = now_s
             if now_s - report_s >= REPORT_INTERVAL_S:
                 rate = (self._committer.replayed_reading_count - reported_count) / (now_s - report_s)
                 self._replay_readings_per_s += 0.5 * (rate - self._replay_readings_per_s)

@@ -18,6 +18,8 @@ from gridtwin.log.segment import REUSED_BUFFER_BYTES, get_record_bytes
 from gridtwin.log.store import SegmentStore
 
 THREAD_COUNTS = {StreamKind.LIVE: 4, StreamKind.REPLAY: 2, StreamKind.BLOB: 4, StreamKind.CHECKPOINT: 1}
+REPLAY_WRITE_DELAY_S = 0.005
+"""One group commit of replay is many entries, which then share a write and a sync."""
 
 logger = structlog.get_logger()
 _Mailbox: TypeAlias = SimpleQueue[list[Entry] | None]
@@ -64,7 +66,12 @@ class DiskWriter:
         if queue is None:
             queue = self._streams[entry.stream_id] = _StreamQueue()
         queue.entries.append(entry)
-        if not queue.is_writing:
+        if queue.is_writing:
+            return
+        if entry.kind == StreamKind.REPLAY:
+            queue.is_writing, queue.written_s = True, math.inf
+            self._loop.call_later(REPLAY_WRITE_DELAY_S, self._start_write, queue)
+        else:
             self._start_write(queue)
 
     def close_idle_segments(self, idle_s: float) -> None:
@@ -86,6 +93,8 @@ class DiskWriter:
             thread.join()
 
     def _start_write(self, queue: _StreamQueue) -> None:
+        if self._is_closed:
+            return
         entries = [queue.entries.popleft()]
         size = get_record_bytes(len(entries[0].payload))
         while queue.entries and not queue.entries[0].starts_segment:
