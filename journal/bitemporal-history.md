@@ -142,11 +142,13 @@ Beside live traffic (`gridtwin bench`), none of which reported a P8 or P9 violat
 | Reconnection, one history node, exact estimates | Timed out | 17 |
 | Reconnection, one history node, live tolerance, on a busy machine | 6.0 | 2.1 |
 | The storm, live tolerance and blocks, on a busy machine with the log in memory | 1.5 | |
+| The storm on 25 shards of one-core machines that were 73% busy (the busiest 98%), with four history nodes | 3.9 | 2.5 |
+| The same shards at 50M and 70M readings/s, some of them saturated | Timed out | |
 
 Low priority does what it should on a saturated machine: history starves first. The timeouts during replay had nothing to do
 with replay. That scenario had one history node, and an exact estimate took over a second, so at one query a second the
 queue only grew. With the cheaper estimate that node was still busy or waiting for a core all the time, so the scenario now has
-the default of two. In the storm, history nodes take 0.86 cores and scanners about as much; the aim of one core in all is missed.
+the default of two. In the storm, history nodes take 0.86 cores and scanners, by the figures above, about 1.1; the aim of one core in all is missed.
 
 A slow request used to be hedged only by time. One test run then hung for 120 s with a history node paused. A transient
 refusal by the healthy node, such as a killed scanner causes, sent the request on to the paused one. Requests to history
@@ -159,6 +161,7 @@ consistently: flows' RMS errors fell from 0.069 to 0.067, 0.074 to 0.070 and 0.0
 the storm's late readings carry no steps. Where they carry news it is large: for a trip whose gateways were late (120 buses),
 they took the flows at T from 22 of 160 unknown and an RMS error of 2.4 MW to none unknown and about 0.05 MW.
 
-**Not solved:** a T inside the reconnection scenario's backlog reads 11% of all replay (0.1 s a shard), because an entry
+**Not solved:** on one-core machines a state takes a history node a whole core-second, and waits for the busiest shard.
+Untried: scanning on the least busy replica, and dividing one estimate among history nodes. Also, a T inside the reconnection scenario's backlog reads 11% of all replay (0.1 s a shard), because an entry
 of at least 64 KiB joins gateways that are up to half an hour apart. Smaller entries would triple their number on the
 log's event loops. A dense backlog should have one gateway in most entries; that was not measured.
