@@ -5,12 +5,14 @@ import csv
 import dataclasses
 import io
 import json
+import unittest.mock
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from gridtwin.api.subscriber import Subscriber
 from gridtwin.errors import InvalidInputError, NotFoundError
 from gridtwin.model.frame import RejectionReason
 from gridtwin.model.state import REJECTION_DTYPE, Label
@@ -213,3 +215,19 @@ async def test_openapi_document_is_public_and_complete(cluster):
     for reference in (await response.text()).split('"$ref":"#/components/')[1:]:
         section, name = reference.partition('"')[0].split("/")
         assert name in document["components"][section]
+
+
+@pytest.mark.parametrize("method_name", ["list_violations", "list_rejections"])
+async def test_subscription_never_yields_a_version_below_a_report(cluster, method_name):
+    await cluster.publish()
+    client = cluster.create_client()
+    async with client.subscribe([0]) as subscription:
+        await wait_until(lambda: subscription.latest is not None)
+        # The report sees the new head, while the subscription still holds version 1.
+        with unittest.mock.patch.object(Subscriber, "create_update", return_value=None):
+            await cluster.publish()
+            report = await getattr(client, method_name)()
+            next_update = asyncio.ensure_future(anext(subscription))
+            await asyncio.sleep(0)
+        await cluster.publish()
+        assert (await next_update).version >= report.version == 2

@@ -72,13 +72,17 @@ class OperatorClient(HistoryClient, TelemetryClient, WhatIfClient):
         self, areas: Sequence[int] | None = None, *, version: int | None = None, limit: int = 100
     ) -> wire.ViolationReport:
         parameters: Parameters = {"areas": areas, "version": version, "limit": limit}
-        return await self.get_typed("/v1/violations", parameters, wire.ViolationReport)
+        report = await self.get_typed("/v1/violations", parameters, wire.ViolationReport)
+        self._record_version(report.version)
+        return report
 
     async def list_rejections(
         self, areas: Sequence[int] | None = None, *, version: int | None = None, limit: int = 100
     ) -> wire.RejectionReport:
         parameters: Parameters = {"areas": areas, "version": version, "limit": limit}
-        return await self.get_typed("/v1/rejections", parameters, wire.RejectionReport)
+        report = await self.get_typed("/v1/rejections", parameters, wire.RejectionReport)
+        self._record_version(report.version)
+        return report
 
     async def list_sensors(self, *, bus_id: int | None = None, branch_id: int | None = None) -> list[wire.SensorInfo]:
         return await self.get_typed("/v1/sensors", {"bus_id": bus_id, "branch_id": branch_id}, list[wire.SensorInfo])
