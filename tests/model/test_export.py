@@ -11,7 +11,7 @@ import pytest
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.assembly import build_system
 from gridtwin.model.export import export_state
-from gridtwin.model.export.json_state import JsonEncoder, LastKnown
+from gridtwin.model.export.json_state import JsonEncoder
 from gridtwin.model.frame import RejectionReason
 from gridtwin.model.power_flow import solve_power_flow
 from gridtwin.model.state import REJECTION_DTYPE, Label, State, ValueFlag, concatenate_states, create_unknown_area_state
@@ -111,24 +111,17 @@ def test_some_areas_are_a_subset_of_all(system, state, file_format, areas):
     assert values.items() <= export_values(system, state, file_format).items()
 
 
-def test_json_names_last_known_values_flags_and_rejections(system, state):
+def test_json_names_last_reports_flags_and_rejections(system):
     current = concatenate_states([create_unknown_area_state(system.partition, area) for area in range(5)])
     current.breakers["flags"], current.breakers["last_report_position"] = ValueFlag.CONFLICT, 2
     current.breakers["last_report_time_us"], current.breakers["evidence_age_us"] = AS_OF_US, 6_000_500
     current = replace(current, rejections=np.array([(AS_OF_US, 4, RejectionReason.REVERSED)], REJECTION_DTYPE))
-    time_us = np.array(AS_OF_US)
-    document = json.loads(
-        JsonEncoder(system).encode(current, None, {"stale": True}, LastKnown(state, time_us, time_us))
-    )
+    document = json.loads(JsonEncoder(system).encode(current, None, {"stale": True}))
     bus, breaker = document["buses"][0], document["breakers"][0]
     assert (document["stale"], bus["id"], bus["name"], bus["voltage_pu"]["value"]) == (True, 1, NAME, None)
-    assert bus["voltage_pu"]["last_known_value"] == pytest.approx(
-        state.buses["value"][system.grid.buses.id == 1, 0].item()
-    )
-    assert "last_known_value" not in document["branches"][0]["loading_percent"]
     assert breaker["position"] == {"value": None, "label": "unknown", "reason": "no_frame", "flags": ["conflict"]}
     assert (breaker["last_reported_position"], breaker["evidence_age_ms"]) == ("closed", 6000.5)
-    assert parse_time(breaker["last_reported_time"]) == parse_time(bus["voltage_pu"]["last_known_time"]) == AS_OF_US
+    assert parse_time(breaker["last_reported_time"]) == AS_OF_US
     assert document["rejected_sensors"] == [
         {"id": system.sensors.id[4].decode(), "reason": "reversed", "since": EVENT_TIME}
     ]

@@ -70,10 +70,6 @@ class Update:
         self.deltas = deltas
         self._states: dict[int, State] = {}
 
-    @property
-    def encoded_areas(self) -> dict[int, tuple[EncodedKeyframe, bytes]]:
-        return {area: (self.keyframes[area], delta) for area, delta in self.deltas.items()}
-
     def get_state(self, area: int) -> State:
         """Return the area's values and labels as published, which hold at `as_of_us`."""
         if area not in self._states:

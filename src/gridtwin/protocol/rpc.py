@@ -177,11 +177,11 @@ class RpcServer:
         """Serve `request_type`. `handler` returns the response, a coroutine or a future, or raises GridtwinError."""
         self.handlers[request_type.__name__.encode()] = (_get_decoder(request_type), handler)
 
-    async def start(self, bind_host: str | None = None) -> None:
-        """Listen on `address`, or on `bind_host`. With port 0, `address` then holds the assigned port."""
+    async def start(self) -> None:
+        """Listen on `address`. With port 0, `address` then holds the assigned port."""
         self._listener = await asyncio.get_running_loop().create_server(
             lambda: _ServerConnection(self),
-            bind_host or self.address.host,
+            self.address.host,
             self.address.port,
             ssl=self.security.get_node_server_context(self.address),
             backlog=1024,

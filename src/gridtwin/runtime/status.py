@@ -51,10 +51,6 @@ class NodeStatus(msgspec.Struct):
     """None if the node did not answer; `error` then says why."""
     error: str | None = None
 
-    @property
-    def is_ready(self) -> bool:
-        return self.process is not None and self.process.is_ready
-
 
 async def fetch_node_status(node: NodeConfig, peers: RpcPool, timeout_s: float = STATUS_TIMEOUT_S) -> NodeStatus:
     status = NodeStatus(node.name, node.role, node.host, node.shard, node.domain, None)

@@ -35,22 +35,16 @@ def create_header(version: int, as_of_us: int) -> dict[str, object]:
 
 
 def export_state(
-    system: System,
-    state: State,
-    areas: Sequence[int] | None,
-    version: int,
-    as_of_us: int,
-    file_format: str,
-    metadata: Mapping[str, str] | None = None,
+    system: System, state: State, areas: Sequence[int] | None, version: int, as_of_us: int, file_format: str
 ) -> bytes:
-    """Encode `state`, the concatenated states of `areas` (None for all). CSV has no field for `metadata`."""
+    """Encode `state`, the concatenated states of `areas` (None for all)."""
     if file_format not in MEDIA_TYPES:
         raise InvalidInputError(f"format={file_format[:80]!r}; expected one of {', '.join(MEDIA_TYPES)}")
-    header = {**create_header(version, as_of_us), "model_hash": system.content_hash, **(metadata or {})}
+    header = {**create_header(version, as_of_us), "model_hash": system.content_hash}
     if file_format == "json":
         return JsonEncoder(system).encode(state, areas, header)
     if file_format == "matpower":
         return encode_matpower(system, state, areas, header)
     from gridtwin.model.export import table  # Importing pyarrow is slow, and the text formats do not need it.
 
-    return table.encode_table(table.create_table(system, state, areas, version, as_of_us, metadata), file_format)
+    return table.encode_table(table.create_table(system, state, areas, version, as_of_us), file_format)

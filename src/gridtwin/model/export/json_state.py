@@ -1,7 +1,6 @@
 """The JSON form of a state, assembled column by column from encoded fragments (journal/state-export.md)."""
 
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
 from typing import Any
 
 import msgspec
@@ -26,27 +25,11 @@ _Fragments = list[bytes | list[bytes]]
 _LABELS, _REASONS = get_names(Label), get_names(Reason)
 
 
-@dataclass(frozen=True)
-class LastKnown:
-    """Earlier values for the same rows as the encoded state. Only those beside an unknown value are shown."""
-
-    state: State
-    bus_time_us: Int64Array
-    """The as-of time of each value, broadcastable to the shape of `state.buses`."""
-    branch_time_us: Int64Array
-
-
 class JsonEncoder:
     def __init__(self, system: System) -> None:
         self._system = system
 
-    def encode(
-        self,
-        state: State,
-        areas: Sequence[int] | None,
-        header: Mapping[str, object],
-        last_known: LastKnown | None = None,
-    ) -> bytes:
+    def encode(self, state: State, areas: Sequence[int] | None, header: Mapping[str, object]) -> bytes:
         """Return one object with the keys of `header`, then buses, branches, breakers and rejected_sensors."""
         buses, branches, breakers = select_elements(self._system, state, areas)
         rejections = state.rejections
@@ -64,38 +47,36 @@ class JsonEncoder:
         return b"".join(
             [
                 msgspec.json.encode({**header, "buses": []})[:-2],
-                *_encode_rows(buses, lambda rows: self._encode_buses(state, rows, last_known)),
+                *_encode_rows(buses, lambda rows: self._encode_buses(state, rows)),
                 b'],"branches":[',
-                *_encode_rows(branches, lambda rows: self._encode_branches(state, rows, last_known)),
+                *_encode_rows(branches, lambda rows: self._encode_branches(state, rows)),
                 b'],"breakers":[',
                 *_encode_rows(breakers, lambda rows: self._encode_breakers(state, rows)),
                 b'],"rejected_sensors":%b}' % msgspec.json.encode(rejected_sensors),
             ]
         )
 
-    def _encode_buses(self, state: State, rows: Rows, last_known: LastKnown | None) -> _Fragments:
+    def _encode_buses(self, state: State, rows: Rows) -> _Fragments:
         buses, energized = self._system.grid.buses, state.energized[rows.state_index]
-        earlier = None if last_known is None else (last_known.state.buses, last_known.bus_time_us)
         return [
             *(b'{"id":', _encode_numbers(buses.id[rows.system_index])),
             *(b',"name":', _encode_texts(buses.name[rows.system_index])),
             *(b',"area":', _encode_numbers(rows.area)),
-            *_encode_analog_columns(BUS_COLUMNS, state.buses, rows, earlier),
+            *_encode_analog_columns(BUS_COLUMNS, state.buses, rows),
             *(b',"energized":{"value":', _encode_choices([False, True], energized["value"], energized["label"])),
             _encode_labels(energized),
             b"}",
         ]
 
-    def _encode_branches(self, state: State, rows: Rows, last_known: LastKnown | None) -> _Fragments:
+    def _encode_branches(self, state: State, rows: Rows) -> _Fragments:
         branches, bus_id, index = self._system.grid.branches, self._system.grid.buses.id, rows.system_index
-        earlier = None if last_known is None else (last_known.state.branches, last_known.branch_time_us)
         return [
             *(b'{"id":', _encode_numbers(branches.id[index])),
             *(b',"name":', _encode_texts(branches.name[index])),
             *(b',"area":', _encode_numbers(rows.area)),
             *(b',"from_bus_id":', _encode_numbers(bus_id[branches.from_bus_index[index]])),
             *(b',"to_bus_id":', _encode_numbers(bus_id[branches.to_bus_index[index]])),
-            *_encode_analog_columns(BRANCH_COLUMNS, state.branches, rows, earlier),
+            *_encode_analog_columns(BRANCH_COLUMNS, state.branches, rows),
             b"}",
         ]
 
@@ -136,26 +117,17 @@ def _encode_rows(rows: Rows, encode_chunk: Callable[[Rows], _Fragments]) -> list
     return chunks
 
 
-def _encode_analog_columns(
-    names: Sequence[str], table: RecordArray, rows: Rows, earlier: tuple[RecordArray, Int64Array] | None
-) -> _Fragments:
+def _encode_analog_columns(names: Sequence[str], table: RecordArray, rows: Rows) -> _Fragments:
     fragments: _Fragments = []
-    for column, (name, cells) in enumerate(zip(names, table.take(rows.state_index, axis=0).T, strict=True)):
+    for name, cells in zip(names, table.take(rows.state_index, axis=0).T, strict=True):
         is_unknown = cells["label"] == Label.UNKNOWN
         fragments += [
             b',"%b":{"value":' % name.encode(),
             _encode_numbers(np.where(is_unknown, np.nan, round_values(cells["value"]))),
             b',"sigma":',
             _encode_numbers(np.where(is_unknown, np.nan, round_sigmas(cells["sigma"]))),
+            _encode_labels(cells),
         ]
-        if earlier is not None and is_unknown.any():
-            earlier_cells = earlier[0][rows.state_index, column]
-            time_us = np.broadcast_to(earlier[1], table.shape)[rows.state_index, column]
-            is_shown = is_unknown & (earlier_cells["label"] != Label.UNKNOWN)
-            pairs = zip(_encode_numbers(round_values(earlier_cells["value"])), _encode_times(time_us), strict=True)
-            texts = [b',"last_known_value":%b,"last_known_time":%b' % pair for pair in pairs]
-            fragments.append(np.where(is_shown, np.array(texts, object), b"").tolist())
-        fragments.append(_encode_labels(cells))
     return fragments
 
 

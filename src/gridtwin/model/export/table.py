@@ -1,6 +1,6 @@
 """A state as one long table with a row for each value, for Arrow, CSV and Parquet."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -23,14 +23,7 @@ _QUANTITIES = (*BUS_COLUMNS, "energized", *BRANCH_COLUMNS, "position")
 _TEXT_VALUES = ("false", "true", *get_names(Position))
 
 
-def create_table(
-    system: System,
-    state: State,
-    areas: Sequence[int] | None,
-    version: int,
-    as_of_us: int,
-    metadata: Mapping[str, str] | None = None,
-) -> pa.Table:
+def create_table(system: System, state: State, areas: Sequence[int] | None, version: int, as_of_us: int) -> pa.Table:
     """Return the values of `state`, the concatenated states of `areas` (None for all), with the elements in order."""
     buses, branches, breakers = select_elements(system, state, areas)
     energized, positions = state.energized[buses.state_index, None], state.breakers[breakers.state_index, None]
@@ -90,7 +83,7 @@ def create_table(
         "evidence_age_ms": pa.array(age_us / 1000, mask=age_us == NO_AGE_US),
     }
     header = {"format_version": str(TABLE_FORMAT_VERSION), "version": str(version), "as_of": format_time(as_of_us)}
-    return pa.table(columns, metadata={**header, "model_hash": system.content_hash, **(metadata or {})})
+    return pa.table(columns, metadata={**header, "model_hash": system.content_hash})
 
 
 def encode_table(table: pa.Table, file_format: str) -> bytes:
