@@ -8,7 +8,7 @@ from typing import get_args
 
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.system import System
-from gridtwin.model.times import format_time
+from gridtwin.model.times import format_optional_time, format_time
 from gridtwin.protocol.operator import GatewayInfo, GatewayReport, GatewayStatus
 from gridtwin.telemetry.queries import GatewayHealth
 
@@ -25,20 +25,16 @@ def classify_gateway(health: GatewayHealth, now_us: int) -> GatewayStatus:
     return "replaying" if health.backlog_reading_count else "reporting"
 
 
-def _format_optional_time(time_us: int | None) -> str | None:
-    return None if time_us is None else format_time(time_us)
-
-
 def _describe_gateway(system: System, health: GatewayHealth, status: GatewayStatus) -> GatewayInfo:
     return GatewayInfo(
         gateway_id=system.sensors.gateway_id[health.gateway_index].decode(),
         area=int(system.partition.gateway_start.searchsorted(health.gateway_index, side="right")) - 1,
         status=status,
         is_connected=health.is_connected,
-        reported_until=_format_optional_time(health.reported_until_us),
+        reported_until=format_optional_time(health.reported_until_us),
         gaps=[(format_time(start_us), format_time(end_us)) for start_us, end_us in health.gaps],
         backlog_reading_count=health.backlog_reading_count,
-        expected_completion=_format_optional_time(health.expected_completion_us),
+        expected_completion=format_optional_time(health.expected_completion_us),
         clock_lead_s=None if health.clock_lead_us is None else health.clock_lead_us / 1e6,
         invalid_reading_count=health.invalid_reading_count,
     )
@@ -72,7 +68,7 @@ class GatewaySurvey:
             time=format_time(self._time_us),
             counts={group_status: len(group) for group_status, group in self._groups.items()},
             backlog_reading_count=self._backlog_reading_count,
-            expected_completion=_format_optional_time(self._completion_us),
+            expected_completion=format_optional_time(self._completion_us),
             gateways=gateways,
         )
 

@@ -6,8 +6,6 @@ import msgspec
 
 from gridtwin.protocol.operator import ExportFormat
 
-LENGTH = struct.Struct("<Q")
-"""Precedes a MessagePack job."""
 REPLY_HEADER = struct.Struct("<?Q")
 """Whether the job succeeded, and the length of its output or of a JSON ErrorDetail."""
 

@@ -1,17 +1,17 @@
 """The child process that decodes versions and formats them. It serves jobs on its standard streams until they close."""
 
+import contextlib
 import gzip
 import os
 import signal
 import sys
 from functools import cached_property
-from typing import BinaryIO
+from typing import IO
 
 import msgspec
 
 from gridtwin.api import reports
 from gridtwin.api.render_jobs import (
-    LENGTH,
     REPLY_HEADER,
     EncodedVersion,
     RenderJob,
@@ -26,6 +26,7 @@ from gridtwin.model.state import State, concatenate_states
 from gridtwin.model.storage import load_system
 from gridtwin.model.system import System
 from gridtwin.protocol.operator import ErrorDetail
+from gridtwin.runtime.pipes import open_reply_stream, read_message
 from gridtwin.versions.codec import decode_keyframe, decode_state
 
 NICENESS = 10
@@ -60,11 +61,10 @@ class JobRunner:
         return export_state(system, state, areas, version, as_of_us, job.format)
 
 
-def serve_jobs(runner: JobRunner, requests: BinaryIO, replies: BinaryIO) -> None:
-    while len(prefix := requests.read(LENGTH.size)) == LENGTH.size:
-        (size,) = LENGTH.unpack(prefix)
-        if len(request := requests.read(size)) < size:
-            return
+def serve_jobs(runner: JobRunner, requests: IO[bytes], replies: IO[bytes]) -> None:
+    """Raises EOFError when `requests` closes."""
+    while True:
+        request = read_message(requests)
         try:
             is_success, output = True, runner.run_job(msgspec.msgpack.decode(request, type=RenderJob))
         except GridtwinError as error:
@@ -78,10 +78,9 @@ def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
     os.nice(NICENESS)
-    # Whatever a library prints must not corrupt the replies.
-    replies = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
-    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
-    serve_jobs(JobRunner(load_system(sys.argv[1])), sys.stdin.buffer, replies)
+    replies = open_reply_stream()
+    with contextlib.suppress(EOFError):
+        serve_jobs(JobRunner(load_system(sys.argv[1])), sys.stdin.buffer, replies)
 
 
 if __name__ == "__main__":

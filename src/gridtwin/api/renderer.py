@@ -2,16 +2,17 @@
 
 import asyncio
 import contextlib
-import sys
 from collections.abc import Mapping
 
 import msgspec
 from aiohttp import web
 
 from gridtwin.api import limits
-from gridtwin.api.render_jobs import LENGTH, REPLY_HEADER, RenderJob
+from gridtwin.api.render_jobs import REPLY_HEADER, RenderJob
 from gridtwin.errors import UnavailableError, create_error
 from gridtwin.protocol.operator import ErrorDetail
+from gridtwin.runtime.launcher import get_module_command
+from gridtwin.runtime.pipes import LENGTH
 
 PROCESS_COUNT = 2
 """The second starts only when two jobs overlap, so that a whole-grid export does not delay small requests."""
@@ -54,7 +55,7 @@ class _RenderProcess:
     async def _exchange(self, request: bytes) -> tuple[bool, Chunks]:
         if self._process is None or self._process.returncode is not None:
             self._process = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-P", "-m", "gridtwin.api.render_process", self._model_path),
+                *get_module_command("gridtwin.api.render_process", self._model_path),
                 stdin=asyncio.subprocess.PIPE,
                 stdout=asyncio.subprocess.PIPE,
                 limit=CHUNK_BYTES,

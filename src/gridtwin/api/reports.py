@@ -7,10 +7,10 @@ import numpy as np
 from scipy.special import ndtr
 
 from gridtwin.api.elements import describe_sensor
-from gridtwin.arrays import IndexArray, TextArray
+from gridtwin.arrays import TextArray
 from gridtwin.model.frame import RejectionReason
 from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, State
-from gridtwin.model.system import System
+from gridtwin.model.system import System, list_area_rows
 from gridtwin.model.times import format_time
 from gridtwin.protocol import operator as wire
 
@@ -22,10 +22,6 @@ SEVERITY_SCALES = {"overload": 20.0, "undervoltage": 0.05, "overvoltage": 0.05}
 
 def _decode_texts(texts: TextArray) -> list[str]:
     return [text.decode() for text in texts.tolist()]
-
-
-def _list_rows(starts: IndexArray, areas: Sequence[int]) -> IndexArray:
-    return np.concatenate([np.arange(starts[area], starts[area + 1], dtype=np.int32) for area in areas])
 
 
 def _select_columns(column_type: Any, table: object) -> Any:
@@ -58,9 +54,9 @@ def rank_violations(
     """Rank by the excess that is certain (the estimate's minus two sigma), so that noise cannot head the list."""
     buses, branches, partition = system.grid.buses, system.grid.branches, system.partition
     is_dead = (state.energized["value"] == 0) & (state.energized["label"] != Label.UNKNOWN)
-    bus_rows = _list_rows(partition.bus_start, areas)[~is_dead]
+    bus_rows = list_area_rows(partition.bus_start, areas)[~is_dead]
     voltages = state.buses[~is_dead, BUS_COLUMNS.index("voltage_pu")]
-    branch_rows = _list_rows(partition.branch_start, areas)
+    branch_rows = list_area_rows(partition.branch_start, areas)
     loadings = state.branches[:, BRANCH_COLUMNS.index("loading_percent")]
     loading_limits = np.full(len(loadings), LOADING_LIMIT_PERCENT)
     checks = (

@@ -13,7 +13,7 @@ from gridtwin.api.feed import VersionFeed
 from gridtwin.api.gateways import GatewaySurveyor
 from gridtwin.api.render_jobs import EncodedVersion, RenderModel
 from gridtwin.api.renderer import Chunks, Renderer
-from gridtwin.errors import InvalidInputError, NotFoundError
+from gridtwin.errors import InvalidInputError
 from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
 from gridtwin.runtime.context import NodeContext
@@ -74,12 +74,12 @@ class Services:
                 raise InvalidInputError(f"area={area} does not exist; expected 0 to {area_count - 1}")
         return sorted(set(areas))
 
+    async def find_manifest(self, version: int | None) -> Manifest:
+        """Return the manifest of `version`, or the head for None."""
+        return await (self.heads.get_head() if version is None else self.reader.get_manifest(version))
+
     async def read_version(self, manifest: Manifest, areas: Sequence[int]) -> tuple[EncodedVersion, list[AreaRecord]]:
-        model_hash = self.context.system.content_hash
-        if manifest.model_hash != model_hash:
-            raise NotFoundError(
-                f"version={manifest.version} used model {manifest.model_hash}; this node has model {model_hash}"
-            )
+        self.reader.check_model(manifest)
         records = await self.reader.read_areas(manifest, areas)
         keyframes, deltas = tuple(record.keyframe for record in records), tuple(record.delta for record in records)
         return EncodedVersion(manifest.version, manifest.as_of_us, tuple(areas), keyframes, deltas), records

@@ -5,16 +5,12 @@ from collections.abc import Sequence
 
 from gridtwin.client.operator_transport import OperatorTransport, Parameters
 from gridtwin.client.operator_update import CurrencyClaim, EncodedKeyframe, Update, read_monotonic_clock_s
-from gridtwin.model.times import format_time
+from gridtwin.model.times import format_optional_time, format_time
 from gridtwin.protocol.history import BreakerEventReport, ChangeReport, Provenance, Series
 from gridtwin.protocol.operator import VersionInfo
 from gridtwin.protocol.subscription import STALE_AFTER_S, decode_update
 
 _EXPIRED_AGE_S = math.nextafter(STALE_AFTER_S, math.inf)
-
-
-def _format_optional_time(time_us: int | None) -> str | None:
-    return None if time_us is None else format_time(time_us)
 
 
 class HistoryClient(OperatorTransport):
@@ -76,7 +72,7 @@ class HistoryClient(OperatorTransport):
         parameters: Parameters = {
             "quantity": quantity,
             "start": format_time(start_us),
-            "end": _format_optional_time(end_us),
+            "end": format_optional_time(end_us),
             "bus_id": bus_id,
             "branch_id": branch_id,
             "breaker_id": breaker_id,
@@ -99,7 +95,7 @@ class HistoryClient(OperatorTransport):
         """Return the reported changes of position in the inclusive range, newest first."""
         parameters: Parameters = {
             "start": format_time(start_us),
-            "end": _format_optional_time(end_us),
+            "end": format_optional_time(end_us),
             "known_at": known_at,
             "areas": areas,
             "breaker_id": breaker_id,
@@ -122,6 +118,6 @@ class HistoryClient(OperatorTransport):
             "branch_id": branch_id,
             "breaker_id": breaker_id,
             "version": version,
-            "time": _format_optional_time(time_us),
+            "time": format_optional_time(time_us),
         }
         return await self.get_typed("/v1/provenance", parameters, Provenance)

@@ -19,6 +19,7 @@ from gridtwin.client.operator import OperatorClient
 from gridtwin.client.operator_update import Update
 from gridtwin.model.sensors import Position
 from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, concatenate_states
+from gridtwin.model.system import list_area_rows
 from gridtwin.model.times import format_time
 from gridtwin.protocol.operator import GridModel
 from gridtwin.protocol.subscription import STALE_AFTER_S
@@ -74,10 +75,8 @@ def _find_extremes(
 def summarize_update(update: Update, model: GridModel) -> Summary:
     state = concatenate_states([update.get_state(area) for area in update.areas])
     breakers = np.concatenate([update.get_current_breakers(area) for area in update.areas])
-    bus_rows, branch_rows = (
-        np.concatenate([np.arange(starts[area], starts[area + 1]) for area in update.areas])
-        for starts in (model.areas.bus_start, model.areas.branch_start)
-    )
+    bus_rows = list_area_rows(model.areas.bus_start, update.areas)
+    branch_rows = list_area_rows(model.areas.branch_start, update.areas)
     is_dead = (state.energized["value"] == 0) & (state.energized["label"] != Label.UNKNOWN)
     voltages = state.buses[:, BUS_COLUMNS.index("voltage_pu")]
     loadings = state.branches[:, BRANCH_COLUMNS.index("loading_percent")]

@@ -9,7 +9,7 @@ from gridtwin.arrays import FloatArray, RecordArray
 from gridtwin.history.messages import Element
 from gridtwin.history.values import describe_reading, describe_values, get_area_starts, get_element_id
 from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, State
-from gridtwin.model.system import System
+from gridtwin.model.system import System, list_area_rows
 from gridtwin.protocol.history import ElementKind, LateReading, ValueChange
 
 MIN_CHANGE_SIGMAS = 3.0
@@ -31,8 +31,7 @@ def list_value_changes(
     for kind, columns, scores in tables:
         positions = np.flatnonzero(scores > MIN_CHANGE_SIGMAS)
         change_count += len(positions)
-        starts = get_area_starts(system, kind)
-        indices = np.concatenate([np.arange(starts[area], starts[area + 1]) for area in areas])
+        indices = list_area_rows(get_area_starts(system, kind), areas)
         for position in positions[np.argsort(-scores[positions], kind="stable")[:limit]].tolist():
             row, column = divmod(position, len(columns))
             ranked.append((scores[position], Element(kind, int(indices[row])), row, columns[column]))

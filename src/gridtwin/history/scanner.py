@@ -1,7 +1,6 @@
 """The scanner: a low-priority child of a log node that answers each ScanJob on its standard input."""
 
 import contextlib
-import os
 import select
 import signal
 import sys
@@ -17,7 +16,7 @@ from gridtwin.history import messages
 from gridtwin.history.breaker_index import BreakerIndex
 from gridtwin.history.indexer import Indexer
 from gridtwin.history.log_view import LogView
-from gridtwin.history.scanner_process import ScanJob, ScannerSettings, ScanResult, read_message, write_message
+from gridtwin.history.scanner_process import ScanJob, ScannerSettings, ScanResult
 from gridtwin.history.summaries import MAX_CACHE_BYTES, SummaryCache
 from gridtwin.history.tables import find_late_readings, read_past_table
 from gridtwin.history.warmup import warm_up_kernels
@@ -25,6 +24,7 @@ from gridtwin.log.archive import Archive, open_object_store
 from gridtwin.model.storage import load_system
 from gridtwin.protocol.operator import ErrorDetail
 from gridtwin.runtime.logs import configure_logging
+from gridtwin.runtime.pipes import open_reply_stream, read_message, write_message
 from gridtwin.runtime.process import lower_priority, raise_open_file_limit, retain_freed_memory
 from gridtwin.telemetry.columns import encode_columns, get_array_bytes
 from gridtwin.telemetry.layout import TableLayout
@@ -90,9 +90,7 @@ class Scanner:
 
 
 def serve_jobs(settings: ScannerSettings) -> None:
-    # Whatever a library prints must not corrupt the replies.
-    replies = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
-    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
+    replies = open_reply_stream()
     directory, archive = Path(settings.store_directory), None
     if settings.archive is not None:
         objects = open_object_store(settings.archive, settings.archive_endpoint_url)

@@ -1,10 +1,8 @@
 """A log node's handle on its scanner process, and the messages between the two."""
 
 import os
-import struct
 import subprocess
 import threading
-from typing import IO
 
 import msgspec
 
@@ -13,8 +11,7 @@ from gridtwin.history.messages import AnyScan
 from gridtwin.log.segment import Segment
 from gridtwin.protocol.operator import ErrorDetail
 from gridtwin.runtime.launcher import bind_to_parent, get_module_command
-
-_LENGTH = struct.Struct("<Q")
+from gridtwin.runtime.pipes import read_message, write_message
 
 
 class ScannerSettings(msgspec.Struct):
@@ -36,20 +33,6 @@ class ScanResult(msgspec.Struct):
     response: msgspec.Raw
     error: ErrorDetail | None
     damaged_segments: list[tuple[int, int]]
-
-
-def write_message(stream: IO[bytes], data: bytes) -> None:
-    stream.writelines((_LENGTH.pack(len(data)), data))
-    stream.flush()
-
-
-def read_message(stream: IO[bytes]) -> bytes:
-    """Raises EOFError if the other process has exited."""
-    if len(prefix := stream.read(_LENGTH.size)) == _LENGTH.size:
-        (size,) = _LENGTH.unpack(prefix)
-        if len(data := stream.read(size)) == size:
-            return data
-    raise EOFError
 
 
 class ScannerProcess:

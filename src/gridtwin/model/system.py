@@ -1,6 +1,9 @@
 """A grid with its sensors and partition, ordered so that each area is one slice of every table."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
+
+import numpy as np
 
 from gridtwin.arrays import ByteArray, IndexArray
 from gridtwin.model.grid import Grid
@@ -53,6 +56,11 @@ class Partition:
     @property
     def area_count(self) -> int:
         return len(self.bus_start) - 1
+
+
+def list_area_rows(starts: IndexArray | Sequence[int], areas: Sequence[int]) -> IndexArray:
+    """Return the rows of `areas` in the table whose `Partition.*_start` is `starts`."""
+    return np.concatenate([np.arange(starts[area], starts[area + 1], dtype=np.int32) for area in areas])
 
 
 @dataclass(frozen=True)

@@ -15,6 +15,10 @@ def format_time(time_us: int) -> str:
     return (_EPOCH + int(time_us) * _MICROSECOND).isoformat(timespec=precision).replace("+00:00", "Z")
 
 
+def format_optional_time(time_us: int | None) -> str | None:
+    return None if time_us is None else format_time(time_us)
+
+
 def parse_time(text: str, parameter: str = "time") -> int:
     """Parse a time with an explicit UTC offset. `parameter` names the input in error messages."""
     try:

@@ -104,13 +104,16 @@ class VersionReader:
             raise NotFoundError(f"area={min(missing)} does not exist; expected 0 to {area_count - 1}")
         return [records[area] for area in areas]
 
-    async def read_states(self, manifest: Manifest, areas: Sequence[int]) -> list[State]:
-        """Decode `areas`, whose rows are those of this node's model."""
+    def check_model(self, manifest: Manifest) -> None:
+        """Raise NotFoundError unless the rows of the version are those of this node's model."""
         model_hash = self._context.system.content_hash
         if manifest.model_hash != model_hash:
             raise NotFoundError(
                 f"version={manifest.version} used model {manifest.model_hash}; this node has model {model_hash}"
             )
+
+    async def read_states(self, manifest: Manifest, areas: Sequence[int]) -> list[State]:
+        self.check_model(manifest)
         return [decode_area(record) for record in await self.read_areas(manifest, areas)]
 
     async def read_part(self, reference: PartRef) -> list[AreaRecord]:

@@ -7,11 +7,12 @@ from aiohttp import hdrs, web
 
 from gridtwin.api.limits import BULK
 from gridtwin.api.render_jobs import EncodedVersion, RenderState
-from gridtwin.api.routes.state import MEDIA_TYPES, Areas, VersionParameters, get_version
+from gridtwin.api.routes.state import Areas, VersionParameters, get_version
 from gridtwin.api.routing import Call, Parameters, RouteTable
 from gridtwin.errors import InvalidInputError, NotFoundError
 from gridtwin.history import messages
 from gridtwin.history.dispatch import dispatch_query
+from gridtwin.model.export import MEDIA_TYPES
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS
 from gridtwin.model.times import format_time, parse_time
@@ -87,9 +88,8 @@ async def _resolve_time(call: Call, version: int | None, text: str | None, name:
     """Return the version's manifest and the time `text` of parameter `name`, by default the version's as-of time."""
     services = call.services
     time_us = None if text is None else parse_time(text, name)
-    manifest = await (services.heads.get_head() if version is None else services.reader.get_manifest(version))
-    if manifest.model_hash != (model_hash := services.context.system.content_hash):
-        raise NotFoundError(f"version={manifest.version} used model {manifest.model_hash}; this node has {model_hash}")
+    manifest = await services.find_manifest(version)
+    services.reader.check_model(manifest)
     if time_us is not None and not 0 < time_us <= manifest.as_of_us:
         raise InvalidInputError(
             f"{name}={format_time(time_us)} is not known at version={manifest.version}; expected {format_time(1)} to "
@@ -159,14 +159,14 @@ async def find_version(call: Call, parameters: TimeParameters) -> VersionInfo:
     "GET",
     "/v1/history/state",
     rate_limit=BULK,
-    media_types=[media_type for media_type, _ in MEDIA_TYPES.values()],
+    media_types=list(MEDIA_TYPES.values()),
     response_type=StateDocument,
 )
 async def get_past_state(call: Call, parameters: PastStateParameters) -> web.StreamResponse:
     """Return the state at `time` from the readings that version `known_at` had. It is always the same bytes."""
     source = await _read_past_state(call, parameters)
     chunks = await call.services.renderer.render(RenderState(source, parameters.format))
-    return await _send(call, chunks, MEDIA_TYPES[parameters.format][0], source.version, source.as_of_us)
+    return await _send(call, chunks, MEDIA_TYPES[parameters.format], source.version, source.as_of_us)
 
 
 @routes.add("GET", "/v1/history/encoded-state", rate_limit=BULK, media_types=("application/octet-stream",))

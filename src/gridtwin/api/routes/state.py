@@ -9,6 +9,7 @@ from aiohttp import hdrs, web
 from gridtwin.api.limits import BULK
 from gridtwin.api.render_jobs import EncodedVersion, RenderJob, RenderRejections, RenderState, RenderViolations
 from gridtwin.api.routing import Call, Parameters, RouteTable
+from gridtwin.model.export import FILE_EXTENSIONS, MEDIA_TYPES
 from gridtwin.model.times import format_time
 from gridtwin.protocol.operator import (
     ExportFormat,
@@ -21,15 +22,6 @@ from gridtwin.protocol.operator import (
 from gridtwin.protocol.subscription import FORMAT_VERSION, STALE_AFTER_S, AreaEntry, UpdateHeader, encode_update
 from gridtwin.versions.manifest import Manifest
 from gridtwin.versions.reader import AreaRecord
-
-MEDIA_TYPES: dict[ExportFormat, tuple[str, str]] = {
-    "json": ("application/json", "json"),
-    "arrow": ("application/vnd.apache.arrow.file", "arrow"),
-    "csv": ("text/csv; charset=utf-8", "csv"),
-    "parquet": ("application/vnd.apache.parquet", "parquet"),
-    "matpower": ("text/plain; charset=utf-8", "m"),
-}
-"""The media type and file suffix of each format. Importing them from `model.export` would load Numba."""
 
 routes = RouteTable("State")
 
@@ -58,10 +50,6 @@ class VersionParameters(Parameters):
     version: int
 
 
-async def _find_manifest(call: Call, version: int | None) -> Manifest:
-    return await (call.services.heads.get_head() if version is None else call.services.reader.get_manifest(version))
-
-
 def _create_status(call: Call, manifest: Manifest, records: Sequence[AreaRecord]) -> VersionStatus:
     currency = call.services.currency
     age_s = max(0.0, (currency.get_present_us() - manifest.as_of_us) / 1e6)
@@ -87,17 +75,17 @@ async def _respond(
     """Render the selected version. Only the latest gets a status, so that a stored version is always the same bytes."""
     services = call.services
     areas = services.resolve_areas(parameters.areas)
-    manifest = await _find_manifest(call, parameters.version)
+    manifest = await services.find_manifest(parameters.version)
     source, records = await services.read_version(manifest, areas)
     chunks = await services.renderer.render(create_job(source))
-    media_type, suffix = MEDIA_TYPES[export_format]
     headers: dict[str, str] = {
-        hdrs.CONTENT_TYPE: media_type,
+        hdrs.CONTENT_TYPE: MEDIA_TYPES[export_format],
         "Gridtwin-Version": str(manifest.version),
         "Gridtwin-As-Of": format_time(manifest.as_of_us),
     }
     if export_format != "json":
-        headers[hdrs.CONTENT_DISPOSITION] = f'attachment; filename="gridtwin_{manifest.version}.{suffix}"'
+        file_name = f"gridtwin_{manifest.version}{FILE_EXTENSIONS[export_format]}"
+        headers[hdrs.CONTENT_DISPOSITION] = f'attachment; filename="{file_name}"'
     if parameters.version is None:
         status = _create_status(call, manifest, records)
         headers["Gridtwin-Stale"] = "true" if status.stale else "false"
@@ -115,7 +103,7 @@ async def _respond(
     "GET",
     "/v1/state",
     rate_limit=BULK,
-    media_types=[media_type for media_type, _ in MEDIA_TYPES.values()],
+    media_types=list(MEDIA_TYPES.values()),
     response_type=StateDocument,
 )
 async def get_state(call: Call, parameters: StateParameters) -> web.StreamResponse:
@@ -161,7 +149,7 @@ async def get_encoded_state(call: Call, parameters: SelectionParameters) -> web.
     """Return a version as one subscription update with its keyframes, which is the cheapest way to read it."""
     services = call.services
     areas = services.resolve_areas(parameters.areas)
-    manifest = await _find_manifest(call, parameters.version)
+    manifest = await services.find_manifest(parameters.version)
     records = await services.reader.read_areas(manifest, areas)
     status = _create_status(call, manifest, records)
     age_us = round(status.age_s * 1e6)

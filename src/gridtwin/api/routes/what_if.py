@@ -68,7 +68,7 @@ async def _list_warnings(call: Call, version: int) -> list[str]:
 async def submit_what_if(call: Call, body: WhatIfRequest) -> WhatIfJob:
     """Start a failure-spread simulation on one version. Equal requests are one job, with one result."""
     services, dispatcher = call.services, call.services.what_ifs
-    manifest = await (services.heads.get_head() if body.version is None else services.reader.get_manifest(body.version))
+    manifest = await services.find_manifest(body.version)
     request = msgspec.structs.replace(body, version=manifest.version)
     await dispatcher.wait_for_admission(call.principal.name)
     if (result := await dispatcher.read_result(request.compute_id())) is not None:

@@ -1,6 +1,6 @@
 """Encoding of a labelled state as JSON, Arrow, CSV, Parquet or a MATPOWER case (docs/models.md)."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 from gridtwin.errors import InvalidInputError
@@ -13,9 +13,9 @@ from gridtwin.model.times import format_time
 MEDIA_TYPES = {
     "json": "application/json",
     "arrow": "application/vnd.apache.arrow.file",
-    "csv": "text/csv",
+    "csv": "text/csv; charset=utf-8",
     "parquet": "application/vnd.apache.parquet",
-    "matpower": "text/plain",
+    "matpower": "text/plain; charset=utf-8",
 }
 FILE_EXTENSIONS = {"json": ".json", "arrow": ".arrow", "csv": ".csv", "parquet": ".parquet", "matpower": ".m"}
 
