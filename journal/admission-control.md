@@ -78,7 +78,9 @@ speed varied by a factor of two, so compare within a row.
 
 The limits on pending bytes never triggered, because the queue was in the sockets. A round took seconds, so every client timed out
 and resent up to 8 MiB to the next replica, and then to the third. The nodes spent the run on those old copies. It is the
-bufferbloat problem, and the client now has the usual answer: a window that halves when acknowledgements are late.
+bufferbloat problem, and the client now has the usual answer: a window that halves when acknowledgements are late. The first
+version compared with the fastest acknowledgement ever, which would have held a gateway to one batch in flight for good after a
+change to a slow link; that minimum now drifts upwards.
 
 That left the cost of refusing. More bytes were refused than accepted, and reading, copying and validating them took about a
 fifth of the event loop's time. Small batches are still refused only after rounds of 0.5 s, for the reason in the first table.
@@ -91,3 +93,10 @@ Overload still costs freshness: the heavy gateways' sensors expire, and no versi
 waits in the same event loop as a commit, so the 15 ms that replay was allowed to add to commits was too generous. The allowance
 is now the delay without replay, between 6 and 15 ms. With a fixed 6 ms,
 on a busy shared machine, replay ran at 7.2M readings/s and raised the median acknowledgement from 19 to 25 ms.
+
+On one-core virtual machines even the minimum rate raised the p99 by 87%. Each replay entry took its own sync and statuses on three
+replicas, which doubled the disk's operations. Replay is now committed every 110 ms instead of 35, and the entries of one commit
+share a write: 370 entries/s took 35 writes/s. With both changes, on the busy machine, replay ran at 6.4M readings/s and the ratio was 1.08.
+
+The slowest samples of every run came 1.5 s after the reconnection. That was the simulator, which opened one connection every
+2 ms in each process, although the scenario has all of them connect within a second. It now opens up to three.

@@ -84,3 +84,8 @@ I expected the kernels to halve the cost of a batch, and the longer interval to 
 operating system's work for each byte and each socket dominates.
 
 A branch-free first pass of validation was slower: 4.1 instead of 3.5 ns per reading.
+
+With TLS, a quarter-size storm took 120 instead of 46 thousandths of a core for reading and 112 instead of 76 for acknowledging,
+or 22 microseconds more for each batch. In a loop over 500 sessions without sockets, OpenSSL 3.0 alone takes 9 microseconds to decrypt
+1 kB and 7 to encrypt 12 bytes. The kernels were therefore not extended to TLS. Kernel TLS would let them apply unchanged, but
+Python 3.11 cannot enable it, and a record layer of our own is not worth its risk.

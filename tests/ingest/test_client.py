@@ -1,9 +1,11 @@
 import asyncio
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from gridtwin.client.gateway import get_system_time_us
+from gridtwin.client.gateway_delivery import Callbacks, Delivery
 from gridtwin.client.gateway_readings import ReadingBuffer
 from gridtwin.client.spool import Spool
 from gridtwin.errors import InvalidInputError, UnavailableError
@@ -11,6 +13,7 @@ from gridtwin.ingest.admission import MAX_PENDING_BYTES
 from gridtwin.model.frame import Evidence
 from gridtwin.protocol.batch import MAX_READING_COUNT, READING_DTYPE, Batch, create_batches
 from gridtwin.protocol.gateway import SensorTable
+from gridtwin.runtime.config import Address
 from tests.ingest.harness import TIMEOUT_S, wait_until
 from tests.telemetry.support import CLOSED, NOW_US, OPEN, get_wire_index
 
@@ -293,3 +296,20 @@ async def test_only_the_newest_batches_are_resent_after_leaving_a_slow_replica(s
         log.resume()
     await client.drain(TIMEOUT_S)
     assert shard.read_values("v") == list(range(20))
+
+
+def test_a_link_that_becomes_slow_but_is_not_full_carries_every_flush(monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: now_s)
+    monkeypatch.setattr("gridtwin.client.gateway_delivery.time", clock)
+    callbacks = Callbacks(None, None, None, print, print, get_system_time_us)
+    delivery = Delivery([Address("127.0.0.1", 1)], lambda _: None, None, callbacks)
+    live = delivery.live
+    live.link.connection = SimpleNamespace(transport=SimpleNamespace(write=len))
+    for step in range(200):
+        now_s, latency_s = step / 10, 0.05 if step < 20 else 0.85
+        for batch_id, item in list(live.in_flight.items()):
+            if now_s - item.sent_s >= latency_s:
+                live.handle_acknowledgement(batch_id)
+        delivery.submit_live(Batch(b"", NOW_US))
+    assert not live.queue
+    assert len(live.in_flight) == 9

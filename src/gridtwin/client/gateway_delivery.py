@@ -29,6 +29,8 @@ MAX_IN_FLIGHT_COUNT = 4096
 """A refusal lowers this limit to one batch, and each prompt acknowledgement raises it by one."""
 MAX_QUEUE_DELAY_S = 0.5
 """An acknowledgement that takes this much longer than the fastest one halves the batches in flight."""
+MIN_LATENCY_DRIFT = 0.25
+"""The fastest time rises by this many seconds per second, since a link or a disk can be slow without being full."""
 SWITCH_IN_FLIGHT_COUNT = 4
 """The limit after leaving a node that was slow. If all are, a larger resend would only grow old in the next socket."""
 MAX_REPLAY_START_DELAY_S = 1.0
@@ -157,8 +159,10 @@ class _Channel:
         if item is None:
             item = self._abandoned.pop(batch_id, None)
         else:
-            self._response_time_s = now_s = time.monotonic()
-            self._min_latency_s = min(self._min_latency_s, now_s - item.sent_s)
+            now_s = time.monotonic()
+            drift_s = MIN_LATENCY_DRIFT * (now_s - self._response_time_s)
+            self._min_latency_s = min(self._min_latency_s + drift_s, now_s - item.sent_s)
+            self._response_time_s = now_s
             if now_s - item.sent_s - 2 * self.lag_s < self._min_latency_s + MAX_QUEUE_DELAY_S:
                 self._window += self._window < MAX_IN_FLIGHT_COUNT
             else:

@@ -19,6 +19,7 @@ from gridtwin.arrays import IndexArray
 from gridtwin.client.gateway import get_system_time_us
 from gridtwin.errors import InvalidInputError
 from gridtwin.protocol.batch import READING_SIZE
+from gridtwin.protocol.gateway_tls import has_handshake_backlog
 from gridtwin.runtime.process import raise_open_file_limit
 from gridtwin.runtime.profile import ConnectionProfile, load_gateway_profiles
 from gridtwin.simulator.compilation import warm_up_traffic
@@ -34,6 +35,7 @@ MAX_LAG_US = 3_000_000
 MAX_BUSY_US = 5000
 """A late process sends for this long before it lets the event loop read responses."""
 MAX_CONNECTING_LAG_US = 10_000
+MAX_CONNECTION_BURST_COUNT = 3
 SLOW_CONNECTION_INTERVAL_US = 15_000
 """Between replay connections, and between live connections while the lag exceeds MAX_CONNECTING_LAG_US."""
 DRAIN_TIMEOUT_S = 10.0
@@ -185,7 +187,7 @@ class GatewayProcess:
             self._last_yield_us = get_system_time_us()
 
     def _open_connection(self, now_us: int, lag_us: int) -> None:
-        """Open at most one connection.
+        """Open one connection, or several while neither the schedule nor TLS handshakes are behind.
 
         Real gateways have a processor each. Hundreds of simultaneous TLS handshakes on this one would stop the
         schedule and time out, so they start as fast as the schedule allows. That delay counts as reconnection time.
@@ -194,7 +196,9 @@ class GatewayProcess:
         if self._unconnected:
             if lag_us < MAX_CONNECTING_LAG_US or elapsed_us > SLOW_CONNECTION_INTERVAL_US:
                 self._last_connection_us = now_us
-                self._unconnected.popleft().connect()
+                is_prompt = lag_us < MAX_CONNECTING_LAG_US and not has_handshake_backlog()
+                for _ in range(min(MAX_CONNECTION_BURST_COUNT if is_prompt else 1, len(self._unconnected))):
+                    self._unconnected.popleft().connect()
         elif self._awaiting_replay and elapsed_us > SLOW_CONNECTION_INTERVAL_US:
             self._last_connection_us = now_us
             self._awaiting_replay.popleft().start_replay()
