@@ -62,6 +62,24 @@ see a step up to 15 ms later than measured.
 - CPU was summed over the processes alive at each sample, which missed a child process that lived for under a second.
   Memory growth was the difference of two samples, so one what-if could decide it.
 
+## Whether the load generator disturbs the servers
+
+Log nodes spent about 3 cores' worth of time runnable but waiting, on a machine that was a third idle. The guess was that gateways
+and clients, once woken, preempt the server that woke them. One storm each (seed 101, commit `f3e59a7`, a machine that ran nothing
+else), in this order:
+
+| Placement | Freshness p50 / p99, ms | Log nodes waiting, cores | Withheld by the hypervisor, cores |
+|---|---|---|---|
+| Default | 285 / 425 | 3.4 | 0.65 |
+| Load on CPUs 0 to 8, servers on the rest | 261 / 388 | 3.1 | 0.07 |
+| Load under `SCHED_BATCH` | 250 / 396 | 2.9 | 0.03 |
+| Separate CPUs, and six client processes instead of three | 256 / 373 | 3.1 | 0.03 |
+| Default again | 248 / 362 | 2.8 | 0.01 |
+
+The first four rows suggested a gain, and the fifth showed that it was the hypervisor. Pinning each log node and worker to a CPU
+of its own had left p99 unchanged too (451 ms, at commit `5a040d9`). The benchmark therefore places nothing, and reports `stolen_cores`.
+When the host withheld about 8 cores, a storm with TLS produced 24 versions in 45 s.
+
 ## Cutting a node off on one machine
 
 Blocking a node's listening ports leaves its outgoing connections intact, and blocking their source ports misses each

@@ -35,10 +35,12 @@ def plant_log_bugs():
         future.set_result(None)
         return future
 
-    @replace_function(GatewayConnection, "data_received")
-    def drop_silently(data_received, connection, data):  # P3
-        if connection.gateway_index != 0:
-            data_received(connection, data)
+    @replace_function(GatewayConnection, "_handle_greeting")
+    def drop_silently(handle_greeting, connection, data):  # P3
+        remainder = handle_greeting(connection, data)
+        if connection.gateway_index == 0:
+            connection._add_batch = None
+        return remainder
 
 
 def plant_worker_bugs():
