@@ -66,6 +66,11 @@ Swapping a member in one epoch allows the disjoint quorums {old, C} and {B, new}
 members, with the same flaw. Removing first leaves two, whose only quorum meets every other. Its cost is a moment without
 tolerance for a second failure, so a member is removed only once a running spare is reserved.
 
+The first rule for choosing a spare excluded only the survivors' named failure domains, and merely preferred another host.
+Reading it showed that on plain hosts a, b and c with a spare on a, the loss of c put two replicas on a, which could then
+acknowledge an entry on one disk. Such a spare is now refused. The shard stays at two replicas, so it stops if one more
+fails; that costs availability, where the old rule cost durability.
+
 ## Cuts
 
 A count for each stream grows with every restart, and each version stores cuts. Chaining a writer's streams would give a

@@ -39,16 +39,22 @@ def can_add_member(core: ReplicationCore, now_s: float) -> bool:
 
 
 def rank_spares(records: Iterable[NodeRecord], membership: Membership, replaced_name: str | None) -> list[NodeRecord]:
-    """Return the nodes that may take the place of `replaced_name`, best first."""
+    """Return the nodes that may replace `replaced_name`, best first.
+
+    Two replicas on one host could acknowledge an entry that is on one disk. So a spare shares a host or a failure
+    domain with a survivor only if the whole shard does, as on a single machine.
+    """
     survivors = [member for member in membership.members if member.name != replaced_name]
-    domains = {member.failure_domain for member in survivors} - {None}
-    hosts = {member.host for member in survivors}
+    domains, hosts = {member.domain for member in survivors}, {member.host for member in survivors}
+    is_single_domain = len({member.domain for member in membership.members}) == 1
+    is_single_host = len({member.host for member in membership.members}) == 1
     spares = [
         record
         for record in records
         if record.shard in (None, membership.shard)
         and record.node.name not in membership.names
-        and record.node.failure_domain not in domains
+        and (is_single_domain or record.node.domain not in domains)
+        and (is_single_host or record.node.host not in hosts)
         and not record.is_drain_requested
     ]
     return sorted(spares, key=lambda record: (record.node.host in hosts, record.shard is None, record.node.name))
