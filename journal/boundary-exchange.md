@@ -40,7 +40,8 @@ followed by 3 to 5 sweeps, also with 150-degree shifts.
 **No old factorization.** In the prototype, an old factorization with a fresh Jacobian diverged in all cases at this size.
 
 **All-to-all for summaries.** A gather and broadcast would send 7 times 300 kB from one worker; all-to-all sends 40 kB per
-pair in one hop. It is quadratic in the workers, which is acceptable up to about 32.
+pair in one hop. It is quadratic in the workers, so above 16 they use a staged all-gather, which keeps the even load
+([separate machines](separate-machines.md#summaries-between-300-workers)).
 
 ## What failed
 

@@ -1,16 +1,12 @@
 """Reads stored readings: raw pages, digests and past tables. Every function blocks, so call it in a thread."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import Any
 
 import numpy as np
-from llvmlite import ir
-from numba import types
-from numba.core import cgutils
-from numba.extending import intrinsic
 
 from gridtwin.arrays import BoolArray, ByteArray, IndexArray, RecordArray
 from gridtwin.errors import InvalidInputError
+from gridtwin.intrinsics import prefetch_item
 from gridtwin.jit import compile_kernel
 from gridtwin.log.entries import Entry
 from gridtwin.protocol.batch import (
@@ -180,20 +176,6 @@ def _mix_bits(bits: np.uint64) -> np.uint64:
     return bits ^ (bits >> np.uint64(31))
 
 
-@intrinsic  # type: ignore[untyped-decorator]
-def _prefetch_item(typing_context: Any, array: Any, index: Any) -> Any:
-    """Start to load `array[index]` into the cache, without waiting for it."""
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        start = context.make_array(signature.args[0])(context, builder, arguments[0]).data
-        address, int32 = builder.gep(start, [arguments[1]]), ir.IntType(32)
-        function_type = ir.FunctionType(ir.VoidType(), [address.type, int32, int32, int32])
-        function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
-        builder.call(function, [address, int32(0), int32(3), int32(1)])  # A read of data, for every cache level.
-
-    return types.void(array, types.uint64), generate_code
-
-
 @compile_kernel
 def _add_digests(
     payload: ByteArray,
@@ -228,7 +210,7 @@ def _add_digests(
                 count += 1
         for index in range(count):
             if index + PREFETCH_DISTANCE < count:
-                _prefetch_item(seen, (checksums[index + PREFETCH_DISTANCE] ^ gateway_bits) & mask)
+                prefetch_item(seen, (checksums[index + PREFETCH_DISTANCE] ^ gateway_bits) & mask)
             key = max(checksums[index] ^ gateway_bits, np.uint64(1))
             slot = key & mask
             while seen[slot] != 0 and seen[slot] != key:
