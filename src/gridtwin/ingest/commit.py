@@ -13,12 +13,12 @@ from gridtwin.arrays import Int64Array, RecordArray
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.ingest import metrics
 from gridtwin.ingest.admission import MIN_LARGE_BATCH_BYTES, Admission
-from gridtwin.ingest.connection import GatewayConnection, write_messages
+from gridtwin.ingest.connection import GatewayConnection
 from gridtwin.ingest.validation import RESULT_DTYPE, Verdict, create_rejection, validate_batches
 from gridtwin.log.entries import EntryId, StreamKind
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.system import System
-from gridtwin.protocol.batch import READING_SIZE, Body
+from gridtwin.protocol.batch import READING_SIZE
 from gridtwin.protocol.gateway import ACKNOWLEDGEMENT, Refusal, RefusalCause, encode_control
 from gridtwin.protocol.packing import BatchPacker
 
@@ -67,7 +67,7 @@ class GroupCollector:
         """When the present round of reading was due."""
         self._committer = committer
         self._connections: list[GatewayConnection] = []
-        self._chunks: list[bytes] = []
+        self._messages: list[bytes] = []
         self._size = 0
 
     def add_batch(self, connection: GatewayConnection, message: bytes) -> None:
@@ -75,21 +75,17 @@ class GroupCollector:
             connection, message, self.scheduled_s
         ):
             return
-        self.add_batches([connection], message)
-
-    def add_batches(self, connections: list[GatewayConnection], messages: bytes) -> None:
-        """`messages` is one batch from each of `connections`."""
-        self._connections += connections
-        self._chunks.append(messages)
-        self._size += len(messages)
+        self._connections.append(connection)
+        self._messages.append(message)
+        self._size += len(message)
         if self._size >= MAX_GROUP_BYTES:
             self.commit_group()
 
     def commit_group(self) -> None:
-        connections, chunks = self._connections, self._chunks
-        if chunks:
-            self._connections, self._chunks, self._size = [], [], 0
-            self._committer.commit_batches(connections, chunks, min(self.scheduled_s, time.monotonic()))
+        connections, messages = self._connections, self._messages
+        if messages:
+            self._connections, self._messages, self._size = [], [], 0
+            self._committer.commit_batches(connections, messages, min(self.scheduled_s, time.monotonic()))
 
 
 class Committer:
@@ -118,11 +114,11 @@ class Committer:
             self._refuse_as_overloaded(connection, [message])
         return must_refuse
 
-    def commit_batches(self, connections: list[GatewayConnection], chunks: list[bytes], scheduled_s: float) -> None:
+    def commit_batches(self, connections: list[GatewayConnection], messages: list[bytes], scheduled_s: float) -> None:
         now_s = time.monotonic()
         self._admission.record_group(now_s - scheduled_s, now_s - self._commit_time_s)
         self._commit_time_s = now_s
-        payload = bytearray().join(chunks)
+        payload = bytearray().join(messages)
         results = np.zeros(len(connections), RESULT_DTYPE)
         acknowledgements = np.empty(len(connections) * _ACKNOWLEDGEMENT_SIZE, np.uint8)
         validate_batches(
@@ -143,7 +139,7 @@ class Committer:
             self._append_entry(StreamKind.LIVE, payload, results, min_time_us, max_time_us, responses)
             return
 
-        self._answer_exceptions(connections, chunks, payload, results)
+        self._answer_exceptions(connections, messages, results)
         for kind, rows in _divide_entries(results):
             selected = results[rows]
             responses = _Responses(
@@ -156,19 +152,16 @@ class Committer:
             self._append_entry(kind, payload, selected, min_time_us, max_time_us, responses)
 
     def _answer_exceptions(
-        self, connections: list[GatewayConnection], chunks: list[bytes], payload: bytearray, results: RecordArray
+        self, connections: list[GatewayConnection], messages: list[bytes], results: RecordArray
     ) -> None:
         rows = np.flatnonzero((results["verdict"] > Verdict.REPLAY) | (results["invalid_count"] > 0))
-        # Validation has overwritten the invalid readings in `payload`.
-        received = memoryview(b"".join(chunks) if results["invalid_count"].any() else payload)
-        refused: defaultdict[tuple[GatewayConnection, int], list[Body]] = defaultdict(list)
-        exceptions = results[["offset", "size", "verdict"]][rows].tolist()
-        for row, (offset, size, verdict) in zip(rows.tolist(), exceptions, strict=True):
-            connection, message = connections[row], received[offset : offset + size]
+        refused: defaultdict[tuple[GatewayConnection, int], list[bytes]] = defaultdict(list)
+        for row, verdict in zip(rows.tolist(), results["verdict"][rows].tolist(), strict=True):
+            connection, message = connections[row], messages[row]
             if verdict >= Verdict.OVERLOADED:
                 refused[connection, verdict].append(message)
                 continue
-            rejection = create_rejection(self._system, message.tobytes(), connection.gateway_index, verdict)
+            rejection = create_rejection(self._system, message, connection.gateway_index, verdict)
             connection.send_control(rejection)
             connection.add_penalty(REJECTION_PENALTY_S)
             metrics.REJECTED_BATCHES.inc(rejection.is_whole_batch)
@@ -180,7 +173,7 @@ class Committer:
                 _refuse_batches(connection, batches, "needs_credit", 4 * MIN_RETRY_DELAY_S)
                 connection.add_penalty(sum(map(len, batches)) / UNCREDITED_BYTES_PER_S)
 
-    def _refuse_as_overloaded(self, connection: GatewayConnection, batches: list[Body]) -> None:
+    def _refuse_as_overloaded(self, connection: GatewayConnection, batches: list[bytes]) -> None:
         now_s, size = time.monotonic(), sum(map(len, batches)) + REFUSAL_COST_BYTES * len(batches)
         self._retry_time_s = min(
             max(self._retry_time_s, now_s) + size / self._admission.get_retry_bytes_per_s(), now_s + MAX_RETRY_DELAY_S
@@ -224,11 +217,15 @@ class Committer:
         else:
             self.replayed_reading_count += reading_count
         self._acknowledged_readings[kind].inc(reading_count)
-        write_messages(connections, acknowledgements)
+        start = 0  # Consecutive acknowledgements for one connection share a write.
+        for connection, successor, offset in zip(connections, [*connections[1:], None], offsets, strict=True):
+            if connection is not successor:
+                connection.write(acknowledgements[start : offset + _ACKNOWLEDGEMENT_SIZE])
+                start = offset + _ACKNOWLEDGEMENT_SIZE
 
 
 def _refuse_batches(
-    connection: GatewayConnection, messages: list[Body], cause: RefusalCause, delay_s: float, text: str = ""
+    connection: GatewayConnection, messages: list[bytes], cause: RefusalCause, delay_s: float, text: str = ""
 ) -> None:
     """`messages` are batches or their acknowledgements, which start with the same fields."""
     batch_ids = (ACKNOWLEDGEMENT.unpack_from(message)[3] for message in messages)

@@ -5,11 +5,7 @@ import struct
 from collections.abc import Callable
 from typing import Protocol, cast
 
-import numpy as np
-
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
-from gridtwin.ingest.polling import PolledTransport
-from gridtwin.ingest.system_calls import send_messages
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.batch import BATCH_MESSAGE_TYPE, FORMAT_VERSION, HEADER_SIZE, MAX_BATCH_SIZE
 from gridtwin.runtime.credentials import Principal
@@ -60,7 +56,6 @@ class GatewayConnection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self.plain_transport = transport if isinstance(transport, PolledTransport) else None
         self.write = self._transport.write
         self._connections.add(self)
         self._abort_timer = asyncio.get_running_loop().call_later(HELLO_TIMEOUT_S, self._transport.abort)
@@ -85,9 +80,6 @@ class GatewayConnection(asyncio.Protocol):
                 self._handle_stream(data)
             except GridtwinError as error:
                 self.fail(error)
-            if self.plain_transport is not None:
-                is_live = self._add_batch is not None and self.channel == "live"
-                self.plain_transport.set_direct(is_live and not self._splitter.buffered_size)
 
     def pause_writing(self) -> None:
         """A gateway that does not read its responses is not read either, which bounds the write buffer."""
@@ -194,21 +186,3 @@ class GatewayConnection(asyncio.Protocol):
                 self._transport.pause_reading()
             else:
                 self._transport.resume_reading()
-
-
-def write_messages(connections: list[GatewayConnection], messages: bytes) -> None:
-    """Write the i-th of the equally long `messages` to the i-th connection; consecutive ones share a write."""
-    size = len(messages) // len(connections)
-    descriptors = np.array(
-        [-1 if (plain := item.plain_transport) is None else plain.direct_descriptor for item in connections], np.int32
-    )
-    sent_size = send_messages(descriptors, np.frombuffer(messages, np.uint8))
-    descriptors[sent_size // size :] = -1
-    start = None
-    for index in np.flatnonzero(descriptors < 0).tolist():
-        connection = connections[index]
-        if start is None:
-            start = sent_size if index == sent_size // size else index * size
-        if index + 1 == len(connections) or connections[index + 1] is not connection:
-            connection.write(messages[start : (index + 1) * size])
-            start = None

@@ -11,10 +11,8 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-import numpy as np
 import structlog
 
-from gridtwin.ingest.system_calls import receive_batches
 from gridtwin.runtime.config import Address
 
 READ_SIZE = 1 << 19
@@ -22,15 +20,10 @@ BULK_READ_SIZE = 1 << 17
 """After a read of this size the sender may be waiting for its window, so the next poll comes early."""
 BULK_POLL_INTERVAL_S = 0.002
 SLICE_S = 0.001
-DIRECT_SLICE_COUNT = 192
-"""About as many direct reads as fit in SLICE_S."""
 MAX_WRITE_BUFFER_BYTES = 1 << 16
 LISTEN_BACKLOG = 4096
 ACCEPT_BATCH_SIZE = 64
 KEEPALIVE_IDLE_S = 15
-
-DirectHandler = Callable[[list[Any], bytes], None]
-"""Gets protocols, and the concatenation of one batch from each."""
 
 logger = structlog.get_logger()
 
@@ -40,22 +33,15 @@ class PolledTransport(asyncio.Transport):
 
     def __init__(self, poller: "SocketPoller", connection: socket.socket, protocol: asyncio.Protocol) -> None:
         super().__init__()
+        self.receive_into = connection.recv_into
         self.protocol = protocol
-        self.direct_descriptor = -1
-        """The socket's descriptor while it can be read and written without this transport."""
         self.is_reading_enabled = True
-        self._is_direct = False
         self._poller = poller
         self._socket = connection
         self._unsent = bytearray()
         self._is_writing_paused = False
         self._is_closing = False
         self._is_closed = False
-
-    def set_direct(self, is_direct: bool) -> None:
-        """Say whether the stream is between two messages, and a batch may go to the poller's DirectHandler."""
-        self._is_direct = is_direct
-        self._update_direct()
 
     def write(self, data: Any) -> None:
         if not self._unsent and not self._is_closing:
@@ -72,30 +58,6 @@ class PolledTransport(asyncio.Transport):
         if not self._is_closing:
             self._unsent += data
             self._update_state()
-
-    def read_socket(self, buffer: memoryview) -> int:
-        """Pass what has arrived to the protocol, and return its size."""
-        try:
-            size = self._socket.recv_into(buffer, READ_SIZE)
-        except BlockingIOError:
-            return 0
-        except OSError as error:
-            self.finish(error)
-            return 0
-        self.deliver_data(buffer[:size])
-        return size
-
-    def deliver_data(self, data: memoryview) -> None:
-        """Empty `data` is the end of the stream."""
-        try:
-            if data:
-                self.protocol.data_received(data.tobytes())
-            else:
-                self.close()
-        except Exception as error:
-            if not isinstance(error, OSError):
-                logger.exception("gateway_connection_failed")
-            self.finish(error)
 
     def send_unsent(self) -> None:
         try:
@@ -128,24 +90,14 @@ class PolledTransport(asyncio.Transport):
         if not self._is_closed:
             self._is_closed = self._is_closing = True
             self.is_reading_enabled = False
-            self._update_direct()
             self._poller.remove_socket(self._socket)
             asyncio.get_running_loop().call_soon(self.protocol.connection_lost, error)
-
-    def _update_direct(self) -> None:
-        if self._is_direct and self.is_reading_enabled and not self._unsent:
-            self.direct_descriptor = self._socket.fileno()
-            self._poller.direct_protocols[self.direct_descriptor] = self.protocol
-        else:
-            self._poller.direct_protocols.pop(self.direct_descriptor, None)
-            self.direct_descriptor = -1
 
     def _update_state(self) -> None:
         if self._is_closing and not self._unsent:
             self.finish(None)
         if self._is_closed:
             return
-        self._update_direct()
         events = (select.POLLIN if self.is_reading_enabled else 0) | (select.POLLOUT if self._unsent else 0)
         self._poller.selector.modify(self._socket, events)
         if self._is_writing_paused != (len(self._unsent) > MAX_WRITE_BUFFER_BYTES):
@@ -157,18 +109,13 @@ class PolledTransport(asyncio.Transport):
 
 
 class SocketPoller:
-    def __init__(
-        self, address: Address, create_protocol: Callable[[], asyncio.Protocol], handle_batches: DirectHandler
-    ) -> None:
-        self.selector = select.epoll()
-        self.direct_protocols: dict[int, Any] = {}
-        """By descriptor, the protocols of the transports that have a `direct_descriptor`."""
-        self._handle_batches = handle_batches
+    def __init__(self, address: Address, create_protocol: Callable[[], asyncio.Protocol]) -> None:
+        # Both have the same interface and event numbers, but the cost of poll grows with the idle sockets.
+        self.selector: Any = select.epoll() if hasattr(select, "epoll") else select.poll()
         self._create_protocol = create_protocol
         self._transports: dict[int, PolledTransport] = {}
         self._is_bulk = False
-        self._buffer = memoryview(bytearray(3 * READ_SIZE))
-        self._ends = np.empty(DIRECT_SLICE_COUNT, np.int32)
+        self._buffer = memoryview(bytearray(READ_SIZE))
         family, *_, socket_address = socket.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)[0]
         self._listener = socket.create_server(socket_address, family=family, backlog=LISTEN_BACKLOG)
         self._listener.setblocking(False)
@@ -180,7 +127,7 @@ class SocketPoller:
             remaining_s = max(0.0, until_s - time.monotonic())
             is_early = self._is_bulk and remaining_s > 2 * BULK_POLL_INTERVAL_S
             await asyncio.sleep(BULK_POLL_INTERVAL_S if is_early else remaining_s)
-            await self._read_ready_sockets()
+            self._is_bulk = await self._read_ready_sockets()
             if not is_early:
                 return
 
@@ -193,63 +140,43 @@ class SocketPoller:
         for transport in list(self._transports.values()):
             transport.abort()
         self._listener.close()
-        self.selector.close()
+        if hasattr(self.selector, "close"):
+            self.selector.close()
 
-    async def _read_ready_sockets(self) -> None:
-        ready, direct = self.selector.poll(0), self.direct_protocols
-        queue = [descriptor for descriptor, _ in ready if descriptor in direct]
-        others = [item for item in ready if item[0] not in direct] if len(queue) < len(ready) else []
-        self._is_bulk = can_accept = False
-        slice_end_s = time.monotonic() + SLICE_S
-        while queue or others:
-            if queue:
-                del queue[: self._read_directly(queue[:DIRECT_SLICE_COUNT])]
-            else:
-                descriptor, events = others.pop()
+    async def _read_ready_sockets(self) -> bool:
+        transports, buffer, get_time_s = self._transports, self._buffer, time.monotonic
+        slice_end_s = get_time_s() + SLICE_S
+        is_bulk = can_accept = False
+        for descriptor, events in self.selector.poll(0):
+            transport = transports.get(descriptor)
+            if transport is None:
                 can_accept |= descriptor == self._listener.fileno()
-                self._handle_events(descriptor, events)
-            if time.monotonic() > slice_end_s:
+                continue
+            if events & select.POLLOUT:
+                transport.send_unsent()
+            if not transport.is_reading_enabled:
+                if events & (select.POLLERR | select.POLLHUP):
+                    transport.abort()
+                continue
+            try:
+                size = transport.receive_into(buffer)
+                if size:
+                    transport.protocol.data_received(buffer[:size].tobytes())
+                    is_bulk |= size >= BULK_READ_SIZE
+                else:
+                    transport.close()
+            except BlockingIOError:
+                continue
+            except Exception as error:
+                if not isinstance(error, OSError):
+                    logger.exception("gateway_connection_failed")
+                transport.finish(error)
+            if get_time_s() > slice_end_s:
                 await asyncio.sleep(0)
-                slice_end_s = time.monotonic() + SLICE_S
+                slice_end_s = get_time_s() + SLICE_S
         if can_accept:  # Last, so that no descriptor of this round is reused within it.
             self._accept_connections()
-
-    def _handle_events(self, descriptor: int, events: int) -> None:
-        if (transport := self._transports.get(descriptor)) is None:
-            return
-        if events & select.POLLOUT:
-            transport.send_unsent()
-        if transport.is_reading_enabled:
-            self._is_bulk |= transport.read_socket(self._buffer) >= BULK_READ_SIZE
-        elif events & (select.POLLERR | select.POLLHUP):
-            transport.abort()
-
-    def _read_directly(self, descriptors: list[int]) -> int:
-        """Return how many of `descriptors` are done. One that is no longer direct waits for the next round."""
-        protocols = list(map(self.direct_protocols.get, descriptors))
-        if not all(protocols):
-            descriptors = descriptors[: protocols.index(None)]
-        buffer = self._buffer
-        count, largest_size = receive_batches(
-            np.array(descriptors, np.int32), np.frombuffer(buffer, np.uint8), READ_SIZE, self._ends
-        )
-        self._is_bulk |= largest_size >= BULK_READ_SIZE
-        ends = self._ends[:count]
-        first = start = 0
-        ended = []
-        for index in [*np.flatnonzero(ends < 0).tolist(), count]:
-            if index > first:
-                self._handle_batches(protocols[first:index], buffer[start : ends[index - 1]].tobytes())
-                start = ends[index - 1]
-            if index < count:
-                if ~ends[index] == start:
-                    ended.append(descriptors[index])
-                elif (transport := self._transports.get(descriptors[index])) is not None:
-                    transport.deliver_data(buffer[start : ~ends[index]])
-                first, start = index + 1, ~ends[index]
-        for descriptor in ended:  # The transport's own read tells the end of the stream from an error.
-            self._handle_events(descriptor, select.POLLIN)
-        return max(count, 1)
+        return is_bulk
 
     def _accept_connections(self) -> None:
         for _ in range(ACCEPT_BATCH_SIZE):

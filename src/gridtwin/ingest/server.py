@@ -66,7 +66,7 @@ class IngestServer:
             connection = GatewayConnection(self, self._connections)
             return connection if ssl_context is None else TlsLayer(connection, ssl_context)
 
-        poller = SocketPoller(address, create_protocol, self._collectors["live"].add_batches)
+        poller = SocketPoller(address, create_protocol)
         self.ready.set()
         try:
             await self._commit_forever(poller)

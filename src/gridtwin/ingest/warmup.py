@@ -3,7 +3,6 @@
 import numpy as np
 
 from gridtwin.ingest.admission import Admission
-from gridtwin.ingest.system_calls import receive_batches, send_messages
 from gridtwin.ingest.validation import RESULT_DTYPE, validate_batches
 from gridtwin.protocol.packing import BatchPacker
 
@@ -13,6 +12,4 @@ def warm_up_kernels() -> None:
     results = np.zeros(0, RESULT_DTYPE)
     validate_batches(no_bytes, no_indices, no_indices, no_flags, no_flags, 0, results, no_bytes)
     BatchPacker().pack_batches(bytearray(), no_indices)
-    receive_batches(no_indices, no_bytes, 0, no_indices)
-    send_messages(no_indices, np.frombuffer(b"", np.uint8))
     Admission[None](0).admit_batches(results, 0, 0)
