@@ -49,6 +49,23 @@ nothing: 0.48% beyond 3 sigma at 71% within 1, against 0.49%.
 Limits: the term needs a few seconds of history, so it is absent from a single estimate, and too small just after a start. It is an average over time: just after a power flow about 1.5% of values lie beyond 3 sigma, and half a
 second later about 0.3%.
 
+## Past states
+
+A past state is a single estimate, so it had no lag term. Estimating the second before T as well would triple a query's cost.
+Publishing the larger of the past and the live sigma would hide what late readings gained. So each past variance gets the excess of
+the variance that was published at T, limited to a quantile of its column's excesses; a value that was unknown then gets the median.
+Ten states of a replayed storm (seed 101), percent beyond 3 sigma:
+
+| | Voltages | Angles | P injections | P flows | Q flows | Within 1 sigma, all |
+|---|---|---|---|---|---|---|
+| Live | 0.17 | 0.97 | 0.20 | 0.23 | 0.23 | 76 |
+| Past, without the term | 0.99 | **53** | 0.84 | **4.9** | 0.76 | 57 |
+| Limited to the 90th percentile | 0.58 | 0.33 | 0.55 | 0.59 | 0.43 | 75 |
+| **95th (chosen)** | 0.56 | 0.33 | 0.50 | 0.42 | 0.41 | 76 |
+| 99th | 0.55 | 0.33 | 0.47 | 0.39 | 0.40 | 76 |
+
+The first report of this fault named only the flows; nobody had looked at the angles.
+
 ## Steps must show at once
 
 A step of 22 sigma in a small load can be below the threshold of the coarser flow sensors around it. Their old readings held

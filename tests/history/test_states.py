@@ -1,19 +1,21 @@
 """A past estimate depends on its frames alone, and the queue in front of it is bounded."""
 
 import asyncio
+import copy
 from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.errors import InvalidInputError, NotFoundError, UnavailableError
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
+from gridtwin.history.lag_variance import add_lag_variances
 from gridtwin.history.states import MAX_OPEN_STATE_COUNT, MAX_OPEN_STATES_PER_OWNER, PastEstimator, PastStates
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import concatenate_states
-from gridtwin.versions.codec import decode_keyframe, decode_state
+from gridtwin.versions.codec import decode_keyframe, decode_state, encode_delta, encode_keyframe
 from tests.estimation.support import create_case
 
 
@@ -42,6 +44,46 @@ def test_an_earlier_query_and_a_failed_one_leave_no_trace(small_system):
     assert np.array_equal(state.branches["label"], exact["label"])
 
 
+def test_lag_variances_are_adopted_but_not_the_uncertainty_that_late_readings_removed(small_system):
+    past = create_case(small_system).estimate()
+    past.buses["sigma"][:, 2], past.buses["sigma"][0, 2] = 0.3, 0.0
+    published = copy.deepcopy(past)
+    published.buses["sigma"][:, 2] = 0.5
+    published.buses["sigma"][1:4, 2] = 50.0, np.nan, 0.1
+    branch_sigmas = past.branches["sigma"].copy()
+    add_lag_variances(past, published)
+    np.testing.assert_allclose(past.buses["sigma"][:5, 2], [0.0, 0.5, 0.5, 0.3, 0.5], rtol=1e-6)
+    np.testing.assert_allclose(past.branches["sigma"], branch_sigmas, rtol=1e-6)
+
+
+def test_lag_variances_come_from_the_first_version_that_knew_the_grid(small_system):
+    estimator, case = PastEstimator(small_system), create_case(small_system)
+    frames = dict(enumerate(case.get_frames()))
+    plain = estimator.estimate_state(frames, case.as_of_us)
+
+    def decode_answer(answer):
+        pairs = zip(answer.keyframes, answer.deltas, strict=True)
+        return [decode_state(decode_keyframe(keyframe), delta) for keyframe, delta in pairs]
+
+    def create_version(sigma_factor):
+        records = []
+        for state in decode_answer(plain):
+            state.buses["sigma"] *= sigma_factor
+            keyframe, data = encode_keyframe(state, small_system.grid.base_mva)
+            records.append(SimpleNamespace(keyframe=data, delta=encode_delta(keyframe, state)))
+        return records
+
+    revised = estimator.estimate_state(frames, case.as_of_us, [create_version(np.nan), create_version(4.0)])
+    before, after = (concatenate_states(decode_answer(answer)).buses for answer in (plain, revised))
+    np.testing.assert_array_equal(after["value"], before["value"])
+    assert np.median(after["sigma"][:, 0] / before["sigma"][:, 0]) == pytest.approx(4.0, rel=0.1)
+
+
+class EmptyReader:
+    async def find_version_at(self, time_us):
+        raise NotFoundError("no version was published")
+
+
 class StoredAnswers(dict):
     async def get_answer(self, key):
         return self.get(key)
@@ -61,10 +103,10 @@ async def test_the_queue_refuses_beyond_its_limits_and_a_failed_scan_stores_noth
             raise UnavailableError("shard=0 cannot be read")
         return dict(enumerate(case.get_frames())), None
 
-    states = PastStates(small_system, None, answers, SimpleNamespace(fetch_frames=fetch_frames))
+    states = PastStates(small_system, EmptyReader(), answers, SimpleNamespace(fetch_frames=fetch_frames))
 
     def read_state(owner, time_us):
-        return states.read_encoded_areas(owner, SimpleNamespace(version=1, as_of_us=10**6), time_us, [0])
+        return states.read_encoded_areas(owner, SimpleNamespace(version=1, as_of_us=10**6, model_hash=""), time_us, [0])
 
     owners = [f"person-{number // MAX_OPEN_STATES_PER_OWNER}" for number in range(MAX_OPEN_STATE_COUNT)]
     tasks = []

@@ -1,9 +1,10 @@
 """State at time T as known at version K: stored parts, a stored answer, or a new estimate that is stored first."""
 
 import asyncio
+import contextlib
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import fields
 from functools import partial
@@ -12,19 +13,20 @@ import numpy as np
 import structlog
 from prometheus_client import Histogram
 
-from gridtwin.errors import UnavailableError
+from gridtwin.errors import NotFoundError, UnavailableError
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
+from gridtwin.history.lag_variance import add_lag_variances
 from gridtwin.history.messages import EncodedAreas
 from gridtwin.history.shard_client import ScanClient
 from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, NO_AGE_US, QUANTITY_DTYPE, Evidence, Frame
 from gridtwin.model.sensors import Position
-from gridtwin.model.state import State
+from gridtwin.model.state import State, concatenate_states
 from gridtwin.model.system import System
 from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.codec import decode_keyframe, decode_state, encode_delta, encode_keyframe
 from gridtwin.versions.manifest import Manifest, decode_record, encode_record
-from gridtwin.versions.reader import VersionReader
+from gridtwin.versions.reader import AreaRecord, VersionReader, decode_area
 
 MAX_OPEN_STATE_COUNT = 16
 MAX_OPEN_STATES_PER_OWNER = 8
@@ -53,9 +55,17 @@ class PastEstimator:
         for evidence in (Evidence.NONE, Evidence.FRESH):
             self.estimate_state(_create_normal_frames(system, evidence), 1)
 
-    def estimate_state(self, frames: dict[int, Frame], time_us: int) -> EncodedAreas:
+    def estimate_state(
+        self, frames: dict[int, Frame], time_us: int, published: Sequence[list[AreaRecord]] = ()
+    ) -> EncodedAreas:
+        """`published` holds whole versions. The first that knows most voltages supplies the lag variances."""
         self._estimator.reset()
         whole = estimate_frames(self._system, [frames[area] for area in sorted(frames)], time_us, self._estimator)
+        for records in published:
+            version_state = concatenate_states([decode_area(record) for record in records])
+            if np.isfinite(version_state.buses["sigma"][:, 0]).mean() > 0.5:
+                add_lag_variances(whole, version_state)
+                break
         answer = EncodedAreas([], [])
         for state in _split_state(self._system, whole):
             keyframe, data = encode_keyframe(state, self._system.grid.base_mva)
@@ -67,6 +77,7 @@ class PastEstimator:
 class PastStates:
     def __init__(self, system: System, reader: VersionReader, answers: AnswerStore, scans: ScanClient) -> None:
         self._area_count = system.partition.area_count
+        self._model_hash = system.content_hash
         self._reader = reader
         self._answers = answers
         self._scans = scans
@@ -122,10 +133,15 @@ class PastStates:
             if (wait_s := times_s[1] - times_s[0]) > MAX_QUEUE_WAIT_S:
                 message = f"the past state was queued for {wait_s:.1f} s; expected at most {MAX_QUEUE_WAIT_S:g} s"
                 raise UnavailableError(message, RETRY_DELAY_S)
-            frames, _ = await self._scans.fetch_frames(manifest, time_us, range(self._area_count))
+            (frames, _), published = await asyncio.gather(
+                self._scans.fetch_frames(manifest, time_us, range(self._area_count)),
+                self._read_published_versions(manifest, time_us),
+            )
             times_s.append(time.monotonic())
             loop = asyncio.get_running_loop()
-            answer = await loop.run_in_executor(self._executor, self._estimator.estimate_state, frames, time_us)
+            answer = await loop.run_in_executor(
+                self._executor, self._estimator.estimate_state, frames, time_us, published
+            )
             times_s.append(time.monotonic())
         stored = await self._answers.put_answer(key, encode_record(answer))
         durations_s = dict(zip(STAGES, np.diff([*times_s, time.monotonic()]).round(3).tolist(), strict=True))
@@ -134,6 +150,14 @@ class PastStates:
         if sum(durations_s.values()) > SLOW_STATE_S:
             logger.info("past_state_slow", version=manifest.version, time_us=time_us, durations_s=durations_s)
         return stored
+
+    async def _read_published_versions(self, manifest: Manifest, time_us: int) -> list[list[AreaRecord]]:
+        """Return the version that was current at `time_us`, if any, and then that of `manifest`."""
+        manifests = [manifest]
+        with contextlib.suppress(NotFoundError):
+            manifests.insert(0, await self._reader.find_version_at(time_us))
+        areas = range(self._area_count)
+        return [await self._reader.read_areas(item, areas) for item in manifests if item.model_hash == self._model_hash]
 
 
 def _create_normal_frames(system: System, evidence: Evidence) -> dict[int, Frame]:
