@@ -1,4 +1,6 @@
 import asyncio
+import errno
+import os
 from types import SimpleNamespace
 
 import numpy as np
@@ -313,3 +315,21 @@ def test_a_link_that_becomes_slow_but_is_not_full_carries_every_flush(monkeypatc
         delivery.submit_live(Batch(b"", NOW_US))
     assert not live.queue
     assert len(live.in_flight) == 9
+
+
+async def test_a_spooled_batch_is_sent_after_a_shortage_of_descriptors(shard, tmp_path, monkeypatch):
+    spool = Spool(tmp_path, "gw-a")
+    spool.write_batches(create_batches(0, get_system_time_us() - 3600 * 10**6, 1.0))
+    spool.close()
+    acknowledged = []
+    client = shard.create_client(spool_directory=tmp_path, on_acknowledged=acknowledged.append)
+
+    def fail_once(*_):
+        monkeypatch.undo()
+        raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+
+    monkeypatch.setattr(os, "pread", fail_once)
+    async with client:
+        await client.drain(TIMEOUT_S)
+    assert sum(batch.reading_count for batch in acknowledged) == 1
+    assert not list(tmp_path.glob("*.corrupt"))

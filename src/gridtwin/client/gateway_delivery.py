@@ -329,8 +329,14 @@ class _ReplayChannel(_Channel):
             item = self.queue.popleft()
             if not item.is_done:
                 self.discount_item(item)
-                if self.delivery.load_item(item):
-                    return item
+                try:
+                    if self.delivery.load_item(item):
+                        return item
+                except OSError as error:
+                    logger.error("spool_read_failed", error=str(error))
+                    self.enqueue_item(item)
+                    self.retry_time_s = now_s + SPOOL_DELAY_S
+                    return None
         batch = self.source.read_batch(min(credit, MAX_READING_COUNT)) if self.source else None
         return None if batch is None else self.delivery.create_item(batch, now_s)
 

@@ -1,5 +1,6 @@
 """A gateway's disk queue for the batches that are not acknowledged yet."""
 
+import errno
 import fcntl
 import os
 import struct
@@ -108,12 +109,17 @@ class Spool:
         return locations
 
     def read_batch(self, location: Location) -> Batch | None:
-        """Return None for a corrupt record, whose segment is then kept with the suffix `.corrupt`."""
+        """Return None for a corrupt record, whose segment is then kept with the suffix `.corrupt`.
+
+        Raises OSError if the process lacks a descriptor or memory, which says nothing about the record.
+        """
         path = self._get_path(location.segment_number)
         try:
             with path.open("rb") as file:
                 record = os.pread(file.fileno(), location.size, location.offset)
-        except OSError:
+        except OSError as error:
+            if error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM):
+                raise
             record = b""
         message = record[_CHECKSUM_SIZE:]
         if len(record) == location.size and zlib.crc32(message) == _RECORD_PREFIX.unpack_from(record)[0]:
