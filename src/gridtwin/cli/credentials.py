@@ -1,21 +1,18 @@
 """`gridtwin credentials`: issue, revoke and list credentials while the cluster runs."""
 
-from collections.abc import Awaitable, Callable
 from enum import StrEnum
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from gridtwin.cli.connections import Connections, run_operation
 from gridtwin.cli.options import ConfigArgument
 from gridtwin.errors import InvalidInputError, NotFoundError
 
 if TYPE_CHECKING:
-    from gridtwin.metadata.store import MetadataStore
     from gridtwin.runtime.config import ClusterConfig
-    from gridtwin.runtime.credentials import CredentialRegistry
 
-Result = TypeVar("Result")
 NameArgument = Annotated[str, typer.Argument(help="A person's name, or a gateway's ID.")]
 
 
@@ -49,7 +46,7 @@ def issue_credential(
     if output.is_dir() or not os.access(output.absolute().parent, os.W_OK):
         raise InvalidInputError(f"output={str(output)!r} is not a file in a writable directory")
     shard = _get_gateway_shard(config, name) if role == RoleName.GATEWAY else None
-    credential = call_registry(config, lambda registry, store: registry.issue(store, role.value, name))
+    credential = run_operation(config, lambda cluster: cluster.registry.issue(cluster.store, role.value, name))
     save_profile(create_profile(config, credential, shard), output)
     typer.echo(f"Wrote {output} for {name} with role {role}")
 
@@ -66,13 +63,14 @@ def revoke_credential(
     if gateway:
         _get_gateway_shard(config, name)
 
-    async def revoke(registry: "CredentialRegistry", store: "MetadataStore") -> None:
+    async def revoke(cluster: Connections) -> None:
+        registry, store = cluster.registry, cluster.store
         await registry.refresh_if_changed(store)
         if not gateway and name not in registry.get_people():
             raise NotFoundError(f"no person has name={name!r}; for a gateway, add --gateway")
         await registry.revoke(store, name, is_gateway=gateway)
 
-    call_registry(config, revoke)
+    run_operation(config, revoke)
     typer.echo(f"Revoked {name}")
 
 
@@ -80,13 +78,14 @@ def list_credentials(config_path: ConfigArgument) -> None:
     """List all people, and the gateways whose initial credential has been replaced or revoked."""
     from gridtwin.runtime.config_file import load_config
 
-    async def print_records(registry: "CredentialRegistry", store: "MetadataStore") -> None:
-        await registry.refresh_if_changed(store)
+    async def print_records(cluster: Connections) -> None:
+        registry = cluster.registry
+        await registry.refresh_if_changed(cluster.store)
         gateways = [record for record in registry.get_records() if record.principal.role == "gateway"]
         for record in (*registry.get_people().values(), *gateways):
             typer.echo(f"{'revoked' if record.is_revoked else record.principal.role:<14}{record.principal.name}")
 
-    call_registry(load_config(config_path), print_records)
+    run_operation(load_config(config_path), print_records)
 
 
 def rotate_key(
@@ -108,7 +107,7 @@ def rotate_key(
     else:
         system = load_system(Path(config.model_path))
         registry = key_rotation.create_next_registry(paths)
-        call_registry(config, lambda _, store: registry.refresh_if_changed(store))
+        run_operation(config, lambda cluster: registry.refresh_if_changed(cluster.store))
         directory = resolve_config_path(config_path).parent / CLIENTS_DIRECTORY_NAME
         save_profiles(config, system, registry, directory)
         key_rotation.switch_key(paths)
@@ -126,25 +125,6 @@ def _get_gateway_shard(config: "ClusterConfig", gateway_id: str) -> int:
     if gateway_id not in shards:
         raise NotFoundError(f"gateway_id={gateway_id!r} is not in the cluster's model")
     return shards[gateway_id]
-
-
-def call_registry(
-    config: "ClusterConfig", operation: Callable[["CredentialRegistry", "MetadataStore"], Awaitable[Result]]
-) -> Result:
-    import asyncio
-
-    from gridtwin.metadata.factory import create_store
-    from gridtwin.runtime.security import Security
-
-    async def call_with_store() -> Result:
-        security = Security.from_config(config)
-        store = create_store(config, security)
-        try:
-            return await operation(security.credentials, store)
-        finally:
-            await store.close()
-
-    return asyncio.run(call_with_store())
 
 
 def register(app: typer.Typer) -> None:

@@ -1,21 +1,17 @@
 """`gridtwin log`: inspect the shards, add and drain log nodes, and compact stored readings."""
 
-from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from gridtwin.cli.connections import Connections, run_operation
 from gridtwin.cli.options import ConfigArgument
 from gridtwin.errors import UnavailableError
 
 if TYPE_CHECKING:
     from gridtwin.log.status import LogNodeStatus
-    from gridtwin.metadata.store import MetadataStore
-    from gridtwin.protocol.rpc import RpcPool
-    from gridtwin.runtime.config import ClusterConfig
 
-Result = TypeVar("Result")
 NameArgument = Annotated[str, typer.Argument(help="The log node's name.")]
 TimeoutOption = Annotated[float, typer.Option(min=1, help="How long to wait; the work continues afterwards.")]
 
@@ -32,8 +28,11 @@ def show_status(
     from rich.table import Table
 
     from gridtwin.log.administration import collect_log_statuses
+    from gridtwin.runtime.config_file import load_config
 
-    statuses = _run_operation(config_path, collect_log_statuses)
+    statuses = run_operation(
+        load_config(config_path), lambda cluster: collect_log_statuses(cluster.store, cluster.config, cluster.peers)
+    )
     if as_json:
         typer.echo(msgspec.json.encode(statuses))
     else:
@@ -83,32 +82,37 @@ def drain_node(
     import asyncio
 
     from gridtwin.log.administration import request_drain, set_drain_request, wait_until_replaced
+    from gridtwin.runtime.config_file import load_config
 
-    async def drain(metadata: "MetadataStore", config: "ClusterConfig", peers: "RpcPool") -> None:
-        await request_drain(metadata, config, name)
+    config = load_config(config_path)
+
+    async def drain(cluster: Connections) -> None:
+        await request_drain(cluster.store, config, name)
         typer.echo(f"Draining {name}")
         try:
-            await asyncio.wait_for(wait_until_replaced(metadata, config, peers, name), timeout_s)
+            await asyncio.wait_for(wait_until_replaced(cluster.store, config, cluster.peers, name), timeout_s)
         except TimeoutError:
             raise UnavailableError(f"node {name!r} is not yet replaced after timeout_s={timeout_s:g}") from None
 
     if cancel:
-        _run_operation(config_path, lambda metadata, *_: set_drain_request(metadata, name, False))
+        run_operation(config, lambda cluster: set_drain_request(cluster.store, name, False))
         typer.echo(f"{name} is no longer marked for draining")
     else:
-        _run_operation(config_path, drain)
+        run_operation(config, drain)
         typer.echo(f"{name} is drained; it can be stopped and its data directory deleted")
 
 
 def compact_readings(config_path: ConfigArgument, timeout_s: TimeoutOption = 3600.0) -> None:
     """Convert all stored readings to Parquet now, instead of after log.compact_after_s."""
     from gridtwin.log.administration import compact_log, fetch_memberships
+    from gridtwin.runtime.config_file import load_config
 
-    async def compact(metadata: "MetadataStore", config: "ClusterConfig", peers: "RpcPool") -> int:
-        nodes = [node for membership in await fetch_memberships(metadata, config) for node in membership.members]
-        return await compact_log(nodes, peers, timeout_s)
+    async def compact(cluster: Connections) -> int:
+        memberships = await fetch_memberships(cluster.store, cluster.config)
+        nodes = [node for membership in memberships for node in membership.members]
+        return await compact_log(nodes, cluster.peers, timeout_s)
 
-    if remaining_count := _run_operation(config_path, compact):
+    if remaining_count := run_operation(load_config(config_path), compact):
         raise UnavailableError(f"{remaining_count} segments are not yet compacted after timeout_s={timeout_s:g}")
     typer.echo("All stored readings are compacted")
 
@@ -128,30 +132,6 @@ def _format_row(name: str, status: "LogNodeStatus") -> tuple[str, ...]:
         str(status.damaged_segment_count),
         " ".join(peer.name for peer in status.peers),
     )
-
-
-def _run_operation(
-    config_path: Path, operation: Callable[["MetadataStore", "ClusterConfig", "RpcPool"], Awaitable[Result]]
-) -> Result:
-    import asyncio
-
-    from gridtwin.metadata.factory import create_store
-    from gridtwin.protocol.rpc import RpcPool
-    from gridtwin.runtime.config_file import load_config
-    from gridtwin.runtime.security import Security
-
-    config = load_config(config_path)
-
-    async def run_with_connections() -> Result:
-        security = Security.from_config(config)
-        metadata, peers = create_store(config, security), RpcPool(security)
-        try:
-            return await operation(metadata, config, peers)
-        finally:
-            peers.close()
-            await metadata.close()
-
-    return asyncio.run(run_with_connections())
 
 
 def register(app: typer.Typer) -> None:

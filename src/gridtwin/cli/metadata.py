@@ -1,16 +1,12 @@
 """`gridtwin metadata`: snapshot the metadata store, and rebuild it after its loss."""
 
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
 
-from gridtwin.cli.credentials import call_registry
+from gridtwin.cli.connections import run_operation
 from gridtwin.cli.options import ConfigArgument
-
-if TYPE_CHECKING:
-    from gridtwin.metadata.store import MetadataStore
-    from gridtwin.runtime.credentials import CredentialRegistry
 
 
 def create_snapshot(
@@ -20,7 +16,7 @@ def create_snapshot(
     from gridtwin.cluster.metadata_recovery import save_snapshot
     from gridtwin.runtime.config_file import load_config
 
-    call_registry(load_config(config_path), lambda registry, store: save_snapshot(store, registry, output))
+    run_operation(load_config(config_path), lambda cluster: save_snapshot(cluster.store, cluster.registry, output))
     typer.echo(f"Wrote {output}")
 
 
@@ -31,18 +27,14 @@ def restore_store(
     ] = None,
 ) -> None:
     """Rebuild an empty metadata store from the running log nodes, so that publishing resumes."""
-    from gridtwin.cluster.control import connect_to_nodes
     from gridtwin.cluster.metadata_recovery import Snapshot, load_snapshot, restore_metadata
     from gridtwin.runtime.config_file import load_config
 
     config = load_config(config_path)
     snapshot = Snapshot() if snapshot_path is None else load_snapshot(snapshot_path)
-
-    async def restore_with_peers(registry: "CredentialRegistry", store: "MetadataStore") -> int:
-        async with connect_to_nodes(config) as peers:
-            return await restore_metadata(store, registry, config, peers, snapshot)
-
-    version = call_registry(config, restore_with_peers)
+    version = run_operation(
+        config, lambda cluster: restore_metadata(cluster.store, cluster.registry, config, cluster.peers, snapshot)
+    )
     typer.echo(f"Restored versions up to {version}. Version {version + 1} may have existed, and is skipped.")
 
 

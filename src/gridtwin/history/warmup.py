@@ -10,7 +10,7 @@ from gridtwin.telemetry.layout import TableLayout
 
 
 def warm_up_kernels() -> None:
-    layout = TableLayout(warmup._create_empty_system())
+    layout = TableLayout(warmup.create_empty_system())
     table = build_past_table(layout, [Entry(0, 0, 0, 0, b"")], {0: np.zeros(1, np.int64)}, [0], 1)
     table.add_entry(b"")
     table.build_columns([0], 1)

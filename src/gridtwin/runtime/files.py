@@ -14,13 +14,15 @@ MAX_TOML_BYTES = 32 * 1024 * 1024
 Document = TypeVar("Document")
 
 
-def read_toml(path: Path, document_type: type[Document], *, format_version: int = 1) -> Document:
+def read_toml(
+    path: Path, document_type: type[Document], *, format_version: int = 1, max_bytes: int = MAX_TOML_BYTES
+) -> Document:
     """Decode `path` into `document_type`, or raise InvalidInputError that names the file and the field."""
     try:
         with path.open("rb") as file:
-            data = file.read(MAX_TOML_BYTES + 1)
-        if len(data) > MAX_TOML_BYTES:
-            raise InvalidInputError(f"{path} exceeds the limit of {MAX_TOML_BYTES} bytes")
+            data = file.read(max_bytes + 1)
+        if len(data) > max_bytes:
+            raise InvalidInputError(f"{path} is larger than the limit of {max_bytes} bytes")
         table = tomllib.loads(data.decode("utf-8-sig"))
         if (found_version := table.get("format_version", format_version)) != format_version:
             raise InvalidInputError(f"{path}: format_version={found_version!r}; expected {format_version}")

@@ -4,7 +4,6 @@ A run is a warm-up followed by the measured period. Every `start_s` counts from 
 """
 
 import importlib.util
-import tomllib
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -13,6 +12,7 @@ from msgspec import Meta
 
 from gridtwin.errors import InvalidInputError
 from gridtwin.runtime.config import Role
+from gridtwin.runtime.files import read_toml
 
 FORMAT_VERSION = 1
 MAX_SCENARIO_BYTES = 1 << 20
@@ -252,14 +252,7 @@ class Scenario(Section, frozen=True):
 
 def load_scenario(path: Path | str) -> Scenario:
     """Read and validate a scenario file. A relative `grid.model` is resolved against the file's directory."""
-    try:
-        with open(path, "rb") as file:
-            content = file.read(MAX_SCENARIO_BYTES + 1)
-        if len(content) > MAX_SCENARIO_BYTES:
-            raise ValueError(f"the file is larger than {MAX_SCENARIO_BYTES} bytes")
-        scenario = msgspec.convert(tomllib.loads(content.decode()), Scenario)
-    except (OSError, ValueError, RecursionError, msgspec.ValidationError) as error:
-        raise InvalidInputError(f"scenario {path}: {error}") from error
+    scenario = read_toml(Path(path), Scenario, format_version=FORMAT_VERSION, max_bytes=MAX_SCENARIO_BYTES)
     model = scenario.grid.model
     if model is None or model.startswith(MATPOWER_PREFIX):
         return scenario

@@ -15,7 +15,7 @@ from gridtwin.telemetry.table import TelemetryTable
 
 
 def warm_up_kernels() -> None:
-    layout = TableLayout(_create_empty_system())
+    layout = TableLayout(create_empty_system())
     table = TelemetryTable(layout, [0], 1)
     table.add_entry(b"")
     table.add_readings(_create_table(Readings, 0))
@@ -29,7 +29,7 @@ def _create_table(table_type: Any, row_count: int) -> Any:
     return table_type(*(np.zeros(row_count, np.int32) for _ in fields(table_type)))
 
 
-def _create_empty_system() -> System:
+def create_empty_system() -> System:
     """Return one area without sensors. A table never reads the grid."""
     grid: Any = None
     return System(

@@ -1,0 +1,38 @@
+"""Runs an administrator's operation with connections to the metadata store and the nodes."""
+
+from collections.abc import Awaitable, Callable
+from typing import TYPE_CHECKING, NamedTuple, TypeVar
+
+if TYPE_CHECKING:
+    from gridtwin.metadata.store import MetadataStore
+    from gridtwin.protocol.rpc import RpcPool
+    from gridtwin.runtime.config import ClusterConfig
+    from gridtwin.runtime.credentials import CredentialRegistry
+
+Result = TypeVar("Result")
+
+
+class Connections(NamedTuple):
+    config: "ClusterConfig"
+    store: "MetadataStore"
+    peers: "RpcPool"
+    registry: "CredentialRegistry"
+
+
+def run_operation(config: "ClusterConfig", operation: Callable[[Connections], Awaitable[Result]]) -> Result:
+    import asyncio
+
+    from gridtwin.metadata.factory import create_store
+    from gridtwin.protocol.rpc import RpcPool
+    from gridtwin.runtime.security import Security
+
+    async def run_with_connections() -> Result:
+        security = Security.from_config(config)
+        store, peers = create_store(config, security), RpcPool(security)
+        try:
+            return await operation(Connections(config, store, peers, security.credentials))
+        finally:
+            peers.close()
+            await store.close()
+
+    return asyncio.run(run_with_connections())
