@@ -29,7 +29,7 @@ costs 0.02 cores per shard. I expected Python to dominate; it is a fifth.
 | Group commit every 10 ms | 2.83 | 14.1 / 32.7 | 200 |
 | Every 20 ms (chosen) | 2.48 | 11.1 / 30.1 | 184 |
 | Another pair: table on the event loop (chosen) | 2.49 | 9.9 / 25.2 | 119 |
-| Table on its own thread (`experiments/table_thread.patch`) | 2.69 | 15.7 / 40.7 | 65 |
+| Table on its own thread (`experiments/table_thread.patch`, against the commit that added it) | 2.69 | 15.7 / 40.7 | 65 |
 
 The thread helps acknowledgements, but every GIL handover needs the scheduler, and frames are what freshness waits for.
 

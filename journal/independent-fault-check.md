@@ -1,8 +1,8 @@
 # Independent fault check on separate machines
 
 The fault scenarios run on one machine, where a killed process keeps its page cache and no disk is ever lost. So they
-cannot show P1, and their schedules were chosen by people who knew the code. This check was run by an engineer who had
-written none of it.
+cannot show P1, and their schedules were written together with the code. This check was designed independently of
+both.
 
 ## What is promised, and what checked it
 

@@ -56,3 +56,5 @@ A sensor that a step moves by under 3 sigma keeps its old reading for up to 2 s.
 RMS error is 1.02 to 1.05 sigma) but coherent, so redundancy does not average them out. With simultaneous readings 66 to
 70% lie within one sigma. So the product's sigmas need a term for reading age, and `reference_three_sigma_fraction`
 is reported beside ours.
+
+`benchmarks/compare_estimators.py --reference` compares the product with the reference on MATPOWER cases.

@@ -15,3 +15,5 @@ without stalling its event loop.
 CPU seconds for 38,000 buses on a busy shared machine: JSON 0.9 (75 MB), CSV 1.2 (71 MB), MATPOWER 0.6 (18 MB), Parquet
 0.5 (4.9 MB) and Arrow 0.3 (49 MB). The first Arrow call took 1.8 s because of imports. In the JSON profile the largest
 item is joining bytes, at 0.24 s. Clients that follow the whole grid should use the subscription's deltas instead.
+
+`benchmarks/measure_files.py` times each export.

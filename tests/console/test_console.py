@@ -311,13 +311,13 @@ def test_history_compares_what_was_shown_with_what_is_known_now_and_can_be_share
     shown_version, as_of = read_version(page), page.get_by_label("As of").inner_text()
 
     field.offline_gateways = frozenset()
-    colleague = open_page("viewer")
-    select_element(colleague, get_breaker_id(system, branch))
-    expect(get_section(colleague, "Position")).to_contain_text("OPEN")
+    viewer_page = open_page("viewer")
+    select_element(viewer_page, get_breaker_id(system, branch))
+    expect(get_section(viewer_page, "Position")).to_contain_text("OPEN")
     revised_row = get_section(page, "Revised since it was shown").get_by_role("button", name=TRIGGER_NAME).first
 
     def is_revised():
-        wait_for_later_version(colleague)
+        wait_for_later_version(viewer_page)
         click_button(page, "As known now")
         expect(page.get_by_text("Estimating the past again")).to_have_count(0)
         return revised_row.is_visible() and "OPEN" in revised_row.inner_text()
@@ -327,13 +327,13 @@ def test_history_compares_what_was_shown_with_what_is_known_now_and_can_be_share
     expect(page.get_by_label("As of")).to_have_text(as_of)
     expect(page.get_by_role("region", name="Late readings in area").locator(".item").first).to_be_visible()
 
-    colleague.goto(page.get_by_label("Link to this view").input_value())
-    expect(colleague.get_by_text("HISTORY, NOT LIVE")).to_be_visible()
-    expect(get_section(colleague, "Position")).to_contain_text("OPEN")
-    assert read_version(colleague) == read_version(page) > shown_version
-    click_button(colleague, "As shown then")
-    expect(get_section(colleague, "Position")).to_contain_text("UNKNOWN")
-    assert read_version(colleague) == shown_version
+    viewer_page.goto(page.get_by_label("Link to this view").input_value())
+    expect(viewer_page.get_by_text("HISTORY, NOT LIVE")).to_be_visible()
+    expect(get_section(viewer_page, "Position")).to_contain_text("OPEN")
+    assert read_version(viewer_page) == read_version(page) > shown_version
+    click_button(viewer_page, "As shown then")
+    expect(get_section(viewer_page, "Position")).to_contain_text("UNKNOWN")
+    assert read_version(viewer_page) == shown_version
 
 
 def test_crew_report_is_marked_never_observed_and_part_of_history(page, field, system):
