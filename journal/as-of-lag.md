@@ -49,3 +49,23 @@ and cancellations. Means of four replays each; the third row's lag was limited t
 With punctual gateways the power error is 0.13 MW. The extra lag starts only when half of the attempts of 2 s had over 3% late
 gateways, so a failover or one slow clock costs no freshness. The versions before that, and lateness beyond the limit of 1.5 s,
 still mix moments. Their labels hold, because no reading is over 5 s old, but their sigmas are too small.
+
+## A shorter lag, again
+
+A quarter-size storm was replayed in virtual time, about 800 versions 50 ms apart, with batches arriving 5 to 25 ms after their
+flush. Step times include 50 ms for the attempt, whatever its rounds:
+
+| Lag, ms | Load steps p50 / p99, ms | Steps that miss their first version | Attempts with several rounds | Versions with a dead bus shown live, or the reverse |
+|---|---|---|---|---|
+| 120 | 145 / 210 | 0 | 8% | 0 |
+| 90 | 121 / 195 | 8% | 13% | 0 |
+| 60 | 100 / 150 | 31% | 24% | 4 |
+
+A lag of 60 ms gains the whole 60 ms, before the cost of its extra rounds. But no estimator can make it safe. A trip of a radial
+branch inside a gateway that has not flushed leaves no trace, and one such bus gives its version an error ratio of over 10. With
+the full storm's operations that is about 1% of the versions. At 90 ms the same can happen, a third as often by calculation.
+Inflating the variances of gateways that have not flushed would remove rounds but not that, so it was not built.
+
+Starting an attempt exactly one lag after each event would take the version interval out of the freshness, with complete
+frames. It was not built either: with random events the next one falls inside the running attempt 18% of the time, so p99 would
+gain only about 35 ms.

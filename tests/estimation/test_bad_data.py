@@ -207,3 +207,27 @@ def test_a_gateway_whose_redundant_sensors_disagree_is_rejected_although_nothing
         state = case.estimate(estimator, is_live=True)
         assert (state.buses["label"] != Label.OBSERVED).all()
         assert (state.branches["label"] != Label.OBSERVED).all()
+
+
+def test_a_load_step_shows_at_once_although_its_gateway_is_noisy(system):
+    sensors, estimator = system.sensors, Estimator(system)
+    before = create_case(system, noise=0)
+    before.estimate(estimator)
+    candidates = np.flatnonzero(sensors.kind == SensorKind.P_INJECTION_MW)
+    chosen = candidates[system.grid.buses.load_p_mw[sensors.element_index[candidates]] > 0][::40]
+    buses, step_mw = sensors.element_index[chosen], np.zeros(len(system.grid.buses))
+    step_mw[buses] = 24 * sensors.sigma[chosen]
+    case = create_case(system, noise=0, time_s=0.05, load_p_mw=system.grid.buses.load_p_mw + step_mw)
+    is_held = np.abs(case.value - before.value) <= 3 * np.nan_to_num(sensors.sigma)
+    is_held &= sensors.kind != SensorKind.BREAKER
+    case.value[is_held], case.time_us[is_held] = before.value[is_held], before.time_us[is_held]
+    frames = case.get_frames()
+    for sensor in chosen:
+        quantity = system.sensor_target_index[sensor]
+        area = np.searchsorted(system.partition.quantity_start, quantity, side="right") - 1
+        frames[area].quantities["variance"][quantity - system.partition.quantity_start[area]] = (
+            9 * sensors.sigma[sensor] ** 2
+        )
+    state = estimate_frames(system, frames, case.as_of_us, estimator, is_live=True)
+    shares = (before.bus_truth[buses, 2] - state.buses["value"][buses, 2]) / step_mw[buses]
+    assert shares.min() > 0.8

@@ -5,6 +5,7 @@ import pytest
 
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
+from gridtwin.estimation.screening import Screening
 from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.state import Label, Reason
 from tests.estimation.support import (
@@ -14,6 +15,8 @@ from tests.estimation.support import (
     find_leaf,
     find_meshed_branches,
     get_coverage,
+    get_errors,
+    get_region,
 )
 
 
@@ -101,3 +104,51 @@ def test_a_de_energized_bus_balances_although_the_breaker_of_its_tie_is_unreport
     assert state.buses["reason"][bus, 0] == Reason.DE_ENERGIZED
     assert not np.nan_to_num(state.branches["value"][tie, :4]).any()
     assert_ties_agree(system, state)
+
+
+@pytest.fixture
+def screened_areas(monkeypatch):
+    screenings, run = [], Screening.run
+    monkeypatch.setattr(Screening, "run", lambda self, *arguments: screenings.append(self) or run(self, *arguments))
+    return screenings
+
+
+def test_the_readings_of_a_silent_gateway_expire_together_in_live_versions(system):
+    case = create_case(system)
+    is_silent = system.sensors.gateway_index == 20
+    case.time_us[is_silent] -= 4_100_000
+    buses = np.unique(case.home_bus[is_silent])
+    assert (case.estimate(is_live=True).buses["label"][buses] != Label.OBSERVED).all()
+    assert (case.estimate().buses["label"][buses] == Label.OBSERVED).any()
+
+
+def test_a_steady_grid_with_unreported_breakers_is_rarely_screened(system, screened_areas):
+    estimator = Estimator(system)
+    is_missing = (system.sensors.kind == SensorKind.BREAKER) & (system.sensors.element_index % 20 == 0)
+    labels = []
+    for step in range(12):
+        case = create_case(system, step, time_s=0.05 * step)
+        case.is_present &= ~is_missing
+        if step == 4:
+            screened_areas.clear()
+        labels.append(case.estimate(estimator, is_live=step > 0).breakers["label"])
+    assert len(screened_areas) < 3 * 8
+    assert (labels[-1] == Label.INFERRED).sum() >= 0.95 * (labels[0] == Label.INFERRED).sum() > 0
+
+
+def test_gateways_that_return_gradually_need_few_rounds_and_publish_no_wrong_value(system):
+    estimator, round_counts = Estimator(system), []
+    gateways = np.unique(system.sensors.gateway_index[get_region(system.grid, 500, 120)[create_case(system).home_bus]])
+    is_affected = np.isin(system.sensors.gateway_index, gateways)
+    return_step = np.where(
+        system.sensors.kind == SensorKind.BREAKER, 3, np.random.default_rng(0).integers(3, 13, len(is_affected))
+    )
+    for step in range(19):
+        case = create_case(system, step, time_s=0.05 * step)
+        case.is_present &= ~is_affected | (step >= return_step)
+        state = case.estimate(estimator, is_live=step > 0)
+        round_counts.append(estimator.round_count)
+        assert_ties_agree(system, state)
+        assert get_errors(case, state).max() < 6
+    assert sum(round_counts[3:]) <= 16 + 3
+    assert get_coverage(state) == 1

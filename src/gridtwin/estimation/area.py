@@ -58,8 +58,8 @@ from gridtwin.model.system import System
 from gridtwin.model.tables import compute_group_starts
 
 MAX_STRUCTURE_COUNT = 8
-LIVE_TOLERANCE_SIGMAS = 0.2
-"""The largest linearization error of a converged warm step."""
+TOLERANCE_SIGMAS = 0.2
+"""The largest linearization error of a converged step, except in a warm live attempt."""
 URGENT_SIGMAS = 12.0
 """A smaller normalized residual does not delay a live version: its reading is rejected from the next one on."""
 INTERIOR_WEIGHT_CHANGE = 0.15
@@ -67,6 +67,10 @@ BOUNDARY_WEIGHT_CHANGE = 0.6
 """Variances are reused until a changed weight moves one by such a fraction, or for VARIANCE_PERIOD attempts."""
 URGENT_WEIGHT_CHANGE = 30.0
 COVARIANCE_BATCH_US = 250_000
+MAX_DEFERRAL_US = 250_000
+"""At a longer interval between attempts, a problem is not left to the next one."""
+PROOF_LIFETIME_US = 400_000
+"""A breaker that screening has proved closed is not retested for up to this long, unless a reading surprises."""
 VARIANCE_PERIOD = 16
 VARIANCE_ERROR = 0.1
 UNSETTLED_ROUND_COUNT = 4
@@ -157,10 +161,11 @@ class Area:
         self._previous_error, self._step_fraction, self._failure_count = np.inf, 1.0, 0
         self._has_frame = self._has_failed = self._has_contradicted = False
         self._is_unsettled = self._has_suspicious_rows = self._needs_retest = False
+        self._was_unsettled = self._is_relaxation_pending = self._is_next_attempt_near = False
         self._loaded_at_us = self._published_at_us = 0
         self._history_s = 0.0
-        self._expiry.load_ages(np.zeros(self._gateway_count, np.int32))
-        self._relaxation = relaxation.Relaxation(self.tables)
+        self._expiry.load_ages(np.zeros(self._gateway_count, np.int32), False)
+        self._relaxation = relaxation.Relaxation(self.tables, self._gateway_count)
         self._critical_errors, self._has_critical = np.zeros(len(self.tables.rows)), False
         self._is_covariance_queued = self._is_batch_due = False
         self._modes, self._variance_age = b"", 0
@@ -245,6 +250,7 @@ class Area:
         neighbour_switching_age_us: int,
         tie_table: RecordArray,
         budget: Budget,
+        is_live: bool,
     ) -> None:
         """Start an attempt: screen the readings if anything changed, and describe the area to its neighbours."""
         tables = self.tables
@@ -255,20 +261,28 @@ class Area:
             self._forget_verdicts()
         is_needed, self.switching_age_us = readings.load_reports(tables, frame.breakers, frame.gateway_age_us)
         elapsed_us = -1 if self._is_cold else min(max(as_of_us - self._loaded_at_us, 0), NO_AGE_US)
+        self._is_next_attempt_near = is_live and 0 <= elapsed_us < MAX_DEFERRAL_US
         self._is_batch_due = as_of_us // COVARIANCE_BATCH_US != self._loaded_at_us // COVARIANCE_BATCH_US
+        # The areas repeat their breaker tests in different attempts.
+        phase_us = self.index * PROOF_LIFETIME_US * 5 // 13
+        keeps_proofs = (as_of_us + phase_us) // PROOF_LIFETIME_US == (
+            self._loaded_at_us + phase_us
+        ) // PROOF_LIFETIME_US
         self._loaded_at_us = as_of_us
         self._known_switching_age_us = min(self.switching_age_us, neighbour_switching_age_us)
         times_us = as_of_us, self._known_switching_age_us, elapsed_us
         is_needed |= readings.load_quantities(
             tables, self._quantity_map, frame.quantities, frame.gateway_age_us, times_us
         )
-        self._expiry.load_ages(frame.gateway_age_us)
+        self._expiry.load_ages(frame.gateway_age_us, is_live)
         is_needed |= quarantine.extend_quarantines(tables, frame.excluded, self._gateway_sensor_start)
         steps.discount_hidden_steps(tables, tie_table, max(elapsed_us, 0))
-        is_needed |= self._relaxation.restore_branches(as_of_us, tie_table)
+        is_needed |= self._relaxation.restore_branches(as_of_us, tie_table, is_live)
+        if is_live:
+            self._relaxation.relax_returning_gateways(as_of_us, frame.gateway_age_us)
         is_needed |= readings.classify_buses(tables)
         suspects.expire_suspicions(tables, elapsed_us)
-        is_needed |= breakers.start_tests(tables, False)
+        is_needed |= breakers.start_tests(tables, False, keeps_proofs and is_live)
         is_needed |= breakers.assign_modes(tables, True)
         is_estimated = False
         if is_needed or self._needs_screening:
@@ -369,23 +383,29 @@ class Area:
         tables.variance_error[0] = 0.0 if is_current else VARIANCE_ERROR
         self.block.needs_covariance &= not is_current
         sparse.project_solution(tables, structure)
-        if self._relaxation.relax_branches(tie_table) and current.remaining_count > 0:
-            breakers.assign_modes(tables, False)
-            self._structure = self._get_structure(False)
-            tables.estimate_point[:] = tables.point  # The step is arbitrary along the weak directions.
-            return Change.LINEARIZATION
+        was_weak = self._relaxation.was_weak
+        self._is_relaxation_pending = self._relaxation.relax_branches(tie_table)
         # The last step is never shortened: all areas must publish the same boundary voltages.
         fraction = physics.take_step(tables, structure, current.remaining_count > 0)
         physics.evaluate_rows(tables, structure, False)
         error, step, residual = convergence.measure_step(tables)
+        # Another round delays the whole grid, so a warm live attempt leaves local problems to the next attempt.
+        may_defer = self._is_next_attempt_near and fraction == 1 and error < DISTORTION_SIGMAS
+        if self._is_relaxation_pending and current.remaining_count > 0 and not (may_defer and was_weak):
+            breakers.assign_modes(tables, False)
+            self._structure, self._is_relaxation_pending = self._get_structure(False), False
+            tables.estimate_point[:] = tables.point  # The step is arbitrary along the weak directions.
+            return Change.LINEARIZATION
         if error == np.inf:
             self._has_failed = True
             return Change.MODEL
+        if self._is_relaxation_pending:
+            relaxation.exclude_weak_rows(tables)
         breakers.retest_free_branches(tables, structure)
         score = bad_data.find_suspicious_rows(tables, self._row_marks) if self._rejects_bad_data else 0.0
         if score == 0 and residual > self._max_residual:
             error = max(error, residual)  # No single reading is to blame, so this is a false solution.
-        is_converged = fraction == 1 and error < LIVE_TOLERANCE_SIGMAS
+        is_converged = fraction == 1 and error < (convergence.SETTLED_SIGMAS if may_defer else TOLERANCE_SIGMAS)
         if 0 < score < URGENT_SIGMAS and current.is_live:
             if is_converged:
                 bad_data.defer_rejection(tables, self._row_marks)
@@ -393,7 +413,10 @@ class Area:
         self._is_unsettled = score > 0 or not is_converged
         self._has_suspicious_rows = score > 0
         self.block.needs_covariance |= self._is_unsettled
-        if self._is_unsettled:
+        is_new_problem = self._is_relaxation_pending or not self._was_unsettled
+        if self._is_unsettled and may_defer and is_new_problem and max(score, error) < GROSS_ERROR_SIGMAS:
+            change = Change.NONE
+        elif self._is_unsettled:
             change = self._request_correction(current, max(error, (fraction < 1) * 10 * DISTORTION_SIGMAS), score)
         else:
             change = self._request_refinement(current, step)
@@ -422,7 +445,7 @@ class Area:
             return Change.WITHDRAWAL
         if error < 0.2 * score and (current.is_settled or current.remaining_count < UNSETTLED_ROUND_COUNT):
             if self._expiry.expire_contradicted_gateways(self._structure):
-                breakers.start_tests(tables, False)
+                breakers.start_tests(tables, False, False)
                 return Change.TOPOLOGY
             if score > URGENT_SIGMAS and current.may_search:
                 return Change.SEARCH
@@ -432,7 +455,7 @@ class Area:
                 return Change.TOPOLOGY
             return self._reject_readings()
         if current.remaining_count == 1 and is_troubled if current.is_live else current.remaining_count in (1, 3, 5):
-            convergence.drop_diverging_rows(tables, DISTORTION_SIGMAS if current.is_live else LIVE_TOLERANCE_SIGMAS)
+            convergence.drop_diverging_rows(tables, DISTORTION_SIGMAS if current.is_live else TOLERANCE_SIGMAS)
         return Change.LINEARIZATION if error > DISTORTION_SIGMAS else Change.MODEL
 
     def _request_refinement(self, current: Round, step: float) -> Change:
@@ -461,12 +484,14 @@ class Area:
         breakers.settle_tests(tables, True)
         bad_data.reject_rows(tables, structure, MIN_SCORE_RATIO)
         relaxation.count_evidence(tables, tie_table)
+        relaxation.exclude_weak_rows(tables)
+        relaxation.relax_unmeasured_branches(tables, np.zeros(self._gateway_count, np.bool_))
         critical.add_critical_errors(tables, structure, self._critical_errors)
         suspects.free_idle_branches(tables)
         suspects.escalate_probations(tables)
         bad_data.discount_earlier_rows(tables, 0, False)
         bad_data.defer_rejection(tables, self._row_marks)
-        convergence.drop_diverging_rows(tables, LIVE_TOLERANCE_SIGMAS)
+        convergence.drop_diverging_rows(tables, TOLERANCE_SIGMAS)
 
     def describe_solution(self, tie_table: RecordArray) -> None:
         if self._has_failed:
@@ -482,6 +507,7 @@ class Area:
             return create_unknown_state(*counts)
         self._is_cold, self._is_flat = self._has_failed and self._screening.is_trusted, self._has_failed
         self._needs_screening = self._has_failed or self._is_unsettled or self._needs_retest
+        self._was_unsettled = self._is_unsettled
         self._needs_retest = False
         is_distorted = self._is_unsettled and self._previous_error > DISTORTION_SIGMAS
         self._failure_count = self._failure_count + 1 if self._has_failed or is_distorted else 0

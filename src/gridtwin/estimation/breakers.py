@@ -202,13 +202,17 @@ def _is_open_end_loaded(tables: Tables, index: int) -> bool:
 
 
 @compile_entry
-def start_tests(tables: Tables, is_screening: bool) -> bool:
-    """Choose each branch's hypotheses from its own readings. Return whether screening is needed to say more."""
+def start_tests(tables: Tables, is_screening: bool, keeps_proofs: bool) -> bool:
+    """Choose each branch's hypotheses from its own readings. Return whether screening is needed to say more.
+
+    With `keeps_proofs`, an unreported branch that the last screening proved closed stays so unless its flows refute it.
+    """
     ends, buses = tables.ends, tables.buses
     is_needed = False
     for index in range(len(tables.branches)):
         branch = tables.branches[index]
         branch.is_tested = False
+        was_proven = keeps_proofs and branch.accepted == BOTH_CLOSED and not branch.is_tie
         if not branch.is_tie:
             branch.accepted = check_energization(
                 buses[ends[2 * index].bus].reading, buses[ends[2 * index + 1].bus].reading
@@ -216,6 +220,7 @@ def start_tests(tables: Tables, is_screening: bool) -> bool:
         if is_unreported(ends, index):
             sent, received = get_measured_flow(tables, 2 * index), get_measured_flow(tables, 2 * index + 1)
             accepted = check_flows(ends, branch, index, sent, received)
+            accepted = BOTH_CLOSED if was_proven and accepted & BOTH_CLOSED else accepted
             selected = select_hypotheses(ends, index, accepted)
             is_needed |= not is_decided(selected) and selected != branch.published
             if not branch.is_tie:

@@ -146,7 +146,7 @@ class Estimator:
         first = self._attempt_count * 7 % len(areas)
         for area in areas[first:] + areas[:first]:
             age_us = nearby_age_us[area.index]
-            area.load_frame(frames.get(area.index), int(as_of_us), age_us, self._tie_table, budget)
+            area.load_frame(frames.get(area.index), int(as_of_us), age_us, self._tie_table, budget, is_live)
             if area.is_cold:
                 await asyncio.sleep(0)
         apply_topology = await self._exchange_topology(attempt, areas, 0)

@@ -14,6 +14,8 @@ from gridtwin.model.sensors import MAX_READING_AGE_US
 
 MIN_SILENCE_US = 250_000
 """A gateway that has missed no more than one flush will soon report a trip itself."""
+MAX_LIVE_SILENCE_US = 4_000_000
+"""Later, a gateway's readings would expire one by one, and each version would have to find what is still observable."""
 MIN_CONTRADICTED_ROW_COUNT = 2
 
 
@@ -24,12 +26,16 @@ class GatewayExpiry:
         self._is_expired = np.zeros(gateway_count, np.bool_)
         self._has_expired = False
 
-    def load_ages(self, gateway_age_us: IndexArray) -> None:
+    def load_ages(self, gateway_age_us: IndexArray, is_live: bool) -> None:
         """Call this after loading a frame. A gateway stays expired until it reports again."""
         self._age_us = gateway_age_us
+        if is_live and gateway_age_us.max(initial=0) > MAX_LIVE_SILENCE_US:
+            self._is_expired |= gateway_age_us > MAX_LIVE_SILENCE_US
+            self._has_expired = True
         if self._has_expired:
             self._is_expired &= self._find_silent_gateways()
             self._has_expired = bool(self._is_expired.any())
+        if self._has_expired:
             self._remove_evidence()
 
     def expire_contradicted_gateways(self, structure: Structure) -> bool:

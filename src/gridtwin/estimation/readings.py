@@ -39,6 +39,8 @@ RETRY_INTERVAL_US = 1_000_000
 """A rejected reading that no other reading can check is tried again this often."""
 INNOVATION_SIGMAS = 10.0
 """A reading this far from the previous estimate, in its sensor's sigma, is a step or an error."""
+NOISY_INNOVATION_SIGMAS = 5.0
+"""The same limit in the reading's own sigma, which is larger while its gateway is noisy."""
 REPORTED_CHANGE_SIGMAS = 3.0
 """Sensors report a larger change at once, and a smaller one only periodically."""
 MIN_ERROR_SIGMAS = 6.0
@@ -103,7 +105,7 @@ def is_outdated(ends: RecordArray, index: int) -> bool:
 
 @compile_entry
 def load_reports(tables: Tables, breakers: RecordArray, gateway_age_us: RecordArray) -> tuple[bool, int]:
-    """Return whether a breaker's report changed, and the age of the area's latest switching event."""
+    """Return whether a breaker's report changed to or from open, and the age of the area's latest switching event."""
     is_changed, switching_age_us = False, NO_AGE_US
     for index in range(len(tables.ends)):
         end = tables.ends[index]
@@ -122,7 +124,7 @@ def load_reports(tables: Tables, breakers: RecordArray, gateway_age_us: RecordAr
         end.change_age_us = breaker.change_age_us if has_position else NO_AGE_US
         switching_age_us = min(switching_age_us, end.change_age_us)
         if report != end.report:
-            is_changed, end.report = True, report
+            is_changed, end.report = is_changed or (report == OPEN) != (end.report == OPEN), report
             tables.branches[index // 2].is_suspect = tables.branches[index // 2].is_contradicted = False
     return is_changed, switching_age_us
 
@@ -203,6 +205,7 @@ def load_quantities(
             MIN_ERROR_SIGMAS + DRIFT_SIGMAS_PER_S * min(1e-6 * oldest_age_us, MAX_DRIFT_AGE_S)
         )
         was_present = row.reading_weight > 0
+        was_unsolved = was_present and row.weight == 0 and row.verdict == ACCEPTED
         row.measured, row.reading_weight = value, min(1 / variance, MAX_WEIGHT)
         row.age_us, row.sensor_count = age_us, quantity.sensor_count
         row.is_stale = gateway_age_us[target.gateway] > SILENT_GATEWAY_AGE_US or age_us > switching_age_us
@@ -215,8 +218,9 @@ def load_quantities(
             past.verdict_time_us = as_of_us - age_us
         else:
             is_surprising |= _carry_verdict(row, past, innovation, as_of_us)
-        limit = INNOVATION_SIGMAS**2 * max(past.sensor_sigma**2, quantity.variance * target.scale**2)
-        if innovation**2 > limit and row.verdict == ACCEPTED and not is_angle and element < tables.current_start:
+        limit = max((INNOVATION_SIGMAS * past.sensor_sigma) ** 2, NOISY_INNOVATION_SIGMAS**2 * variance)
+        is_comparable = row.verdict == ACCEPTED and not (is_angle or was_unsolved) and element < tables.current_start
+        if innovation**2 > limit and is_comparable:
             is_surprising = True
             if not is_voltage and was_present and age_us <= estimate_age_us:
                 home = element - tables.injection_start if is_injection else ends[element - tables.flow_start].bus

@@ -83,7 +83,7 @@ class Screening:
 
     def _settle_area(self, is_flat: bool, rejects_bad_data: bool) -> bool:
         tables = self._tables
-        breakers.start_tests(tables, True)
+        breakers.start_tests(tables, True, False)
         residual = self._apply_topology(is_flat)
         if self._error > MAX_TRUSTED_SIGMAS and not is_flat and self._remaining_count > 0:
             residual = self._apply_topology(True)
