@@ -101,6 +101,21 @@ def test_life_cycle_with_tls(small_system, tmp_path):
     assert all(profile.credential not in path.read_text() for path in directory.glob("data/*.log"))
 
 
+def test_log_node_is_drained_to_an_added_spare(small_system, tmp_path):
+    config_path = initialize_cluster(tmp_path, small_system, choose_layout(120, 2))
+    try:
+        run_command("cluster", "up", config_path, "--detach")
+        assert "has no spare" in run_command("log", "drain", config_path, "log-0-1", expected_status=1)
+        run_command("log", "add", config_path, "spare-0")
+        with start_command("node", config_path, "spare-0", until=""):
+            wait_for_processes(config_path)
+            assert "log-0-1 is drained" in run_command("log", "drain", config_path, "log-0-1", "--timeout-s", 300)
+            assert re.search(r"spare-0 +0 +\d+ +serving", run_command("log", "status", config_path))
+            assert "no longer marked" in run_command("log", "drain", config_path, "log-0-1", "--cancel")
+    finally:
+        run_command("cluster", "down", config_path)
+
+
 def test_killed_supervisor_leaves_no_process_even_if_one_is_paused(small_system, tmp_path):
     config_path = initialize_cluster(tmp_path, small_system, choose_layout(120, 2))
     with start_command("node", config_path, until="is ready") as (supervisor, _):
