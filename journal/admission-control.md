@@ -65,7 +65,7 @@ there every gateway was also refused.
 ## Five times capacity
 
 With packing, one shard on three cores accepts 69M readings/s, and one machine cannot generate five times that. So
-`overload.toml` confines the shard to one core, where it accepts about 11M. The figure is the readings acknowledged during the
+`overload.toml` confines the shard to one core, where it accepts 6M to 11M. The figure is the readings acknowledged during the
 period; the earlier figure also counted the 10 s after it. These are single runs of 15 to 25 s on a busy shared machine, whose
 speed varied by a factor of two, so compare within a row.
 
@@ -75,8 +75,9 @@ speed varied by a factor of two, so compare within a row.
 | The client limits its batches in flight by delay; large batches of heavy gateways are refused after 100 ms of a round | 8.6M | 6.4M |
 | Refused data returns at a fifth of the accepted rate (both runs with costly instrumentation) | 4.5M | 4.2M |
 | Large batches are refused before they are copied and validated | 8.0M | 10.7M |
+| The same, on a slower occasion | 6.1M | 5.9M |
 
-The limits on pending bytes never triggered, because the queue was in the sockets. A round took seconds, so every client timed out
+By my reading of the code, the queue was in the sockets, where the limits on pending bytes do not see it. A round took seconds, so every client timed out
 and resent up to 8 MiB to the next replica, and then to the third. The nodes spent the run on those old copies. It is the
 bufferbloat problem, and the client now has the usual answer: a window that halves when acknowledgements are late. The first
 version compared with the fastest acknowledgement ever, which would have held a gateway to one batch in flight for good after a
@@ -84,6 +85,9 @@ change to a slow link; that minimum now drifts upwards.
 
 That left the cost of refusing. More bytes were refused than accepted, and reading, copying and validating them took about a
 fifth of the event loop's time. Small batches are still refused only after rounds of 0.5 s, for the reason in the first table.
+
+With the CPU free and each disk throttled to 15 MB/s, the shard accepted 2.8M of 4M offered and 3.3M of 20M. A node's memory
+levelled off below 430 MiB in the runs in which it was sampled.
 
 Overload still costs freshness: the heavy gateways' sensors expire, and no version meets the coverage target.
 
@@ -94,9 +98,10 @@ waits in the same event loop as a commit, so the 15 ms that replay was allowed t
 is now the delay without replay, between 6 and 15 ms. With a fixed 6 ms,
 on a busy shared machine, replay ran at 7.2M readings/s and raised the median acknowledgement from 19 to 25 ms.
 
-On one-core virtual machines even the minimum rate raised the p99 by 87%. Each replay entry took its own sync and statuses on three
-replicas, which doubled the disk's operations. Replay is now committed every 110 ms instead of 35, and the entries of one commit
+On one-core virtual machines even the minimum rate raised the p99 by 87%. The likely cause is that most replay entries took a sync and statuses of
+their own on three replicas. Replay is now committed every 110 ms instead of 35, and the entries of one commit
 share a write: 370 entries/s took 35 writes/s. With both changes, on the busy machine, replay ran at 6.4M readings/s and the ratio was 1.08.
 
 The slowest samples of every run came 1.5 s after the reconnection. That was the simulator, which opened one connection every
-2 ms in each process, although the scenario has all of them connect within a second. It now opens up to three.
+2 ms in each process, although the scenario has all of them connect within a second. It now opens up to three. Beside 20M live
+readings/s, every gateway was then live again in 0.45 s, replay ran at 8.7M readings/s, and the ratio was 0.93.

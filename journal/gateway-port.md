@@ -76,7 +76,7 @@ TLS, at 9 versions/s on a busy shared machine:
 
 | Change | Effect by itself | Kept |
 |---|---|---|
-| Read and acknowledge unencrypted sockets in two Numba kernels that call `recv` and `send` | 145 to 124, on two replicas of one run | Yes |
+| Read and acknowledge unencrypted sockets in two Numba kernels that call `recv` and `send` | 145 to 124, on two replicas of one run | No (`experiments/direct_sockets.patch`, for commit `7e2d96a`): it is a second read path, which gateways with TLS cannot use |
 | Reno instead of the host's BBR for the acknowledgements | 124 to 115 in that run, which is near the noise | No: it overrides the host's policy |
 | Group commit every 33 ms instead of 20 | About 15 less | No: 7 ms more mean wait |
 
@@ -87,5 +87,5 @@ A branch-free first pass of validation was slower: 4.1 instead of 3.5 ns per rea
 
 With TLS, a quarter-size storm took 120 instead of 46 thousandths of a core for reading and 112 instead of 76 for acknowledging,
 or 22 microseconds more for each batch. In a loop over 500 sessions without sockets, OpenSSL 3.0 alone takes 9 microseconds to decrypt
-1 kB and 7 to encrypt 12 bytes. The kernels were therefore not extended to TLS. Kernel TLS would let them apply unchanged, but
+1 kB and 7 to encrypt 12 bytes. The kernels would save little of that. Kernel TLS would let them apply unchanged, but
 Python 3.11 cannot enable it, and a record layer of our own is not worth its risk.

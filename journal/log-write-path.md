@@ -64,3 +64,11 @@ Considered and not built, because each costs latency for less than a longer comm
 - The third replica writes lazily: the acknowledgement waits for the slower of two disks, not the second of three.
 - Linux AIO from the event loop: no threads, but `io_submit` blocks on the file system journal, so a slow disk would stall
   frames.
+
+## Memory that seemed to grow
+
+The storm's report showed 2 to 3.6 GiB of growth per minute. It compares two samples 22 s apart, so I sampled every process
+instead. In the full storm a log node reaches 350 MiB within 15 s and stays there. The growth came from the history and what-if
+nodes, which reached their peak only with their first large requests, and from history scanners, which alternate between 293 and
+350 MiB. In a run of 400 s on 3,800 buses and a starved machine, every server process stepped up now and then and was level over
+the last minute, except a scanner, which doubled to 620 MiB near the end, probably on its first compacted segments. I found no leak.
