@@ -13,10 +13,10 @@ import pyarrow.parquet as pq
 
 from gridtwin.compaction import writer
 from gridtwin.compaction.reader import expand_payloads
+from gridtwin.model.system import get_gateway_areas
 from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, READING_DTYPE, READING_SIZE
 from gridtwin.simulator.scenario import load_scenario
 from gridtwin.simulator.simulation import Simulation
-from gridtwin.telemetry.layout import get_gateway_areas
 
 SEGMENT_BYTES = 64 << 20
 START_US = 1_800_000_000_000_000

@@ -15,9 +15,10 @@ from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.log.entries import Entry
 from gridtwin.log.segment import CorruptSegmentError, Segment, SegmentWriter
 from gridtwin.model.storage import save_system
+from gridtwin.model.system import get_gateway_areas
 from gridtwin.protocol.batch import HEADER_SIZE, READING_DTYPE, Batch, encode_batch
 from gridtwin.protocol.packing import BatchPacker
-from gridtwin.telemetry.layout import TableLayout, get_gateway_areas
+from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.table import TelemetryTable
 from tests.compaction.support import START_US, STEP_US, create_payloads, decode_batches
 

@@ -7,12 +7,13 @@ import time
 
 import numpy as np
 
-from gridtwin.client.gateway import GatewayClient, get_system_time_us
+from gridtwin.client.gateway import GatewayClient
 from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.model.assembly import build_system
 from gridtwin.model.grid import BranchKind
 from gridtwin.model.power_flow import solve_power_flow
 from gridtwin.model.sensors import FIRST_BRANCH_KIND, SensorKind
+from gridtwin.model.times import get_system_time_us
 from gridtwin.runtime.profile import load_gateway_profiles
 from gridtwin.simulator.placement import create_sensors
 from gridtwin.simulator.synthetic import create_synthetic_grid

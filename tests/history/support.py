@@ -7,13 +7,14 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
-from gridtwin.client.gateway import GatewayClient, get_system_time_us
+from gridtwin.client.gateway import GatewayClient
 from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.layout import Layout
 from gridtwin.cluster.supervisor import Supervisor
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import concatenate_states
+from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.batch import create_batches
 from gridtwin.runtime.config import EstimationConfig, LogConfig
 from gridtwin.runtime.credentials import Principal

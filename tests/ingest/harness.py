@@ -8,12 +8,13 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from gridtwin.client.gateway import GatewayClient, get_system_time_us
+from gridtwin.client.gateway import GatewayClient
 from gridtwin.errors import UnavailableError
 from gridtwin.ingest.server import IngestServer
 from gridtwin.log.entries import Entry
 from gridtwin.log.segment import RECORD_VERSION
 from gridtwin.metadata.memory import MemoryStore
+from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.batch import MAX_EVENT_TIME_US
 from gridtwin.protocol.rpc import RpcServer

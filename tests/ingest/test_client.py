@@ -6,13 +6,13 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from gridtwin.client.gateway import get_system_time_us
 from gridtwin.client.gateway_delivery import Callbacks, Delivery
 from gridtwin.client.gateway_readings import ReadingBuffer
 from gridtwin.client.spool import Spool
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.ingest.admission import MAX_PENDING_BYTES
 from gridtwin.model.frame import Evidence
+from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.batch import MAX_READING_COUNT, READING_DTYPE, Batch, create_batches
 from gridtwin.protocol.gateway import SensorTable
 from gridtwin.runtime.config import Address

@@ -6,12 +6,12 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from gridtwin.client.gateway import get_system_time_us
 from gridtwin.errors import AuthenticationError, NotFoundError, PermissionDeniedError
 from gridtwin.ingest import polling
 from gridtwin.ingest.admission import MAX_PENDING_BYTES
 from gridtwin.log.entries import StreamKind
 from gridtwin.model.sensors import Quality
+from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.batch import (
     HEADER_DTYPE,

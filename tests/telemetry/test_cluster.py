@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from gridtwin.client.gateway import GatewayClient, get_system_time_us
+from gridtwin.client.gateway import GatewayClient
 from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.layout import Layout
 from gridtwin.cluster.supervisor import Supervisor
@@ -15,6 +15,7 @@ from gridtwin.log.client import ShardClient
 from gridtwin.metadata.memory import MemoryStore
 from gridtwin.model.frame import Evidence
 from gridtwin.model.sensors import Quality
+from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.batch import create_batches, encode_batch
 from gridtwin.protocol.rpc import RpcPool

@@ -6,13 +6,13 @@ from typing import Any, Literal, cast
 import numpy as np
 from scipy.special import ndtr
 
-from gridtwin.api.elements import describe_sensor
 from gridtwin.arrays import TextArray
 from gridtwin.model.frame import RejectionReason
 from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, State
 from gridtwin.model.system import System, list_area_rows
 from gridtwin.model.times import format_time
 from gridtwin.protocol import operator as wire
+from gridtwin.protocol.sensor_info import describe_sensor
 
 MIN_VIOLATION_PROBABILITY = 0.05
 LOADING_LIMIT_PERCENT = 100.0

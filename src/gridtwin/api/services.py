@@ -8,7 +8,6 @@ from functools import cached_property
 from gridtwin.api.access import AccessControl
 from gridtwin.api.audit import AuditLog
 from gridtwin.api.currency import CurrencyMonitor, SharedHeadReader
-from gridtwin.api.elements import ElementIndex
 from gridtwin.api.feed import VersionFeed
 from gridtwin.api.gateways import GatewaySurveyor
 from gridtwin.api.render_jobs import EncodedVersion, RenderModel
@@ -16,6 +15,7 @@ from gridtwin.api.renderer import Chunks, Renderer
 from gridtwin.errors import InvalidInputError
 from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
+from gridtwin.model.elements import ElementIndex
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.credentials import Principal
 from gridtwin.telemetry.client import FrameClient

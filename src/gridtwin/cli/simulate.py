@@ -26,7 +26,7 @@ def simulate_gateways(
     """Send a scenario's readings to a running cluster, and print a summary as JSON."""
     import msgspec
 
-    from gridtwin.client.gateway import get_system_time_us
+    from gridtwin.model.times import get_system_time_us
     from gridtwin.simulator.record import save_record
     from gridtwin.simulator.runner import repeat_gateways, run_gateways
     from gridtwin.simulator.scenario import load_scenario

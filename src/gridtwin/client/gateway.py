@@ -15,6 +15,7 @@ from gridtwin.client.gateway_readings import ReadingBuffer
 from gridtwin.client.spool import Spool
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.model.sensors import Quality
+from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.batch import MAX_BODY_SIZE, MAX_EVENT_TIME_US, READING_SIZE, Batch, Body
 from gridtwin.runtime.config import Address
@@ -26,10 +27,6 @@ TICK_INTERVAL_S = 0.04
 MAX_UNFLUSHED_READING_COUNT = 50_000
 
 logger = structlog.get_logger()
-
-
-def get_system_time_us() -> int:
-    return time.time_ns() // 1000
 
 
 class _Ticker:

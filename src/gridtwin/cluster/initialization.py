@@ -7,13 +7,12 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-import numpy as np
 
 from gridtwin.cluster.layout import Layout, choose_layout
 from gridtwin.cluster.placement import place_nodes
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.storage import save_system
-from gridtwin.model.system import System
+from gridtwin.model.system import System, get_gateway_areas
 from gridtwin.runtime.certificates import create_secrets
 from gridtwin.runtime.config import ClusterConfig
 from gridtwin.runtime.config_file import CONFIG_FILE_NAME, FORMAT_VERSION, load_config, save_config, validate_config
@@ -80,10 +79,9 @@ def get_profile_path(config_path: Path, name: str) -> Path:
 
 
 def get_gateway_shards(config: ClusterConfig, system: System) -> dict[str, int]:
-    areas = np.repeat(np.arange(system.partition.area_count), np.diff(system.partition.gateway_start))
     return {
         gateway_id.decode(): int(area) % config.shard_count
-        for gateway_id, area in zip(system.sensors.gateway_id, areas, strict=True)
+        for gateway_id, area in zip(system.sensors.gateway_id, get_gateway_areas(system), strict=True)
     }
 
 

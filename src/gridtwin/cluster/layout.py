@@ -5,7 +5,8 @@ from typing import Literal
 import msgspec
 
 from gridtwin.errors import InvalidInputError
-from gridtwin.runtime.config_file import MAX_NODE_COUNT, REPLICA_COUNT
+from gridtwin.runtime.config import REPLICA_COUNT
+from gridtwin.runtime.config_file import MAX_NODE_COUNT
 
 ETCD_MEMBER_COUNT = 3
 FULL_SIZE_BUS_COUNT = 38_000

@@ -21,8 +21,9 @@ import uvloop
 from gridtwin.errors import GridtwinError
 from gridtwin.metadata.factory import create_store
 from gridtwin.metadata.polling import get_poll_factor
+from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.rpc import RpcPool, RpcServer
-from gridtwin.runtime.clock import ClusterClock, GetWallTime, get_wall_time_us
+from gridtwin.runtime.clock import ClusterClock, GetWallTime
 from gridtwin.runtime.config import ClusterConfig, NodeConfig, Role
 from gridtwin.runtime.config_file import load_config
 from gridtwin.runtime.context import NodeContext
@@ -97,7 +98,7 @@ def _create_context(config: ClusterConfig, node: NodeConfig) -> NodeContext:
         node=node,
         data_directory=data_directory,
         security=security,
-        clock=ClusterClock(lambda: get_wall_time_us() + clock_offset_us),
+        clock=ClusterClock(lambda: get_system_time_us() + clock_offset_us),
         metadata=create_store(config, security, get_poll_factor(config, node)),
         server=RpcServer(node.rpc_address, security),
         peers=RpcPool(security),

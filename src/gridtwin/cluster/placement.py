@@ -10,8 +10,8 @@ from typing import NamedTuple
 from gridtwin.cluster.layout import ETCD_MEMBER_COUNT, Layout
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.model.files import decode_text, read_file
-from gridtwin.runtime.config import NodeConfig, Role
-from gridtwin.runtime.config_file import REPLICA_COUNT, validate_host
+from gridtwin.runtime.config import REPLICA_COUNT, NodeConfig, Role
+from gridtwin.runtime.config_file import validate_host
 from gridtwin.runtime.process import get_temporary_directory
 from gridtwin.runtime.security import is_loopback
 

@@ -6,10 +6,10 @@ from collections.abc import Mapping
 import numpy as np
 from msgspec.structs import asdict
 
-from gridtwin.api.elements import ElementIndex
 from gridtwin.arrays import RecordArray
 from gridtwin.history.messages import Element
 from gridtwin.history.values import describe_reading, describe_values, get_element_id, locate_element
+from gridtwin.model.elements import ElementIndex
 from gridtwin.model.frame import Evidence, Frame, RejectionReason
 from gridtwin.model.sensors import FIRST_BRANCH_KIND, MAX_READING_AGE_US, SensorKind, Side
 from gridtwin.model.state import Reason, State

@@ -4,7 +4,6 @@ from typing import Any, cast
 
 import numpy as np
 
-from gridtwin.api.elements import describe_sensor
 from gridtwin.history.messages import Element
 from gridtwin.model.export.selection import get_flag_names, round_sigmas, round_values
 from gridtwin.model.sensors import Position, Quality, SensorKind
@@ -13,6 +12,7 @@ from gridtwin.model.system import System
 from gridtwin.model.times import format_time
 from gridtwin.protocol.history import ElementKind, LabelledValue, SensorReading
 from gridtwin.protocol.operator import LabelName
+from gridtwin.protocol.sensor_info import describe_sensor
 from gridtwin.telemetry.layout import CONFLICT_BIT
 
 

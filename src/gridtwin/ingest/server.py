@@ -19,11 +19,10 @@ from gridtwin.log.client import ShardClient
 from gridtwin.log.entries import StreamKind
 from gridtwin.log.replica import Replica
 from gridtwin.model.sensors import SensorKind
-from gridtwin.model.system import System
+from gridtwin.model.system import System, get_gateway_areas
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.gateway_tls import TlsLayer
 from gridtwin.runtime.context import NodeContext
-from gridtwin.telemetry.layout import get_gateway_areas
 from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, encode_override, validate_override
 
 MAX_CONNECTIONS_PER_GATEWAY = 8

@@ -8,7 +8,6 @@ import msgspec
 
 from gridtwin.errors import InvalidInputError, NotFoundError, UnavailableError
 from gridtwin.log.membership import (
-    REPLICA_COUNT,
     Membership,
     NodeRecord,
     fetch_changed_memberships,
@@ -22,7 +21,7 @@ from gridtwin.log.reconfiguration import rank_spares
 from gridtwin.log.status import CompactLog, GetLogStatus, LogNodeStatus
 from gridtwin.metadata.store import MetadataStore
 from gridtwin.protocol.rpc import RpcPool
-from gridtwin.runtime.config import ClusterConfig, NodeConfig
+from gridtwin.runtime.config import REPLICA_COUNT, ClusterConfig, NodeConfig
 
 STATUS_TIMEOUT_S = 2.0
 COMPACTION_REQUEST_TIMEOUT_S = 30.0

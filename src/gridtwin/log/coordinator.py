@@ -16,7 +16,6 @@ import structlog
 from gridtwin.errors import UnavailableError
 from gridtwin.log.identity import IdentityFile
 from gridtwin.log.membership import (
-    REPLICA_COUNT,
     Membership,
     NodeRecord,
     fetch_changed_memberships,
@@ -31,7 +30,7 @@ from gridtwin.log.reconfiguration import can_add_member, find_removable_member, 
 from gridtwin.log.replica import Replica
 from gridtwin.log.status import GetLogStatus, LogNodeStatus
 from gridtwin.metadata.polling import get_poll_factor
-from gridtwin.runtime.config import NodeConfig
+from gridtwin.runtime.config import REPLICA_COUNT, NodeConfig
 
 if TYPE_CHECKING:
     from gridtwin.runtime.context import NodeContext

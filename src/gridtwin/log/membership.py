@@ -6,9 +6,8 @@ import msgspec
 
 from gridtwin.errors import InvalidInputError
 from gridtwin.metadata.store import MetadataStore
-from gridtwin.runtime.config import ClusterConfig, NodeConfig
+from gridtwin.runtime.config import REPLICA_COUNT, ClusterConfig, NodeConfig
 
-REPLICA_COUNT = 3
 SHARD_PREFIX = "log/v1/shards/"
 NODE_PREFIX = "log/v1/nodes/"
 

@@ -8,7 +8,8 @@ copies the history in the background.
 from collections.abc import Iterable
 
 from gridtwin.log.core import ReplicationCore
-from gridtwin.log.membership import REPLICA_COUNT, Membership, NodeRecord
+from gridtwin.log.membership import Membership, NodeRecord
+from gridtwin.runtime.config import REPLICA_COUNT
 
 
 def find_removable_member(core: ReplicationCore, now_s: float) -> str | None:

@@ -5,8 +5,8 @@ import time
 
 import msgspec
 
-from gridtwin.log.membership import REPLICA_COUNT
 from gridtwin.log.replica import Replica
+from gridtwin.runtime.config import REPLICA_COUNT
 
 CURRENT_AGE_S = 10.0
 """A replica counts as caught up if it has the entries of every kind up to this age."""

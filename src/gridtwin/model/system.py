@@ -76,3 +76,8 @@ class System:
     breakers: Breakers
     partition: Partition
     content_hash: str
+
+
+def get_gateway_areas(system: System) -> IndexArray:
+    partition = system.partition
+    return np.repeat(np.arange(partition.area_count, dtype=np.int32), np.diff(partition.gateway_start))

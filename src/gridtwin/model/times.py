@@ -1,5 +1,6 @@
-"""Conversion between RFC 3339 text and microseconds since the Unix epoch."""
+"""Times in microseconds since the Unix epoch, and their RFC 3339 text."""
 
+import time
 from datetime import UTC, datetime, timedelta
 
 from gridtwin.errors import InvalidInputError
@@ -7,6 +8,11 @@ from gridtwin.errors import InvalidInputError
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _MICROSECOND = timedelta(microseconds=1)
 MAX_TIME_US = (datetime.max.replace(tzinfo=UTC) - _EPOCH) // _MICROSECOND
+
+
+def get_system_time_us() -> int:
+    """Return this machine's wall clock. Nodes take event times from the cluster clock instead."""
+    return time.time_ns() // 1000
 
 
 def format_time(time_us: int) -> str:

@@ -9,6 +9,7 @@ import msgspec
 from prometheus_client import Gauge
 
 from gridtwin.errors import GridtwinError
+from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 
@@ -31,10 +32,6 @@ class GetWallTime(msgspec.Struct):
 
 class WallTime(msgspec.Struct, array_like=True):
     time_us: int
-
-
-def get_wall_time_us() -> int:
-    return time.time_ns() // 1000
 
 
 def get_monotonic_time_us() -> int:
@@ -62,7 +59,7 @@ class ClusterClock:
 
     def __init__(
         self,
-        get_wall_us: Callable[[], int] = get_wall_time_us,
+        get_wall_us: Callable[[], int] = get_system_time_us,
         get_monotonic_us: Callable[[], int] = get_monotonic_time_us,
     ) -> None:
         self._get_wall_us = get_wall_us

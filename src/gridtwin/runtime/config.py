@@ -6,6 +6,9 @@ import msgspec
 
 from gridtwin.errors import NotFoundError
 
+REPLICA_COUNT = 3
+"""The log nodes of a complete shard."""
+
 Role = Literal["log", "worker", "sequencer", "api", "history", "whatif", "metadata", "etcd"]
 TlsMode = Literal["off_loopback", "always"]
 

@@ -9,13 +9,12 @@ from pathlib import Path
 import msgspec
 
 from gridtwin.errors import InvalidInputError
-from gridtwin.runtime.config import ClusterConfig, NodeConfig, Role
+from gridtwin.runtime.config import REPLICA_COUNT, ClusterConfig, NodeConfig, Role
 from gridtwin.runtime.files import read_toml, write_file_atomically
 from gridtwin.runtime.security import is_loopback
 
 FORMAT_VERSION = 1
 CONFIG_FILE_NAME = "cluster.toml"
-REPLICA_COUNT = 3
 MAX_NODE_COUNT = 4096
 MAX_SEGMENT_BYTES = 256 << 20
 

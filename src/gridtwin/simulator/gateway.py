@@ -2,8 +2,9 @@
 
 import numpy as np
 
-from gridtwin.client.gateway import GatewayClient, get_system_time_us
+from gridtwin.client.gateway import GatewayClient
 from gridtwin.errors import UnavailableError
+from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.batch import MAX_READING_COUNT, Batch
 from gridtwin.runtime.profile import ConnectionProfile

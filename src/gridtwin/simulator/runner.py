@@ -16,8 +16,9 @@ import structlog
 import uvloop
 
 from gridtwin.arrays import IndexArray
-from gridtwin.client.gateway import get_system_time_us
 from gridtwin.errors import InvalidInputError
+from gridtwin.model.system import get_gateway_areas
+from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.batch import READING_SIZE
 from gridtwin.protocol.gateway_tls import has_handshake_backlog
 from gridtwin.runtime.process import raise_open_file_limit
@@ -28,7 +29,6 @@ from gridtwin.simulator.gateway import SimulatedGateway
 from gridtwin.simulator.record import GatewayRecord
 from gridtwin.simulator.recorder import Recorder
 from gridtwin.simulator.simulation import Simulation
-from gridtwin.telemetry.layout import get_gateway_areas
 
 MAX_LAG_US = 3_000_000
 """A flush that is later than this is skipped, as after a suspension of the machine."""

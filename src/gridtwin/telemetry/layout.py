@@ -7,7 +7,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array, RecordArray
 from gridtwin.model.sensors import Quality, SensorKind
-from gridtwin.model.system import System
+from gridtwin.model.system import System, get_gateway_areas
 from gridtwin.protocol.batch import MAX_READING_COUNT
 from gridtwin.protocol.packing import create_scratch
 from gridtwin.telemetry.marks import create_marks
@@ -104,11 +104,6 @@ class TableLayout:
             create_scratch(),
             np.zeros(DUE_READING_COUNT + MAX_READING_COUNT, DUE_DTYPE),
         )
-
-
-def get_gateway_areas(system: System) -> IndexArray:
-    partition = system.partition
-    return np.repeat(np.arange(partition.area_count, dtype=np.int32), np.diff(partition.gateway_start))
 
 
 def _group_sensors(system: System, is_member: BoolArray, group_count: int) -> Groups:

@@ -13,10 +13,9 @@ from gridtwin.arrays import Int64Array, RecordArray
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.ingest.messages import ConnectedGateway, ConnectionsRequest, OverrideRequest
 from gridtwin.log.client import ShardClient
-from gridtwin.model.system import System
+from gridtwin.model.system import System, get_gateway_areas
 from gridtwin.protocol.batch import MAX_EVENT_TIME_US
 from gridtwin.telemetry import messages
-from gridtwin.telemetry.layout import get_gateway_areas
 from gridtwin.telemetry.overrides import Override, validate_override
 from gridtwin.telemetry.pages import truncate_page
 

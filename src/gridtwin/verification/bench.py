@@ -17,6 +17,8 @@ from gridtwin.cluster.kernels import ProgressCallback, compile_kernels
 from gridtwin.cluster.supervisor import Supervisor
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.model.system import System
+from gridtwin.model.times import get_system_time_us
+from gridtwin.runtime.config import REPLICA_COUNT
 from gridtwin.runtime.config_file import load_config
 from gridtwin.runtime.launcher import bind_to_parent
 from gridtwin.runtime.process import get_core_count
@@ -31,7 +33,6 @@ from gridtwin.verification.checker import (
     load_records,
     merge_report,
 )
-from gridtwin.verification.clock import read_time_us
 from gridtwin.verification.faults import FaultInjector, build_command_prefixes, enter_network_namespace
 from gridtwin.verification.participant import PROMPT, connect_client
 from gridtwin.verification.records import Record, Run, ServerRecord
@@ -47,7 +48,6 @@ from gridtwin.verification.resources import (
 )
 from gridtwin.verification.summary import Findings, Part, Participant
 
-REPLICA_COUNT = 3
 STORED_READING_BYTES = 7
 """Packed, with a margin for padding and results."""
 START_DELAY_S = 1.0
@@ -139,7 +139,9 @@ class Benchmark:
             self._wait_for_checks(simulation.end_us, ["gateways", "prober"])
             if supervisor and servers and not skips_compaction:
                 asyncio.run(measure_compaction(supervisor.config, supervisor.security, servers.findings))
-                self._report_progress(f"  {(read_time_us() - simulation.end_us) / 1e6:3.0f} s, finished: compaction")
+                self._report_progress(
+                    f"  {(get_system_time_us() - simulation.end_us) / 1e6:3.0f} s, finished: compaction"
+                )
             self._wait_for_checks(simulation.end_us, ["clients", "inspector", "servers"])
             if supervisor and servers:
                 servers.findings.add_sum("node_crash_count", sum(supervisor.processes.get_crash_counts().values()))
@@ -193,7 +195,7 @@ class Benchmark:
         """Wait for each participant's prompt, a line on its output, and answer with the start time."""
         for name in self._processes:
             while PROMPT not in (self.output_directory / f"{name}.log").read_text(errors="replace"):
-                self._wait_until(read_time_us() + 50_000)
+                self._wait_until(get_system_time_us() + 50_000)
         scenario = self._scenario
         connect_s = CONNECT_TIME_S * scenario.grid.gateway_count / min(scenario.traffic.process_count, get_core_count())
         run = Run(scenario, self._seed, math.ceil(time.time() + START_DELAY_S + connect_s) * 1_000_000)
@@ -229,7 +231,7 @@ class Benchmark:
                 raise GridtwinError(f"participant {name} failed with exit code {process.returncode}")
 
     def _wait_until(self, time_us: int) -> None:
-        while (remaining_s := (time_us - read_time_us()) / 1e6) > 0:
+        while (remaining_s := (time_us - get_system_time_us()) / 1e6) > 0:
             self._require_no_failure()
             time.sleep(min(remaining_s, 0.25))
 
@@ -238,7 +240,7 @@ class Benchmark:
         pending = set(parts)
         while pending:
             self._require_no_failure()
-            elapsed_s = (read_time_us() - end_us) / 1e6
+            elapsed_s = (get_system_time_us() - end_us) / 1e6
             running = {
                 name.partition("-")[0] for name, process in self._processes.items() if process.returncode is None
             }

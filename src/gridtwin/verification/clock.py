@@ -1,35 +1,30 @@
-"""The wall clock of the machine on which a participant runs."""
+"""Schedules on a participant's wall clock, and that clock's offset from the cluster's."""
 
 import asyncio
-import time
 
 from gridtwin.client.operator import OperatorClient
 from gridtwin.errors import UnavailableError
-from gridtwin.model.times import parse_time
+from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.protocol.operator import VersionStatus
 from gridtwin.simulator.simulation import Simulation
 
 OFFSET_SAMPLE_COUNT = 8
 
 
-def read_time_us() -> int:
-    return time.time_ns() // 1000
-
-
 async def sleep_until(time_us: int) -> None:
-    await asyncio.sleep(max(0.0, (time_us - read_time_us()) / 1e6))
+    await asyncio.sleep(max(0.0, (time_us - get_system_time_us()) / 1e6))
 
 
 async def measure_clock_offset_ms(client: OperatorClient) -> float | None:
     """Return this machine's clock minus the cluster's, from the status request with the shortest round trip."""
     samples = []
     for _ in range(OFFSET_SAMPLE_COUNT):
-        sent_at_us = read_time_us()
+        sent_at_us = get_system_time_us()
         try:
             status = await client.get_typed("/v1/status", {}, VersionStatus)
         except UnavailableError:
             break
-        received_at_us = read_time_us()
+        received_at_us = get_system_time_us()
         cluster_time_us = parse_time(status.as_of) + status.age_s * 1e6
         samples.append((received_at_us - sent_at_us, (sent_at_us + received_at_us) / 2 - cluster_time_us))
     return round(min(samples)[1] / 1000, 1) if samples else None

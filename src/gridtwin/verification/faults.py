@@ -11,13 +11,13 @@ from pathlib import Path
 from gridtwin.cluster.supervisor import Supervisor
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.metadata.etcd import EtcdStore
+from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.security import Security
 from gridtwin.runtime.status import fetch_node_status
 from gridtwin.simulator.scenario import NodeFaultSpec, Scenario
 from gridtwin.verification import disk_faults, network_faults
-from gridtwin.verification.clock import read_time_us
 from gridtwin.verification.summary import Findings
 
 READINESS_INTERVAL_S = 0.2
@@ -106,7 +106,7 @@ class FaultInjector:
 
     def _run_fault(self, fault: NodeFaultSpec, start_us: int, predecessors: list[Future[None]]) -> None:
         wait(predecessors)
-        if self._is_cancelled.wait((start_us - read_time_us()) / 1e6):
+        if self._is_cancelled.wait((start_us - get_system_time_us()) / 1e6):
             return
         nodes = find_candidate_nodes(self._supervisor.config, fault)
         node = nodes[0] if len(nodes) == 1 else asyncio.run(find_leader(nodes, self._supervisor.security))
@@ -121,17 +121,17 @@ class FaultInjector:
             self._findings.add_sum("overlapping_fault_count", has_impaired_peer)
             self._impaired_nodes.append(node)
         self._impair_node(fault, node)
-        ended_at_us = read_time_us()
+        ended_at_us = get_system_time_us()
         while not self._supervisor.is_node_ready(node) and not self._is_cancelled.wait(READINESS_INTERVAL_S):
             pass
         with self._lock:
-            self._findings.add_maximum(f"role_{node.role}_recovery_max_s", (read_time_us() - ended_at_us) / 1e6)
+            self._findings.add_maximum(f"role_{node.role}_recovery_max_s", (get_system_time_us() - ended_at_us) / 1e6)
             self._impaired_nodes.remove(node)
 
     def _impair_node(self, fault: NodeFaultSpec, node: NodeConfig) -> None:
-        end_us = read_time_us() + fault.duration_s * 1e6
+        end_us = get_system_time_us() + fault.duration_s * 1e6
         with self._apply_fault(fault, node):
-            self._is_cancelled.wait((end_us - read_time_us()) / 1e6)
+            self._is_cancelled.wait((end_us - get_system_time_us()) / 1e6)
 
     @contextlib.contextmanager
     def _apply_fault(self, fault: NodeFaultSpec, node: NodeConfig) -> Iterator[None]:

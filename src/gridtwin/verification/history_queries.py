@@ -12,12 +12,12 @@ from gridtwin.client.operator import OperatorClient
 from gridtwin.client.operator_update import Update
 from gridtwin.errors import GridtwinError
 from gridtwin.model.state import concatenate_states
-from gridtwin.model.times import parse_time
+from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.simulator.simulation import Simulation
 from gridtwin.verification.check_documents import check_state_document, find_differences
 from gridtwin.verification.check_state import Observable, StateChecker
 from gridtwin.verification.check_subscribers import format_offset
-from gridtwin.verification.clock import get_request_times_us, read_time_us, sleep_until
+from gridtwin.verification.clock import get_request_times_us, sleep_until
 from gridtwin.verification.histogram import NEVER_MS, build_histogram
 from gridtwin.verification.subscriber import compute_area_digests
 from gridtwin.verification.summary import Findings
@@ -87,7 +87,7 @@ class HistoryLoad:
                 self._generator.integers(min(self._simulation.start_time_us + MIN_HISTORY_US, as_of_us - 1), as_of_us)
             )
             answer = await self._client.get_past_update(time_us, version, areas)
-            latency_ms = (read_time_us() - scheduled_us) / 1000
+            latency_ms = (get_system_time_us() - scheduled_us) / 1000
             self._queries.append(_Query(time_us, version, areas, answer))
         except GridtwinError as error:
             self._findings.add_note(f"a history query failed: {error}")

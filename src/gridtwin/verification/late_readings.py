@@ -14,11 +14,12 @@ from gridtwin.client.operator import OperatorClient
 from gridtwin.errors import GridtwinError
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import Label
+from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.batch import Batch, create_batches
 from gridtwin.protocol.gateway import Rejection
 from gridtwin.runtime.profile import load_gateway_profiles
 from gridtwin.simulator.simulation import Simulation
-from gridtwin.verification.clock import read_time_us, sleep_until
+from gridtwin.verification.clock import sleep_until
 from gridtwin.verification.summary import Findings
 
 AGE_US = 3 * 86_400_000_000
@@ -106,9 +107,9 @@ class LateReadingProbe:
     async def _wait_for_revision(self) -> int:
         """Return the first polled version that contains the reading. The time that a query takes is not counted."""
         self._findings.mark_checked("P9")
-        acknowledged_at_us = read_time_us()
+        acknowledged_at_us = get_system_time_us()
         while True:
-            requested_at_us = read_time_us()
+            requested_at_us = get_system_time_us()
             status = await self._client.get_status([self._area])
             delay_s = (requested_at_us - acknowledged_at_us) / 1e6
             if (voltage_pu := await self._get_voltage(self._time_us, status.version)) is not None:

@@ -13,11 +13,12 @@ import uvloop
 
 from gridtwin.client.operator import OperatorClient
 from gridtwin.errors import GridtwinError, InvalidInputError
+from gridtwin.model.times import get_system_time_us
 from gridtwin.runtime.process import raise_open_file_limit
 from gridtwin.simulator.scenario import Scenario
 from gridtwin.simulator.simulation import Simulation, prepare_simulation
 from gridtwin.verification.checker import create_simulation, finish_participant
-from gridtwin.verification.clock import measure_clock_offset_ms, read_time_us, sleep_until
+from gridtwin.verification.clock import measure_clock_offset_ms, sleep_until
 from gridtwin.verification.records import Record, Run, SubscriberRecord
 from gridtwin.verification.subscriber import SubscriberRecorder, get_client_areas, reread_versions
 from gridtwin.verification.summary import Part, Participant
@@ -130,7 +131,7 @@ def run_participant(
         )
     raise_open_file_limit()
     simulation, record = create_simulation(run), Record(run, participant, host_name=socket.gethostname())
-    if (late_s := (read_time_us() - simulation.measurement_start_us) / 1e6) > 0:
+    if (late_s := (get_system_time_us() - simulation.measurement_start_us) / 1e6) > 0:
         raise GridtwinError(f"{participant.name} was ready {late_s:.1f} s after the warm-up; use a later start time")
     if participant.part == "gateways":
         _record_gateways(simulation, config_path, record, options.read_back_fraction)

@@ -10,11 +10,11 @@ import numpy as np
 
 from gridtwin.client.operator import OperatorClient
 from gridtwin.errors import GridtwinError
-from gridtwin.model.times import parse_time
+from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.protocol.subscription import SUBSCRIPTION_PATH, Subscribe
 from gridtwin.simulator.simulation import Simulation
 from gridtwin.verification.check_documents import check_csv_export, check_state_document, find_differences
-from gridtwin.verification.clock import read_time_us, sleep_until
+from gridtwin.verification.clock import sleep_until
 from gridtwin.verification.history_queries import HistoryLoad
 from gridtwin.verification.late_readings import LateReadingProbe
 from gridtwin.verification.records import POLL_DTYPE, ProberRecord
@@ -66,14 +66,16 @@ class Prober:
         url = self._client.urls[node_index] + "/v1/status?areas=0"
         while True:
             await asyncio.sleep(POLL_INTERVAL_S * self._generator.uniform(0.5, 1.5))
-            sent_at_us = read_time_us()
+            sent_at_us = get_system_time_us()
             with contextlib.suppress(aiohttp.ClientError, OSError):
                 async with asyncio.timeout(POLL_TIMEOUT_S), self._client.session.get(url) as response:
                     body = await response.read()
                 if response.ok:
                     status = msgspec.json.decode(body)
                     version, as_of_us = status["version"], parse_time(status["as_of"])
-                    self._polls.append((node_index, sent_at_us, version, as_of_us, read_time_us(), status["stale"]))
+                    self._polls.append(
+                        (node_index, sent_at_us, version, as_of_us, get_system_time_us(), status["stale"])
+                    )
 
     async def _stop_reading(self, index: int) -> None:
         """Subscribe to the whole grid and never read."""

@@ -12,12 +12,13 @@ from gridtwin.arrays import FloatArray
 from gridtwin.client.operator import OperatorClient
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log.administration import compact_log
+from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.security import Security
 from gridtwin.runtime.status import collect_statuses
 from gridtwin.simulator.simulation import Simulation
-from gridtwin.verification.clock import read_time_us, sleep_until
+from gridtwin.verification.clock import sleep_until
 from gridtwin.verification.records import USAGE_DTYPE, ServerRecord
 from gridtwin.verification.summary import Findings
 
@@ -64,7 +65,7 @@ def sample_processes(log: UsageLog, nodes: Sequence[NodeConfig], pids: Mapping[s
 
     The time of a descendant that has exited, even between two samples, is in its parent's `children_*` times.
     """
-    time_us = read_time_us()
+    time_us = get_system_time_us()
     log.stolen_samples_s.append((time_us / 1e6, getattr(psutil.cpu_times(), "steal", 0.0)))
     owner = {pids[node.name]: node.name for node in nodes if node.name in pids}
     total_s = dict.fromkeys((node.name for node in nodes), 0.0)
@@ -129,7 +130,7 @@ async def record_remote_servers(simulation: Simulation, client: OperatorClient) 
     for time_us in get_sample_times_us(simulation, REMOTE_INTERVAL_US):
         await sleep_until(time_us)
         with contextlib.suppress(UnavailableError):
-            sampled_at_us = read_time_us()
+            sampled_at_us = get_system_time_us()
             nodes = (await client.get_cluster_status())["nodes"]
             for node in nodes:
                 if process := node["process"]:

@@ -12,9 +12,10 @@ from gridtwin.client.operator import OperatorClient
 from gridtwin.client.operator_update import Update
 from gridtwin.errors import GridtwinError
 from gridtwin.model.state import BUS_COLUMNS, Label, Reason
+from gridtwin.model.times import get_system_time_us
 from gridtwin.simulator.scenario import Scenario
 from gridtwin.simulator.simulation import Simulation, StepKind
-from gridtwin.verification.clock import read_time_us, sleep_until
+from gridtwin.verification.clock import sleep_until
 from gridtwin.verification.records import (
     DISPLAY_DTYPE,
     SHOWN_STEP_DTYPE,
@@ -72,7 +73,7 @@ class StepTimer:
                 continue
             cell, share = self._read_progress(update, step)
             if share >= STEP_SHARE:
-                self.shown_steps.append((step_index, read_time_us(), update.as_of_us))
+                self.shown_steps.append((step_index, get_system_time_us(), update.as_of_us))
                 continue
             self._pending.append(step_index)
             if step_index not in self.first_displays:
@@ -173,23 +174,23 @@ class SubscriberRecorder:
         )
 
     def _is_finished(self) -> bool:
-        return read_time_us() > self._simulation.end_us + (0 if self._step_timer.is_finished else MAX_OVERRUN_US)
+        return get_system_time_us() > self._simulation.end_us + (0 if self._step_timer.is_finished else MAX_OVERRUN_US)
 
     async def _receive(
         self, subscription: AsyncIterable[Update], inspect: Callable[[Update, int], None] | None
     ) -> None:
         async for update in subscription:
-            received_at_us = read_time_us()
+            received_at_us = get_system_time_us()
             self._step_timer.observe(update)
             self._latest = update
             self._updates.append((update.version, update.as_of_us, received_at_us))
             self._digests.append(compute_area_digests(update, self._area_list))
             if inspect is not None:
                 inspect(update, received_at_us)
-            self._observe_breakers(read_time_us())
+            self._observe_breakers(get_system_time_us())
 
     def _record_display(self) -> None:
-        now_us = read_time_us()
+        now_us = get_system_time_us()
         self._displays.append((now_us, len(self._updates) - 1, self._latest is None or self._latest.is_stale()))
         self._observe_breakers(now_us)
 

@@ -11,10 +11,10 @@ from gridtwin.errors import GridtwinError
 from gridtwin.model.grid import BranchKind
 from gridtwin.model.state import Label, State, concatenate_states
 from gridtwin.model.system import System
-from gridtwin.model.times import parse_time
+from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.protocol.what_if import Action, WhatIfJob, WhatIfResult
 from gridtwin.simulator.simulation import Simulation
-from gridtwin.verification.clock import get_request_times_us, read_time_us, sleep_until
+from gridtwin.verification.clock import get_request_times_us, sleep_until
 from gridtwin.verification.histogram import NEVER_MS, build_histogram
 from gridtwin.verification.summary import Findings
 
@@ -104,11 +104,11 @@ class WhatIfLoad:
         await sleep_until(time_us)
         outcome.job = await self._request_job(outcome.actions, None)
         if outcome.job is not None and outcome.job.result is not None and outcome.job.result.cannot_answer is None:
-            outcome.latency_ms = (read_time_us() - time_us) / 1000
+            outcome.latency_ms = (get_system_time_us() - time_us) / 1000
 
     async def _request_job(self, actions: list[Action], version: int | None) -> WhatIfJob | None:
         simulation = self._simulation
-        remaining_s = max(0.0, (simulation.end_us - read_time_us()) / 1e6)
+        remaining_s = max(0.0, (simulation.end_us - get_system_time_us()) / 1e6)
         try:
             async with asyncio.timeout(remaining_s + JOB_TIMEOUT_S + simulation.scenario.clients.what_if_burst_count):
                 job = await self._client.run_what_if(actions, version=version)

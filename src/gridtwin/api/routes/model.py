@@ -7,11 +7,11 @@ from typing import Annotated
 import msgspec
 from aiohttp import hdrs, web
 
-from gridtwin.api.elements import describe_sensor
 from gridtwin.api.limits import BULK
 from gridtwin.api.routing import Call, Parameters, RouteTable
 from gridtwin.errors import InvalidInputError, NotFoundError
 from gridtwin.protocol.operator import GridModel, SensorInfo
+from gridtwin.protocol.sensor_info import describe_sensor
 
 MAX_SENSOR_KEYS = 500
 

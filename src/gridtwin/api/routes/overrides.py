@@ -1,12 +1,12 @@
 """Crew reports of breaker positions, and suppressed sensors."""
 
-from gridtwin.api.elements import describe_sensor
 from gridtwin.api.limits import WRITE
 from gridtwin.api.routing import Call, RouteTable
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.system import System
 from gridtwin.model.times import format_time, parse_time
 from gridtwin.protocol.operator import OverrideInfo, OverrideRequest
+from gridtwin.protocol.sensor_info import describe_sensor
 from gridtwin.telemetry.overrides import Override
 
 MAX_REQUEST_AGE_US = 60_000_000
