@@ -34,7 +34,10 @@ def check_state_document(document: dict[str, Any], context: str, findings: Findi
 
 
 def check_csv_export(content: bytes, version: int, context: str, findings: Findings) -> None:
-    for row in csv.DictReader(io.StringIO(content.decode())):
+    rows = list(csv.DictReader(io.StringIO(content.decode())))
+    if not rows:
+        findings.add_violation("P4", f"{context} has no CSV rows")
+    for row in rows:
         has_version = row.get("version") == str(version) and row.get("as_of")
         if not has_version or not is_labelled(row.get("label"), row.get("value") or row.get("text_value") or None):
             findings.add_violation("P4", f"{context} has the row {row}")
