@@ -8,6 +8,8 @@ from gridtwin.errors import UnavailableError
 from gridtwin.protocol.what_if import Action, WhatIfRequest
 from gridtwin.whatif.dispatch import WhatIfDispatcher
 from gridtwin.whatif.messages import GetWhatIfProgress, SubmitWhatIf, WaitForWhatIf, WhatIfProgress
+from gridtwin.whatif.node import WhatIfWorker
+from tests.whatif.cases import load_unlimited_system
 
 REQUEST = WhatIfRequest([Action("lose_branch", 1)], 1)
 
@@ -47,6 +49,27 @@ async def test_job_moves_when_its_worker_fails_during_the_wait():
     other = create_worker(*(WhatIfProgress(status, 0) for status in (None, None, "queued", "done")))
     assert (await create_dispatcher(failing, other).wait_for_job(REQUEST, "operator", 300)).status == "done"
     assert list_message_types(other)[-2:] == [SubmitWhatIf, WaitForWhatIf]
+
+
+def start_idle_worker(system):
+    """Return a client of a real worker that queues jobs and never runs them."""
+    context, handlers = MagicMock(system=system), {}
+    context.server.register = handlers.__setitem__
+    WhatIfWorker(context, AsyncMock(), AsyncMock())
+    return SimpleNamespace(call=AsyncMock(side_effect=lambda message, *_: handlers[type(message)](message)))
+
+
+async def test_resubmitted_job_is_not_cancelled_by_the_death_of_its_worker():
+    system = load_unlimited_system("case14")
+    first, second = start_idle_worker(system), start_idle_worker(system)
+    dispatcher = create_dispatcher(first, second)
+    await dispatcher.submit_job(REQUEST, "operator")
+    await dispatcher.cancel_job(REQUEST.compute_id())
+    assert (await dispatcher.wait_for_job(REQUEST, "operator", 0)).status == "cancelled"
+    assert (await dispatcher.submit_job(REQUEST, "operator")).status == "queued"
+    assert SubmitWhatIf not in list_message_types(second)
+    first.call.side_effect = UnavailableError("closed")
+    assert (await dispatcher.wait_for_job(REQUEST, "operator", 0)).status == "queued"
 
 
 async def test_burst_delays_the_admission_of_another_owner_by_one_job():

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import OrderedDict
+from collections.abc import Sequence
 from functools import partial
 from typing import Any
 from weakref import WeakValueDictionary
@@ -17,6 +18,7 @@ from gridtwin.runtime.context import NodeContext
 from gridtwin.versions.answers import AnswerStore
 from gridtwin.whatif.messages import (
     CancelWhatIf,
+    ForgetWhatIf,
     GetWhatIfProgress,
     ListSwitchedBreakers,
     SubmitWhatIf,
@@ -35,6 +37,8 @@ ADMISSION_INTERVAL_S = 0.05
 TYPICAL_JOB_S = 0.5
 MAX_CACHED_REQUEST_COUNT = 256
 _PRECEDENCE = ("done", "running", "queued", "failed", "cancelled")
+
+_WorkerReply = tuple[RpcClient, WhatIfProgress]
 
 
 class WhatIfDispatcher:
@@ -55,7 +59,16 @@ class WhatIfDispatcher:
 
     async def submit_job(self, request: WhatIfRequest, owner: str) -> WhatIfProgress:
         """Validate, queue and store `request`, whose version is set. A cancelled or failed job runs again."""
-        _, progress = await self._assign_worker(request, owner, restart=True)
+        job_id = request.compute_id()
+        replies = await self._ask_workers(GetWhatIfProgress(job_id))
+        _, progress = await _find_or_submit_job(replies, _PRECEDENCE[:3], SubmitWhatIf(request, owner))
+        # Every worker records a cancellation. That record would become the job's status if its new worker died.
+        calls = (
+            worker.call(ForgetWhatIf(job_id), WhatIfProgress, WORKER_TIMEOUT_S)
+            for worker, reply in replies
+            if reply.is_aborted
+        )
+        await asyncio.gather(*calls, return_exceptions=True)
         await self.store_request(request)
         return progress
 
@@ -94,18 +107,9 @@ class WhatIfDispatcher:
                 worker, progress = await self._assign_worker(request, owner)
         return progress
 
-    async def _assign_worker(
-        self, request: WhatIfRequest, owner: str, *, restart: bool = False
-    ) -> tuple[RpcClient, WhatIfProgress]:
-        """Return the worker that has the job. If none has, submit it to the one that is expected to start it first."""
+    async def _assign_worker(self, request: WhatIfRequest, owner: str) -> _WorkerReply:
         replies = await self._ask_workers(GetWhatIfProgress(request.compute_id()))
-        for status in _PRECEDENCE[:3] if restart else _PRECEDENCE:
-            for worker, progress in replies:
-                if progress.status == status:
-                    return worker, progress
-        # Durations are heavy-tailed, so a job that has run for long is expected to need about as long again.
-        worker, _ = min(replies, key=lambda reply: reply[1].open_job_count * TYPICAL_JOB_S + reply[1].blocking_time_s)
-        return worker, await worker.call(SubmitWhatIf(request, owner), WhatIfProgress, WORKER_TIMEOUT_S)
+        return await _find_or_submit_job(replies, _PRECEDENCE, SubmitWhatIf(request, owner))
 
     async def cancel_job(self, job_id: str) -> None:
         await self._ask_workers(CancelWhatIf(job_id))
@@ -115,10 +119,23 @@ class WhatIfDispatcher:
         attempts = [partial(worker.call, request, list[str], WORKER_TIMEOUT_S) for worker in self._workers]
         return (await call_hedged(attempts, WORKER_TIMEOUT_S / 4))[1]
 
-    async def _ask_workers(self, message: msgspec.Struct) -> list[tuple[RpcClient, WhatIfProgress]]:
+    async def _ask_workers(self, message: msgspec.Struct) -> list[_WorkerReply]:
         calls = (worker.call(message, WhatIfProgress, WORKER_TIMEOUT_S) for worker in self._workers)
         outcomes: list[Any] = await asyncio.gather(*calls, return_exceptions=True)
         replies = [reply for reply in zip(self._workers, outcomes, strict=True) if isinstance(reply[1], WhatIfProgress)]
         if not replies:
             raise UnavailableError(f"none of the {len(self._workers)} what-if workers answers", 0.5)
         return replies
+
+
+async def _find_or_submit_job(
+    replies: list[_WorkerReply], statuses: Sequence[str], submission: SubmitWhatIf
+) -> _WorkerReply:
+    """Return the reply with the first of `statuses`, or else submit to the worker that is expected to start first."""
+    for status in statuses:
+        for worker, progress in replies:
+            if progress.status == status:
+                return worker, progress
+    # Durations are heavy-tailed, so a job that has run for long is expected to need about as long again.
+    worker, _ = min(replies, key=lambda reply: reply[1].open_job_count * TYPICAL_JOB_S + reply[1].blocking_time_s)
+    return worker, await worker.call(submission, WhatIfProgress, WORKER_TIMEOUT_S)

@@ -27,6 +27,12 @@ class CancelWhatIf(msgspec.Struct):
     job_id: str
 
 
+class ForgetWhatIf(msgspec.Struct):
+    """Removes the record of a cancelled or failed job, because another worker runs it again."""
+
+    job_id: str
+
+
 class WhatIfProgress(msgspec.Struct):
     status: JobStatus | None
     """None if this worker does not know the job."""
@@ -39,6 +45,10 @@ class WhatIfProgress(msgspec.Struct):
     @property
     def is_open(self) -> bool:
         return self.status in ("queued", "running")
+
+    @property
+    def is_aborted(self) -> bool:
+        return self.status in ("cancelled", "failed")
 
 
 class ListSwitchedBreakers(msgspec.Struct):

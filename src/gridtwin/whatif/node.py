@@ -30,6 +30,7 @@ from gridtwin.whatif import warmup
 from gridtwin.whatif.actions import ActionResolver, Outage
 from gridtwin.whatif.messages import (
     CancelWhatIf,
+    ForgetWhatIf,
     GetWhatIfProgress,
     ListSwitchedBreakers,
     SubmitWhatIf,
@@ -93,6 +94,7 @@ class WhatIfWorker:
         context.server.register(GetWhatIfProgress, lambda request: self._get_progress(request.job_id))
         context.server.register(WaitForWhatIf, self._wait_for_job)
         context.server.register(CancelWhatIf, self._cancel_job)
+        context.server.register(ForgetWhatIf, self._forget_job)
         context.server.register(ListSwitchedBreakers, self._list_switched_breakers)
         context.add_status("what_if", lambda: {"queued_job_count": len(self._queue)})
 
@@ -160,7 +162,7 @@ class WhatIfWorker:
 
     def _submit_job(self, message: SubmitWhatIf) -> WhatIfProgress:
         job_id = message.request.compute_id()
-        if job_id not in self._jobs or self._jobs[job_id].status in ("cancelled", "failed"):
+        if job_id not in self._jobs or self._get_progress(job_id).is_aborted:
             job = _Job(job_id, message.request, self._resolver.resolve_actions(message.request.actions))
             self._queue.add_job(message.owner, job)
             self._has_job.set()
@@ -175,6 +177,11 @@ class WhatIfWorker:
             self._queue.remove_job(job)
             self._remember_job(job)
         return self._get_progress(job.id)
+
+    def _forget_job(self, message: ForgetWhatIf) -> WhatIfProgress:
+        if self._get_progress(message.job_id).is_aborted:
+            del self._jobs[message.job_id]
+        return self._get_progress(message.job_id)
 
     def _remember_job(self, job: _Job) -> None:
         self._jobs[job.id] = job
