@@ -61,3 +61,20 @@ pair in one hop. It is quadratic in the workers, so above 16 they use a staged a
   rotated. The branches returned to closed without a new screening, with 0.35 rad across them, and the step's linearization
   error of 26,000 sigma pulled the whole grid. A branch that becomes closed now always triggers screening, and an area that is
   still off by 1,000 sigma before the last round withdraws even if it has rejected nothing.
+
+## Fewer rounds
+
+A storm's steps happen at about 90 instants, so its p99 freshness is that of the worst one or two. Replays
+(`experiments/replay_estimator.py`) showed where second and third rounds came from: for about 1 s while a silent region's readings
+expired one by one, for 1 s after it returned, and once per second wherever relaxed branches were retried. Screening then took
+20 to 60 ms on one worker of a busy machine.
+
+| Change | Effect in a full-size replay |
+|---|---|
+| A silent gateway's readings expire together, after 4 s | 10 consecutive attempts with three rounds became 2 with two. It costs the region's remaining coverage for 1 s. |
+| Errors below 1 sigma count as converged; other new local problems, and relaxations, wait for the next attempt | Not measured by itself. It removes the retries' rounds, and those for slowly converging currents. |
+| Unmeasured branches at a returning gateway are relaxed in advance, and restored at most every 250 ms | Up to 53 screening solves in one area became 14 |
+| A breaker that screening proved closed is retested every 400 ms, and a report that merely expires triggers nothing | Not measured by itself. These two triggers had caused 80% of the screening time in a steady outage. |
+
+Together, on a quarter-size storm: 62 of 802 attempts had several rounds before, 30 of them three; afterwards 5 of 671 had two. At
+full size, the first 0.3 s after a region returns still take three rounds.

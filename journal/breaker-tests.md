@@ -66,6 +66,22 @@ any speed. Live versions now withhold a silent gateway's positions after 2 s, wh
 0.8 s. Positions do not count for coverage. If versions are seconds old, the clients end the display themselves, when the
 evidence is 5 s old.
 
+## False openings, on ten seeds
+
+`bad_telemetry.toml` was replayed at a quarter of its size with the same 40 wrong statuses and 10 faulty gateways.
+
+- **A false `open` discards its own refutation.** Flow readings from before an operation are discounted, and a false report
+  brings no new ones for up to 2 s. Where the injections are unmeasured, they absorbed the flow: errors of 27 to 175 MW on 6 of
+  9 seeds, for up to 1 s. Calling the breaker unknown until then would delay every real trip at sensors that are merely polled. So the position
+  stands, but the branch gets free flows, which are withheld.
+- **A gateway with all statuses inverted** had its correct analog readings quarantined instead, and three live buses were shown at 0 for
+  20 s. Free flows removed that conflict. Also, a quarantined voltage reading now keeps its bus from being shown as de-energized.
+- **Both ends of a coupler inverted while one was open** is the same to every sensor, and was shown for 5.5 s. A gateway with 40% of
+  its reports refuted now loses the others too.
+
+The longest wrong position that a reading contradicts was then 1.9 s. Breaker steps still wait for seconds at a gateway that has
+lost a report, because the gap voids all its positions until it repeats them.
+
 ## Not solved
 
 A trip wholly inside a region that has been silent for under 5 s shows only if it disturbs fresh readings at the region's

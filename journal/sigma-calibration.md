@@ -72,3 +72,7 @@ A step of 22 sigma in a small load can be below the threshold of the coarser flo
 the estimate at 70% of the step, or got the new reading rejected. Old flow readings within three branches of a surprising
 reading, across ties too, now get the part of the step that they could hide as extra variance. Discounting a whole area
 instead cost 31 to 69% of its values in the prototype.
+
+The storm's worst area was decided by steps at gateways in a noise burst. Their readings' sigmas were tripled, so a step of 24
+sensor sigmas was below the 10 sigmas that count as surprising, and showed only 52% of its size for 0.6 s. The limit is now 10 of
+the sensor's sigmas, but only 5 of the reading's.

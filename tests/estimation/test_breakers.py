@@ -265,3 +265,44 @@ def test_a_branch_that_leaves_its_test_does_not_start_from_a_misaligned_angle(sy
     assert estimator.round_count == 1
     assert get_coverage(state) == 1
     assert get_errors(case, state).max() < 5
+
+
+def report_false_openings(system, breaker_sensors, estimator):
+    """Return a case and its live state just after `breaker_sensors` have turned open, before any new flow reading."""
+    before, case = create_case(system), create_case(system, time_s=0.05)
+    before.estimate(estimator)
+    is_analog = system.sensors.kind != SensorKind.BREAKER
+    case.time_us[is_analog], case.value[breaker_sensors] = before.time_us[is_analog], Position.OPEN
+    frames = case.get_frames()
+    for sensor in breaker_sensors:
+        area, row = case.find_breaker_row(system.sensors.element_index[sensor], system.sensors.side[sensor])
+        frames[area].breakers["change_age_us"][row] = 10_000
+    return case, estimate_frames(system, frames, case.as_of_us, estimator, is_live=True)
+
+
+def test_an_opening_that_no_flow_reading_confirms_moves_no_power_to_unmeasured_injections(system):
+    healthy, branches = create_case(system), system.grid.branches
+    end_bus = np.column_stack([branches.from_bus_index, branches.to_bus_index])
+    is_absorbing = ~system.grid.buses.is_zero_injection
+    is_absorbing[system.sensors.element_index[system.sensors.kind == SensorKind.P_INJECTION_MW]] = False
+    branch = next(item for item in find_meshed_branches(system, False, 200) if is_absorbing[end_bus[item]].all())
+    case, state = report_false_openings(system, healthy.find_sensors(SensorKind.BREAKER, branch), Estimator(system))
+    assert get_errors(case, state).max() < 5
+    assert get_coverage(state) > 0.99
+
+
+def test_a_gateway_with_many_refuted_reports_loses_its_uncheckable_reports_too(system):
+    sensors, estimator = system.sensors, Estimator(system)
+    faulty = np.flatnonzero((sensors.gateway_index == 20) & (sensors.kind == SensorKind.BREAKER))
+    report_false_openings(system, faulty, estimator)
+    for step in range(2, 6):
+        case = create_case(system, step, time_s=0.05 * step)
+        case.value[faulty[1:]] = Position.OPEN
+        state = case.estimate(estimator, is_live=True)
+    breakers = state.breakers[system.sensor_target_index[faulty]]
+    assert_no_wrong_position(case, state)
+    assert (breakers["label"] != Label.OBSERVED).all()
+    assert (breakers["flags"][1:] & ValueFlag.CONFLICT.value != 0).mean() > 0.5
+    for step in range(6, 9):
+        state = create_case(system, step, time_s=0.05 * step).estimate(estimator, is_live=True)
+    assert (state.breakers["label"] == Label.OBSERVED).all()

@@ -259,7 +259,10 @@ class Area:
         tables.point[:] = tables.estimate_point
         if self._failure_count >= MAX_FAILURE_COUNT:
             self._forget_verdicts()
-        is_needed, self.switching_age_us = readings.load_reports(tables, frame.breakers, frame.gateway_age_us)
+        is_distrusted = quarantine.find_distrusted_gateways(tables, frame.breakers, self._gateway_count)
+        is_needed, self.switching_age_us = readings.load_reports(
+            tables, frame.breakers, frame.gateway_age_us, is_distrusted
+        )
         elapsed_us = -1 if self._is_cold else min(max(as_of_us - self._loaded_at_us, 0), NO_AGE_US)
         self._is_next_attempt_near = is_live and 0 <= elapsed_us < MAX_DEFERRAL_US
         self._is_batch_due = as_of_us // COVARIANCE_BATCH_US != self._loaded_at_us // COVARIANCE_BATCH_US

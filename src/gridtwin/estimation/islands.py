@@ -20,6 +20,7 @@ from gridtwin.estimation.layout import (
     LIVE,
     MODE_SERIES,
     MODE_SHORT,
+    QUARANTINED,
     UNDETERMINED,
     Tables,
 )
@@ -88,6 +89,9 @@ def summarize_components(tables: Tables, components: RecordArray) -> int:
             component.has_slack = component.has_source = component.has_readings = component.has_conflict = False
         component.live_count += bus.reading == LIVE
         component.has_current_voltage |= bus.reading == LIVE and not rows[2 * index + 1].is_stale
+        # A faulty gateway's statuses may be wrong instead of its voltage, so the bus is not shown as de-energized.
+        voltage = rows[2 * index + 1]
+        component.has_current_voltage |= voltage.verdict == QUARANTINED and voltage.reading_weight > 0
         component.dead_count += bus.dead_sensor_count
         component.has_slack |= bus.is_slack
         component.has_source |= bus.is_source

@@ -39,7 +39,7 @@ _TOPOLOGY_UNKNOWN, _NO_RATING = int(Reason.TOPOLOGY_UNKNOWN), int(Reason.NO_RATI
 _NO_ANGLE_REFERENCE, _FROM_FLOWS = int(Reason.NO_ANGLE_REFERENCE), int(Reason.INFERRED_FROM_FLOWS)
 _NO_EVIDENCE, _CONTRADICTED, _OVERRIDE = int(Reason.NO_EVIDENCE), int(Reason.CONTRADICTED), int(Reason.OVERRIDE)
 _CRITICAL, _CONFLICT, _OVERRIDE_FLAG = int(ValueFlag.CRITICAL), int(ValueFlag.CONFLICT), int(ValueFlag.OVERRIDE)
-_OVERRIDE_EVIDENCE = int(Evidence.OVERRIDE)
+_OVERRIDE_EVIDENCE, _FRESH = int(Evidence.OVERRIDE), int(Evidence.FRESH)
 EXACT_EXCESS_RATIO = 1e-4
 """A value can depend very weakly on an undetermined one at the same bus, so it then needs a stricter test."""
 
@@ -282,7 +282,8 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
             for row_index in range(2 * tables.link_start if age_us < 0 else 0):
                 age_us = max(age_us, tables.rows[row_index].age_us if is_observed(tables.rows[row_index]) else 0)
             target.label, target.reason, target.evidence_age_us = _INFERRED, _FROM_FLOWS, age_us
-            target.flags = _CONFLICT if end.report != UNREPORTED else 0
+            is_distrusted = report.evidence == _FRESH and end.silence_us == 0 and target.position != report.position
+            target.flags = _CONFLICT if end.report != UNREPORTED or is_distrusted else 0
         elif report.evidence == _OVERRIDE_EVIDENCE:
             target.label, target.reason, target.flags = _INFERRED, _OVERRIDE, _OVERRIDE_FLAG
             target.evidence_age_us = report.evidence_age_us

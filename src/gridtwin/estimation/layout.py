@@ -99,6 +99,7 @@ END_DTYPE = np.dtype(
         ("current_element", "i4"),  # -1 without a current sensor.
         ("mode", "u1"),
         ("report", "u1"),  # Without a breaker sensor, the model's status, which readings can refute too.
+        ("last_position", "u1"),  # As its breaker last reported it, even if that report was not trusted.
         ("is_own", "?"),
         # Closed at both ends: S = self_term * |V|^2 + mutual_term * V * conj(V_far).
         ("self_term", "c16"),

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from gridtwin.arrays import RecordArray
+from gridtwin.arrays import BoolArray, RecordArray
 from gridtwin.estimation.compilation import (
     compile_allocating,
     compile_entry,
@@ -104,7 +104,9 @@ def is_outdated(ends: RecordArray, index: int) -> bool:
 
 
 @compile_entry
-def load_reports(tables: Tables, breakers: RecordArray, gateway_age_us: RecordArray) -> tuple[bool, int]:
+def load_reports(
+    tables: Tables, breakers: RecordArray, gateway_age_us: RecordArray, is_distrusted: BoolArray
+) -> tuple[bool, int]:
     """Return whether a breaker's report changed to or from open, and the age of the area's latest switching event."""
     is_changed, switching_age_us = False, NO_AGE_US
     for index in range(len(tables.ends)):
@@ -113,6 +115,7 @@ def load_reports(tables: Tables, breakers: RecordArray, gateway_age_us: RecordAr
             continue
         breaker = breakers[end.breaker]
         has_position = breaker.evidence in (_FRESH, _OVERRIDE) and breaker.position in (OPEN, CLOSED)
+        has_position &= not (is_distrusted[end.gateway] and breaker.evidence == _FRESH)
         # Both ends of a branch usually operate together, so a report from before the far end's operation is void.
         is_silent = gateway_age_us[end.gateway] > SILENT_GATEWAY_AGE_US and breaker.evidence == _FRESH
         end.silence_us = breaker.evidence_age_us if is_silent else 0
@@ -160,6 +163,17 @@ def _track_angle(bus: RecordArray, angle: float, age_s: float, as_of_us: int) ->
         bus["has_rate"] = 0 < interval_us < MAX_READING_AGE_US
         bus["measured_rate"] = wrap_angle(angle - bus["anchor_angle"]) * 1e6 / interval_us
         bus["anchor_angle"], bus["anchor_time_us"] = angle, time_us
+
+
+@compile_helper
+def _is_opening_unconfirmed(tables: Tables, index: int, gateway_age_us: RecordArray, change_age_us: int) -> bool:
+    """Return whether end `index`'s gateway has reported past its branch's opening, but not that a large flow ended."""
+    row_index, end = 2 * (tables.flow_start + index), tables.ends[index]
+    row, past = tables.rows[row_index], tables.history[row_index]
+    if row.reading_weight == 0 or (end.report != OPEN and tables.ends[index ^ 1].report != OPEN):
+        return False
+    is_large = abs(row.measured) > INNOVATION_SIGMAS * past.sensor_sigma + 2 * abs(end.open_term.real)
+    return bool(is_large and row.age_us > change_age_us >= gateway_age_us[past.gateway])
 
 
 @compile_entry
@@ -234,10 +248,12 @@ def load_quantities(
 
     for index in range(len(ends)):
         end, branch, first_row = ends[index], tables.branches[index // 2], 2 * (tables.flow_start + index)
+        change_age_us = min(end.change_age_us, ends[index ^ 1].change_age_us)
+        if change_age_us < NO_AGE_US and estimate_age_us >= 0:
+            branch.is_contradicted |= _is_opening_unconfirmed(tables, index, gateway_age_us, change_age_us)
         branch.was_contradicted = branch.is_contradicted
         if end.current_element >= 0 and (has_lost_reading or is_surprising):
             history[2 * end.current_element].is_corroborated = False
-        change_age_us = min(end.change_age_us, ends[index ^ 1].change_age_us)
         if change_age_us < NO_AGE_US:
             for row_index in (first_row, first_row + 1, 2 * widen_integer(end.current_element)):
                 if row_index >= 0 and is_usable(rows[row_index]) and rows[row_index].age_us > change_age_us:
