@@ -55,7 +55,7 @@ export const REASON_TEXTS = [
   "the branch has no rating",
   "its island has no angle reference",
   "the measured flows prove it",
-  "there is no evidence from the last 5 s",
+  "there is no recent evidence",
   "the report contradicts the flows",
   "a crew reported it",
 ];
