@@ -52,4 +52,4 @@ The last column was chosen, with three changes that remove its iterations from t
   (`bad_telemetry.toml`, seed 102). Wide disagreement among a gateway's redundant sensors now starts and holds a quarantine by itself.
 - **A miswired gateway was rejected reading by reading**, and the remainder put 80 MW on a line for 25 s. A gateway with a quarter of
   its readings rejected is now quarantined. Applied to several gateways of an area at once, that rule kept an area with garbage from
-  withdrawing, and 89% of the healthy areas' voltages became unknown; it therefore applies only to a single gateway.
+  withdrawing, and 89% of the healthy areas' voltages became unknown; it therefore applies only to a gateway with most of its area's rejections.

@@ -42,10 +42,7 @@ def extend_quarantines(tables: Tables, excluded: RecordArray, gateway_sensor_sta
             rejected_counts[past.gateway] += row.verdict == REJECTED and past.gross_error < math.inf
     is_faulty = (rejected_counts >= MIN_REJECTED_COUNT) & (rejected_counts >= MIN_REJECTED_SHARE * reading_counts)
     # With several faulty gateways the rejections themselves are unreliable, and the area withdraws instead.
-    is_faulty &= (
-        np.count_nonzero(is_faulty | is_quarantined) == 1
-        and 2 * (rejected_counts * is_faulty).sum() > rejected_counts.sum()
-    )
+    is_faulty &= (2 * rejected_counts > rejected_counts.sum()) & (np.count_nonzero(is_quarantined) <= 1)
     is_new = ((is_disagreeing | is_faulty) & ~is_quarantined).any()
     is_quarantined |= is_disagreeing | is_faulty
     for index in range(2 * tables.link_start if is_quarantined.any() else 0):
