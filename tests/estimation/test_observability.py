@@ -190,3 +190,14 @@ def test_the_critical_flag_crosses_areas(is_live):
     for _ in range(1 + is_live):
         state = case.estimate(estimator, is_live)
     assert (state.buses["flags"][:, 1] == ValueFlag.CRITICAL).all()
+
+
+def test_a_large_flow_is_not_inferred_from_its_reactive_loss():
+    case = create_case(create_system("case_ACTIVSg500", 5, 12))
+    bus, branch, side = 401, 481, 0
+    assert case.branch_truth[branch, 2 * side] == pytest.approx(case.bus_truth[bus, 2]) == pytest.approx(157.6, abs=1)
+    case.is_present[case.find_sensors(range(3), bus)] = False
+    case.is_present[case.find_sensors((SensorKind.P_FLOW_MW, SensorKind.CURRENT_KA), branch)] = False
+    case.is_present[case.find_sensors(range(4), 399)] = case.is_present[case.find_sensors(range(4, 7), 478)] = False
+    state = case.estimate()
+    assert list(state.branches["label"][branch, :4]) == [Label.UNKNOWN, Label.OBSERVED] * 2

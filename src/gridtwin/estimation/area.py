@@ -134,7 +134,6 @@ class Area:
         self._expiry = GatewayExpiry(self.tables, self._gateway_count)
         self._screening = Screening(self.tables, lambda: self._get_structure(True), self._expiry)
         self._row_marks = np.zeros(len(self.tables.rows), np.bool_)
-        self._is_critical = self._row_marks.copy()
         self._initial_tables: list[tuple[ByteArray, ByteArray]] = []
         self._clear_history()
         self._frame: Frame
@@ -166,7 +165,8 @@ class Area:
         self._history_s = 0.0
         self._expiry.load_ages(np.zeros(self._gateway_count, np.int32), False)
         self._relaxation = relaxation.Relaxation(self.tables, self._gateway_count)
-        self._critical_errors, self._has_critical = np.zeros(len(self.tables.rows)), False
+        self._critical_errors = np.zeros(len(self.tables.rows))
+        self._has_critical = self._has_new_critical = False
         self._is_covariance_queued = self._is_batch_due = False
         self._modes, self._variance_age = b"", 0
         self._variance_structure: Structure | None = None
@@ -363,6 +363,7 @@ class Area:
         self._needs_variances |= change > INTERIOR_WEIGHT_CHANGE or self._screening.has_analyzed
         self._modes, self._screening.has_analyzed = modes, False
         sparse.assemble_gain(tables, structure)
+        self._has_new_critical = False
         if self._has_critical:
             critical.add_critical_errors(tables, structure, self._critical_errors)
         scale = sparse.factorize_gain(tables, structure, 0.0)
@@ -377,10 +378,10 @@ class Area:
             return Change.NONE
         sparse.import_boundary(structure, self._offsets, self.block.result, self.block.has_new_covariance)
         sparse.substitute_backward(structure)
-        has_new_critical = False
         if self.block.has_new_covariance or self._needs_variances:
-            sparse.compute_variances(tables, structure)
+            sparse.compute_variances(tables, structure, True)
             self._has_critical, has_new_critical = critical.draw_critical_errors(tables, self._critical_errors)
+            self._has_new_critical |= has_new_critical
             self._variance_structure, self._needs_variances, self._variance_age = structure, False, 0
         is_current = self.block.needs_covariance and self.block.has_new_covariance
         tables.variance_error[0] = 0.0 if is_current else VARIANCE_ERROR
@@ -423,7 +424,7 @@ class Area:
             change = self._request_correction(current, max(error, (fraction < 1) * 10 * DISTORTION_SIGMAS), score)
         else:
             change = self._request_refinement(current, step)
-            if change == Change.NONE and has_new_critical and not current.is_live:
+            if change == Change.NONE and self._has_new_critical and not current.is_live:
                 change = Change.MODEL
         # Half a step ends between two points that full steps alternate between.
         is_stalled = current.index > 1 and not is_converged and error > 0.5 * self._previous_error
@@ -490,6 +491,7 @@ class Area:
         relaxation.exclude_weak_rows(tables)
         relaxation.relax_unmeasured_branches(tables, np.zeros(self._gateway_count, np.bool_))
         critical.add_critical_errors(tables, structure, self._critical_errors)
+        critical.mark_dependent_rows(tables, structure, self._critical_errors)
         suspects.free_idle_branches(tables)
         suspects.escalate_probations(tables)
         bad_data.discount_earlier_rows(tables, 0, False)
@@ -542,12 +544,12 @@ class Area:
         lag.update_lag_variances(tables, interval_s if is_continued else 0.0, self._history_s, rejected_share)
         if self._has_suspicious_rows:
             bad_data.defer_rejection(tables, self._row_marks)
-        if self._variance_age <= 1:  # Other areas' critical rows arrive one attempt after the variances that show them.
-            critical.find_critical_rows(tables, self._structure, self._critical_errors, self._is_critical)
+        if self._has_new_critical:
+            critical.mark_dependent_rows(tables, self._structure, self._critical_errors)
         self._variance_age += 1
         self._needs_variances |= self._variance_age >= VARIANCE_PERIOD - self.index % 5
-        labels.label_buses(tables, self._is_critical, self._base_mva, buses, energized)
-        labels.label_branches(tables, self._is_critical, tie_table, self._base_mva, branches)
+        labels.label_buses(tables, self._base_mva, buses, energized)
+        labels.label_branches(tables, tie_table, self._base_mva, branches)
         agreement.withhold_disagreeing_ties(tables, tie_table, self._base_mva, branches)
         if is_live:
             silence.withhold_unconfirmed_values(

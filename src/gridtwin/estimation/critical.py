@@ -1,20 +1,18 @@
 """Finds the values that rest on a critical sensor: one that no other reading checks.
 
-Each critical row gets a random error of about one sigma, and the values that move are marked. An area solves for its
-own rows at once. Their effect on other areas travels through the next sweep, as the right-hand side CRITICAL_SIDE.
+Each critical row gets a random error of about one sigma, and the values that move are marked. The errors travel through
+the next sweep, as the right-hand side CRITICAL_SIDE. Until then, an area solves for their effect on its own rows.
 """
 
 import math
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, FloatArray
+from gridtwin.arrays import FloatArray
 from gridtwin.estimation.bad_data import MIN_REDUNDANCY
 from gridtwin.estimation.compilation import compile_allocating, compile_entry
 from gridtwin.estimation.layout import CRITICAL_SIDE, Structure, Tables
-from gridtwin.estimation.sparse import compute_probe, multiply_covariance
-
-MIN_EFFECT_SIGMAS = 0.1
+from gridtwin.estimation.sparse import compute_probe, is_effect_significant, multiply_covariance
 
 
 @compile_entry
@@ -45,21 +43,9 @@ def add_critical_errors(tables: Tables, structure: Structure, errors: FloatArray
 
 
 @compile_allocating
-def find_critical_rows(tables: Tables, structure: Structure, errors: FloatArray, is_critical: BoolArray) -> None:
-    """Mark the rows that the area's own `errors` move, or those that the latest sweep carried."""
-    rows, jacobian, solution = tables.rows, structure.jacobian, structure.solution
-    has_own = errors.any()
-    if not (has_own or solution[:, :, CRITICAL_SIDE].any()):
-        is_critical.fill(False)
-        return
-    own_effects = np.zeros(len(rows))
-    if has_own:
-        multiply_covariance(structure, errors, own_effects)
+def mark_dependent_rows(tables: Tables, structure: Structure, errors: FloatArray) -> None:
+    """Set `is_critical` on the rows that `errors` move, before any sweep has carried them."""
+    effects = np.zeros(len(tables.rows))
+    multiply_covariance(structure, errors, effects)
     for index in range(2 * tables.link_start):
-        effect, column = 0.0, 2 * (index % 2)
-        for entry in range(structure.entry_start[index // 2], structure.entry_start[index // 2 + 1]):
-            variable = structure.entry_variable[entry]
-            effect += jacobian[entry, column] * solution[variable, 0, CRITICAL_SIDE]
-            effect += jacobian[entry, column + 1] * solution[variable, 1, CRITICAL_SIDE]
-        limit = MIN_EFFECT_SIGMAS**2 * rows[index].variance + 1e-18
-        is_critical[index] = max(effect**2, own_effects[index] ** 2) > limit
+        tables.is_critical[index] |= is_effect_significant(tables.rows[index], effects[index])

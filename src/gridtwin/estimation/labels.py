@@ -2,7 +2,7 @@
 
 import math
 
-from gridtwin.arrays import BoolArray, RecordArray
+from gridtwin.arrays import RecordArray
 from gridtwin.estimation import layout
 from gridtwin.estimation.breakers import select_hypotheses
 from gridtwin.estimation.compilation import (
@@ -94,9 +94,7 @@ def _write_zero(target: RecordArray, row: RecordArray, reason: int) -> None:
 
 
 @compile_entry
-def label_buses(
-    tables: Tables, is_critical: BoolArray, base_mva: float, values: RecordArray, energized: RecordArray
-) -> None:
+def label_buses(tables: Tables, base_mva: float, values: RecordArray, energized: RecordArray) -> None:
     rows, estimates = tables.rows, tables.estimates
     for index in range(tables.own_count):
         bus, voltage = tables.buses[index], rows[2 * index + 1]
@@ -120,7 +118,7 @@ def label_buses(
                 value = wrap_angle(estimates[row_index]) if column == 1 else estimates[row_index]
                 scale = base_mva if column >= 2 else (180 / math.pi if column == 1 else 1.0)
                 _write_row(target, tables, row_index, value, scale, _UNOBSERVABLE)
-                target.flags = _CRITICAL if is_critical[row_index] and target.label != _UNKNOWN else 0
+                target.flags = _CRITICAL if tables.is_critical[row_index] and target.label != _UNKNOWN else 0
         state = energized[index]
         if bus.energization == LIVE:
             state.value = 1
@@ -165,9 +163,7 @@ def _is_withheld(tables: Tables, tie_table: RecordArray, index: int) -> bool:
 
 
 @compile_entry
-def label_branches(
-    tables: Tables, is_critical: BoolArray, tie_table: RecordArray, base_mva: float, values: RecordArray
-) -> None:
+def label_branches(tables: Tables, tie_table: RecordArray, base_mva: float, values: RecordArray) -> None:
     rows, ends, buses = tables.rows, tables.ends, tables.buses
     for index in range(len(values)):
         branch = tables.branches[index]
@@ -205,7 +201,7 @@ def label_branches(
                 else:
                     reason = free_reason if end.mode in (MODE_FREE, MODE_REMOTE) else _UNOBSERVABLE
                     _write_row(target, tables, row_index, tables.estimates[row_index], base_mva, reason)
-                    target.flags = _CRITICAL if is_critical[row_index] and target.label != _UNKNOWN else 0
+                    target.flags = _CRITICAL if tables.is_critical[row_index] and target.label != _UNKNOWN else 0
                 flags = 0 if end.is_own else widen_integer(tie_table[end.tie_slot].flags) >> part
                 if flags & layout.TIE_P_OBSERVED:
                     if target.label == _UNKNOWN:

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gridtwin.arrays import ByteArray, FloatArray, IndexArray, RecordArray
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, RecordArray
 
 # How the flow at a branch end is modelled.
 MODE_ZERO = 0
@@ -284,8 +284,10 @@ class Tables(NamedTuple):
     rows: RecordArray
     history: RecordArray
     trends: RecordArray
-    variance_weights: FloatArray
-    """Each row's weight when the variances were computed."""
+    variance_basis: FloatArray
+    """Shape (row_count, 2), in float32: each row's weight and variance in the latest global `compute_variances`."""
+    is_critical: BoolArray
+    """Whether each row's value rests on a critical sensor."""
     variance_error: FloatArray
     """Shape (1,): the relative error that the variances may have, because they stem from an earlier attempt."""
     misfit: FloatArray

@@ -24,8 +24,10 @@ RETURN_DURATION_US = 2_000_000
 MIN_RETURNED_SHARE = 0.8
 WEAK_VOLTAGE_SIGMA = 0.003
 """In per unit or radians."""
-MIN_FLOW_SIGMAS = 5.0
+MIN_FLOW_SIGMAS = 1.0
 """A flow with a smaller sigma, in the area's typical sensor sigmas, is never weak."""
+COARSE_FLOW_SIGMAS = 5.0
+"""A flow with a smaller sigma is weak only if the branch's own loss suffices to determine it."""
 MAX_CURVATURE_SIGMAS = 0.3
 """The limit on the loss that an error of one sigma in the flow causes by itself, in typical sensor sigmas."""
 MIN_ANISOTROPY = 3.0
@@ -41,12 +43,15 @@ def _is_weak(tables: Tables, index: int, part: int) -> bool:
     if is_observed(row) or is_observed(rows[2 * (tables.flow_start + (index ^ 1)) + part]):
         return False
     impedance, sigma = tables.branches[index // 2].impedance, math.sqrt(row.variance + row.excess)
-    if abs(impedance) * sigma**2 > MAX_CURVATURE_SIGMAS * tables.typical_sigma:
+    is_coarse = sigma > COARSE_FLOW_SIGMAS * tables.typical_sigma
+    if is_coarse and abs(impedance) * sigma**2 > MAX_CURVATURE_SIGMAS * tables.typical_sigma:
         return True
     # P changes the reactive loss through the reactance, and Q the active loss through the resistance.
     slope = 2 * abs((impedance.real if part else impedance.imag) * tables.values[row_index])
     other_sigma = max(math.sqrt(other.variance + other.excess), 0.5 * tables.typical_sigma)
-    return bool(sigma > MIN_ANISOTROPY * other_sigma and slope * sigma > MAX_LOSS_SHARE * other_sigma)
+    return bool(
+        sigma > MIN_ANISOTROPY * other_sigma and slope * sigma > (MAX_LOSS_SHARE if is_coarse else 1.0) * other_sigma
+    )
 
 
 @compile_entry
@@ -95,7 +100,7 @@ def exclude_weak_rows(tables: Tables) -> None:
     """Mark as undetermined the uncertain values of a solve that still used the equations of relaxed branches."""
     for index in range(2 * tables.current_start):
         row = tables.rows[index]
-        limit = WEAK_VOLTAGE_SIGMA if index < 2 * tables.injection_start else MIN_FLOW_SIGMAS * tables.typical_sigma
+        limit = WEAK_VOLTAGE_SIGMA if index < 2 * tables.injection_start else COARSE_FLOW_SIGMAS * tables.typical_sigma
         if row.variance > limit**2 and not is_observed(row):
             row.excess = max(row.excess, row.variance)
 

@@ -166,7 +166,7 @@ class Screening:
         self._solve(0.0)
         tables.variance_error[0] = 0.0
         self.has_analyzed = True
-        sparse.compute_variances(tables, self._structure)
+        sparse.compute_variances(tables, self._structure, False)
         self._score = bad_data.find_suspicious_rows(tables, self._is_suspicious)
         return self._score
 

@@ -9,18 +9,22 @@ import math
 
 import numpy as np
 
-from gridtwin.arrays import FloatArray
+from gridtwin.arrays import FloatArray, RecordArray
 from gridtwin.estimation.compilation import (
     compile_allocating,
     compile_allocating_helper,
     compile_entry,
     compile_helper,
+    compile_inline,
     make_unsigned,
 )
-from gridtwin.estimation.layout import PROBE_COUNT, SIDE_COUNT, Structure, Tables
+from gridtwin.estimation.layout import CRITICAL_SIDE, PROBE_COUNT, SIDE_COUNT, Structure, Tables
 
+REMOVED_WEIGHT_RATIO = 0.15
 MAX_REMOVED_LEVERAGE = 0.6
 """Removing rows whose leverages sum to s multiplies no variance by more than 1 / (1 - s)."""
+MIN_EFFECT_SIGMAS = 0.1
+"""A value that the errors of critical sensors move by more than this rests on them."""
 ROUNDING_RATIO = 1e-13
 """A pivot below this fraction of the largest entry that was cancelled to obtain it is a rounding error."""
 
@@ -180,7 +184,7 @@ def substitute_backward(structure: Structure) -> None:
 
 
 @compile_allocating
-def compute_variances(tables: Tables, structure: Structure) -> None:
+def compute_variances(tables: Tables, structure: Structure, is_global: bool) -> None:
     """Complete `covariance` on the factor's pattern (Takahashi), from its boundary block; set each row's variance."""
     factor, covariance = structure.factor, structure.covariance
     column_start, block_row = structure.column_start, structure.block_row
@@ -250,30 +254,37 @@ def compute_variances(tables: Tables, structure: Structure) -> None:
             first += count * (jacobian[left, 0] * (z0 * b0 + z1 * b1) + jacobian[left, 1] * (z2 * b0 + z3 * b1))
             second += count * (jacobian[left, 2] * (z0 * b2 + z1 * b3) + jacobian[left, 3] * (z2 * b2 + z3 * b3))
         rows[2 * element].variance, rows[2 * element + 1].variance = max(first, 0.0), max(second, 0.0)
-        tables.variance_weights[2 * element] = rows[2 * element].weight
-        tables.variance_weights[2 * element + 1] = rows[2 * element + 1].weight
+        for index in range(2 * element, 2 * element + 2 * is_global):
+            tables.variance_basis[index, 0], tables.variance_basis[index, 1] = rows[index].weight, rows[index].variance
 
 
 @compile_entry
 def measure_weight_change(tables: Tables) -> float:
-    """Return the largest relative change in a row's variance that its weight has caused since `compute_variances`."""
-    rows, weights, largest = tables.rows, tables.variance_weights, 0.0
-    removed_leverage = 0.0
+    """Return the largest relative change in a row's variance that its weight has caused since `variance_basis`."""
+    rows, basis = tables.rows, tables.variance_basis
+    largest = removed_active = removed_reactive = 0.0
     for index in range(2 * tables.link_start):
-        row = rows[index]
-        is_added = weights[index] == 0 and row.weight > 0
-        removed_leverage += weights[index] * row.variance if row.weight == 0 else 0.0
-        largest = max(largest, abs(row.weight - weights[index]) * (row.variance + (row.excess if is_added else 0.0)))
-    return math.inf if removed_leverage > MAX_REMOVED_LEVERAGE else largest
+        row, weight, variance = rows[index], basis[index, 0], basis[index, 1]
+        # P and angles barely check Q and magnitudes, and a current is never a flow's only evidence.
+        if row.weight < REMOVED_WEIGHT_RATIO * weight and index < 2 * tables.current_start:
+            removed_active += weight * variance * (1 - index % 2)
+            removed_reactive += weight * variance * (index % 2)
+        largest = max(largest, abs(row.weight - weight) * (variance + (row.excess if weight == 0 else 0.0)))
+    return math.inf if max(removed_active, removed_reactive) > MAX_REMOVED_LEVERAGE else largest
+
+
+@compile_inline
+def is_effect_significant(row: RecordArray, effect: float) -> bool:
+    return bool(effect * effect > MIN_EFFECT_SIGMAS**2 * row["variance"] + 1e-18)
 
 
 @compile_entry
 def project_solution(tables: Tables, structure: Structure) -> None:
-    """Set each row's `residual` after the step, and its `excess` from the probes."""
+    """Set each row's `residual` after the step, its `excess` from the probes, and `is_critical`."""
     rows, values, jacobian, solution = tables.rows, tables.values, structure.jacobian, structure.solution
     entry_start, entry_variable = structure.entry_start, structure.entry_variable
     for element in range(structure.element_count):
-        step0 = step1 = first0 = first1 = second0 = second1 = 0.0
+        step0 = step1 = first0 = first1 = second0 = second1 = effect0 = effect1 = 0.0
         for entry in range(make_unsigned(entry_start[element]), make_unsigned(entry_start[element + 1])):
             variable = make_unsigned(entry_variable[entry])
             j0, j1, j2, j3 = jacobian[entry, 0], jacobian[entry, 1], jacobian[entry, 2], jacobian[entry, 3]
@@ -283,7 +294,11 @@ def project_solution(tables: Tables, structure: Structure) -> None:
             first1 += j2 * solution[variable, 0, 1] + j3 * solution[variable, 1, 1]
             second0 += j0 * solution[variable, 0, 2] + j1 * solution[variable, 1, 2]
             second1 += j2 * solution[variable, 0, 2] + j3 * solution[variable, 1, 2]
+            effect0 += j0 * solution[variable, 0, CRITICAL_SIDE] + j1 * solution[variable, 1, CRITICAL_SIDE]
+            effect1 += j2 * solution[variable, 0, CRITICAL_SIDE] + j3 * solution[variable, 1, CRITICAL_SIDE]
         row, next_row = rows[2 * element], rows[2 * element + 1]
+        tables.is_critical[2 * element] = is_effect_significant(row, effect0)
+        tables.is_critical[2 * element + 1] = is_effect_significant(next_row, effect1)
         row.residual = row.measured - values[2 * element] - step0
         next_row.residual = next_row.measured - values[2 * element + 1] - step1
         row.excess = 0.5 * (first0 * first0 + second0 * second0)
