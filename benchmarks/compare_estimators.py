@@ -1,6 +1,6 @@
 """Times gridtwin and power-grid-model alternately, on one core, on the same readings of public cases.
 
-    OPENBLAS_NUM_THREADS=1 python benchmarks/compare_estimators.py [CASE ...] [--redundancy N] [--repeats N]
+    python benchmarks/compare_estimators.py [CASE ...] [--redundancy N] [--repeats N]
 
 Each repeat has other loads and new noise. Both programs start with a loaded model and arrays of readings.
 power-grid-model updates its sensors and solves by Newton-Raphson. gridtwin votes, fuses, tests for bad data and
@@ -8,6 +8,11 @@ solves, with a sigma and a label for every value. `warm` continues from the prev
 `flat` forgets it first. The sensors are |V| at every bus, and P and Q at every branch end and every bus with a load
 or a generator. `--reference` also compares one flat start with the centralized reference estimator.
 """
+
+# ruff: noqa: E402
+from gridtwin.runtime.process import configure_environment
+
+configure_environment()  # As every gridtwin command does: one BLAS thread, selected before NumPy is imported.
 
 import argparse
 import time

@@ -1,3 +1,4 @@
+import gc
 import os
 
 import pytest
@@ -18,3 +19,10 @@ def test_avx512_kernels_are_selected_only_where_the_processor_has_them(monkeypat
     monkeypatch.setattr(process, "_read_processor_flags", lambda: list(flags))
     process.configure_environment()
     assert os.environ.get("OPENBLAS_CORETYPE") == expected
+
+
+def test_garbage_collection_is_suspended_only_during_a_command():
+    with process.suspend_garbage_collection():
+        assert not gc.isenabled()
+    gc.unfreeze()
+    assert gc.isenabled()

@@ -1,5 +1,6 @@
 """Progress messages for a command that compiles its kernels in its own process."""
 
+import gc
 import math
 import time
 from collections.abc import Callable, Sequence
@@ -24,6 +25,7 @@ class _CompilationListener(event.Listener):  # type: ignore[misc]
         now_s = time.monotonic()
         if self._start_time_s is None:
             self._start_time_s = self._report_time_s = now_s
+            gc.enable()  # The command may have suspended collection, but the compiler creates many cycles.
             self._report_progress(COMPILATION_MESSAGE)
             if get_compiler_count() > 1:
                 compile_packages(self._packages, self._report_progress)

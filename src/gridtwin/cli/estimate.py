@@ -6,6 +6,8 @@ from typing import Annotated
 
 import typer
 
+from gridtwin.runtime.process import suspend_garbage_collection
+
 ModelArgument = Annotated[
     Path,
     typer.Argument(
@@ -18,6 +20,7 @@ AreasOption = Annotated[
 ]
 
 
+@suspend_garbage_collection()
 def estimate_state(
     model: ModelArgument,
     output: Annotated[
@@ -72,6 +75,7 @@ def estimate_state(
     typer.echo(summary, err=True)
 
 
+@suspend_garbage_collection()
 def import_model(
     model: ModelArgument,
     output: Annotated[Path, typer.Option("--output", "-o", help="The system directory to write.")],

@@ -2,10 +2,12 @@
 
 import contextlib
 import ctypes
+import gc
 import math
 import os
 import resource
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 from gridtwin.errors import InvalidInputError
@@ -48,6 +50,20 @@ def retain_freed_memory() -> None:
         set_option = ctypes.CDLL(None).mallopt
         set_option(M_TRIM_THRESHOLD, 32 << 20)
         set_option(M_MMAP_THRESHOLD, 4 << 20)
+
+
+@contextlib.contextmanager
+def suspend_garbage_collection() -> Iterator[None]:
+    """For a command that exits afterwards: never collect the objects that it creates, not even at exit.
+
+    Collections over Numba's modules would take 40% of a small estimate's time.
+    """
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.freeze()
+        gc.enable()
 
 
 def lower_priority(niceness: int = BACKGROUND_NICENESS) -> None:
