@@ -218,16 +218,34 @@ def _review_quarantine(tables: Tables, gateway: int) -> bool:
     return is_ended
 
 
+@compile_helper
+def _review_quarantines(tables: Tables) -> bool:
+    """Review each quarantined gateway once. Return whether any quarantine ended."""
+    rows, history = tables.rows, tables.history
+    has_ended, reviewed_gateway = False, -1
+    while True:
+        # The rows are in the order of buses, which is not that of gateways.
+        best = -1
+        for index in range(2 * tables.link_start):
+            is_pending = rows[index].verdict == QUARANTINED and history[index].gateway > reviewed_gateway
+            if is_pending and (best < 0 or history[index].gateway < history[best].gateway):
+                best = index
+        if best < 0:
+            return has_ended
+        reviewed_gateway = widen_integer(history[best].gateway)
+        has_ended |= not history[best].is_quarantine_held and _review_quarantine(tables, reviewed_gateway)
+
+
 @compile_entry
 def readmit_rows(tables: Tables, is_exact: bool) -> bool:
     """Accept excluded readings that the estimate corroborates. Return whether that justifies another solve."""
     rows, history = tables.rows, tables.history
-    is_changed, reviewed_gateway = False, -1
+    is_changed = is_reviewed = False
     for index in range(2 * tables.link_start):
         row = rows[index]
-        if row.verdict == QUARANTINED and history[index].gateway > reviewed_gateway:
-            reviewed_gateway = widen_integer(history[index].gateway)
-            is_changed |= not history[index].is_quarantine_held and _review_quarantine(tables, reviewed_gateway)
+        if row.verdict == QUARANTINED and not is_reviewed:
+            is_changed |= _review_quarantines(tables)
+            is_reviewed = True
         if (
             row.verdict in (ACCEPTED, DIVERGED, QUARANTINED)
             or row.reading_weight == 0
