@@ -7,11 +7,12 @@ import threading
 import pytest
 
 from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.log.blobs import PUT_CHANNEL, PutBlob
 from gridtwin.log.cuts import CUT_HEADER, CUT_ITEM, MAX_LISTED_STREAM_COUNT
 from gridtwin.log.entries import MAX_PAYLOAD_BYTES, StreamKind
 from gridtwin.log.messages import LogFetch
 from gridtwin.log.replica import BULK_FETCH_ENTRY_COUNT
-from tests.log.harness import LogCluster, retry_call, wait_until
+from tests.log.harness import TIMEOUT_S, LogCluster, retry_call, wait_until
 
 NAMES = ("a0", "b0", "c0")
 
@@ -124,6 +125,15 @@ async def test_a_lagging_replica_delays_bulk_fetches_but_serves_them(cluster, mo
     monkeypatch.setattr("gridtwin.log.replica.BULK_FETCH_DELAY_S", 0.05)
     await cluster.start("c0")
     assert await cluster.read_payloads("c0") == payloads
+
+
+async def test_a_tagged_blob_is_hedged_promptly_and_found_by_its_tag(cluster):
+    cluster.blobs._put_latency_s = 3600.0
+    preferred_name = cluster.client.order_members(0, PUT_CHANNEL)[0].name
+    cluster._servers[preferred_name].register(PutBlob, lambda request: asyncio.Event().wait())
+    for tag in (7, 9, 8):
+        await cluster.blobs.put(b"manifest", TIMEOUT_S, tag=tag)
+    assert await retry_call(cluster.blobs.find_highest_tag) == 9
 
 
 async def test_a_stalled_replay_write_does_not_delay_live_entries(cluster):

@@ -9,14 +9,34 @@ from gridtwin.telemetry.table import TelemetryTable
 from tests.telemetry.support import NOW_US, create_system
 
 
-async def test_a_replica_whose_proof_of_completeness_is_late_serves_only_as_of_times_that_it_covers():
+def create_service(min_complete_age_s=0.0, notify_peer=lambda notice: None):
     clock = SimpleNamespace(get_time_us=lambda: NOW_US)
-    context = SimpleNamespace(
-        system=create_system(), config=SimpleNamespace(shard_count=1), node=SimpleNamespace(name="log"), clock=clock
+    node, peer = SimpleNamespace(name="a"), SimpleNamespace(name="b")
+    context = SimpleNamespace(system=create_system(), config=SimpleNamespace(shard_count=1), node=node, clock=clock)
+    replica = SimpleNamespace(
+        shard=0,
+        is_complete=lambda max_age_s: max_age_s >= min_complete_age_s,
+        get_cut=lambda: b"cut",
+        get_members=lambda: (node, peer),
+        get_peer_client=lambda name, channel: SimpleNamespace(notify=notify_peer),
     )
-    replica = SimpleNamespace(shard=0, is_complete=lambda max_age_s: max_age_s >= 0.4, get_cut=lambda: b"cut")
     service = FrameService(context, replica)
-    service._table = TelemetryTable(service.layout, [0, 1], NOW_US - 1_000_000)
+    service._table = TelemetryTable(service.layout, [0, 1], NOW_US - 3_000_000)
+    return service
+
+
+async def test_a_replica_whose_proof_of_completeness_is_late_serves_only_as_of_times_that_it_covers():
+    service = create_service(min_complete_age_s=0.4)
     assert service._handle_frames(FramesRequest([0], NOW_US - 400_000, [])).cut == b"cut"
     with pytest.raises(UnavailableError, match="has not caught up"):
         service._handle_frames(FramesRequest([0], NOW_US - 250_000, []))
+
+
+async def test_a_peer_can_take_over_frames_whose_as_of_time_is_late():
+    peer = create_service()
+    request = FramesRequest([0], NOW_US - 1_600_000, [])
+    create_service(notify_peer=peer._extend_lag)._handle_frames(request)
+    peer._table.advance_time(NOW_US - peer._lag_us)
+    assert peer._handle_frames(request).cut == b"cut"
+    with pytest.raises(UnavailableError, match="has passed"):
+        peer._handle_frames(FramesRequest([1], request.as_of_us, []))

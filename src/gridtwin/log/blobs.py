@@ -16,6 +16,9 @@ from gridtwin.protocol.rpc import call_hedged
 PUT_CHANNEL = "blob-put"
 GET_CHANNEL = "blob-get"
 MIN_HEDGE_DELAY_S = 0.025
+MAX_HEDGE_DELAY_S = 0.3
+MAX_TAGGED_HEDGE_DELAY_S = 0.1
+"""A commit waits for a manifest, and a standby sequencer takes over from a leader whose commit is stalled."""
 HEDGE_BYTES_PER_S = 20e6
 """A transfer is not presumed stalled while it could be proceeding at this rate."""
 SUMMARY_TIMEOUT_S = 600.0
@@ -97,7 +100,9 @@ class BlobStore:
             functools.partial(client.call_member, member, request, BlobRef, deadline_s, PUT_CHANNEL)
             for _, _, member in ranked
         ]
-        hedge_delay_s = max(MIN_HEDGE_DELAY_S, 3 * self._put_latency_s) + len(data) / HEDGE_BYTES_PER_S
+        max_delay_s = MAX_TAGGED_HEDGE_DELAY_S if tag else MAX_HEDGE_DELAY_S
+        hedge_delay_s = min(max(MIN_HEDGE_DELAY_S, 3 * self._put_latency_s), max_delay_s)
+        hedge_delay_s += len(data) / HEDGE_BYTES_PER_S
         try:
             position, ref = await call_hedged(attempts, hedge_delay_s)
         except UnavailableError:

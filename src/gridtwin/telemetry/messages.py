@@ -21,6 +21,13 @@ class FramesRequest(msgspec.Struct, frozen=True, array_like=True):
     previous_cuts: list[bytes]
 
 
+class LagNotice(msgspec.Struct):
+    """From the replica that serves late frames of `areas`, so that its peers can take over at the same as-of time."""
+
+    areas: list[int]
+    lag_us: int
+
+
 class FramesResponse(msgspec.Struct, frozen=True, array_like=True):
     columns: list[memoryview]
     """The fields of FrameColumns."""

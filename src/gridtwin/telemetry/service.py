@@ -32,6 +32,7 @@ MIN_LAG_US = 1_000_000
 """How far the as-of time of an area trails the clock at most, unless recent requests were nearly that late."""
 MAX_LAG_US = 4_000_000
 LAG_MARGIN_US = 700_000
+LAG_NOTICE_INTERVAL_S = 0.2
 LAG_DECAY_US = 10_000
 """For each advance. A sudden return to MIN_LAG_US would apply seconds of readings in one call."""
 COMPLETENESS_TIMEOUT_S = 5.0
@@ -63,6 +64,7 @@ class FrameService:
         self._table: TelemetryTable | None = None
         self._entries_during_rebuild: list[Entry] = []
         self._lag_us = np.full(area_count, MIN_LAG_US, np.int64)
+        self._notice_due_s = np.zeros(area_count)
         self._scan_semaphore = asyncio.Semaphore(MAX_RUNNING_SCANS)
         self._scan_count = 0
         warm_up_kernels()
@@ -70,6 +72,7 @@ class FrameService:
     async def run(self) -> None:
         server = self._context.server
         server.register(messages.FramesRequest, self._handle_frames)
+        server.register(messages.LagNotice, self._extend_lag)
         server.register(messages.WatermarkRequest, lambda _: self._get_complete_table().newest_event_time_us)
         server.register(messages.IntervalsRequest, self._list_intervals)
         server.register(messages.OverridesRequest, self._list_overrides)
@@ -163,10 +166,23 @@ class FrameService:
             raise UnavailableError(f"areas={request.areas} are not all on shard={self._replica.shard}")
         lag_us = min(self._context.clock.get_time_us() - request.as_of_us + LAG_MARGIN_US, MAX_LAG_US)
         if lag_us > MIN_LAG_US:
-            self._lag_us[request.areas] = np.maximum(self._lag_us[request.areas], lag_us)
+            notice = messages.LagNotice(request.areas, lag_us)
+            self._extend_lag(notice)
+            self._notify_peers(notice)
         if all(self._replica.contains_cut(cut) for cut in request.previous_cuts):
             return self._build_frames(request)
         return self._build_frames_after_cuts(request)
+
+    def _extend_lag(self, notice: messages.LagNotice) -> None:
+        self._lag_us[notice.areas] = np.maximum(self._lag_us[notice.areas], notice.lag_us)
+
+    def _notify_peers(self, notice: messages.LagNotice) -> None:
+        now_s = time.monotonic()
+        if (self._notice_due_s[notice.areas] <= now_s).any():
+            self._notice_due_s[notice.areas] = now_s + LAG_NOTICE_INTERVAL_S
+            for member in self._replica.get_members():
+                if member.name != self._context.node.name:
+                    self._replica.get_peer_client(member.name, "log").notify(notice)
 
     async def _build_frames_after_cuts(self, request: messages.FramesRequest) -> messages.FramesResponse:
         try:
