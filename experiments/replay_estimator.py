@@ -197,7 +197,7 @@ class Replay:
         as_of_us, meter, controller = 0, LatenessMeter(), LagController()
         while now_us < min(simulation.end_us, simulation.measurement_start_us + options.end_s * 1e6):
             lagged_us = now_us - round(options.lag_ms * 1e3)
-            as_of_us = max(lagged_us - controller.get_extra_lag_us(now_us / 1e6), as_of_us + 1000)
+            as_of_us = max(lagged_us - controller.extra_lag_us, as_of_us + 1000)
             self.fleet.deliver_flushes(now_us)
             duration_us = round(options.interval_ms * 1e3 * random.uniform(0.7, 1.3))
             duration_us += round(random.uniform(1e6, 4e6)) * (random.random() < options.gap_probability)
@@ -216,9 +216,8 @@ class Replay:
             cpu_s = time.process_time()
             state = await self.workers.run_attempt(as_of_us, frames)
             cpu_s = time.process_time() - cpu_s
-            if not options.fixed_lag:
-                controller.record_attempt(now_us / 1e6, lagged_us - as_of_us, [meter.count_gateways(as_of_us, frames)])
-            if as_of_us >= start_us:
+            counts = [] if options.fixed_lag else meter.count_gateways(as_of_us, frames)
+            if controller.record_attempt(now_us / 1e6, lagged_us - as_of_us, [counts]) and as_of_us >= start_us:
                 truth = simulation.get_truth(as_of_us)
                 self._record_version(StateSample(len(self.rows), as_of_us, now_us, state), truth, cpu_s)
                 if inspect:

@@ -47,8 +47,10 @@ and cancellations. Means of four replays each; the third row's lag was limited t
 | Also the extra lag | 6% | 0.14 | 7% | 0.53 | 6% |
 
 With punctual gateways the power error is 0.13 MW. The extra lag starts only when half of the attempts of 2 s had over 3% late
-gateways, so a failover or one slow clock costs no freshness. The versions before that, and lateness beyond the limit of 1.5 s,
-still mix moments. Their labels hold, because no reading is over 5 s old, but their sigmas are too small.
+gateways, so a failover or one slow clock costs no freshness. At full size, with 0.4 s of mean lateness and 1.6 versions/s, a version gap outlasted the extra lag, and the next
+version had an error ratio of 12. The lag now ends only after punctual attempts, and up to two attempts in a row are discarded if
+over 20% of the gateways were late; the worst of that replay's compared versions then had 1.36. Other versions before the lag
+rises, and lateness beyond the limit of 1.5 s, still mix moments. Their labels hold, because no reading is over 5 s old, but their sigmas are too small.
 
 ## A shorter lag, again
 

@@ -15,7 +15,7 @@ def simulate_attempts(duration_s, get_reported_until_us):
     """Return each attempt's extra lag and the age of its oldest gateway, given the newest time that each reported."""
     meter, controller, as_of_us, rows = LatenessMeter(), LagController(), -1, []
     for now_us in range(0, round(duration_s * 1e6), INTERVAL_US):
-        as_of_us = max(now_us - controller.get_extra_lag_us(now_us / 1e6), as_of_us + 1)
+        as_of_us = max(now_us - controller.extra_lag_us, as_of_us + 1)
         age_us = np.maximum(as_of_us - get_reported_until_us(now_us), 0).astype(np.int32)
         counts = meter.count_gateways(as_of_us, {0: SimpleNamespace(gateway_age_us=age_us), 1: None})
         controller.record_attempt(now_us / 1e6, now_us - as_of_us, [counts, []])
@@ -50,3 +50,19 @@ def test_the_extra_lag_is_bounded():
 )
 def test_the_as_of_time_does_not_wait_for(get_reported_until_us):
     assert not simulate_attempts(10, get_reported_until_us)[0].any()
+
+
+def test_the_extra_lag_outlasts_a_version_gap():
+    controller = LagController()
+    for now_s in (0.6, 1.2):
+        controller.record_attempt(now_s, 0, [[90, 0, 0, 10]])
+    extra_lag_us = controller.extra_lag_us
+    controller.record_attempt(6.0, extra_lag_us, [[100, 0, 0, 0]])
+    assert controller.extra_lag_us == extra_lag_us > 0
+
+
+def test_attempts_with_many_late_gateways_are_discarded_but_not_for_long():
+    controller = LagController()
+    late_counts = [10, 30, 30, 30, 30, 0, 30]
+    verdicts = [controller.record_attempt(index, 0, [[100 - count, count]]) for index, count in enumerate(late_counts)]
+    assert verdicts == [True, False, False, True, True, True, False]

@@ -25,6 +25,9 @@ WINDOW_S = 2.0
 MIN_WINDOW_ATTEMPT_COUNT = 4
 MIN_HOLD_S = 3.0
 MAX_HOLD_S = 24.0
+MAX_PUBLISHED_LATE_SHARE = 0.2
+MAX_DISCARD_COUNT = 2
+"""The most consecutive attempts that are discarded for late gateways, so that versions never stop."""
 
 
 class LatenessMeter:
@@ -56,26 +59,35 @@ class LagController:
 
     def __init__(self) -> None:
         self._attempts: deque[tuple[float, bool]] = deque()
-        self._extra_lag_us, self._hold_s, self._held_until_s = 0, MIN_HOLD_S, -math.inf
+        self.extra_lag_us, self._hold_s, self._held_until_s = 0, MIN_HOLD_S, -math.inf
+        self._discard_count = 0
 
-    def get_extra_lag_us(self, now_s: float) -> int:
-        return self._extra_lag_us if now_s < self._held_until_s else 0
+    def record_attempt(self, now_s: float, extra_lag_us: int, histograms: Iterable[list[int]]) -> bool:
+        """Update `extra_lag_us`, and return whether the attempt's frames were complete enough to be published.
 
-    def record_attempt(self, now_s: float, extra_lag_us: int, histograms: Iterable[list[int]]) -> None:
-        """`extra_lag_us` is what the attempt used, and `histograms` are its workers' from `count_gateways`."""
+        `extra_lag_us` is what the attempt used, and `histograms` are its workers' from `count_gateways`.
+        """
         counts = [sum(column) for column in zip(*filter(None, histograms), strict=True)]
+        self._update_lag(now_s, extra_lag_us, counts)
+        is_mixed = sum(counts[1:]) > max(MAX_PUBLISHED_LATE_SHARE * sum(counts), TOLERATED_LATE_COUNT)
+        is_discarded = is_mixed and extra_lag_us < MAX_EXTRA_LAG_US and self._discard_count < MAX_DISCARD_COUNT
+        self._discard_count = self._discard_count + 1 if is_mixed else 0
+        return not is_discarded
+
+    def _update_lag(self, now_s: float, extra_lag_us: int, counts: list[int]) -> None:
         tolerated_count = max(TOLERATED_LATE_SHARE * sum(counts), TOLERATED_LATE_COUNT)
         last_bin = next((index for index in range(len(counts)) if sum(counts[index + 1 :]) <= tolerated_count), 0)
         attempts = self._attempts
         attempts.append((now_s, last_bin > 0))
         while len(attempts) > MIN_WINDOW_ATTEMPT_COUNT and attempts[0][0] < now_s - WINDOW_S:
             attempts.popleft()
-        has_returned = now_s < self._held_until_s + WINDOW_S
+        if self.extra_lag_us and now_s >= self._held_until_s and not any(is_late for _, is_late in attempts):
+            self.extra_lag_us, self._held_until_s = 0, now_s
+        has_returned = self.extra_lag_us > 0 or now_s < self._held_until_s + WINDOW_S
         is_persistent = 2 * sum(is_late for _, is_late in attempts) >= max(len(attempts), MIN_WINDOW_ATTEMPT_COUNT)
         if last_bin == 0 or not (has_returned or is_persistent):
             return
-        if now_s >= self._held_until_s:
+        if self.extra_lag_us == 0:
             self._hold_s = min(2 * self._hold_s, MAX_HOLD_S) if has_returned else MIN_HOLD_S
         required_us = min(extra_lag_us + LATENESS_BOUNDS_US[last_bin], MAX_EXTRA_LAG_US)
-        self._extra_lag_us = max(self.get_extra_lag_us(now_s), required_us)
-        self._held_until_s = now_s + self._hold_s
+        self.extra_lag_us, self._held_until_s = max(self.extra_lag_us, required_us), now_s + self._hold_s

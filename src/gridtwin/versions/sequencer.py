@@ -193,7 +193,7 @@ class Sequencer:
         settings = self._context.config.estimation
         while True:
             lagged_time_us = self._context.clock.get_time_us() - int(settings.as_of_lag_ms * 1000)
-            extra_lag_us = self._lag_controller.get_extra_lag_us(self._get_time_s())
+            extra_lag_us = self._lag_controller.extra_lag_us
             as_of_us = max(as_of_us + 1000, (lagged_time_us - extra_lag_us) // 1000 * 1000)
             self._attempt_number += 1
             attempt_id = AttemptId(self._writer.head.term, generation_number, self._attempt_number)
@@ -247,7 +247,8 @@ class Sequencer:
         self._changed.set()
         finished_at_s = self._get_time_s()
         histograms = (result.lateness_counts for result in attempt.results.values())
-        self._lag_controller.record_attempt(finished_at_s, attempt.extra_lag_us, histograms)
+        if not self._lag_controller.record_attempt(finished_at_s, attempt.extra_lag_us, histograms):
+            return
         parts = tuple(sorted((result.part for result in attempt.results.values()), key=lambda part: part.areas))
         self._commit_started_at_s = self._running_s
         try:
@@ -315,7 +316,7 @@ class Sequencer:
     def _get_status(self) -> dict[str, object]:
         status: dict[str, object] = {"is_leader": self._is_leader, "term": self._writer.head.term}
         if self._is_leader:
-            status["extra_lag_ms"] = self._lag_controller.get_extra_lag_us(self._get_time_s()) // 1000
+            status["extra_lag_ms"] = self._lag_controller.extra_lag_us // 1000
             status |= {"area_counts": self._placement, **self._statistics.get_summary()}
         return status
 
