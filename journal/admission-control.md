@@ -86,6 +86,8 @@ change to a slow link; that minimum now drifts upwards.
 That left the cost of refusing. More bytes were refused than accepted, and reading, copying and validating them took about a
 fifth of the event loop's time. Small batches are still refused only after rounds of 0.5 s, for the reason in the first table.
 
+On the benchmark machine, the shard accepted 12.2M of 12M offered, 14.0M of 20M and 15.0M of 60M, which is four times its peak.
+
 With the CPU free and each disk throttled to 15 MB/s, the shard accepted 2.8M of 4M offered and 3.3M of 20M. A node's memory
 levelled off below 430 MiB in the runs in which it was sampled.
 
@@ -105,3 +107,6 @@ share a write: 370 entries/s took 35 writes/s. With both changes, on the busy ma
 The slowest samples of every run came 1.5 s after the reconnection. That was the simulator, which opened one connection every
 2 ms in each process, although the scenario has all of them connect within a second. It now opens up to three. Beside 20M live
 readings/s, every gateway was then live again in 0.45 s, replay ran at 8.7M readings/s, and the ratio was 0.93.
+
+On the benchmark machine and its disk, `reconnect.toml` then gave 13.1M readings/s and a ratio of 1.15. Beside 20M live readings/s it gave
+6.1M and **1.85**, in a run from which the host took 2.5 cores; that run does not tell the host's effect from replay's.

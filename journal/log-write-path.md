@@ -71,4 +71,5 @@ The storm's report showed 2 to 3.6 GiB of growth per minute. It compares two sam
 instead. In the full storm a log node reaches 350 MiB within 15 s and stays there. The growth came from the history and what-if
 nodes, which reached their peak only with their first large requests, and from history scanners, which alternate between 293 and
 350 MiB. In a run of 400 s on 3,800 buses and a starved machine, every server process stepped up now and then and was level over
-the last minute, except a scanner, which doubled to 620 MiB near the end, probably on its first compacted segments. I found no leak.
+the last minute, except a scanner, which doubled to 620 MiB near the end, probably on its first compacted segments. I found no leak. A full-size run of 450 s agreed: the log nodes stayed at
+6.6 to 6.8 GiB until compaction began, whose child processes then added about 5 GiB.
