@@ -66,6 +66,11 @@ any speed. Live versions now withhold a silent gateway's positions after 2 s, wh
 0.8 s. Positions do not count for coverage. If versions are seconds old, the clients end the display themselves, when the
 evidence is 5 s old.
 
+**A power that was never true** appeared when a third of the gateways were silent for 0.6 s and a breaker closed among them: an
+unmeasured injection was the sum of old and new flows, and nothing contradicted it. A step near a silent gateway now withholds the
+inferred powers around it. In 90 such operations on 1,000 buses, values over 10 sigmas from both the old and the new truth fell from 21
+to 3, and coverage from 99.0 to 97.4%.
+
 ## False openings, on ten seeds
 
 `bad_telemetry.toml` was replayed at a quarter of its size with the same 40 wrong statuses and 10 faulty gateways.

@@ -9,14 +9,17 @@ from gridtwin.estimation.screening import Screening
 from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.state import Label, Reason
 from tests.estimation.support import (
+    POWER_KINDS,
     assert_ties_agree,
     create_case,
     create_system,
     find_leaf,
     find_meshed_branches,
+    flatten_state,
     get_coverage,
     get_errors,
     get_region,
+    subtract_values,
 )
 
 
@@ -152,3 +155,20 @@ def test_gateways_that_return_gradually_need_few_rounds_and_publish_no_wrong_val
         assert get_errors(case, state).max() < 6
     assert sum(round_counts[3:]) <= 16 + 3
     assert get_coverage(state) == 1
+
+
+def test_no_power_is_inferred_from_readings_before_and_after_an_unreported_trip(system):
+    (branch,) = find_meshed_branches(system, False, 1)
+    before, case = create_case(system, 1, time_s=-0.6), create_case(system, 2, [(branch, 0), (branch, 1)])
+    sensors, estimator = system.sensors, Estimator(system)
+    is_missing = np.isin(sensors.kind, POWER_KINDS[:2]) & (sensors.element_index % 2 == 0)
+    before.is_present &= ~is_missing
+    case.is_present &= ~is_missing
+    before.estimate(estimator)
+    is_silent = np.random.default_rng(0).random(len(sensors.gateway_id)) < 0.33
+    is_silent[get_breaker_gateway(case, branch, 0)] = True
+    hold_readings(case, before, is_silent[sensors.gateway_index])
+    state = case.estimate(estimator, is_live=True)
+    old, new = (subtract_values(state, item.bus_truth, item.branch_truth) for item in (before, case))
+    assert not ((old * new > 0) & (np.minimum(abs(old), abs(new)) > 5 + 10 * flatten_state(state, "sigma"))).any()
+    assert get_coverage(state) > 0.9

@@ -9,7 +9,7 @@ import math
 import numpy as np
 
 from gridtwin.arrays import BoolArray, RecordArray
-from gridtwin.estimation.compilation import compile_allocating, compile_helper, compile_inline
+from gridtwin.estimation.compilation import compile_allocating, compile_helper, compile_inline, widen_integer
 from gridtwin.estimation.layout import DISCOUNTED, Tables
 from gridtwin.estimation.readings import SILENT_GATEWAY_AGE_US, is_outdated
 from gridtwin.model.frame import NO_AGE_US
@@ -25,14 +25,17 @@ _NO_EVIDENCE, _OVERRIDE = int(Reason.NO_EVIDENCE), int(Reason.OVERRIDE)
 
 
 @compile_helper
-def _find_superseded_gateways(tables: Tables, is_superseded: BoolArray) -> None:
-    """Mark the gateways with a reading or a report that newer ones of other gateways contradict."""
+def _find_superseded_gateways(tables: Tables, gateway_age_us: RecordArray, is_superseded: BoolArray) -> None:
+    """Mark the gateways with a reading or a report that newer ones contradict, or that precedes a step nearby."""
     for index in range(2 * tables.link_start):
         if tables.rows[index].verdict == DISCOUNTED:
             is_superseded[tables.history[index].gateway] = True
     for index in range(len(tables.ends)):
         if is_outdated(tables.ends, index):
             is_superseded[tables.ends[index].gateway] = True
+        end, gateway = tables.ends[index], tables.buses[tables.ends[index].bus].gateway
+        if gateway >= 0 and end.step_size > 0 and end.step_age_us < gateway_age_us[gateway]:
+            is_superseded[gateway] = True
 
 
 @compile_inline
@@ -69,15 +72,21 @@ def withhold_unconfirmed_values(
     if not is_silent.any():
         return
     is_superseded = np.zeros(len(gateway_age_us), np.bool_)
-    _find_superseded_gateways(tables, is_superseded)
+    _find_superseded_gateways(tables, gateway_age_us, is_superseded)
     for index in range(tables.own_count):
         gateway = tables.buses[index].gateway
         if gateway < 0 or not is_silent[gateway]:
             continue
         for column in range(2 if is_superseded[gateway] or gateway_age_us[gateway] > MAX_VOLTAGE_SILENCE_US else 0):
             _withhold_value(buses[index, column])
-        if gateway_age_us[gateway] > MAX_INFERENCE_SILENCE_US:
+        if is_superseded[gateway] or gateway_age_us[gateway] > MAX_INFERENCE_SILENCE_US:
             _withhold_inferred_powers(tables, index, buses, branches)
+        # A neighbour's injection can be the sum of this gateway's old flow and of newer ones.
+        bus = tables.buses[index]
+        for position in range(bus.incident_start, bus.incident_stop if is_superseded[gateway] else 0):
+            far_bus = widen_integer(tables.ends[tables.incident_ends[position]].far_bus)
+            if far_bus < tables.own_count:
+                _withhold_inferred_powers(tables, far_bus, buses, branches)
         if is_superseded[gateway] or gateway_age_us[gateway] > MAX_POSITION_SILENCE_US:
             energized[index].value, energized[index].label, energized[index].reason = 0, _UNKNOWN, _NO_EVIDENCE
     for index in range(len(tables.ends)):
