@@ -87,3 +87,10 @@ Segments are indexed in SQLite by the bit length of their time span and their st
 scan for each length, and one week-long entry does not slow the others. With 100, 10,000 and 100,000 segments, opening the
 store took 2 to 3 ms and a lookup 0.5 to 0.7 ms. A restart also reads the unsealed files: 1.8 s for the worst case of nine
 full ones. Segments are limited in bytes, not only in time: a 60 s block of the storm would hold 1.2 billion readings.
+
+## Memory
+
+No storm had lasted the 300 s after which compaction starts. The first that did (450 s at 5M readings/s, quiet machine) took the
+log nodes from 6.8 to 14.3 GiB and the cluster to 23.6, because all twelve started a compactor of 350 to 500 MB at once.
+Smaller segments would shrink each compactor, but not their number, and cost bytes per reading. Nodes that share a data
+directory now share four slots, held as file locks so that a crash releases them.

@@ -5,18 +5,23 @@ import contextlib
 import os
 import subprocess
 import threading
+import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 import psutil
 
+from gridtwin.compaction.slots import acquire_slot
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.segment import Segment
 from gridtwin.runtime.launcher import bind_to_parent, get_module_command
 
-IDLE_TIMEOUT_S = 15.0
+IDLE_TIMEOUT_S = 3.0
 """The child process, which holds a few hundred MiB, exits after this long without a job."""
+MAX_PROCESS_AGE_S = 60.0
+"""A busy one exits after this long, so that the machine's other nodes get its slot."""
 
 
 class CompactionJob(msgspec.Struct):
@@ -36,7 +41,11 @@ class CompactionResult(msgspec.Struct):
 class ParquetCodec:
     """Runs one job at a time."""
 
-    def __init__(self, model_path: Path, *, has_idle_priority: bool = True) -> None:
+    def __init__(self, model_path: Path, slot_directory: Path | None = None, *, has_idle_priority: bool = True) -> None:
+        """Codecs with the same `slot_directory` share a limited number of child processes."""
+        self._slot_directory = slot_directory
+        self._slot: BinaryIO | None = None
+        self._started_at_s = 0.0
         options = ["--idle-priority"] if has_idle_priority else []
         self._command = bind_to_parent(get_module_command("gridtwin.compaction.worker", model_path, *options))
         self._process: subprocess.Popen[bytes] | None = None
@@ -60,8 +69,12 @@ class ParquetCodec:
         job = CompactionJob(segment.stream_id, segment.first_index, segment.end_index, str(raw_path), str(output_path))
         if self._idle_timer is not None:
             self._idle_timer.cancel()
-        self._process = self._process or self._start_process()
+        if time.monotonic() - self._started_at_s > MAX_PROCESS_AGE_S:
+            self.close()
         try:
+            if self._slot is None and self._slot_directory is not None:
+                self._slot = await acquire_slot(self._slot_directory)
+            self._process = self._process or self._start_process()
             result = await asyncio.to_thread(_run_job, self._process, job)
         except BaseException:
             self.close()
@@ -83,8 +96,12 @@ class ParquetCodec:
             # A process at idle priority can take long to exit.
             threading.Thread(target=_reap_process, args=(self._process,), daemon=True).start()
             self._process = None
+        if self._slot is not None:
+            self._slot.close()
+            self._slot = None
 
     def _start_process(self) -> subprocess.Popen[bytes]:
+        self._started_at_s = time.monotonic()
         # The event loop's own subprocess support would fork the whole node, and stall it meanwhile.
         return subprocess.Popen(self._command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 

@@ -34,7 +34,7 @@ async def run_node(context: NodeContext) -> None:
             await ingest_server.ready.wait()
             context.set_ready()
 
-    codec = ParquetCodec(Path(context.config.model_path))
+    codec = ParquetCodec(Path(context.config.model_path), context.data_directory.parent)
     context.add_status("compaction", codec.get_status)
     try:
         await LogService(context, run_application, codec).run()
