@@ -1,28 +1,19 @@
 """One area's part of an attempt, from its frame to its labelled state."""
 
-from collections import OrderedDict
-from dataclasses import dataclass, replace
-from enum import IntEnum
-
 import numpy as np
 
 from gridtwin.arrays import ByteArray, FloatArray, RecordArray
-from gridtwin.errors import InvalidInputError
 from gridtwin.estimation import (
-    agreement,
     bad_data,
     breakers,
     convergence,
     critical,
     islands,
-    labels,
-    lag,
     layout,
     physics,
     quarantine,
     readings,
     relaxation,
-    silence,
     sparse,
     steps,
     suspects,
@@ -30,49 +21,26 @@ from gridtwin.estimation import (
 )
 from gridtwin.estimation.boundary import Boundary, BoundaryBlock
 from gridtwin.estimation.expiry import GatewayExpiry
+from gridtwin.estimation.frames import normalize_frame
 from gridtwin.estimation.layout import Structure
-from gridtwin.estimation.rejections import SensorIndex, list_rejections
+from gridtwin.estimation.publication import StateBuilder
+from gridtwin.estimation.rounds import Change, Round
 from gridtwin.estimation.screening import GROSS_ERROR_SIGMAS, MAX_TRUSTED_SIGMAS, MIN_SCORE_RATIO, Budget, Screening
-from gridtwin.estimation.structure import create_structure, order_buses
+from gridtwin.estimation.structure_cache import StructureCache
 from gridtwin.estimation.tables import TableBuilder
-from gridtwin.model.frame import (
-    BREAKER_EVIDENCE_DTYPE,
-    EXCLUDED_DTYPE,
-    NO_AGE_US,
-    QUANTITY_DTYPE,
-    Frame,
-    RejectionReason,
-)
-from gridtwin.model.state import (
-    ANALOG_DTYPE,
-    BRANCH_COLUMNS,
-    BREAKER_DTYPE,
-    BUS_COLUMNS,
-    ENERGIZED_DTYPE,
-    REJECTION_DTYPE,
-    Reason,
-    State,
-    create_unknown_state,
-)
+from gridtwin.estimation.variances import Variances
+from gridtwin.model.frame import NO_AGE_US, Frame
+from gridtwin.model.state import State, create_unknown_state
 from gridtwin.model.system import System
-from gridtwin.model.tables import compute_group_starts
 
-MAX_STRUCTURE_COUNT = 8
 TOLERANCE_SIGMAS = 0.2
 """The largest linearization error of a converged step, except in a warm live attempt."""
 URGENT_SIGMAS = 12.0
 """A smaller normalized residual does not delay a live version: its reading is rejected from the next one on."""
-INTERIOR_WEIGHT_CHANGE = 0.15
-BOUNDARY_WEIGHT_CHANGE = 0.6
-"""Variances are reused until a changed weight moves one by such a fraction, or for VARIANCE_PERIOD attempts."""
-URGENT_WEIGHT_CHANGE = 30.0
-COVARIANCE_BATCH_US = 250_000
 MAX_DEFERRAL_US = 250_000
 """At a longer interval between attempts, a problem is not left to the next one."""
 PROOF_LIFETIME_US = 400_000
 """A breaker that screening has proved closed is not retested for up to this long, unless a reading surprises."""
-VARIANCE_PERIOD = 16
-VARIANCE_ERROR = 0.1
 UNSETTLED_ROUND_COUNT = 4
 """In this many last rounds, an area no longer waits for the others to converge."""
 MAX_FAILURE_COUNT = 3
@@ -81,34 +49,6 @@ WITHDRAWAL_SIGMAS = 1000.0
 DISTORTION_SIGMAS = 20.0
 EXACT_TOLERANCE_SIGMAS = 0.03
 """The largest converged step after a flat start."""
-
-
-class Change(IntEnum):
-    """What an area requests of the next round."""
-
-    NONE = 0
-    MODEL = 1
-    TOPOLOGY = 2
-    SEARCH = 3
-    """Like TOPOLOGY, after every area has freed its idle branches."""
-    WITHDRAWAL = 4
-    """The area contributes nothing from now on, and all areas discard the step that it distorted."""
-    LINEARIZATION = 5
-    """Like MODEL, after a step so inexact that it may have distorted other areas' residuals."""
-
-
-@dataclass(frozen=True)
-class Round:
-    index: int
-    remaining_count: int
-    is_live: bool
-    """The attempt has few rounds, and leaves to the next attempt what can wait."""
-    is_exact: bool
-    """The attempt iterates from a flat start until the step is negligible."""
-    may_search: bool
-    """The attempt has no previous flows in which a wrong breaker report would show, and has not searched yet."""
-    is_settled: bool
-    """No area's previous step was inexact enough to distort residuals elsewhere."""
 
 
 class Area:
@@ -125,52 +65,34 @@ class Area:
         self.components = np.zeros(0, layout.COMPONENT_DTYPE)
         self.switching_age_us = NO_AGE_US
         self._component_buffer = np.zeros(self.tables.own_count, layout.COMPONENT_DTYPE)
-        self._base_mva = float(system.grid.base_mva)
-        starts = (partition.branch_start, partition.breaker_start, partition.gateway_start)
-        self._branch_count, self._breaker_count, self._gateway_count = (int(s[area + 1] - s[area]) for s in starts)
-        self._bus_order = order_buses(self.tables, self._boundary_buses)
+        self._gateway_count = int(partition.gateway_start[area + 1] - partition.gateway_start[area])
+        breaker_count = int(partition.breaker_start[area + 1] - partition.breaker_start[area])
+        self._frame_counts = len(self._quantity_map), breaker_count, self._gateway_count
         self._offsets = np.zeros((len(self._boundary_buses), 2))
-        self._structures: OrderedDict[tuple[bool, bytes], Structure] = OrderedDict()
+        self._structures = StructureCache(self.tables, self._boundary_buses)
         self._expiry = GatewayExpiry(self.tables, self._gateway_count)
-        self._screening = Screening(self.tables, lambda: self._get_structure(True), self._expiry)
+        self._screening = Screening(self.tables, lambda: self._structures.get_structure(True), self._expiry)
         self._row_marks = np.zeros(len(self.tables.rows), np.bool_)
         self._initial_tables: list[tuple[ByteArray, ByteArray]] = []
+        gateways = slice(partition.gateway_start[area], partition.gateway_start[area + 1] + 1)
+        self._gateway_sensor_start = np.array(system.gateway_sensor_start[gateways], np.int32)
+        self._states = StateBuilder(system, builder, area, self.tables, self._quantity_map)
         self._clear_history()
         self._frame: Frame
         self._structure: Structure
 
-        gateways = slice(partition.gateway_start[area], partition.gateway_start[area + 1] + 1)
-        self._gateway_sensor_start = np.array(system.gateway_sensor_start[gateways], np.int32)
-        first, stop = (int(index) for index in self._gateway_sensor_start[[0, -1]])
-        sensors, quantity = builder.get_analog_sensors(area)
-        sensor_quantity = np.full(stop - first, -1, np.int32)
-        sensor_quantity[sensors - first] = quantity
-        self._sensor_index = SensorIndex(
-            first,
-            sensor_quantity,
-            compute_group_starts(quantity, len(self._quantity_map)).astype(np.int32),
-            (sensors[np.argsort(quantity, kind="stable")] - first).astype(np.int32),
-            (system.breakers.sensor_index[slice(*partition.breaker_start[area : area + 2])] - first).astype(np.int32),
-        )
-
     def _clear_history(self) -> None:
-        self._rejections = np.zeros(0, REJECTION_DTYPE)
+        self._states.clear_history()
         self._is_cold = self._is_flat = self._needs_screening = True
         self._known_switching_age_us = NO_AGE_US
         self._previous_error, self._step_fraction, self._failure_count = np.inf, 1.0, 0
         self._has_frame = self._has_failed = self._has_contradicted = False
         self._is_unsettled = self._has_suspicious_rows = self._needs_retest = False
         self._was_unsettled = self._is_relaxation_pending = self._is_next_attempt_near = False
-        self._loaded_at_us = self._published_at_us = 0
-        self._history_s = 0.0
+        self._loaded_at_us = 0
         self._expiry.load_ages(np.zeros(self._gateway_count, np.int32), False)
         self._relaxation = relaxation.Relaxation(self.tables, self._gateway_count)
-        self._critical_errors = np.zeros(len(self.tables.rows))
-        self._has_critical = self._has_new_critical = False
-        self._is_covariance_queued = self._is_batch_due = False
-        self._modes, self._variance_age = b"", 0
-        self._variance_structure: Structure | None = None
-        self._needs_variances = self.block.needs_covariance = True
+        self._variances = Variances(self.tables, self.block, self.index)
 
     def reset(self) -> None:
         """Forget every estimate and verdict."""
@@ -190,58 +112,14 @@ class Area:
     def is_cold(self) -> bool:
         return self._is_cold and self._has_frame
 
-    def _get_structure(self, is_isolated: bool) -> Structure:
-        key = (is_isolated, self.tables.flow_source.tobytes())
-        if key not in self._structures:
-            boundary_count = 0 if is_isolated else len(self._boundary_buses)
-            self._structures[key] = create_structure(self.tables, self._bus_order, boundary_count)
-            if len(self._structures) > MAX_STRUCTURE_COUNT:
-                self._structures.popitem(last=False)
-        self._structures.move_to_end(key)
-        return self._structures[key]
-
     def adopt_state(self, state: State) -> None:
         tables = self.tables
         voltage = state.buses["value"][:, [1, 0]] * [np.pi / 180, 1]
         is_known = np.isfinite(voltage).all(axis=1) & (voltage[:, 1] > readings.MIN_VOLTAGE_PU)
         tables.estimate_point[: tables.own_count][is_known] = voltage[is_known]
         self._is_flat = self._is_cold = self._is_cold and bool(is_known.mean() < 0.5)
-        lag.adopt_sigmas(tables, state, self._base_mva)
-        self._history_s, self._published_at_us = lag.VOLATILITY_TIME_S, 0
         self._needs_screening = True
-        self._rejections = np.array(state.rejections, REJECTION_DTYPE)
-        # A quantity was rejected if all of its sensors were; fewer were outvoted or disputed.
-        reasons = (RejectionReason.RESIDUAL, RejectionReason.REVERSED, RejectionReason.MISSCALED)
-        index = self._sensor_index
-        sensors = self._rejections["sensor_index"][np.isin(self._rejections["reason"], reasons)]
-        counts = np.bincount(index.sensor_quantity[sensors - index.first_sensor], minlength=len(self._quantity_map))
-        rejected_rows = self._quantity_map["row"][counts == np.diff(index.quantity_start)]
-        tables.rows["verdict"] = layout.ACCEPTED
-        tables.rows["verdict"][rejected_rows] = layout.REJECTED
-        tables.rows["variance"][rejected_rows] = tables.rows["excess"][rejected_rows] = 0.0
-        tables.history["gross_error"][rejected_rows] = 0.0
-
-    def _normalize_frame(self, frame: Frame | None) -> Frame:
-        counts = (len(self._quantity_map), self._breaker_count, self._gateway_count)
-        if frame is None:
-            frame = Frame(
-                np.zeros(counts[0], QUANTITY_DTYPE),
-                np.zeros(counts[1], BREAKER_EVIDENCE_DTYPE),
-                np.zeros(0, EXCLUDED_DTYPE),
-                np.full(counts[2], NO_AGE_US, np.int32),
-            )
-        lengths = (len(frame.quantities), len(frame.breakers), len(frame.gateway_age_us))
-        if lengths != counts:
-            raise InvalidInputError(
-                f"the frame of area={self.index} has {lengths} quantities, breakers and gateways; expected {counts}"
-            )
-        # Kernels do not check these types.
-        return Frame(
-            np.ascontiguousarray(frame.quantities, QUANTITY_DTYPE),
-            np.ascontiguousarray(frame.breakers, BREAKER_EVIDENCE_DTYPE),
-            np.ascontiguousarray(frame.excluded, EXCLUDED_DTYPE),
-            np.ascontiguousarray(frame.gateway_age_us, np.int32),
-        )
+        self._states.adopt_state(state)
 
     def load_frame(
         self,
@@ -255,7 +133,7 @@ class Area:
         """Start an attempt: screen the readings if anything changed, and describe the area to its neighbours."""
         tables = self.tables
         self._has_frame, self._has_failed, self._has_contradicted = frame is not None, False, False
-        self._frame = frame = self._normalize_frame(frame)
+        self._frame = frame = normalize_frame(frame, self.index, self._frame_counts)
         tables.point[:] = tables.estimate_point
         if self._failure_count >= MAX_FAILURE_COUNT:
             self._forget_verdicts()
@@ -265,7 +143,7 @@ class Area:
         )
         elapsed_us = -1 if self._is_cold else min(max(as_of_us - self._loaded_at_us, 0), NO_AGE_US)
         self._is_next_attempt_near = is_live and 0 <= elapsed_us < MAX_DEFERRAL_US
-        self._is_batch_due = as_of_us // COVARIANCE_BATCH_US != self._loaded_at_us // COVARIANCE_BATCH_US
+        self._variances.start_attempt(as_of_us, self._loaded_at_us)
         # The areas repeat their breaker tests in different attempts.
         phase_us = self.index * PROOF_LIFETIME_US * 5 // 13
         keeps_proofs = (as_of_us + phase_us) // PROOF_LIFETIME_US == (
@@ -336,7 +214,7 @@ class Area:
         self._relaxation.restore_ties(tie_table)
         steps.discount_hidden_steps(tables, tie_table, -1)
         breakers.assign_modes(tables, False)
-        self._structure = self._get_structure(False)
+        self._structure = self._structures.get_structure(False)
         ties.place_ghosts(tables, self._boundary_buses, self.block.variables, base)
 
     def condense_model(self, base: FloatArray, is_exact: bool, is_live: bool) -> None:
@@ -347,25 +225,10 @@ class Area:
         physics.evaluate_rows(tables, structure, True)
         if self._has_failed:
             tables.rows["weight"] = 0.0
-        change = sparse.measure_weight_change(tables)
-        modes = tables.ends["mode"].tobytes()
-        self.block.needs_covariance |= (
-            is_exact
-            or change > URGENT_WEIGHT_CHANGE
-            or modes != self._modes
-            or structure is not self._variance_structure
-        )
-        # Other requests are made by all areas in the same attempts, so that most attempts carry none.
-        self._is_covariance_queued |= change > BOUNDARY_WEIGHT_CHANGE
-        if self._is_batch_due or not is_live:
-            self.block.needs_covariance |= self._is_covariance_queued
-            self._is_covariance_queued = False
-        self._needs_variances |= change > INTERIOR_WEIGHT_CHANGE or self._screening.has_analyzed
-        self._modes, self._screening.has_analyzed = modes, False
+        self._variances.request_update(structure, self._screening.has_analyzed, is_exact, is_live)
+        self._screening.has_analyzed = False
         sparse.assemble_gain(tables, structure)
-        self._has_new_critical = False
-        if self._has_critical:
-            critical.add_critical_errors(tables, structure, self._critical_errors)
+        self._variances.add_critical_errors(structure)
         scale = sparse.factorize_gain(tables, structure, 0.0)
         if not sparse.export_boundary(structure, self._offsets, scale, self.block.information):
             self.block.information[:] = 0.0
@@ -378,14 +241,7 @@ class Area:
             return Change.NONE
         sparse.import_boundary(structure, self._offsets, self.block.result, self.block.has_new_covariance)
         sparse.substitute_backward(structure)
-        if self.block.has_new_covariance or self._needs_variances:
-            sparse.compute_variances(tables, structure, True)
-            self._has_critical, has_new_critical = critical.draw_critical_errors(tables, self._critical_errors)
-            self._has_new_critical |= has_new_critical
-            self._variance_structure, self._needs_variances, self._variance_age = structure, False, 0
-        is_current = self.block.needs_covariance and self.block.has_new_covariance
-        tables.variance_error[0] = 0.0 if is_current else VARIANCE_ERROR
-        self.block.needs_covariance &= not is_current
+        self._variances.update_rows(structure)
         sparse.project_solution(tables, structure)
         was_weak = self._relaxation.was_weak
         self._is_relaxation_pending = self._relaxation.relax_branches(tie_table)
@@ -397,7 +253,7 @@ class Area:
         may_defer = self._is_next_attempt_near and fraction == 1 and error < DISTORTION_SIGMAS
         if self._is_relaxation_pending and current.remaining_count > 0 and not (may_defer and was_weak):
             breakers.assign_modes(tables, False)
-            self._structure, self._is_relaxation_pending = self._get_structure(False), False
+            self._structure, self._is_relaxation_pending = self._structures.get_structure(False), False
             tables.estimate_point[:] = tables.point  # The step is arbitrary along the weak directions.
             return Change.LINEARIZATION
         if error == np.inf:
@@ -424,7 +280,7 @@ class Area:
             change = self._request_correction(current, max(error, (fraction < 1) * 10 * DISTORTION_SIGMAS), score)
         else:
             change = self._request_refinement(current, step)
-            if change == Change.NONE and self._has_new_critical and not current.is_live:
+            if change == Change.NONE and self._variances.has_new_critical and not current.is_live:
                 change = Change.MODEL
         # Half a step ends between two points that full steps alternate between.
         is_stalled = current.index > 1 and not is_converged and error > 0.5 * self._previous_error
@@ -490,8 +346,8 @@ class Area:
         relaxation.count_evidence(tables, tie_table)
         relaxation.exclude_weak_rows(tables)
         relaxation.relax_unmeasured_branches(tables, np.zeros(self._gateway_count, np.bool_))
-        critical.add_critical_errors(tables, structure, self._critical_errors)
-        critical.mark_dependent_rows(tables, structure, self._critical_errors)
+        critical.add_critical_errors(tables, structure, np.zeros(len(tables.rows)))
+        critical.mark_dependent_rows(tables, structure, np.zeros(len(tables.rows)))
         suspects.free_idle_branches(tables)
         suspects.escalate_probations(tables)
         bad_data.discount_earlier_rows(tables, 0, False)
@@ -507,9 +363,8 @@ class Area:
 
     def create_state(self, as_of_us: int, tie_table: RecordArray, is_live: bool) -> State:
         tables, frame = self.tables, self._frame
-        counts = tables.own_count, self._branch_count, self._breaker_count
         if not self._has_frame:
-            return create_unknown_state(*counts)
+            return create_unknown_state(*self._states.row_counts)
         self._is_cold, self._is_flat = self._has_failed and self._screening.is_trusted, self._has_failed
         self._needs_screening = self._has_failed or self._is_unsettled or self._needs_retest
         self._was_unsettled = self._is_unsettled
@@ -521,40 +376,14 @@ class Area:
         )
         if self._has_failed:
             tables.buses["is_unsettled"] = True
-        breaker_states = np.zeros(self._breaker_count, BREAKER_DTYPE)
-        labels.label_breakers(tables, tie_table, frame.breakers, breaker_states)
-        self._rejections = list_rejections(
-            tables, self._quantity_map, self._sensor_index, frame.excluded, breaker_states, self._rejections, as_of_us
-        )
+        breaker_states = self._states.describe_sensors(frame, tie_table, as_of_us)
         if self._has_failed:
-            state = create_unknown_state(*counts)
-            state.buses["reason"] = state.branches["reason"] = state.energized["reason"] = Reason.NOT_CONVERGED
-            if is_live:
-                silence.withhold_unconfirmed_values(
-                    tables, frame.gateway_age_us, state.buses, state.energized, breaker_states, state.branches
-                )
-            return replace(state, breakers=breaker_states, rejections=self._rejections)
-        buses = np.zeros((tables.own_count, len(BUS_COLUMNS)), ANALOG_DTYPE)
-        energized = np.zeros(tables.own_count, ENERGIZED_DTYPE)
-        branches = np.zeros((self._branch_count, len(BRANCH_COLUMNS)), ANALOG_DTYPE)
-        interval_s = (as_of_us - self._published_at_us) / 1e6
-        is_continued = 0 <= interval_s < lag.VOLATILITY_TIME_S
-        self._published_at_us, self._history_s = as_of_us, self._history_s + interval_s * is_continued
-        rejected_share = len(self._rejections) / max(len(self._sensor_index.sensor_quantity), 1) if is_live else 0.0
-        lag.update_lag_variances(tables, interval_s if is_continued else 0.0, self._history_s, rejected_share)
+            return self._states.create_failed_state(frame, breaker_states, is_live)
+        self._states.update_lag_variances(as_of_us, is_live)
         if self._has_suspicious_rows:
             bad_data.defer_rejection(tables, self._row_marks)
-        if self._has_new_critical:
-            critical.mark_dependent_rows(tables, self._structure, self._critical_errors)
-        self._variance_age += 1
-        self._needs_variances |= self._variance_age >= VARIANCE_PERIOD - self.index % 5
-        labels.label_buses(tables, self._base_mva, buses, energized)
-        labels.label_branches(tables, tie_table, self._base_mva, branches)
-        agreement.withhold_disagreeing_ties(tables, tie_table, self._base_mva, branches)
-        if is_live:
-            silence.withhold_unconfirmed_values(
-                tables, frame.gateway_age_us, buses, energized, breaker_states, branches
-            )
+        self._variances.finish_attempt(self._structure)
+        state = self._states.create_state(frame, breaker_states, tie_table, is_live)
         if is_distorted:
             tables.estimate_point[:] = tables.point
-        return State(buses, energized, branches, breaker_states, self._rejections)
+        return state

@@ -8,12 +8,13 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, IndexArray
 from gridtwin.errors import InvalidInputError
-from gridtwin.estimation.area import Area, Change, Round
+from gridtwin.estimation.area import Area
 from gridtwin.estimation.boundary import Attempt, Boundary, BoundarySolver
 from gridtwin.estimation.exchange import Exchange, create_tag, gather_all
 from gridtwin.estimation.islands import resolve_islands
 from gridtwin.estimation.layout import COMPONENT_DTYPE, ISLAND_DTYPE, TIE_END_DTYPE
 from gridtwin.estimation.merge_tree import MergeTreeSolver
+from gridtwin.estimation.rounds import Change, Round
 from gridtwin.estimation.screening import Budget
 from gridtwin.estimation.tables import TableBuilder
 from gridtwin.estimation.ties import decide_ties

@@ -1,0 +1,32 @@
+"""What the estimator tells an area about a round, and what the area answers."""
+
+from dataclasses import dataclass
+from enum import IntEnum
+
+
+class Change(IntEnum):
+    """What an area requests of the next round."""
+
+    NONE = 0
+    MODEL = 1
+    TOPOLOGY = 2
+    SEARCH = 3
+    """Like TOPOLOGY, after every area has freed its idle branches."""
+    WITHDRAWAL = 4
+    """The area contributes nothing from now on, and all areas discard the step that it distorted."""
+    LINEARIZATION = 5
+    """Like MODEL, after a step so inexact that it may have distorted other areas' residuals."""
+
+
+@dataclass(frozen=True)
+class Round:
+    index: int
+    remaining_count: int
+    is_live: bool
+    """The attempt has few rounds, and leaves to the next attempt what can wait."""
+    is_exact: bool
+    """The attempt iterates from a flat start until the step is negligible."""
+    may_search: bool
+    """The attempt has no previous flows in which a wrong breaker report would show, and has not searched yet."""
+    is_settled: bool
+    """No area's previous step was inexact enough to distort residuals elsewhere."""
