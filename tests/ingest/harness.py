@@ -45,6 +45,7 @@ class MemoryLog:
         self.shard = shard
         self.is_stalled = False
         self.failure = None
+        self.retry_after_s = 0.1
         self.extra_pending_bytes = 0
         self.append_count = 0
         self.record_version = RECORD_VERSION
@@ -65,7 +66,7 @@ class MemoryLog:
         future = asyncio.get_running_loop().create_future()
         self.append_count += 1
         if self.failure is not None:
-            future.set_exception(UnavailableError(self.failure))
+            future.set_exception(UnavailableError(self.failure, self.retry_after_s))
             return future
         self._stalled.append(
             (Entry(kind, 0, min_event_us, max_event_us, payload), max(len(payload), plain_bytes), future)

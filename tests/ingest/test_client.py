@@ -1,6 +1,7 @@
 import asyncio
 import errno
 import os
+import time
 from types import SimpleNamespace
 
 import numpy as np
@@ -75,6 +76,29 @@ async def test_the_client_switches_replica(shard, fault):
             await shard.stop_node(index)
         client.report("v", 1.5)
         await wait_until(lambda: shard.read_values("v") == [1.5])
+
+
+@pytest.mark.parametrize("unavailable_count", [1, 2])
+async def test_the_retry_delay_of_an_unavailable_node_does_not_apply_to_its_peers(shard, unavailable_count):
+    async with shard.create_client() as client:
+        index = await get_connected_index(shard)
+        logs = [shard.logs[(index + offset) % 3] for offset in range(unavailable_count)]
+        for log in logs:
+            log.failure, log.retry_after_s = "the disk is full", 10 * TIMEOUT_S
+        client.report("v", 1.5)
+        await client.drain(TIMEOUT_S)
+    assert shard.read_values("v") == [1.5]
+
+
+async def test_the_client_waits_for_the_retry_delay_when_every_replica_is_unavailable(shard):
+    async with shard.create_client() as client:
+        await get_connected_index(shard)
+        initial_counts = {log: log.append_count for log in shard.logs[:3]}
+        for log in shard.logs:
+            log.failure, log.retry_after_s = "the disk is full", 10 * TIMEOUT_S
+        client.report("v", 1.5)
+        await wait_until(lambda: all(log.append_count > count for log, count in initial_counts.items()))
+        await wait_until(lambda: client._delivery.live._get_retry_time_s() > time.monotonic() + TIMEOUT_S)
 
 
 async def test_a_timeout_that_slow_nodes_have_lengthened_does_not_delay_leaving_a_silent_node(shard):
@@ -306,7 +330,7 @@ def test_a_link_that_becomes_slow_but_is_not_full_carries_every_flush(monkeypatc
     callbacks = Callbacks(None, None, None, print, print, get_system_time_us)
     delivery = Delivery([Address("127.0.0.1", 1)], lambda _: None, None, callbacks)
     live = delivery.live
-    live.link.connection = SimpleNamespace(transport=SimpleNamespace(write=len))
+    live.link.connection = SimpleNamespace(retry_time_s=0.0, transport=SimpleNamespace(write=len))
     for step in range(200):
         now_s, latency_s = step / 10, 0.05 if step < 20 else 0.85
         for batch_id, item in list(live.in_flight.items()):

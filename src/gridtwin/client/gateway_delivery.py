@@ -89,6 +89,7 @@ class _Channel:
         self.in_flight: dict[int, _Item] = {}
         self.in_flight_bytes = 0
         self.retry_time_s = 0.0
+        """Applies to every replica. That of an unavailable node is kept with its connection."""
         self.lag_s = 0.0
         self._abandoned: dict[int, _Item] = {}
         """By batch ID, what was in flight on a connection when the link left it. That node can still answer."""
@@ -102,20 +103,24 @@ class _Channel:
 
     def get_response_wait_s(self, now_s: float) -> float:
         for item in self.in_flight.values():
-            wait_s = now_s - max(item.sent_s, self.retry_time_s) - 2 * self.lag_s
+            wait_s = now_s - max(item.sent_s, self._get_retry_time_s()) - 2 * self.lag_s
             # A node that still answers is only slow, as its peers may be too, and gets a longer timeout.
             return max(self.get_silence_s(now_s), wait_s / SLOW_NODE_FACTOR)
         return 0.0
 
     def get_silence_s(self, now_s: float) -> float:
         for item in self.in_flight.values():
-            return now_s - max(item.sent_s, self.retry_time_s, self._response_time_s) - 2 * self.lag_s
+            return now_s - max(item.sent_s, self._get_retry_time_s(), self._response_time_s) - 2 * self.lag_s
         return 0.0
+
+    def _get_retry_time_s(self) -> float:
+        connection = self.link.connection
+        return self.retry_time_s if connection is None else max(self.retry_time_s, connection.retry_time_s)
 
     def can_send(self, now_s: float) -> bool:
         return (
             self.link.connection is not None
-            and now_s >= self.retry_time_s
+            and now_s >= self._get_retry_time_s()
             and self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
             and len(self.in_flight) < self._window
         )
@@ -208,9 +213,10 @@ class _Channel:
         self.enqueue_item(item)
         self._window = 1
         retry_time_s = time.monotonic() + refusal.retry_after_ms / 1000 * random.uniform(1.0, 1.25)
-        self.retry_time_s = max(self.retry_time_s, retry_time_s)
         if refusal.cause == "unavailable":
-            self.link.request_switch()
+            self.link.request_switch(retry_time_s)
+        else:
+            self.retry_time_s = max(self.retry_time_s, retry_time_s)
 
 
 class _LiveChannel(_Channel):
@@ -229,7 +235,8 @@ class _LiveChannel(_Channel):
 
     def is_healthy(self, now_s: float) -> bool:
         """Until this holds, a replay connection would only add to whatever delays the live one."""
-        is_prompt = self.get_response_wait_s(now_s) < LIVE_TIMEOUT_S and now_s - self.retry_time_s > SPOOL_DELAY_S
+        is_prompt = self.get_response_wait_s(now_s) < LIVE_TIMEOUT_S
+        is_prompt &= now_s - self._get_retry_time_s() > SPOOL_DELAY_S
         return self.link.connection is not None and not self.queue and is_prompt
 
     def send_queued(self, now_s: float) -> None:

@@ -53,6 +53,8 @@ class _Connection(asyncio.Protocol):
     def __init__(self, link: "Link", address: Address) -> None:
         self.address = address
         self.is_responsive = True
+        self.retry_time_s = 0.0
+        """Until when this node has said that it is unavailable."""
         self.transport: asyncio.Transport
         self.greeting: asyncio.Future[wire.Welcome | wire.Redirect | GridtwinError]
         self.greeting = asyncio.get_running_loop().create_future()
@@ -151,8 +153,10 @@ class Link:
         while self._standbys:
             self._standbys.popitem()[1].transport.abort()
 
-    def request_switch(self) -> None:
-        """Move to another replica as soon as one answers."""
+    def request_switch(self, retry_time_s: float) -> None:
+        """Move to another replica as soon as one answers. The present one is unavailable until `retry_time_s`."""
+        if self.connection is not None:
+            self.connection.retry_time_s = max(self.connection.retry_time_s, retry_time_s)
         self._must_switch, self.is_settled = True, False
 
     def handle_tick(self, now_s: float) -> None:
@@ -204,18 +208,19 @@ class Link:
 
     def _switch_replica(self, now_s: float) -> None:
         """Prefer a standby that has answered since it was left, then a replica without a connection."""
-        responsive = [standby for standby in self._standbys.values() if standby.is_responsive]
+        available = [standby for standby in self._standbys.values() if standby.retry_time_s <= now_s]
+        responsive = [standby for standby in available if standby.is_responsive]
         used = {*self._attempts, *self._standbys, self.connection and self.connection.address}
         unused = [address for address in self.addresses if address not in used]
         # After a refusal or a failed standby the third replica may be the only one that works.
         can_attempt = bool(unused) and self._attempt_count < len(self.addresses)
         if responsive and not (can_attempt and now_s - self._switch_time_s < ATTEMPT_STAGGER_S):
             self._adopt_connection(self._standbys.pop(responsive[0].address), now_s)
-        elif can_attempt or (unused and not self._standbys):
+        elif can_attempt or (unused and not available):
             self._start_attempt(unused[0], now_s)
-        elif self._standbys and not self._attempts:
+        elif available and not self._attempts:
             # A silent standby can be a connection that the other side has forgotten.
-            address = next(iter(self._standbys))
+            address = available[0].address
             self._standbys.pop(address).transport.abort()
             self._start_attempt(address, now_s)
 

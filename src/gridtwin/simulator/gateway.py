@@ -21,7 +21,10 @@ class NoncompliantClient(GatewayClient):
     """Can override the flow control that GatewayClient implements."""
 
     def cancel_retry_delay(self) -> None:
-        self._delivery.live.retry_time_s = self._delivery.replay.retry_time_s = 0.0
+        for channel in (self._delivery.live, self._delivery.replay):
+            channel.retry_time_s = 0.0
+            if channel.link.connection is not None:
+                channel.link.connection.retry_time_s = 0.0
 
     def grant_own_credit(self, reading_count: int) -> None:
         if self._delivery.replay.link.connection is not None:
