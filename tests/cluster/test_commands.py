@@ -98,6 +98,8 @@ def test_life_cycle_with_tls(small_system, tmp_path):
         run_command("cluster", "down", directory)
     assert all(map(has_exited, processes))
     assert "unreachable" in run_command("cluster", "status", directory, expected_status=1)
+    output = run_command("cluster", "restart", directory, "log-0-1", "--timeout-s", "1", expected_status=1)
+    assert "until these nodes are healthy: log-0-0, log-0-2" in output
     assert all(profile.credential not in path.read_text() for path in directory.glob("data/*.log"))
 
 

@@ -49,7 +49,12 @@ async def restart_nodes(
     async with connect_to_nodes(config) as peers:
         for index, node in enumerate(nodes):
             others = [other for other in config.get_nodes(node.role) if other != node]
-            await asyncio.gather(*(_wait_until_healthy(other, peers, timeout_s) for other in others))
+            statuses = await asyncio.gather(*(fetch_node_status(other, peers) for other in others))
+            if awaited := [
+                other.name for other, status in zip(others, statuses, strict=True) if not is_healthy(status)
+            ]:
+                report_progress(f"Waiting up to {timeout_s:g} s until these nodes are healthy: {', '.join(awaited)}")
+                await asyncio.gather(*(_wait_until_healthy(other, peers, timeout_s) for other in others))
             status = await fetch_node_status(node, peers)
             if status.process is None:
                 raise UnavailableError(f"node {node.name} cannot be restarted: {status.error}")
