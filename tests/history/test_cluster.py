@@ -155,12 +155,14 @@ async def test_changes_name_the_breakers_and_the_late_readings(cluster, client):
         get_whole_state(await client.get_past_update(cluster.time_us, version)).branches[:, 0]
         for version in (cluster.early, cluster.late)
     ]
+    assert after["value"][cluster.trip.branch] == 0
     is_changed = np.abs(after["value"] - before["value"]) > 3 * np.maximum(before["sigma"], after["sigma"])
     is_changed |= np.isnan(before["value"]) != np.isnan(after["value"])
     flows = {key[0]: change.after.value for key, change in changes.items() if key[1] == "p_from_mw"}
     branch_ids = cluster.system.grid.branches.id[is_changed].tolist()
     assert flows
     assert flows == pytest.approx(dict(zip(branch_ids, after["value"][is_changed].tolist(), strict=True)))
+    await wait_for_complete_version(cluster.supervisor)
     same = await client.list_changes(cluster.time_us, cluster.late, cluster.late + 1)
     assert (same.change_count, same.late_reading_count) == (0, 0)
 
