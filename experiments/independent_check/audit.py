@@ -1,5 +1,6 @@
 """Checks P6 and P7 on plain HTTP answers of each API node, and that versions outlive the faults of a run.
 
+It also reports version gaps, and for P12 the age of versions on receipt, per window.
 It shares no check with `gridtwin bench`. Run it beside the participants, on a machine that gets no faults.
 Usage: python experiments/independent_check/audit.py VIEWER_PROFILE AREA_COUNT START_S END_S
 START_S and END_S are the Unix times between which gateways send readings.
@@ -21,6 +22,8 @@ from gridtwin.model.times import parse_time
 
 RETRYABLE_STATUSES = (0, 429, 503)
 REREAD_DURATION_S = 30.0
+MIN_GAP_S = 0.5
+AGE_WINDOW_S = 5
 
 
 class Audit:
@@ -74,7 +77,7 @@ class Audit:
     async def record_updates(self):
         async with self.client.subscribe() as subscription:
             async for update in subscription:
-                self.updates.append((time.time(), update.version))
+                self.updates.append((time.time(), update.version, update.as_of_us / 1e6))
 
     async def reread_versions(self, url, versions):
         for version in versions:
@@ -92,7 +95,7 @@ class Audit:
     def check_polls(self):
         polls = np.array(self.polls, float)
         _, version, sent_s, as_of_s, is_stale = polls.T
-        received = np.concatenate([np.array(self.updates), polls[:, :2]])
+        received = np.concatenate([np.array(self.updates)[:, :2], polls[:, :2]])
         received = received[received[:, 0].argsort()]
         highest = np.append(0, np.maximum.accumulate(received[:, 1]))
         for index in np.flatnonzero(version < highest[np.searchsorted(received[:, 0], sent_s)]):
@@ -100,13 +103,24 @@ class Audit:
         for index in np.flatnonzero((sent_s > self.start_s) & (sent_s - as_of_s > 5.05) & (is_stale == 0)):
             self.violations.append(f"P7: stale version={version[index]:.0f} shown as current")
 
+    def compute_version_ages(self):
+        received_s, _, as_of_s = np.array(self.updates).T
+        window_s = (received_s - self.start_s) // AGE_WINDOW_S * AGE_WINDOW_S
+        age_ms = (received_s - as_of_s) * 1000
+        return {
+            int(start_s): np.percentile(age_ms[window_s == start_s], [50, 100]).round().tolist()
+            for start_s in np.unique(window_s)
+        }
+
     async def run(self):
         urls = self.client.urls
         subscriber = asyncio.create_task(self.record_updates())
         await asyncio.gather(*map(self.poll_status, urls), *map(self.sample_versions, urls))
         subscriber.cancel()
         # The last version before each gap is the most likely to have been lost.
-        versions = [first[1] for first, second in itertools.pairwise(self.updates) if second[0] - first[0] > 0.5]
+        gaps = [(first, second[0] - first[0]) for first, second in itertools.pairwise(self.updates)]
+        gaps = [(update, gap_s) for update, gap_s in gaps if gap_s > MIN_GAP_S]
+        versions = [update[1] for update, _ in gaps]
         versions += random.sample(list(self.digests), len(self.digests))
         await asyncio.gather(*(self.reread_versions(url, versions) for url in urls))
         self.check_polls()
@@ -115,6 +129,8 @@ class Audit:
             "sampled_version_count": len(self.digests),
             "reread_count": self.reread_count,
             "max_clock_error_s": max(self.clock_errors_s),
+            "gaps_ms": {f"{update[0] - self.start_s:.1f}": round(gap_s * 1000) for update, gap_s in gaps},
+            "version_age_p50_and_max_ms": self.compute_version_ages(),
             "violations": self.violations,
         }
 
