@@ -11,7 +11,7 @@ import time
 
 import psutil
 
-CONNECTION_TIME_S = 7.0
+CONNECTION_TIME_S = 15.0
 
 
 def pin_log_nodes(pid, core):

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from gridtwin.client.gateway_delivery import Callbacks, Delivery
+from gridtwin.client.gateway_link import Link
 from gridtwin.client.gateway_readings import ReadingBuffer
 from gridtwin.client.spool import Spool
 from gridtwin.errors import InvalidInputError, UnavailableError
@@ -104,10 +105,26 @@ async def test_the_client_waits_for_the_retry_delay_when_every_replica_is_unavai
 async def test_a_timeout_that_slow_nodes_have_lengthened_does_not_delay_leaving_a_silent_node(shard):
     async with shard.create_client() as client:
         index = await get_connected_index(shard)
-        client._delivery.live.link._timeout_s = 10 * TIMEOUT_S
+        link = client._delivery.live.link
+        link._timeout_s, link._peak_silence_s = 1e9, 0.0
         shard.logs[index].is_stalled = True
         client.report("v", 1.5)
         await wait_until(lambda: shard.read_values("v") == [1.5])
+
+
+def test_a_silence_that_has_ended_lengthens_the_timeout_for_a_while():
+    owner = SimpleNamespace(get_response_wait_s=lambda now_s: owner.wait_s, get_silence_s=lambda now_s: owner.wait_s)
+    link = Link(owner, [Address("127.0.0.1", port) for port in (1, 2, 3)], lambda address: None, 0.2)
+    link.connection, link._timeout_s = object(), 3.0
+
+    def needs_switch(now_s, wait_s):
+        owner.wait_s = wait_s
+        return link._needs_switch(now_s)
+
+    assert needs_switch(100.0, 0.8)
+    assert not needs_switch(100.1, 0.0)
+    assert not needs_switch(101.0, 0.9)
+    assert needs_switch(130.0, 0.9)
 
 
 @pytest.mark.parametrize("is_waiting_for_credit", [False, True])

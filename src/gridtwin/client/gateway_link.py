@@ -1,6 +1,7 @@
 """One channel from a gateway to its shard: a connection to one replica, replaced when it fails or is slow."""
 
 import asyncio
+import math
 import random
 import ssl
 import time
@@ -21,7 +22,9 @@ ATTEMPT_STAGGER_S = 2.5
 MAX_RECONNECT_DELAY_S = 2.0
 MAX_TIMEOUT_FACTOR = 16.0
 MAX_SILENCE_FACTOR = 2.0
-"""Limits the timeout for a node that sends nothing. Values begin to turn unknown once a gateway is 1 s late."""
+"""Limits the timeout for a node that sends nothing, as a multiple of the shortest timeout and of the longest recent
+silence. A gateway's voltages turn unknown once it is 1 s late."""
+SILENCE_HALF_LIFE_S = 10.0
 TIMEOUT_DECAY = 0.997
 """For each tick without a timeout."""
 
@@ -138,6 +141,7 @@ class Link:
         self._next_attempt_s = 0.0
         self._switch_time_s = float("-inf")
         self._must_switch = False
+        self._silence_s = self._peak_silence_s = self._peak_time_s = 0.0
 
     def open(self, delay_s: float = 0.0) -> None:
         if not self.is_open:
@@ -186,11 +190,20 @@ class Link:
     def _needs_switch(self, now_s: float) -> bool:
         if self.connection is None or self._must_switch:
             return True
-        wait_s, max_silence_s = self.owner.get_response_wait_s(now_s), MAX_SILENCE_FACTOR * self._min_timeout_s
-        if wait_s <= self._timeout_s and wait_s > max_silence_s and self.owner.get_silence_s(now_s) > max_silence_s:
-            # Once every replica has been silent, a switch would only replace a connection.
-            return sum(not standby.is_responsive for standby in self._standbys.values()) < len(self.addresses) - 1
-        return wait_s > self._timeout_s
+        wait_s = self.owner.get_response_wait_s(now_s)
+        silence_s = self.owner.get_silence_s(now_s) if wait_s > self._min_timeout_s else 0.0
+        if silence_s < self._silence_s:  # That silence has ended.
+            self._peak_silence_s, self._peak_time_s = max(self._silence_s, self._get_peak_silence_s(now_s)), now_s
+        self._silence_s = silence_s
+        if not silence_s or wait_s > self._timeout_s:
+            return wait_s > self._timeout_s
+        max_silence_s = MAX_SILENCE_FACTOR * max(self._min_timeout_s, self._get_peak_silence_s(now_s))
+        # Once every replica has been silent, a switch would only replace a connection.
+        silent_count = 1 + sum(not standby.is_responsive for standby in self._standbys.values())
+        return silence_s > max_silence_s and silent_count < len(self.addresses)
+
+    def _get_peak_silence_s(self, now_s: float) -> float:
+        return self._peak_silence_s * math.exp2((self._peak_time_s - now_s) / SILENCE_HALF_LIFE_S)
 
     def _lengthen_timeout(self) -> None:
         self._timeout_s = min(2 * self._timeout_s, MAX_TIMEOUT_FACTOR * self._min_timeout_s)
