@@ -43,8 +43,17 @@ within 1 sigma at 60 ms, and about 88% at 620 ms. That explains the 75 to 79% of
 its expected growth, one recording of `normal.toml` gave 70.7, 70.6 and 70.4% at 60, 180 and 480 ms. An area that moved to another
 worker lost the term, which left up to 67% of the angles beyond 3 sigma; the new worker now derives it from the published sigmas.
 
-A maximum-likelihood fit with four more features (a faster average, two area-wide means and the reading's own residual) gained
-nothing: 0.48% beyond 3 sigma at 71% within 1, against 0.49%.
+The storm still had versions with 3% beyond 3 sigma, just after a large trip. A maximum-likelihood fit with four more features
+seemed to gain nothing (0.48% beyond 3 sigma against 0.49%), because it fits the centre and not the tail. Tried by hand, a faster
+average gained little either, but the mean deviation of the *area's* values of the same quantity did: when the others have just moved, a
+value that has not is behind. Replays, each against the same one without that term:
+
+| | Within 1 sigma | Beyond 3 sigma, mean | Worst version |
+|---|---|---|---|
+| `normal.toml`, seed 1 | 72.2 to 73.4% | 0.44 to 0.35% | 2.3 to 2.1% |
+| 11 s of the storm at 6M readings/s, seed 102 | 74.8 to 76.0% | 0.44 to 0.32% | 2.9 to 2.0% |
+
+The gains were chosen on these two recordings.
 
 Limits: the term needs a few seconds of history, so it is absent from a single estimate, and too small just after a start. It is an average over time: just after a power flow about 1.5% of values lie beyond 3 sigma, and half a
 second later about 0.3%.

@@ -9,6 +9,7 @@ import pytest
 from gridtwin.errors import InvalidInputError
 from gridtwin.estimation.area import Area
 from gridtwin.estimation.estimator import WARM_ROUND_LIMIT, Estimator
+from gridtwin.estimation.lag import update_lag_variances
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.estimation.placement import assign_areas
 from gridtwin.model.sensors import SensorKind
@@ -196,3 +197,14 @@ def test_a_tie_is_withheld_if_its_areas_end_with_different_voltages(system, monk
     state = create_case(system, 1, time_s=0.05).estimate(estimator, is_live=True)
     assert (state.branches["reason"][tie] == Reason.NOT_CONVERGED).all()
     assert get_coverage(state) > 0.99
+
+
+def test_a_value_that_has_not_moved_gets_a_lag_term_from_the_movement_of_its_area(system):
+    estimator = Estimator(system)
+    create_case(system).estimate(estimator)
+    tables = estimator.get_area(0).tables
+    flows = 2 * tables.flow_start + 2 * np.flatnonzero(tables.rows["weight"][2 * tables.flow_start :: 2][:100])
+    tables.reading_age_s[0] = 0.5
+    tables.estimates[flows[1:]] += 2 * tables.history["sensor_sigma"][flows[1:]]
+    update_lag_variances(tables, 0.05, 5.0, 0.0)
+    assert tables.trends["lag_variance"][flows[0]] > 0.1 * tables.rows["variance"][flows[0]]

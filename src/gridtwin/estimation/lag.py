@@ -10,18 +10,21 @@ import math
 
 import numpy as np
 
-from gridtwin.estimation.compilation import compile_entry
+from gridtwin.estimation.compilation import compile_allocating, compile_inline
 from gridtwin.estimation.layout import Tables
 from gridtwin.estimation.physics import wrap_angle
 from gridtwin.estimation.readings import AVERAGE_TIME_S, REPORTED_CHANGE_SIGMAS, is_determined
 from gridtwin.model.state import State
 
 NOISE_MARGINS = (0.4, 0.4, 0.1)
-GAINS = (0.4, 0.9, 1.9)
-"""For angles, for most values, and for active flows, whose errors have long tails."""
+VOLATILITY_GAINS_PER_S = (0.9, 2.1, 3.6)
+DEVIATION_GAINS_PER_S = (0.6, 1.35, 2.85)
+AREA_GAINS_PER_S = (0.55, 0.45, 0.45)
+"""Each for angles, for most values, and for active flows, whose errors have long tails."""
+MAX_AREA_RATIOS = (1e4, 20.0, 20.0)
+"""The most that one row's squared deviation, in its variance, adds to the mean of its area."""
+AREA_NOISE_MARGIN = 0.1
 VOLATILITY_TIME_S = 5.0
-VOLATILITY_GAIN_PER_S = 3.0
-DEVIATION_GAIN_PER_S = 1.5
 INTERVAL_GAIN = 1.2
 MAX_ANGLE_CHANGE_RAD = 0.01
 FAULT_VARIANCE_RATIO = 0.7
@@ -40,7 +43,14 @@ def adopt_sigmas(tables: Tables, state: State, base_mva: float) -> None:
     tables.trends["previous"] = np.nan
 
 
-@compile_entry
+@compile_inline
+def _get_group(tables: Tables, index: int) -> tuple[int, int]:
+    """Return a row's quantity (0 to 5), and its index into the gains."""
+    group = 2 * (int(index >= 2 * tables.injection_start) + int(index >= 2 * tables.flow_start)) + index % 2
+    return group, 0 if group == 0 else (2 if group == 4 else 1)
+
+
+@compile_allocating
 def update_lag_variances(tables: Tables, interval_s: float, history_s: float, rejected_share: float) -> None:
     """Add the current estimate to each row's trend, and set its `lag_variance`.
 
@@ -55,6 +65,7 @@ def update_lag_variances(tables: Tables, interval_s: float, history_s: float, re
     # A deviation accumulates whole intervals of change, so its square would grow with the version interval.
     spread = 2 * interval_s / AVERAGE_TIME_S
     interval_factor = -math.expm1(-spread) / spread * INTERVAL_GAIN if spread > 0 else INTERVAL_GAIN
+    ratio_sums, row_counts = np.zeros(6), np.zeros(6)
     for index in range(2 * tables.current_start):
         row, trend = rows[index], trends[index]
         change = estimates[index] - trend.previous
@@ -63,21 +74,27 @@ def update_lag_variances(tables: Tables, interval_s: float, history_s: float, re
         if index >= 2 * tables.flow_start:
             sigma = max(sigma, history[2 * tables.flow_start + ((index - 2 * tables.flow_start) ^ 2)].sensor_sigma)
         limit = max((REPORTED_CHANGE_SIGMAS * sigma) ** 2, 100 * row.variance if sigma == 0 else 0.0)
-        is_angle = index < 2 * tables.injection_start and index % 2 == 0
-        kind = 0 if is_angle else (2 if index >= 2 * tables.flow_start and index % 2 == 0 else 1)
+        group, kind = _get_group(tables, index)
         noise_share = tables.noise_share[0] + NOISE_MARGINS[kind]
-        if is_angle:
+        if kind == 0:
             change, limit = wrap_angle(change) if math.isfinite(change) else change, MAX_ANGLE_CHANGE_RAD**2
         deviation = trend.deviation + change if change**2 <= limit and is_determined(row) else 0.0
         if interval_s == 0:
             deviation = 0.0
-        gain = age_s * GAINS[kind]
+        gain = age_s * VOLATILITY_GAINS_PER_S[kind]
         if trend.adopted_variance > 0 and gain > 0:
             lag_variance = trend.adopted_variance / (1 + fault_factor) - row.variance
-            trend.volatility = max(lag_variance, 0.0) / (gain * VOLATILITY_GAIN_PER_S)
+            trend.volatility = max(lag_variance, 0.0) / gain
         trend.adopted_variance, square = 0.0, interval_factor * deviation**2
         trend.deviation = deviation * decay
         trend.volatility += rate * (square - noise_share * row.variance - trend.volatility)
         recent = max(square - 4 * noise_share * row.variance, 0.0)
-        trend.lag_variance = gain * (VOLATILITY_GAIN_PER_S * max(trend.volatility, 0.0) + DEVIATION_GAIN_PER_S * recent)
-        trend.lag_variance += fault_factor * (row.variance + trend.lag_variance)
+        trend.lag_variance = gain * max(trend.volatility, 0.0) + age_s * DEVIATION_GAINS_PER_S[kind] * recent
+        ratio_sums[group] += min(square / (row.variance + 1e-12), MAX_AREA_RATIOS[kind])
+        row_counts[group] += 1
+    # When an area's other values have just moved, a value that has not is probably behind.
+    area_ratios = np.maximum(ratio_sums / np.maximum(row_counts, 1.0) - tables.noise_share[0] - AREA_NOISE_MARGIN, 0.0)
+    for index in range(2 * tables.current_start):
+        variance, trend, (group, kind) = rows[index].variance, trends[index], _get_group(tables, index)
+        trend.lag_variance += age_s * AREA_GAINS_PER_S[kind] * area_ratios[group] * variance
+        trend.lag_variance += fault_factor * (variance + trend.lag_variance)
