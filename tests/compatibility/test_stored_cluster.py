@@ -7,6 +7,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import aiohttp
+import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
@@ -14,7 +15,11 @@ from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import create_profile
 from gridtwin.cluster.placement import place_nodes
 from gridtwin.cluster.supervisor import Supervisor
+from gridtwin.compaction.index import VERSION_KEY
+from gridtwin.log.entries import StreamKind
+from gridtwin.log.segment import read_record, recover_segment
 from gridtwin.model.times import parse_time
+from gridtwin.protocol.packing import unpack_payload
 from gridtwin.runtime.certificates import create_secrets
 from gridtwin.runtime.config import ClusterConfig
 from gridtwin.runtime.config_file import save_config
@@ -23,15 +28,19 @@ from gridtwin.runtime.files import read_toml
 from tests.compatibility.write_cluster_fixture import LAYOUT
 from tests.polling import TIMEOUT_S
 
-ARCHIVE_NAMES = ["cluster-0.1.0.tar.xz"]
+ARCHIVE_NAMES = ["cluster-0.1.0.tar.xz", "cluster-0.2.0.tar.xz"]
+
+
+def extract_archive(name, directory):
+    with tarfile.open(Path(__file__).with_name(name)) as archive:
+        archive.extractall(directory, filter="data")
 
 
 @pytest.fixture(scope="module", params=ARCHIVE_NAMES)
 def cluster(request, tmp_path_factory):
     """The stored cluster, running with new secrets and on free ports."""
     directory = tmp_path_factory.mktemp("stored")
-    with tarfile.open(Path(__file__).with_name(request.param)) as archive:
-        archive.extractall(directory, filter="data")
+    extract_archive(request.param, directory)
     config_path = directory / "cluster.toml"
     config = read_toml(config_path, ClusterConfig)
     ports = {node.name: node.port for node in place_nodes(LAYOUT, (), None)}
@@ -64,6 +73,24 @@ def assert_contains(actual, expected, path="response"):
             assert_contains(*pair, f"{path}[{index}]")
     else:
         assert actual == expected, path
+
+
+def read_entries(directory):
+    for path in directory.rglob("*.seg"):
+        stream_id, first_index = path.stem.split("-")
+        segment, _ = recover_segment(path, int(stream_id, 16), int(first_index))
+        with path.open("rb") as file:
+            for index, location in enumerate(segment.locations, segment.first_index):
+                yield read_record(file.fileno(), location.offset, segment.stream_id, index)
+
+
+def test_the_second_archive_has_packed_entries_compacted_files_and_a_result_shard(tmp_path):
+    extract_archive(ARCHIVE_NAMES[1], tmp_path)
+    readings, results = tmp_path / "data/log-0-0", tmp_path / "data/log-1-0"
+    payloads = [entry.payload for entry in read_entries(readings) if entry.kind == StreamKind.LIVE]
+    assert any(len(unpack_payload(payload)) > len(payload) for payload in payloads)
+    assert {pq.read_metadata(path).metadata[VERSION_KEY] for path in readings.rglob("*.parquet")} == {b"2"}
+    assert any(entry.kind == StreamKind.BLOB for entry in read_entries(results))
 
 
 async def test_every_acknowledged_reading_is_read_back(cluster, client):

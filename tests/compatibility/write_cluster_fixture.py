@@ -9,6 +9,7 @@ Add an archive for each release that changes a stored format, and never rewrite 
 import asyncio
 import json
 import os
+import subprocess
 import sys
 import tarfile
 import tempfile
@@ -23,6 +24,7 @@ from gridtwin.model.assembly import build_system
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.times import parse_time
 from gridtwin.runtime.config import EstimationConfig
+from gridtwin.runtime.launcher import get_module_command
 from gridtwin.runtime.process import CLOCK_OFFSET_VARIABLE
 from gridtwin.runtime.profile import load_gateway_profiles
 from gridtwin.simulator.placement import create_sensors
@@ -30,9 +32,13 @@ from gridtwin.simulator.synthetic import create_synthetic_grid
 from tests.estimation.support import create_case
 from tests.polling import TIMEOUT_S
 
-LAYOUT = Layout(shard_count=1, worker_count=1, sequencer_count=1, api_count=1, history_count=1, whatif_count=0)
+LAYOUT = Layout(
+    shard_count=1, result_shard_count=1, worker_count=1, sequencer_count=1, api_count=1, history_count=1, whatif_count=0
+)
 START_TIME_US = parse_time("2020-01-01T00:00:00Z")
 STEP_COUNT = 5
+COMPACTED_STEP_COUNT = 3
+"""The later steps stay in raw segments, as packed entries."""
 
 
 async def record_cluster(config_path, system, clock):
@@ -46,7 +52,7 @@ async def record_cluster(config_path, system, clock):
         await gateway.__aenter__()
     values = [create_case(system, step).value.astype("float32").tolist() for step in range(STEP_COUNT)]
     readings = []
-    for step_values in values:
+    for step, step_values in enumerate(values, 1):
         time_us = clock()
         for index, value in enumerate(step_values):
             is_breaker = system.sensors.kind[index] == SensorKind.BREAKER
@@ -56,6 +62,9 @@ async def record_cluster(config_path, system, clock):
             readings.append([time_us, index, value])
         await asyncio.gather(*(gateway.drain(TIMEOUT_S) for gateway in gateways))
         await asyncio.sleep(0.5)
+        if step == COMPACTED_STEP_COUNT:
+            command = get_module_command("gridtwin", "log", "compact", config_path)
+            await asyncio.to_thread(subprocess.run, command, check=True)
     async with OperatorClient(get_profile_path(config_path, "viewer"), timeout_s=TIMEOUT_S) as client:
         version = (await client.get_status()).version
         info, state = await client.get_version(version), await client.get_state(version=version)
