@@ -73,4 +73,66 @@ reading (on a busy shared machine).
 
 A worker asks up to 19 shards for frames, because areas are dealt to shards in turn. Contiguous ranges would make that one or
 two, but would put the whole storm front on a few shards, and the busiest shard is already the limit. The count is bounded by a
-worker's areas, not by the cluster. Frames took 50 ms at the median with 25 shards and 56 ms with 100.
+worker's areas, not by the cluster. In the storm, frames took 51 ms at the median with 25 shards and 33 ms with 150.
+
+## Every later run
+
+The capacity runs use a Zipf exponent of 0.4 and no front. "Prompt" is the share acknowledged within 1 s.
+
+| Commit | Servers | Load, readings/s | Prompt, % | p99, ms | Outcome |
+|---|---|---|---|---|---|
+| Before packed entries | 12 | 3M | | | No report: the servers were stopped 22 s after the run, before the read-back had ended |
+| The same | 12 | 4M | 99.92 | 741 | Exports failed (P6), because a library had been left out of the installation |
+| The same | 12 | 0.67M, and a replay of 960M | 100 | 677 | 1.65M/s replayed on two shards. P12 violated (684 against 366 ms), and P6 as above. The error ratio was 4.05 on these 1,267 buses; not diagnosed. |
+| 71cad9d | 391 | None | | | etcd collapsed |
+| With the etcd fix | 391, 300 workers | 5M | 100 | 2,325 | The machines were released before the inspector and prober had finished |
+| 24cf785 | 12 | 5M, 6M, 7M | 99.99, 100, 99.34 | 794, 877, 1,125 | No violation |
+| 24cf785 | 30 | 17.5M, 21M, 24.5M | 100, 99.64, 99.72 | 518, 1,070, 763 | No violation. Error ratios of 1.11, 28 and 3.8: at 21M, during which 115 more machines were being started, a shard gave no frames at times, and three buses were wrongly shown as energized or not. |
+| 8849e2f | 109 | 70M | 95.6 | 2,837 | Overloaded. P11: a tie's ends differed by 0.08 per unit in one version. P8: history stayed unreadable after the run. |
+| 8849e2f | 109 | 50M | 99.97 | 886 | No violation; history queries timed out |
+| 8849e2f | 109 | The storm | | | Not started: another Zipf exponent needs its own ground truth, and it had not been prepared |
+| 8849e2f | 109 | The storm | 99.0 | 638 | No violation |
+| 327e8b7 | 71 | The storm | 98.1 | 877 | P8 as above, and one shard was not read back in 90 s. Other work began on the servers 25 s after the run, which may explain both. |
+| 327e8b7 | 337 | The storm and the full replay | 99.5 | 1,641 | P12 violated; see below |
+| 327e8b7 | 337 | 150M | 100 | 632 | No violation |
+| 2b0f5e7 | 494, and 504 for gateways and clients | The storm for 300 s, with a paused worker | 98.6 | 691 | No violation; the longest gap, 777 ms, was at the pause |
+
+Commit 4645c09 has since addressed the P11 violation, and 3dd9919 the first P8 violation. The run at 70M/s was not repeated after them.
+
+A machine was lost before its summaries had been collected: one client's of the replay, and one gateway process's of the run at
+150M/s. `gridtwin bench --merge` refuses an incomplete set, so those two reports, and those of 71 servers and 300 workers, were
+added up from the summaries that exist.
+
+- Packed entries raised a shard's sustained rate on 12 servers from about 2M/s, where it only just passed, to 3M/s.
+- The rate for each shard fell as the cluster grew, from 3.0M/s to under 2.8M/s at 25 shards. A log machine is about 80% busy at both
+  2M and 2.8M readings/s, since its cost is mostly per message, and with more machines one of them is always a slow one.
+- Freshness hardly changes from 109 to 494 servers. The solve takes 140 ms of a 223 ms attempt while the workers are half idle: it is
+  a chain of merges and messages, each on one slow core.
+- No number of shards makes all of the storm's acknowledgements prompt. The busiest gateway sends 4M readings/s while the front
+  passes it, and a gateway has one shard.
+
+## The full replay
+
+All 28.8 billion readings were acknowledged and read back, with their checksums. The two faults left no gap over 500 ms. But p99
+freshness was 1,658 ms with replay and 626 ms without.
+
+The first guess was the log, whose machines were about 90% busy. But acknowledgements took 105 ms at p99. The machines' counters
+showed something else: from 70 to 110 s the API machines were saturated, and a whole-grid client received 11 to 15 MB/s instead of
+5, while the API nodes' own input had not changed. A client took an update over 1 s old for silence, subscribed on one more node every
+250 ms, and paused none until a younger update came. Once a disturbance had made versions late, every client was served by all four
+nodes, which kept them late. Clients now try one other node at a time, with a growing interval. The cause was read from the counters
+and the code; the change has a unit test and was not measured on a cluster.
+
+It is not the whole miss: the slowest sample of each 10 s was over 1.2 s until 150 s. One-core gateway machines that generated
+about 2M readings/s or more were saturated, and four of the hundred ran over 1 s late at p99. The least replay rate, 450,000 readings/s
+for each node, also leaves a one-core log node no slack: the cluster ran at three times the rate that it needed.
+
+Reading back the busiest shard, 710M readings, took nearly 5 minutes, and all others were done in under 4. A digest request is hedged
+after 20 s, and a replica seems to go on with a scan whose answer is no longer needed, which then competes with the next request.
+That is not fixed.
+
+## Not run
+
+- 300 workers with the full storm, or on 1,000 machines.
+- A rate above 150M/s on 337 servers, and the storm on 72 to 108.
+- The replay again, after the change to the clients.

@@ -29,7 +29,8 @@ The first two were rejected on paper. The acknowledgement also serves as the req
 **Standby sockets instead of reconnecting.** A hung node closes nothing, so a client can only notice silence. But silence
 is also what every client sees when publishing itself pauses, and 90 TLS reconnections every 250 ms would arrive at the worst
 moment. Each client therefore keeps an idle socket to every node. After 250 ms of silence it subscribes on one more, and
-pauses the others when one delivers. A false alarm costs one duplicate update.
+pauses the others when one delivers. A false alarm costs one duplicate update. An update over 1 s old used to count as silence,
+which [kept overloaded API nodes overloaded](separate-machines.md#the-full-replay); it now starts a short trial of one node.
 
 **Probe before hedging HTTP.** Hedging after a fixed delay would run every 1 s export twice. The client probes `/readyz`
 instead, and goes to the next node only if that fails. The first draft then abandoned the first request. With one node briefly

@@ -4,6 +4,9 @@ import { CurrencyClaim, type EncodedVersion, parseUpdate, readMonotonicClockS } 
 
 const FAILOVER_TIMEOUT_S = 0.4;
 const LAGGING_AGE_S = 1;
+const TRIAL_DURATION_S = 0.5;
+/** Trials of other nodes become rarer while updates keep lagging, because each adds to an overload. */
+const MAX_TRIAL_INTERVAL_S = 8;
 const REQUEST_INTERVAL_S = 1;
 const CONNECT_TIMEOUT_MS = 5000;
 const RECONNECT_DELAY_MS = 500;
@@ -81,6 +84,9 @@ export class Subscription {
   private version = 0;
   private nextIndex = 0;
   private progressAtS = readMonotonicClockS();
+  private trial: Connection | undefined;
+  private trialStartedAtS = -Infinity;
+  private trialIntervalS = TRIAL_DURATION_S;
   private isClosed = false;
 
   constructor(
@@ -131,21 +137,33 @@ export class Subscription {
     connection.acknowledge();
     if (received.encoded.header.version <= this.version) return;
     this.version = received.encoded.header.version;
-    if (connection.isActive && received.claim.getAgeS() < LAGGING_AGE_S) {
-      this.progressAtS = readMonotonicClockS();
-      for (const other of this.activeConnections) if (other !== connection) other.pause();
-    }
+    if (connection.isActive) this.keepConnection(connection, received.claim.getAgeS() >= LAGGING_AGE_S);
     this.listener.onVersion(received);
   }
 
-  private activateStandby(): void {
+  /** Pauses every other connection, except one on trial while `connection` delivers late. */
+  private keepConnection(connection: Connection, isLagging: boolean): void {
+    const nowS = (this.progressAtS = readMonotonicClockS());
+    if (!isLagging) this.trialIntervalS = TRIAL_DURATION_S;
+    if (!isLagging || nowS - this.trialStartedAtS >= TRIAL_DURATION_S) this.trial = undefined;
+    for (const other of this.activeConnections) if (other !== connection && other !== this.trial) other.pause();
+    if (isLagging && nowS - this.trialStartedAtS >= this.trialIntervalS) {
+      this.trialStartedAtS = nowS;
+      this.trialIntervalS = Math.min(2 * this.trialIntervalS, MAX_TRIAL_INTERVAL_S);
+      this.trial = this.activateStandby();
+    }
+  }
+
+  private activateStandby(): Connection | undefined {
     for (let offset = 0; offset < this.urls.length; offset++) {
       const index = (this.nextIndex + offset) % this.urls.length;
       if (this.connections[index].isOpen && !this.connections[index].isActive) {
         this.nextIndex = index + 1;
-        return this.connections[index].activate(this.version + 1);
+        this.connections[index].activate(this.version + 1);
+        return this.connections[index];
       }
     }
+    return undefined;
   }
 
   private checkProgress(): void {

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 from collections import OrderedDict
 from collections.abc import Sequence
@@ -28,7 +29,10 @@ from gridtwin.protocol.subscription import (
 FAILOVER_TIMEOUT_S = 0.25
 """Without a later version for this long, one more node is asked for updates; the first to deliver is kept."""
 LAGGING_AGE_S = 1.0
-"""An update that is older than this on arrival does not count as proof that its node is healthy."""
+"""An update that is older than this on arrival makes the client try one more node, for TRIAL_DURATION_S."""
+TRIAL_DURATION_S = 0.5
+MAX_TRIAL_INTERVAL_S = 8.0
+"""Trials become rarer while updates keep lagging. If every node is overloaded, each trial only adds to the load."""
 REQUEST_INTERVAL_S = 1.0
 CONNECT_TIMEOUT_S = 3.0
 HEARTBEAT_INTERVAL_S = 10.0
@@ -102,6 +106,9 @@ class Subscription:
         self._connections: dict[int, _Connection] = {}
         self._next_node_index = 0
         self._progress_at_s = read_monotonic_clock_s()
+        self._trial: _Connection | None = None
+        self._trial_started_at_s = -math.inf
+        self._trial_interval_s = TRIAL_DURATION_S
         self._yielded_version = 0
         self._has_news = asyncio.Event()
         self._error: BaseException | None = None
@@ -155,13 +162,30 @@ class Subscription:
         self._next_node_index = index + 1
         await self._connections[index].activate(self._areas, self.latest.version + 1 if self.latest else 0)
 
-    async def _activate_standby(self) -> None:
+    async def _activate_standby(self) -> _Connection | None:
         node_count = len(self._transport.urls)
         for offset in range(node_count):
             index = (self._next_node_index + offset) % node_count
             if index in self._connections and not self._connections[index].is_active:
+                connection = self._connections[index]
                 await self._activate(index)
-                return
+                return connection
+        return None
+
+    async def _keep_connection(self, connection: _Connection, is_lagging: bool, now_s: float) -> None:
+        """Pause every other connection, except one on trial while `connection` delivers late."""
+        self._progress_at_s = now_s
+        if not is_lagging:
+            self._trial_interval_s = TRIAL_DURATION_S
+        if not is_lagging or now_s - self._trial_started_at_s >= TRIAL_DURATION_S:
+            self._trial = None
+        for other in list(self._connections.values()):
+            if other.is_active and other not in (connection, self._trial):
+                await other.pause()
+        if is_lagging and now_s - self._trial_started_at_s >= self._trial_interval_s:
+            self._trial_started_at_s = now_s
+            self._trial_interval_s = min(2 * self._trial_interval_s, MAX_TRIAL_INTERVAL_S)
+            self._trial = await self._activate_standby()
 
     async def _watch_progress(self) -> None:
         while True:
@@ -210,11 +234,9 @@ class Subscription:
             if self.latest is None or update.version > self.latest.version:
                 self.latest = update
                 self._has_news.set()
-                if connection.is_active and update.get_age_s() < LAGGING_AGE_S:
-                    self._progress_at_s = read_monotonic_clock_s()
-                    for other in list(self._connections.values()):
-                        if other is not connection and other.is_active:
-                            await other.pause()
+                if connection.is_active:
+                    is_lagging = update.get_age_s() >= LAGGING_AGE_S
+                    await self._keep_connection(connection, is_lagging, read_monotonic_clock_s())
             await connection.acknowledge()
         if message.type is aiohttp.WSMsgType.CLOSE and message.data == CLOSE_UNAUTHENTICATED:
             raise AuthenticationError(message.extra or "the credential was revoked")
