@@ -60,7 +60,7 @@ Reused variances were the first suspect, but flat starts failed as often. There 
 | Where a flow is undetermined, the loss term makes the rank depend on an arbitrary linearization point, and Gauss-Newton does not converge | Most leaks, and three quarters of the withheld values | Relax the branch: free flows, no equations. By itself: 4.4% to 0.9% withheld, 11.3 to 5.7 rounds |
 | P follows only from the reactive loss, so its sign is open | 132 MW with a sigma of 8, against a true -120 | Relax that branch too. Withheld values rose to 1.3% |
 | An unpaired current picks the wrong sign, or gives a voltage from P and Q | -8.4 MW with a sigma of 0.2, against a true 8.4 | Use it only if the flow is nearly linear or the second root is 4 sigma away, and never if it is critical |
-| Two readings with a leverage of 0.5 each expire together, and the variances are reused | A sigma 13 times too small | Recompute when the *sum* of removed leverages exceeds 0.6 |
+| Two readings with a leverage of 0.5 each expire together, and the variances are reused | A sigma 13 times too small | Recompute when the *sum* of removed leverages exceeds 0.6, for P and for Q |
 | A flow follows from a loop through a branch that has tripped unreported | Replay only: 9 of 300 versions had leaks, mostly beside such a trip; now none | After 3 s of silence, infer nothing at that gateway. It withholds about 0.4% of the storm's values for 2 s per outage |
 
 Rows that touch an undetermined flow are all critical, so removing them loses nothing that is determinable. Relaxing a weak
@@ -73,10 +73,13 @@ branch does lose values. The property test now withholds 0% with silent regions 
 | Exact rank of a decoupled model, per area | One bus in six is at a tie, where the analysis would have to guess. Not built |
 | Restoring the equations in every attempt | Two or three rounds in every version, for as long as any part is unobservable |
 
-**The reference has false positives.** After the change it still called values undeterminable in 30 of 480 versions, which
-the SVD at the true state determines. In the cases examined, a flow that follows only from a loss has no real solution for
-the noisy readings, so the reference probably converges to the apex of the parabola, where the derivative vanishes. The
-"after" columns count a value only if both agree. The replay, which uses the reference alone, had no such case.
+The reference had [false positives of its own](reference-estimator.md#measured-values-that-it-called-undeterminable), which
+are among the "before" counts. The "after" columns count a value only if an SVD at the true state agrees.
+
+On grids that had not been used, case118 and another synthetic grid showed no fault in 3,840 versions. ACTIVSg500 had one more
+wrong sign: -156 MW with a sigma of 3, below the sigma from which branches were examined. A flow whose own loss suffices to
+determine it is now relaxed at any sigma above its area's typical sensor. One of 1,200 versions there still has two values at
+7 sigma. Live attempts have since begun to defer relaxation to the next version, which withholds 5.5% in the expiry test.
 
 ## A trip between two silent gateways
 

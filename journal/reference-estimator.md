@@ -43,6 +43,25 @@ Regenerating the readings of the last 5 s takes another 8 s at the storm's rate.
 - With a step damping of 1, the first step from ground truth moved unobservable regions by 0.47 rad, and their zero
   injections then took 30 iterations to settle. A warm start now uses 100.
 
+## Measured values that it called undeterminable
+
+While a silent region's readings returned, the P5 check failed in 18 of 426 replayed versions, mostly on injections that were
+plain sums of measured flows. With P measured at both ends of a lightly loaded line and Q unmeasured, the loss gives Q about
+as much information as the prior does. The prior then supplies up to a quarter of P's variance, far above the limit of 1%.
+
+Counts are from 180 cases with 81,540 values that an SVD at the true state leaves undetermined.
+
+| Rule | Observed or inferred values called undeterminable | Undeterminable values missed |
+|---|---|---|
+| Prior 1e-6, share over 1% | 825 | 181 |
+| Prior 1e-8, share over 50% | 0 | 21,016: four probes are too noisy for that limit |
+| **The first, and a prior of 1e-10 must contribute more** | 0 | 194 |
+| The same, 100 times more (a third of the cases) | 0 | 173 instead of 121 |
+
+That left 2 of 568 versions. There, noise made the loss negative, so the reference converged to the apex of the parabola,
+where the Jacobian is singular. The check now decides its candidates with exact readings, which keep the reference at the
+true state. That change by itself had removed only half of the false alarms.
+
 ## A wrong guess: that the reference is calibrated
 
 On `normal.toml`, with clean data and the true topology, the reference is not within 3 sigma of truth 99% of the time:

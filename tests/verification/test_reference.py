@@ -129,3 +129,19 @@ def test_newest_usable_reading_is_selected():
     readings = Readings(np.array([0, 0, 0, 1, 2, 2]), times, np.arange(6.0), np.array([0, 0, 0, 0, 0, 1]))
     sensor_index, value = select_newest_readings(readings, 10_000_000)
     assert (sensor_index.tolist(), value.tolist()) == ([0, 2], [1.0, 4.0])
+
+
+@pytest.mark.parametrize("magnitude_step_pu", 10 ** np.arange(-9, -3, 0.5))
+def test_a_measured_flow_is_determinable_when_its_loss_barely_determines_another(magnitude_step_pu):
+    _, grid, sensors, is_closed, network, _ = create_case(0)
+    branch = BUS_COUNT - 2  # It feeds the last bus, which has no other branch.
+    near, far = grid.branches.from_bus_index[branch], grid.branches.to_bus_index[branch]
+    variables = network.create_flat_start()
+    variables[network.bus_node[far]] += magnitude_step_pu
+    quantities = network.linearize(variables)[0]
+    is_flow = (sensors.kind == SensorKind.P_FLOW_MW) & (sensors.element_index == branch)
+    index = np.flatnonzero(is_flow | ((sensors.kind == SensorKind.VOLTAGE_PU) & (sensors.element_index == near)))
+    readings = (quantities * get_unit_scales(grid))[get_sensor_rows(grid, sensors, index)]
+    result = estimate_reference(grid, sensors, is_closed, index, readings, initial_voltage=quantities[:BUS_COUNT] + 0j)
+    assert np.isfinite(result.branch_value[branch, [0, 2]]).all()
+    assert np.isnan(result.bus_value[far, 1])

@@ -115,8 +115,8 @@ class SampleEvaluation:
         )
         self.reference = self._estimate(inputs.sensor_index, inputs.value)
         self._is_exempt = np.zeros(len(self._kind), bool)
-        self._is_invented = (self._label == Label.INFERRED) & np.isnan(self.reference.value)
-        self._apply_received_readings()
+        self._is_invented = self._find_invented_values()
+        self._exempt_undetectable_biases()
         self._is_in_limit = (self.reference.sigma <= SIGMA_LIMITS[self._kind]) & ~self.reference.needs_current
         self._error = self._compute_errors(self._value)
 
@@ -133,11 +133,22 @@ class SampleEvaluation:
             initial_voltage=voltage,
         )
 
-    def _apply_received_readings(self) -> None:
-        """Solve again with the sensors that the system had and the reference had not, if that can change a verdict.
+    def _find_invented_values(self) -> BoolArray:
+        """Return the inferred values that the system's sensors do not determine at the true state.
 
-        Those may determine more values, and their undetectable biases exempt the values that they move.
+        Noisy readings cannot decide that: where they admit no real solution for a flow that only its loss determines,
+        the reference converges to a singular Jacobian.
         """
+        is_invented: BoolArray = (self._label == Label.INFERRED) & np.isnan(self.reference.value)
+        if is_invented.any():
+            sensors = self._simulation.system.sensors
+            is_used = self.inputs.has_good_reading & (sensors.kind != SensorKind.BREAKER)
+            used = np.union1d(np.flatnonzero(is_used), self.inputs.sensor_index).astype(np.int32)
+            is_invented &= np.isnan(self._estimate(used, self._truth[get_sensor_rows(self._grid, sensors, used)]).value)
+        return is_invented
+
+    def _exempt_undetectable_biases(self) -> None:
+        """Solve again with the undetectably biased sensors that the system had, and exempt the values that move."""
         sensors, inputs = self._simulation.system.sensors, self.inputs
         is_analog = inputs.has_good_reading & (sensors.kind != SensorKind.BREAKER)
         corrupt = np.flatnonzero(is_analog & (inputs.bias_sigmas > 1))
@@ -149,7 +160,7 @@ class SampleEvaluation:
         is_added = is_analog.copy()
         is_added[inputs.sensor_index], is_added[undetectable] = False, True
         added = np.flatnonzero(is_added)
-        if not len(undetectable) and not (self._is_invented.any() and len(added)):
+        if not len(undetectable):
             return
         bias = np.where(np.isin(added, undetectable), inputs.bias_sigmas[added] * sensors.sigma[added], 0.0)
         is_kept = ~np.isin(inputs.sensor_index, undetectable)
@@ -157,11 +168,9 @@ class SampleEvaluation:
             np.concatenate([inputs.sensor_index[is_kept], added]),
             np.concatenate([inputs.value[is_kept], self._truth[get_sensor_rows(self._grid, sensors, added)] + bias]),
         )
-        self._is_invented &= np.isnan(received.value)
-        if len(undetectable):
-            shift = received.value - np.where(np.isnan(self.reference.value), self._truth, self.reference.value)
-            shift = np.where(self._kind == SensorKind.ANGLE_DEG, wrap_angle(shift, 180.0), shift)
-            self._is_exempt = np.abs(shift) > np.fmax(self.reference.sigma, received.sigma) + RESOLUTIONS[self._kind]
+        shift = received.value - np.where(np.isnan(self.reference.value), self._truth, self.reference.value)
+        shift = np.where(self._kind == SensorKind.ANGLE_DEG, wrap_angle(shift, 180.0), shift)
+        self._is_exempt = np.abs(shift) > np.fmax(self.reference.sigma, received.sigma) + RESOLUTIONS[self._kind]
 
     def _compute_errors(self, value: FloatArray) -> FloatArray:
         """An island without angle readings is compared relative to its reference bus."""

@@ -30,6 +30,8 @@ VARIANCE_DAMPING = 1e-6
 """The prior information on each variable when variances are computed: a sigma of 1,000 per unit or radians."""
 MAX_PRIOR_SHARE = 0.01
 """A quantity is undeterminable if the prior contributes more than this share of its variance."""
+CONFIRMATION_DAMPING = 1e-10
+"""A weaker prior must contribute even more. It does not where the first one competed with equally weak readings."""
 PROBE_COUNT = 4
 MAX_ITERATION_COUNT = 40
 CONVERGED_STEP_SIGMAS = 0.01
@@ -192,7 +194,7 @@ def _iterate(
     return iteration_limit, False
 
 
-def _estimate_prior_variance(equations: NormalEquations, jacobian: sparse.csr_array) -> FloatArray:
+def _estimate_prior_variance(equations: NormalEquations, jacobian: sparse.csr_array, damping: float) -> FloatArray:
     """Estimate damping * |G^-1 g|^2, the prior's part of each variance, from random shifts of the prior mean.
 
     The part is below 1e-4 of a determinable value's variance and nearly all of an undeterminable one's, so the
@@ -201,7 +203,19 @@ def _estimate_prior_variance(equations: NormalEquations, jacobian: sparse.csr_ar
     generator = np.random.default_rng(0)
     identity = sparse.eye_array(jacobian.shape[1], format="csr")
     shifts = [equations.solve_projected(identity, generator.normal(size=jacobian.shape[1])) for _ in range(PROBE_COUNT)]
-    return np.asarray(VARIANCE_DAMPING * np.mean((jacobian @ np.column_stack(shifts)) ** 2, axis=1))
+    return np.asarray(damping * np.mean((jacobian @ np.column_stack(shifts)) ** 2, axis=1))
+
+
+def _find_determinable(
+    equations: NormalEquations, matrix: sparse.csr_array, jacobian: sparse.csr_array, limit: FloatArray
+) -> BoolArray:
+    """Return which quantities owe at most `limit` to the prior. `equations` holds `matrix` with VARIANCE_DAMPING."""
+    prior_variance = _estimate_prior_variance(equations, jacobian, VARIANCE_DAMPING)
+    is_determinable = prior_variance <= limit
+    if not is_determinable.all():
+        equations.factorize(matrix, CONFIRMATION_DAMPING)
+        is_determinable |= _estimate_prior_variance(equations, jacobian, CONFIRMATION_DAMPING) < prior_variance
+    return is_determinable
 
 
 def estimate_reference(
@@ -246,14 +260,16 @@ def estimate_reference(
     iteration_count, is_converged = iterate((), MAX_ITERATION_COUNT)
 
     quantities, jacobian = network.linearize(variables)
-    equations.factorize(measurements.weigh(quantities, jacobian)[1], VARIANCE_DAMPING)
+    matrix = measurements.weigh(quantities, jacobian)[1]
+    equations.factorize(matrix, VARIANCE_DAMPING)
     variance = np.maximum(equations.compute_variances(jacobian), 0.0)
     prior_variance_limit = MAX_PRIOR_SHARE * np.maximum(variance, CONSTRAINT_SIGMA_PU**2)
-    is_determinable = _estimate_prior_variance(equations, jacobian) <= prior_variance_limit
+    is_determinable = _find_determinable(equations, matrix, jacobian, prior_variance_limit)
     needs_current = np.zeros_like(is_determinable)
     if (measurements.kind == SensorKind.CURRENT_KA).any():
-        equations.factorize(measurements.weigh(quantities, jacobian, (SensorKind.CURRENT_KA,))[1], VARIANCE_DAMPING)
-        needs_current = is_determinable & (_estimate_prior_variance(equations, jacobian) > prior_variance_limit)
+        matrix = measurements.weigh(quantities, jacobian, (SensorKind.CURRENT_KA,))[1]
+        equations.factorize(matrix, VARIANCE_DAMPING)
+        needs_current = is_determinable & ~_find_determinable(equations, matrix, jacobian, prior_variance_limit)
 
     scale = np.where(is_determinable, get_unit_scales(grid), np.nan)
     estimate, sigma = quantities * scale, np.sqrt(variance) * scale
