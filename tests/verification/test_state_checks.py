@@ -1,11 +1,19 @@
 """A correct version passes the checks on states, and each planted error fails the matching one."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from gridtwin.model.sensors import Position
 from gridtwin.model.state import Label
-from gridtwin.verification.accuracy import SampleEvaluation, check_observed_labels, collect_inputs
+from gridtwin.verification.accuracy import (
+    SampleEvaluation,
+    check_observed_labels,
+    collect_inputs,
+    find_uncontradicted_outages,
+)
+from gridtwin.verification.reference import get_bus_table
 
 OUTAGE_S = 9.0
 """A quarter of the gateways has been offline for 8 s."""
@@ -142,3 +150,20 @@ def test_figures_reveal_errors_withheld_values_and_inflated_sigmas(simulation, c
     assert degraded.maxima["worst_error_ratio"] > 1.5
     assert degraded.sums["covered_value_count"] < 0.99 * degraded.sums["determinable_value_count"]
     assert degraded.sums["three_sigma_count"] < 0.99 * degraded.sums["published_value_count"]
+
+
+def test_bus_behind_a_false_open_report_is_exempt_only_if_no_reading_contradicts_it(simulation, create_sample):
+    system, sample = simulation.system, create_sample(0.5)
+    grid, inputs = system.grid, collect_inputs(simulation, sample)
+    ends = np.column_stack([grid.branches.from_bus_index, grid.branches.to_bus_index])
+    is_leaf = (np.bincount(ends.ravel()) == 1) & inputs.truth.is_energized
+    is_leaf[grid.generators.bus_index] = False
+    breaker = np.flatnonzero(is_leaf[ends[system.breakers.branch_index]].any(axis=1))[0]
+    bus = next(bus for bus in ends[system.breakers.branch_index[breaker]] if is_leaf[bus])
+    sample.state.breakers["position"][breaker] = Position.OPEN
+    zero_inputs = replace(inputs, value=np.zeros_like(inputs.value))
+    assert not find_uncontradicted_outages(system, sample.state, zero_inputs).any()
+    inputs.bias_sigmas[system.breakers.sensor_index[breaker]] = np.inf
+    assert not find_uncontradicted_outages(system, sample.state, inputs).any()
+    is_exempt = get_bus_table(grid, find_uncontradicted_outages(system, sample.state, zero_inputs))
+    assert np.flatnonzero(is_exempt.any(axis=1)).tolist() == [bus]

@@ -6,12 +6,13 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array, RecordArray
 from gridtwin.model.grid import Grid
-from gridtwin.model.sensors import MAX_READING_AGE_US, SensorKind
-from gridtwin.model.state import Label
+from gridtwin.model.sensors import MAX_READING_AGE_US, Position, SensorKind
+from gridtwin.model.state import Label, State
+from gridtwin.model.system import System
 from gridtwin.simulator.simulation import Simulation, Truth
 from gridtwin.verification.check_state import Observable, StateChecker
 from gridtwin.verification.check_subscribers import format_offset
-from gridtwin.verification.network import get_kind_offsets, get_sensor_rows, get_unit_scales
+from gridtwin.verification.network import find_components, get_kind_offsets, get_sensor_rows, get_unit_scales
 from gridtwin.verification.records import StateSample
 from gridtwin.verification.reference import (
     ReferenceEstimate,
@@ -86,6 +87,27 @@ def collect_inputs(simulation: Simulation, sample: StateSample) -> SampleInputs:
     )
 
 
+def find_uncontradicted_outages(system: System, state: State, inputs: SampleInputs) -> BoolArray:
+    """Return the quantities of each island that only corrupt `open` reports disconnect, if all its readings are zero.
+
+    Such an island is published as de-energized, and no reading says otherwise.
+    """
+    grid, sensors, truth = system.grid, system.sensors, inputs.truth
+    is_corrupt = (sensors.kind == SensorKind.BREAKER) & (inputs.bias_sigmas > 0)
+    corrupt = system.sensor_target_index[is_corrupt]
+    is_connected = truth.is_closed[:, 0] & truth.is_closed[:, 1]
+    is_connected[system.breakers.branch_index[corrupt[state.breakers["position"][corrupt] == Position.OPEN]]] = False
+    island = find_components(grid, is_connected)
+    is_supplied = np.isin(island, island[grid.generators.bus_index[grid.generators.is_in_service]])
+    outage = np.where(truth.is_energized & ~is_supplied, island, -1)
+    branch_outage = np.maximum(outage[grid.branches.from_bus_index], outage[grid.branches.to_bus_index])
+    row_outage = flatten_tables(grid, outage[:, None], branch_outage[:, None])
+    row_outage[get_kind_offsets(grid)[-2] :] = branch_outage.repeat(2)
+    is_significant = np.abs(inputs.value) > DETECTABLE_SIGMAS * sensors.sigma[inputs.sensor_index]
+    contradicted = row_outage[get_sensor_rows(grid, sensors, inputs.sensor_index[is_significant])]
+    return np.asarray((row_outage >= 0) & ~np.isin(row_outage, contradicted))
+
+
 def check_observed_labels(simulation: Simulation, sample: StateSample, inputs: SampleInputs) -> Findings:
     """Repeat the checks on every version, now with the exact set of sensors that had a reading."""
     findings, system = Findings(), simulation.system
@@ -117,6 +139,7 @@ class SampleEvaluation:
         self._is_exempt = np.zeros(len(self._kind), bool)
         self._is_invented = self._find_invented_values()
         self._exempt_undetectable_biases()
+        self._is_exempt |= find_uncontradicted_outages(simulation.system, sample.state, inputs)
         self._is_in_limit = (self.reference.sigma <= SIGMA_LIMITS[self._kind]) & ~self.reference.needs_current
         self._error = self._compute_errors(self._value)
 
