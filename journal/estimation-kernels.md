@@ -53,12 +53,40 @@ With 8 workers, a replay with virtual clocks (each worker's CPU time, plus 0.2 m
 the review 8. On a real cluster the stage also includes waiting for the slowest worker's frames, and the frame and storage
 work on the same event loop; docs/performance.md has those figures.
 
+The critical flag had its own pass over each area, at 14 ms per storm attempt. It is now part of the step's projection.
+
+## Start-up
+
+Times are from a busy shared machine.
+
+| Change | Before | After |
+|---|---|---|
+| Bytecode files for the libraries, which the development environment lacked | 8.9 s for `gridtwin estimate` on case118 | 2.8 s |
+| No garbage collection during that command | 2.9 s | 2.3 to 2.5 s |
+| No collection at exit | 2.9 s | 1.9 to 2.1 s; 1.6 with both |
+| LLVM's optimization level 1 | 78 s of compilation | 80 s; not kept |
+| Compile the estimator in 8 processes | About 90 s for all packages | 30 s, and 171 CPU seconds |
+
+The 60 kernels take 0.2 to 4 s each, so they parallelize well, but each one's signature is known only at its first call. A
+table of signatures would go out of date. Instead, a dry run records them: a kernel returns ones instead of running, unless it
+returns an array. Those five still compile in series, for 11 s. The first dry run missed 13 kernels, because a result of 1
+failed the area; it now runs once more without bad-data tests.
+
+At 380,000 buses no stage stands out: the estimate takes 37% of the command, the two CSV files 28%, and partitioning and
+assembly 16%.
+
 ## What failed, and what is left
 
 - OpenBLAS selects its Haswell kernels on this processor. Forcing AVX-512 made no difference that the noise let us see, so
   the merges are probably limited by copying.
 - Numba's cache does not notice a changed callee in another file. The cache key now hashes the imported modules.
 - Compilation takes about a minute on one core. Compiling helpers without Python wrappers shortened it by a quarter or so.
-  Eight processes take 15 to 30 s, but need each kernel's signature in advance; that is not built.
+  See below for more cores.
+- Computing a flat start's variances only where weights changed by 1% saved 55 of 476 ms on ACTIVSg25k, but left some sigmas
+  over 10% from the reference's. Reverted, so a flat start stays 2 to 3.5 times as fast as power-grid-model on that case.
+- Screening overwrote the weights against which changes are measured, so every area with a step asked for new covariances.
+  Fixing that alone cut the merges' downward pass from 50 to about 40 ms in a storm replay, but the accident had been useful: one
+  sigma became 17 times too small, probably where a step discounts readings near a tie. Counting a discounted reading as removed
+  made the worst case 2 times (2.9 before), and gave most of the gain back.
 - Untried: smaller separators, single precision for Jacobians, one evaluation per round instead of two, and keeping the
   factorization of an area whose weights have not changed.
