@@ -103,7 +103,7 @@ def test_interrupted_run_leaves_no_process_and_no_data(tmp_path):
 @pytest.mark.parametrize(
     ("arguments", "message"),
     [
-        (("bench", "absent.toml"), "scenario absent.toml"),
+        (("bench", "absent.toml"), "absent.toml is unreadable: No such file"),
         (("bench", SMOKE_PATH, "--output", "/absent/report.json"), "--output=/absent/report.json"),
         (("bench", SMOKE_PATH, "--part", "clients"), "needs --config"),
         (("verify", DIRECTORY), "has no *.record files"),
