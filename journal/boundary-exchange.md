@@ -78,3 +78,7 @@ expired one by one, for 1 s after it returned, and once per second wherever rela
 
 Together, on a quarter-size storm: 62 of 802 attempts had several rounds before, 30 of them three; afterwards 5 of 671 had two. At
 full size, the first 0.3 s after a region returns still take three rounds.
+
+One area stayed unknown for as long as an island existed (`islanding.toml`, seed 202, so that seed is no longer unseen). The island's
+border had cut off a bus with a shunt and no voltage sensor. Its zero power readings drew its voltage to the lower limit, which
+screening took for a false solution of the whole area. The plausibility test now skips components without a live reading.

@@ -1,5 +1,6 @@
 """Islands, their angle references, blackouts and restoration."""
 
+from dataclasses import replace
 from functools import cache
 
 import numpy as np
@@ -186,3 +187,19 @@ def test_a_false_open_report_does_not_de_energize_a_bus_that_shows_a_voltage(nea
     state = estimate_frames(case.system, frames, case.as_of_us)
     assert state.energized["label"][bus] == Label.UNKNOWN
     assert state.breakers["label"][case.find_breaker(branch, 1 - side)] == Label.UNKNOWN
+
+
+def test_a_de_energized_bus_with_a_shunt_and_no_voltage_sensor_does_not_fail_its_area():
+    system = create_system(1000, 16)
+    bus, branch, side = find_leaf(create_case(system), [SensorKind.BREAKER])
+    susceptance_pu = np.where(np.arange(len(system.grid.buses)) == bus, 0.05, system.grid.buses.shunt_susceptance_pu)
+    grid = replace(system.grid, buses=replace(system.grid.buses, shunt_susceptance_pu=susceptance_pu))
+    system = replace(system, grid=grid)
+    estimator = Estimator(system)
+    create_case(system).estimate(estimator)
+    for step in range(1, 5):
+        case = create_case(system, step, [(branch, side)], time_s=0.05 * step)
+        case.is_present[case.find_sensors((SensorKind.VOLTAGE_PU, SensorKind.ANGLE_DEG), bus)] = False
+        state = case.estimate(estimator, is_live=True)
+        assert get_coverage(state) > 0.999
+        assert state.buses["reason"][bus, 0] == Reason.DE_ENERGIZED

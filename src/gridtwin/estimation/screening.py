@@ -69,9 +69,10 @@ class Screening:
         )
         self._score = 0.0
         is_estimated = self._settle_area(is_flat, rejects_bad_data)
-        magnitude = self._tables.point[: self._tables.own_count, 1][
-            self._tables.buses["is_solved"][: self._tables.own_count]
-        ]
+        buses = self._tables.buses[: self._tables.own_count]
+        # In a component without a live reading, zero power through a shunt correctly draws the voltage to zero.
+        is_live = buses["is_solved"] & (self._components["live_count"][buses["component"]] > 0)
+        magnitude = self._tables.point[: len(buses), 1][is_live]
         is_plausible = bool(np.abs(magnitude - 1).max(initial=0.0) < MAX_DEVIATION_PU)
         is_plausible &= bad_data.measure_rejected_share(self._tables) < MAX_REJECTED_SHARE
         self.is_trusted = not rejects_bad_data or (
