@@ -61,6 +61,9 @@ see a step up to 15 ms later than measured.
   so that is now a violation. A what-if burst was also averaged over the rest of the run, and is now judged while it lasts.
 - CPU was summed over the processes alive at each sample, which missed a child process that lived for under a second.
   Memory growth was the difference of two samples, so one what-if could decide it.
+- A false `open` on the only branch to a bus without load or voltage sensor was exempt as a breaker, but the bus's 0 per unit
+  counted as an error, and gave an error ratio near 100 in a third of the seeds at 9,500 buses. No reading contradicts it,
+  so such a bus is now exempt too, unless one of its readings is significant.
 
 ## Whether the load generator disturbs the servers
 
