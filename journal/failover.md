@@ -85,6 +85,8 @@ Full-size grid, one run each; the longest gap, in ms:
 | `faults.toml`, on a quiet machine | 5M | 816 | etcd's leader cut off; the other faults 694 at most |
 | `faults.toml`, with the host short of CPU | 20M | 773 | The leading sequencer cut off |
 | Six of its faults, on the shared machine | 20M | 810 | The leading sequencer paused; etcd's leader cut off twice, 466 at most |
+| The same six after all changes, with another seed | 20M | 577 | The leading sequencer paused; the other faults under 500 |
+| `stall.toml` after all changes, on the shared machine | 20M | 491 | The error ratio in the paused areas and their neighbours was 1.19 |
 | `one_way_partitions.toml` | 5M | 695 | The leading sequencer cannot receive |
 | `disk_faults.toml` | 5M | 500 | |
 
