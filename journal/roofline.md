@@ -38,3 +38,31 @@ The largest gap is in the solve: 86 ms, where a replay of the same work with vir
 waiting for the slowest worker's frames, and the frame and storage work on the same event loop; these were not separated. The store takes 20 times its
 bound, probably because parts queue behind gateway traffic on log nodes that are 70% busy. No stage is bound by arithmetic. The log nodes take 8.3
 cores for a bound of about 2, and 5.8 on a normal day with a tenth of the bytes, so their cost is per batch and per entry.
+
+## After the first round of changes
+
+The same stages at commit `7905c91` (seed 211, on the disk), beside those above.
+
+| Stage | Before | After | What changed it |
+|---|---|---|---|
+| Bytes written, MB/s | 650 | About 350 | [Packed batches](packed-batches.md) |
+| Log nodes, cores | 8.3 | 7.2 | Packing, and [applying many batches in one loop](latest-value-table.md) |
+| Frames, ms | 27 | 14 | The same |
+| Solve, ms | 86 | 75 | [Fewer second rounds](bad-data.md), and [AVX-512](attempt-latency.md) |
+| Store, ms | 40 | 16 | [A result shard](result-shard.md) |
+| Commit, ms | 5 | 6 | Nothing; it now syncs to a real disk |
+
+The solve is still the largest gap. The bound above assumed 270 MB an attempt at 10 GB/s on each of 8 workers, and no waiting.
+[A timeline](attempt-latency.md) shows that a worker computes for 45 ms, and waits for the rest: for the slowest frames, at two barriers, and
+for the top of the merge tree. With the lag at 120 ms, 250 ms needs two consecutive attempts within 110 ms; they take about 220.
+
+Freshness p50 / p99 in alternating runs on the quiet machine. The older commits ran with their data in memory, because this disk cannot hold
+their storm, so the comparison favours them.
+
+| Seed | 211 | 212 | 213 | 201 |
+|---|---|---|---|---|
+| `7905c91`, on the disk | 250 / 369 | 277 / 719 | 248 / 381 | |
+| Release 0.1.0, `bbf3532` | 396 / 651 (the host took half a core) | 285 / 455 | 288 / 437 | |
+| Tag `baseline` (one run, not alternated) | | | | 315 / 523 |
+
+By the worst of three runs, p99 did not improve. The medians did, and so did what-if p95 (9 to 26 s before) and history p95 (2.2 to 5.9 s).
