@@ -1,9 +1,13 @@
 """The bound on the newest acknowledged event time, and the rate limiter, on injected clocks."""
 
+import asyncio
+
 import pytest
 
 from gridtwin.api.currency import CurrencyMonitor
 from gridtwin.api.limits import RateLimit, RateLimitedError, TokenBucket
+from gridtwin.errors import UnavailableError
+from tests.polling import TIMEOUT_S
 
 
 def test_present_is_the_later_of_the_cluster_clock_and_the_advanced_watermarks():
@@ -27,6 +31,25 @@ def test_areas_of_a_shard_that_has_not_answered_for_five_seconds_are_stale():
     assert monitor.find_stale_areas(has_frame) == [2]
     now_s = 5.1
     assert monitor.find_stale_areas(has_frame) == [1, 2, 3]
+
+
+async def test_a_failed_watermark_poll_is_repeated_before_the_next_interval(monkeypatch):
+    monkeypatch.setattr("gridtwin.api.currency.POLL_INTERVAL_S", 10 * TIMEOUT_S)
+    monitor, errors = CurrencyMonitor(1, lambda: 0, lambda: 0.0), [UnavailableError("the table is being rebuilt")]
+
+    async def get_watermark(shard):
+        if errors:
+            raise errors.pop()
+        return 0
+
+    task = asyncio.create_task(monitor.run(get_watermark, [0]))
+    try:
+        async with asyncio.timeout(TIMEOUT_S):
+            while monitor.find_stale_areas({0: True}):
+                await asyncio.sleep(0.01)
+    finally:
+        task.cancel()
+    assert not errors
 
 
 def test_token_bucket_allows_a_burst_and_then_its_rate():

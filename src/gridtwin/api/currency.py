@@ -1,7 +1,6 @@
 """Which version is the latest, and how far it is behind the present."""
 
 import asyncio
-import contextlib
 import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import Generic, TypeVar
@@ -15,6 +14,8 @@ HEAD_TIMEOUT_S = 3.0
 READY_HEAD_DELAY_S = 0.4
 """A node whose head read has been pending for this long reports that it is not ready, so that clients fail over."""
 POLL_INTERVAL_S = 0.25
+WATERMARK_RETRY_DELAY_S = 0.02
+"""Shorter than an attempt, so that a shard that returns is confirmed before its first version arrives."""
 
 
 class SharedHeadReader(Generic[Head]):
@@ -119,9 +120,12 @@ class CurrencyMonitor:
             while True:
                 requested_at_s = self._read_clock_s()
                 # On failure, the shard's areas become stale when its last watermark expires.
-                with contextlib.suppress(GridtwinError):
+                try:
                     self.record_watermark(shard, await get_watermark(shard), requested_at_s)
-                await asyncio.sleep(POLL_INTERVAL_S)
+                except GridtwinError:
+                    await asyncio.sleep(WATERMARK_RETRY_DELAY_S)
+                else:
+                    await asyncio.sleep(POLL_INTERVAL_S)
 
         async with asyncio.TaskGroup() as group:
             for shard in shards:

@@ -56,4 +56,4 @@ class FrameClient:
 
     async def get_watermark(self, shard: int, timeout_s: float = 1.0) -> int:
         """Return the newest acknowledged event time that is not marked FUTURE, or 0 if there is no recent one."""
-        return await self._shard_client.call(shard, WatermarkRequest(), int, timeout_s)
+        return await self._shard_client.call(shard, WatermarkRequest(), int, timeout_s, retry_delay_s=RETRY_DELAY_S)
