@@ -13,14 +13,15 @@ both.
 | P6 Monotonic, P7 Stale is shown | Subscribers and pollers (`bench`); a second set of pollers with their own checks (`audit.py`) |
 | P6: one version has one content, forever | `audit.py` hashes sampled versions, and reads them again from each API node during and after the faults. It always includes the last version before a gap. |
 | P8 Reproducible, P10 One snapshot | History queries and what-ifs during the faults, repeated afterwards (`bench`) |
-| P12 Isolated | Not checked: the faults dominate the freshness |
+| P12 Isolated | For 0.2.0, a run without faults: freshness before and during each load (`bench`), and version age (`audit.py`) |
 | One wrong clock is harmless | `audit.py` compares `/v1/time` with its own clock |
 | A spare replaces a lost log node; an empty log node or etcd member rejoins; two replicas resume after a power loss on all | `gridtwin cluster status` after the run |
+| A full disk yields no acknowledgement; a corrupt block is never served, and is repaired | For 0.2.0: the checks above, with a filled file system and with `corrupt.py` |
 | One fault pauses versions for at most 1 s | Version gaps, matched with the fault schedule |
 
-`audit.py` is in `experiments/independent_check/`. Not injected: full and corrupt disks, failed fsyncs, old disk images.
+Both scripts are in `experiments/independent_check/`. Never injected on separate machines: EIO and old disk images.
 
-## Method
+## Method for 0.1.0
 
 14 one-core virtual machines ran one shard with a spare, three workers, three etcd members, and two each of the
 sequencer, API, history and what-if nodes, with TLS. Three further machines, which got no faults, ran 200 gateways
@@ -32,7 +33,7 @@ Faults were drawn at random, about one every 3 to 4 s, without waiting for recov
 the writes that were not synced. The run ends with a fixed sequence: power loss on all machines; a log, an etcd and a
 worker machine destroyed; power loss on all remaining machines; replacement of the log and etcd machines.
 
-## Results
+## Results for 0.1.0
 
 Run 2 has the fix described below, and other seeds. In run 1 the power loss on all machines hit two groups 0.6 s apart.
 
@@ -105,3 +106,92 @@ would then wait. Failover takes as long as before: 434 to 750 ms with the leader
 
 The trigger was a second bug. Placement kept etcd away from log hosts, but placed spares last and without that rule. It
 now applies in both directions.
+
+## The check of 0.2.0
+
+The workload was the same. 20 one-core machines ran the nodes above, a result shard, and a second spare; each history node
+shared a machine with a what-if node. Four further machines ran the clients. Processors differ by up to a factor of two.
+
+The 520 s had 49 random faults; then power loss on all machines, four machines destroyed (a replica of each shard, an etcd
+member and a worker) and power loss on the rest; then, once the spares had caught up, 52 random faults; and last corruption
+and power loss on all. A full disk is a file that takes all free space for 3 s. Corruption overwrites three random blocks of
+every segment file, always on the same replica of each shard, because two bad disks are outside the fault model.
+
+| Fault | Count | Fault | Count |
+|---|---|---|---|
+| Power loss on one machine; on all | 20; 3 | Disk limited to 20 operations/s | 14 |
+| Kill; pause | 7; 8 | Disk full | 15 |
+| Partition, both ways; one way | 3; 15 | Corruption | 9 |
+| Machine destroyed | 4 | Clock wrong by an hour | 12 |
+
+Run 4 repeats run 3, with the same seeds, after the fix described below.
+
+| | Run 3 | Run 4 |
+|---|---|---|
+| Distinct readings read back; acknowledged ones lost or changed | 42.0 million; 0 | 42.0 million; 0 |
+| Versions inspected; what-ifs; history queries | 9,432; 104; 260 | 9,460; 104; 260 |
+| `audit.py`: polls; versions hashed; reads after the run | 8,529; 1,259; 927 | 8,584; 1,233; 824 |
+| Violations of P1 to P11 | **160** (P7: 16 areas in 10 versions) | 0 |
+| Segments repaired | 156 | 121 |
+| `error_ratio`; `coverage`; `wrong_breaker_max_s` | 1.05; 1; 4.1 | 1.12; 1; 4.2 |
+| Freshness p50; p99, with the outages | 223 ms; 5.3 s | 223 ms; 5.3 s |
+| `what_if_p95_s`; `history_p95_s` | 0.33; **14.2** | 0.39; **10.9** |
+| Largest error of the cluster's clock | 26 ms | 15 ms |
+
+In both runs the spares replaced the lost replicas, and the etcd member rejoined from an empty disk. A corrupt block is
+repaired when it is read or scrubbed, so the runs do not show that every one was. The slow history queries were not
+diagnosed. These are all gaps over 1 s in versions that meet the coverage target:
+
+| Fault | Run 3, ms | Run 4, ms |
+|---|---|---|
+| Power loss on one replica of the readings; the other three of that kind before the machines were destroyed left no such gap | **2,070** | **1,966** |
+| The corrupted replica is killed, 5 s after a peer | 4,885 | 4,179 |
+| A full disk on a replica, within 4 s of a worker's power loss and of corruption on the result shard | under 500 | 1,263 |
+| Power loss on all machines, with 1 s until the restart | 6,600 to 8,258 | 8,057 to 8,340 |
+
+The first row misses the target for one fault, at the same point of both runs; its cause is unknown. In the second, the
+replica found corrupt records on starting, and it is no witness until both peers have confirmed its entries.
+
+### The violation: current versions shown as stale
+
+In run 3 the first versions after a power loss on all machines were shown as stale. An API node calls an area stale until its
+shard has answered a watermark poll. It repeated a failed poll after 250 ms, while workers ask for frames again after 10 ms, so
+versions could arrive first. The error is in the safe direction, but the checker's rule was kept: a failed poll is now repeated
+after 20 ms. That makes the race unlikely, not impossible. The evidence is three such power losses without a violation.
+
+### P12
+
+One run of 110 s without faults, on the same machines. The query loads start together at 40 s, and the replay at 75 s.
+
+| Load | p99 freshness with it, ms | In the rest of the run, ms |
+|---|---|---|
+| 0.5 what-ifs and one history query per second, and four clients that stop reading | 294 | 280 |
+| Replay at 0.98 million readings/s, twelve times the live rate | 264 | 294 |
+| 30 what-ifs at once | **388** | 277 |
+
+The burst violates the checker's rule of at most 25% more. It lasted 2 s, and no step took over 392 ms. The cause was not
+found; the first history queries and the stalled clients' subscriptions fall in the same seconds. The run misses the 250 ms
+target without any of these loads, so it shows their effect, and not that the target holds.
+
+The rule has a weakness: if the part without the load is itself disturbed, every load passes. A rehearsal on a busy machine
+had a baseline of 1e9 ms, and still counted P12 as checked. Read the baseline before trusting the verdict.
+
+### One full disk silenced a third of the gateways
+
+A rehearsal on one machine, with a small file system for each node, found this. A replica with a full disk refuses batches
+with a delay of 5 s. `GatewayClient` switched to a healthy replica at once, and then waited out the delay there. The
+`full_disk` action of the scenarios had missed it: it fails the writes but leaves the free space, and a failed write asks
+for 0.1 s. The delay is now kept with the connection of the node that gave it. The gap in coverage fell from 5,211 ms to
+under 500 ms, in one rehearsal each.
+
+The first rehearsal also had one P5 violation: an inferred injection over 10 sigmas from the truth, 0.6 s into that silence
+and 0.4 s after a breaker in its area had closed. The estimator has since been changed to withhold inferred powers near a
+silent gateway once a step shows nearby. That silence was not repeated, and the sampled versions of runs 3 and 4 had no such value.
+
+### The upgrade
+
+A cluster that 0.1.0 had created was upgraded in place with `gridtwin cluster restart`, under load from that release's
+clients. All 555,174 analog readings were read back, and a version and a history answer from before were unchanged. With two
+workers no pause reached 1 s. With six, nothing was published for 12.5 s, because workers of the two releases cannot share an
+attempt; the changelog now says how to restart them together. Adding a result shard as first documented made the restart wait
+silently for nodes that nothing had started. It now names them, and the guide has the missing step.
