@@ -147,7 +147,7 @@ diagnosed. These are all gaps over 1 s in versions that meet the coverage target
 | Power loss on one replica of the readings; the other three of that kind before the machines were destroyed left no such gap | **2,070** | **1,966** |
 | The corrupted replica is killed, 5 s after a peer | 4,885 | 4,179 |
 | A full disk on a replica, within 4 s of a worker's power loss and of corruption on the result shard | under 500 | 1,263 |
-| Power loss on all machines, with 1 s until the restart | 6,600 to 8,258 | 8,057 to 8,340 |
+| Power loss on all machines, with 1 s until the restart | 3,196 to 8,258 | 8,057 to 8,340 |
 
 The first row misses the target for one fault, at the same point of both runs; its cause is unknown. In the second, the
 replica found corrupt records on starting, and it is no witness until both peers have confirmed its entries.
