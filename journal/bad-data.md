@@ -53,3 +53,18 @@ The last column was chosen, with three changes that remove its iterations from t
 - **A miswired gateway was rejected reading by reading**, and the remainder put 80 MW on a line for 25 s. A gateway with a quarter of
   its readings rejected is now quarantined. Applied to several gateways of an area at once, that rule kept an area with garbage from
   withdrawing, and 89% of the healthy areas' voltages became unknown; it therefore applies only to a gateway with most of its area's rejections.
+
+## A gateway with every power reversed
+
+`bad_telemetry.toml` on the unseen seed 213 had an error ratio of 3.0. Its two reversed gateways agreed with themselves, and
+only a few readings at their edges could be contradicted. In one area a good neighbour was quarantined instead; flows were wrong by up to
+66 MW, with sigmas of 0.1, for the fault's 25 s.
+
+| Rule | Replay of seed 213, first 16 s: RMS error of voltages, 0.001 pu / of powers, MW |
+|---|---|
+| None | 0.22 / 0.33 |
+| Quarantine after two rejected readings equal the negative of their estimates | The same: by then the estimate has followed the wrong readings, so it never applied |
+| **Compare with the previous estimate, before the solve: four elements, rejected ones counting twice** | 0.10 / 0.13 |
+
+Seeds 211 and 212 gave the same figures with and without it. The evidence is strongest in the first frame, when many powers change
+their sign and keep their size. A gateway that is reversed from a flat start does not have that frame, and is left to the older rules.

@@ -1,4 +1,4 @@
-"""The end of a gateway's quarantine."""
+"""The start and the end of a gateway's quarantine."""
 
 import numpy as np
 import pytest
@@ -6,6 +6,8 @@ import pytest
 from gridtwin.estimation import layout
 from gridtwin.estimation.bad_data import readmit_rows
 from gridtwin.estimation.estimator import Estimator
+from gridtwin.estimation.quarantine import extend_quarantines
+from gridtwin.model.frame import EXCLUDED_DTYPE
 from tests.estimation.support import create_case, create_system
 
 
@@ -22,3 +24,22 @@ def test_a_recovered_gateway_returns_while_another_stays_in_quarantine(held_inde
     readmit_rows(tables, False)
     assert (tables.rows["verdict"][is_used & is_held] == layout.QUARANTINED).all()
     assert (tables.rows["verdict"][is_used & ~is_held] != layout.QUARANTINED).all()
+
+
+def test_a_gateway_whose_powers_all_reverse_is_quarantined_before_the_solve():
+    system = create_system(1000, 8)
+    estimator, case = Estimator(system), create_case(system)
+    case.estimate(estimator)
+    tables = estimator.get_area(0).tables
+    rows, gateway = tables.rows, tables.history["gateway"]
+    arguments = np.zeros(0, EXCLUDED_DTYPE), np.arange(gateway.max() + 2, dtype=np.int32) * 100
+    is_power = np.isin(np.arange(len(rows)) // 2, np.arange(tables.injection_start, tables.current_start))
+    is_used = rows["reading_weight"] > 0
+    flow = np.flatnonzero(is_power & is_used)[np.abs(rows["measured"][is_power & is_used]).argmax()]
+    is_own = is_used & (gateway == gateway[flow])
+    rows["measured"][flow] *= -1
+    assert not extend_quarantines(tables, *arguments)
+    rows["measured"][flow] *= -1
+    rows["measured"][is_own & is_power] *= -1
+    assert extend_quarantines(tables, *arguments)
+    np.testing.assert_array_equal(rows["verdict"] == layout.QUARANTINED, is_own)

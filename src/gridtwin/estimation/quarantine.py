@@ -5,23 +5,38 @@ import math
 import numpy as np
 
 from gridtwin.arrays import BoolArray, IndexArray, RecordArray
-from gridtwin.estimation.compilation import compile_allocating
+from gridtwin.estimation.compilation import compile_allocating, compile_helper
 from gridtwin.estimation.layout import CLOSED, FROM_CLOSED, QUARANTINED, REJECTED, TO_CLOSED, Tables
+from gridtwin.estimation.readings import is_determined, is_rejected
 from gridtwin.model.frame import Evidence, RejectionReason
 
 MIN_DISAGREEING_SENSOR_COUNT = 12
 MIN_DISAGREEING_SHARE = 0.2
 MIN_REJECTED_COUNT = 8
 MIN_REJECTED_SHARE = 0.25
+MIN_REVERSED_SCORE = 4
+"""A gateway whose powers are all reversed agrees with itself, so only the few at its edge can be contradicted. Each
+element whose reading is the negative of the previous estimate scores 1, or 2 if the reading is already rejected."""
+REVERSAL_TOLERANCE = 0.1
+MIN_REVERSED_SIGMAS = 10.0
 MIN_REFUTED_REPORT_COUNT = 4
 MIN_REFUTED_REPORT_SHARE = 0.4
 _FRESH = int(Evidence.FRESH)
 _OUTVOTED, _DISPUTED = int(RejectionReason.OUTVOTED), int(RejectionReason.DISPUTED)
 
 
+@compile_helper
+def _is_reversed(tables: Tables, index: int) -> bool:
+    row, estimate = tables.rows[index], tables.estimates[index]
+    if not (row.reading_weight > 0 and is_determined(row)):
+        return False
+    is_significant = estimate**2 > MIN_REVERSED_SIGMAS**2 * (1 / row.reading_weight + row.variance)
+    return bool(is_significant and abs(row.measured + estimate) < REVERSAL_TOLERANCE * abs(estimate))
+
+
 @compile_allocating
 def extend_quarantines(tables: Tables, excluded: RecordArray, gateway_sensor_start: IndexArray) -> bool:
-    """Quarantine the gateways with many outvoted or rejected readings. Return whether any was not quarantined yet.
+    """Quarantine the gateways with many outvoted or rejected readings, or several reversed. Return whether any is new.
 
     A quarantined gateway's other readings, such as those that have just returned, are added: nothing can check them.
     """
@@ -32,6 +47,13 @@ def extend_quarantines(tables: Tables, excluded: RecordArray, gateway_sensor_sta
         if item.reason in (_OUTVOTED, _DISPUTED):
             counts[np.searchsorted(gateway_sensor_start, item.sensor_index, side="right") - 1] += 1
     is_disagreeing = (counts >= MIN_DISAGREEING_SENSOR_COUNT) & (counts >= MIN_DISAGREEING_SHARE * sensor_counts)
+    counts[:] = 0
+    for element in range(tables.injection_start, tables.current_start):
+        for index in (2 * element, 2 * element + 1):
+            if _is_reversed(tables, index):
+                counts[history[index].gateway] += 1 + is_rejected(rows[index])
+                break
+    is_disagreeing |= counts >= MIN_REVERSED_SCORE
     reading_counts, rejected_counts = np.zeros_like(counts), np.zeros_like(counts)
     for index in range(2 * tables.link_start):
         row, past = rows[index], history[index]
