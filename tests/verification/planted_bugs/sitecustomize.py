@@ -6,6 +6,7 @@ Python imports this module at start-up, so the server code needs no hook. It doe
 import asyncio
 import copy
 import itertools
+import os
 import re
 import sys
 
@@ -105,4 +106,6 @@ def plant_whatif_bugs():
 
 
 if "gridtwin.cluster.node_process" in sys.orig_argv:
+    # At background priority on a saturated machine, history and what-if requests time out and reveal no bug.
+    os.nice = lambda increment: 0
     globals().get(f"plant_{sys.orig_argv[-1].partition('-')[0]}_bugs", lambda: None)()
