@@ -68,3 +68,6 @@ only a few readings at their edges could be contradicted. In one area a good nei
 
 Seeds 211 and 212 gave the same figures with and without it. The evidence is strongest in the first frame, when many powers change
 their sign and keep their size. A gateway that is reversed from a flat start does not have that frame, and is left to the older rules.
+
+As first written, the rule also quarantined a good gateway at a resynchronization, where flows really reverse; an existing test caught
+that. Real reversals change the flows' sizes, so each element whose size changed now counts against the rule. Seeds 213 and 211 kept their figures.

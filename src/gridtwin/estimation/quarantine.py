@@ -16,7 +16,8 @@ MIN_REJECTED_COUNT = 8
 MIN_REJECTED_SHARE = 0.25
 MIN_REVERSED_SCORE = 4
 """A gateway whose powers are all reversed agrees with itself, so only the few at its edge can be contradicted. Each
-element whose reading is the negative of the previous estimate scores 1, or 2 if the reading is already rejected."""
+element whose reading is the negative of the previous estimate scores 1, or 2 if the reading is already rejected.
+One whose size has changed scores -1, because a real reversal of flows changes their sizes too."""
 REVERSAL_TOLERANCE = 0.1
 MIN_REVERSED_SIGMAS = 10.0
 MIN_REFUTED_REPORT_COUNT = 4
@@ -26,12 +27,16 @@ _OUTVOTED, _DISPUTED = int(RejectionReason.OUTVOTED), int(RejectionReason.DISPUT
 
 
 @compile_helper
-def _is_reversed(tables: Tables, index: int) -> bool:
+def _score_reversal(tables: Tables, index: int) -> int:
+    """Return the evidence of a power reading that its gateway has reversed it; see MIN_REVERSED_SCORE."""
     row, estimate = tables.rows[index], tables.estimates[index]
     if not (row.reading_weight > 0 and is_determined(row)):
-        return False
-    is_significant = estimate**2 > MIN_REVERSED_SIGMAS**2 * (1 / row.reading_weight + row.variance)
-    return bool(is_significant and abs(row.measured + estimate) < REVERSAL_TOLERANCE * abs(estimate))
+        return 0
+    noise = MIN_REVERSED_SIGMAS * math.sqrt(1 / row.reading_weight + row.variance)
+    tolerance = REVERSAL_TOLERANCE * abs(estimate)
+    if abs(estimate) > noise and abs(row.measured + estimate) < tolerance:
+        return 2 if is_rejected(row) else 1
+    return -1 if abs(abs(row.measured) - abs(estimate)) > max(noise, tolerance) else 0
 
 
 @compile_allocating
@@ -49,10 +54,10 @@ def extend_quarantines(tables: Tables, excluded: RecordArray, gateway_sensor_sta
     is_disagreeing = (counts >= MIN_DISAGREEING_SENSOR_COUNT) & (counts >= MIN_DISAGREEING_SHARE * sensor_counts)
     counts[:] = 0
     for element in range(tables.injection_start, tables.current_start):
-        for index in (2 * element, 2 * element + 1):
-            if _is_reversed(tables, index):
-                counts[history[index].gateway] += 1 + is_rejected(rows[index])
-                break
+        scores = _score_reversal(tables, 2 * element), _score_reversal(tables, 2 * element + 1)
+        if scores[0] != 0 or scores[1] != 0:
+            gateway = history[2 * element + (scores[0] == 0)].gateway
+            counts[gateway] += min(scores) if min(scores) < 0 else max(scores)
     is_disagreeing |= counts >= MIN_REVERSED_SCORE
     reading_counts, rejected_counts = np.zeros_like(counts), np.zeros_like(counts)
     for index in range(2 * tables.link_start):
