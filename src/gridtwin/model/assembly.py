@@ -116,6 +116,7 @@ def _reorder_sensors(
         gateway_index=gateway_index[order],
         element_index=element_index[order],
         gateway_id=sensors.gateway_id[gateway_order],
+        gateway_flush_interval_s=sensors.gateway_flush_interval_s[gateway_order],
     )
 
 

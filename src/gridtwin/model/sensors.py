@@ -1,12 +1,20 @@
 """Sensors, their gateways, and readings."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum, IntFlag
 
+import numpy as np
+
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, TextArray
+from gridtwin.model.tables import IS_NOT_INDEXED_BY_ROW
 
 MAX_READING_AGE_US = 5_000_000
 """A reading that is older than the as-of time by more than this is no evidence."""
+SCAN_DELIVERY_ALLOWANCE_US = 3_000_000
+"""The time in which the next scan must arrive: a flush interval of 2 s, and 1 s for the link and the clocks."""
+MAX_SCAN_PERIOD_S = 60.0
+MAX_FLUSH_INTERVAL_S = 4.0
+"""With a longer interval, readings would expire before the next flush arrives."""
 
 
 class SensorKind(IntEnum):
@@ -55,8 +63,15 @@ class Quality(IntFlag):
     """Set by a log node on a reading that was ahead of the cluster clock when it arrived."""
 
 
+def _create_undeclared_column(row_count: int = 0) -> FloatArray:
+    """Return a read-only column of NaN that occupies no memory."""
+    return np.broadcast_to(np.float64(np.nan), (row_count,))
+
+
 @dataclass(frozen=True)
 class Sensors:
+    """The point list. The columns with a default are optional declarations: NaN where undeclared."""
+
     id: TextArray
     gateway_index: IndexArray
     kind: ByteArray
@@ -69,9 +84,35 @@ class Sensors:
     is_on_change: BoolArray
     gateway_id: TextArray
     """Shape (gateway_count,)."""
+    scan_period_s: FloatArray = field(default_factory=_create_undeclared_column)
+    deadband: FloatArray = field(default_factory=_create_undeclared_column)
+    """In the sensor's unit: the change from the last reported value that causes a report."""
+    gateway_flush_interval_s: FloatArray = field(
+        default_factory=_create_undeclared_column, metadata={IS_NOT_INDEXED_BY_ROW: True}
+    )
+    """Shape (gateway_count,)."""
+
+    def __post_init__(self) -> None:
+        row_counts = {"scan_period_s": len(self), "deadband": len(self)}
+        for name, row_count in (row_counts | {"gateway_flush_interval_s": len(self.gateway_id)}).items():
+            column = getattr(self, name)
+            if len(column) != row_count and np.isnan(column).all():
+                object.__setattr__(self, name, _create_undeclared_column(row_count))
 
     def __len__(self) -> int:
         return len(self.id)
+
+
+def compute_max_reading_age_us(sensors: Sensors, rows: IndexArray | slice = slice(None)) -> Int64Array:
+    """Return, for the sensors in `rows`, the greatest age at which a reading is evidence.
+
+    It is MAX_READING_AGE_US or, for a periodic analog sensor, its scan period plus SCAN_DELIVERY_ALLOWANCE_US if
+    that is longer. For a sensor that reports on change, the age counts from the event time up to which its gateway
+    has reported without a sequence gap.
+    """
+    is_scanned = (sensors.kind[rows] != SensorKind.BREAKER) & ~sensors.is_on_change[rows]
+    period_us = np.where(is_scanned, np.nan_to_num(sensors.scan_period_s[rows]) * 1e6, 0.0).round().astype(np.int64)
+    return np.maximum(period_us + SCAN_DELIVERY_ALLOWANCE_US, MAX_READING_AGE_US)
 
 
 @dataclass(frozen=True)

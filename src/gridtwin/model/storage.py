@@ -1,7 +1,8 @@
 """The system directory: `system.json` describes the arrays that `<content hash>.bin` holds, 64-byte aligned.
 
 The content hash is a SHA-256 prefix over the description and the array file. A save writes the array file first and
-then replaces `system.json` atomically, so a reader sees the old system or the new one.
+then replaces `system.json` atomically, so a reader sees the old system or the new one. An optional column that is all
+NaN is not stored, so that adding such a column to the format changes no content hash.
 """
 
 import hashlib
@@ -10,7 +11,7 @@ import mmap
 import os
 import re
 from collections.abc import Iterable, Iterator
-from dataclasses import fields, is_dataclass
+from dataclasses import MISSING, fields, is_dataclass
 from pathlib import Path
 from typing import Annotated, Any, get_type_hints
 
@@ -96,7 +97,7 @@ def _iterate_arrays(value: Any, prefix: str) -> Iterator[tuple[str, NDArray[Any]
         member = getattr(value, field.name)
         if is_dataclass(member):
             yield from _iterate_arrays(member, f"{prefix}{field.name}.")
-        elif isinstance(member, np.ndarray):
+        elif isinstance(member, np.ndarray) and (field.default_factory is MISSING or not np.isnan(member).all()):
             yield prefix + field.name, member
 
 
@@ -107,6 +108,7 @@ def _construct_dataclass(cls: Any, values: dict[str, Any], prefix: str) -> Any:
             if is_dataclass(hint)
             else values[prefix + name]
             for name, hint in get_type_hints(cls).items()
+            if is_dataclass(hint) or prefix + name in values
         }
     )
 

@@ -13,13 +13,16 @@ if TYPE_CHECKING:
     from _typeshed import DataclassInstance
 
 MAX_NAME_LENGTH = 100
+IS_NOT_INDEXED_BY_ROW = "is_not_indexed_by_row"
+"""A key of a field's metadata: `select_rows` keeps the field whole."""
 
 Table = TypeVar("Table", bound="DataclassInstance")
 
 
 def select_rows(table: Table, rows: NDArray[Any], **columns: NDArray[Any]) -> Table:
     """Return `rows` (indices or a mask) of each column. `columns` replace their namesakes and are not indexed."""
-    selected = {field.name: getattr(table, field.name)[rows] for field in fields(table) if field.name not in columns}
+    names = [field.name for field in fields(table) if IS_NOT_INDEXED_BY_ROW not in field.metadata]
+    selected = {name: getattr(table, name)[rows] for name in names if name not in columns}
     return replace(table, **selected, **columns)
 
 

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from gridtwin.arrays import BoolArray, IndexArray
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.grid import BranchKind, Grid
-from gridtwin.model.sensors import FIRST_BRANCH_KIND, SensorKind, Sensors, Side
+from gridtwin.model.sensors import FIRST_BRANCH_KIND, MAX_FLUSH_INTERVAL_S, MAX_SCAN_PERIOD_S, SensorKind, Sensors, Side
 
 MAX_TEXT_BYTES = 256
 """The limit for a CSV cell. Text columns have a fixed width, so one long ID would widen every row."""
@@ -123,3 +123,18 @@ def validate_sensors(grid: Grid, sensors: Sensors) -> None:
     base_kv = grid.buses.base_kv[find_home_buses(grid, sensors.kind, element, sensors.side)]
     has_base = (sensors.kind != SensorKind.CURRENT_KA) | (base_kv > 0)
     require_rows(has_base, "sensor", sensors.id, "base_kv", base_kv, "a positive base voltage at a current sensor")
+    _validate_declarations(sensors)
+
+
+def _validate_declarations(sensors: Sensors) -> None:
+    gateway_id, flush_s = sensors.gateway_id, sensors.gateway_flush_interval_s
+    for element, ids, field, values, limit in (
+        ("sensor", sensors.id, "scan_period_s", sensors.scan_period_s, MAX_SCAN_PERIOD_S),
+        ("sensor", sensors.id, "deadband", sensors.deadband, MAX_MAGNITUDE),
+        ("gateway", gateway_id, "flush_interval_s", flush_s, MAX_FLUSH_INTERVAL_S),
+    ):
+        if values.shape != ids.shape:
+            raise InvalidInputError(f"{element} column {field} has shape {values.shape}; expected {ids.shape}")
+        require_rows(~((values < 0) | (values > limit)), element, ids, field, values, f"0 to {limit:g}, or no value")
+    is_valid = (sensors.kind != SensorKind.BREAKER) | ~(sensors.deadband > 0)
+    require_rows(is_valid, "sensor", sensors.id, "deadband", sensors.deadband, "no value for a breaker")

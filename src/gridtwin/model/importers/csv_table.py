@@ -93,6 +93,14 @@ class CsvTable:
         numbers[_to_mask(is_number)] = _to_numpy(column.filter(is_number).cast(pa.float64()), np.float64)
         return numbers
 
+    def get_optional_numbers(self, name: str, is_small: BoolArray | bool = False) -> FloatArray:
+        """Return NaN for an empty cell or an absent column, and refuse any other value that is not a number."""
+        if name not in self._columns:
+            return np.full(len(self), np.nan)
+        numbers = self.get_numbers(name, is_small)
+        self.require(~np.isnan(numbers) | (self.get_words(name, [""]) == 0), name, "a number, or no value")
+        return numbers
+
     def get_words(self, name: str, words: Sequence[str]) -> Int64Array:
         """Return the index of each value in `words`, ignoring case, or -1."""
         lowered = pc.ascii_lower(self._columns[name])

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
-from gridtwin.arrays import Int64Array
+from gridtwin.arrays import FloatArray, IndexArray, Int64Array
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.files import read_file
 from gridtwin.model.grid import Grid
@@ -16,6 +16,7 @@ from gridtwin.model.tables import find_rows
 from gridtwin.model.validation import MAX_MAGNITUDE, validate_sensors
 
 SENSOR_COLUMNS = ("sensor_id", "gateway_id", "kind", "element_id", "side", "sigma")
+OPTIONAL_SENSOR_COLUMNS = ("reporting", "scan_period_s", "deadband", "flush_interval_s")
 READING_COLUMNS = ("sensor_id", "event_time", "value")
 _QUALITIES = {name.lower(): int(flag) for name, flag in Quality.__members__.items()} | {"bad": int(Quality.INVALID)}
 
@@ -23,7 +24,7 @@ _QUALITIES = {name.lower(): int(flag) for name, flag in Quality.__members__.item
 def read_sensors(path: Path, grid: Grid) -> Sensors:
     content = read_file(path)
     try:
-        sensors = _convert_sensors(CsvTable(content, SENSOR_COLUMNS, ["reporting"]), grid)
+        sensors = _convert_sensors(CsvTable(content, SENSOR_COLUMNS, OPTIONAL_SENSOR_COLUMNS), grid)
         validate_sensors(grid, sensors)
     except InvalidInputError as error:
         raise InvalidInputError(f"{path}: {error}") from error
@@ -71,7 +72,21 @@ def _convert_sensors(table: CsvTable, grid: Grid) -> Sensors:
         sigma=sigma,
         is_on_change=reporting == 1,
         gateway_id=gateway_id,
+        scan_period_s=table.get_optional_numbers("scan_period_s", is_small=True),
+        deadband=table.get_optional_numbers("deadband", is_small=kind <= SensorKind.ANGLE_DEG),
+        gateway_flush_interval_s=_get_flush_intervals(table, gateway_index, len(gateway_id)),
     )
+
+
+def _get_flush_intervals(table: CsvTable, gateway_index: IndexArray, gateway_count: int) -> FloatArray:
+    """Return each gateway's interval, which any of its rows may declare."""
+    interval_s = table.get_optional_numbers("flush_interval_s", is_small=True)
+    is_declared = ~np.isnan(interval_s)
+    gateway_interval_s = np.full(gateway_count, np.nan)
+    gateway_interval_s[gateway_index[is_declared]] = interval_s[is_declared]
+    is_consistent = ~is_declared | (interval_s == gateway_interval_s[gateway_index])
+    table.require(is_consistent, "flush_interval_s", "the value of the gateway's other rows, or no value")
+    return gateway_interval_s
 
 
 def _convert_readings(table: CsvTable, sensors: Sensors) -> Readings:
