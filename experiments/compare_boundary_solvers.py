@@ -9,9 +9,11 @@ import time
 
 import numpy as np
 
+from experiments.admm.solver import AdmmSolver
+from gridtwin.estimation.boundary.exchange import create_memory_exchanges
+from gridtwin.estimation.boundary.merge_tree import MergeTreeSolver
+from gridtwin.estimation.boundary.placement import assign_areas
 from gridtwin.estimation.estimator import Estimator
-from gridtwin.estimation.exchange import create_memory_exchanges
-from gridtwin.estimation.placement import assign_areas
 from gridtwin.model.state import concatenate_states
 from tests.estimation.support import (
     assert_power_balances,
@@ -52,7 +54,10 @@ async def run_attempt(case, estimators):
 
 def main():
     system = create_system(int(sys.argv[1]), int(sys.argv[2]), has_angles="no-angles" not in sys.argv)
-    schemes = {name: [Estimator(system, name) for _ in range(WORKER_COUNT)] for name in ("merge_tree", "admm")}
+    schemes = {
+        name: [Estimator(system, solver) for _ in range(WORKER_COUNT)]
+        for name, solver in (("merge_tree", MergeTreeSolver), ("admm", AdmmSolver))
+    }
     schemes["admm"][0].prepare([])
     meshed = np.bincount(system.grid.branches.to_bus_index)[system.grid.branches.to_bus_index] > 3
     trip = [(int(np.flatnonzero(meshed)[5]), side) for side in (0, 1)]

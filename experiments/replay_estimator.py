@@ -16,9 +16,9 @@ from collections import Counter, deque
 import numpy as np
 from msgspec.structs import replace
 
+from gridtwin.estimation.boundary.exchange import create_memory_exchanges
+from gridtwin.estimation.boundary.placement import assign_areas
 from gridtwin.estimation.estimator import Estimator
-from gridtwin.estimation.exchange import create_memory_exchanges
-from gridtwin.estimation.placement import assign_areas
 from gridtwin.model.sensors import MAX_READING_AGE_US, Quality
 from gridtwin.model.state import Label, concatenate_states
 from gridtwin.protocol import batch

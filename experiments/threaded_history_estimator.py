@@ -11,9 +11,9 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 import numpy as np
 
+from gridtwin.estimation.boundary.exchange import Payload
+from gridtwin.estimation.boundary.placement import assign_areas
 from gridtwin.estimation.estimator import Estimator
-from gridtwin.estimation.exchange import Payload
-from gridtwin.estimation.placement import assign_areas
 from gridtwin.history.messages import EncodedAreas
 from gridtwin.model.frame import Frame
 from gridtwin.model.system import System

@@ -10,8 +10,8 @@ import numpy as np
 from scipy.linalg import null_space
 from scipy.sparse.csgraph import breadth_first_order
 
+from gridtwin.estimation.boundary.exchange import create_memory_exchanges
 from gridtwin.estimation.estimator import Estimator
-from gridtwin.estimation.exchange import create_memory_exchanges
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.assembly import build_system
 from gridtwin.model.graph import build_adjacency, find_components

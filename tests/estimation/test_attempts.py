@@ -8,10 +8,10 @@ import pytest
 
 from gridtwin.errors import InvalidInputError
 from gridtwin.estimation.area import Area
+from gridtwin.estimation.boundary.placement import assign_areas
 from gridtwin.estimation.estimator import WARM_ROUND_LIMIT, Estimator
-from gridtwin.estimation.lag import update_lag_variances
 from gridtwin.estimation.local import estimate_frames
-from gridtwin.estimation.placement import assign_areas
+from gridtwin.estimation.measurements.lag import update_lag_variances
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import Label, Reason
 from tests.estimation.support import (
@@ -172,8 +172,6 @@ def test_invalid_arguments_are_named(system):
     frames = create_case(system).get_frames()
     with pytest.raises(InvalidInputError, match="the frame of area="):
         estimate_frames(system, frames[::-1], 1)
-    with pytest.raises(InvalidInputError, match="scheme='other'"):
-        Estimator(system, "other")
     with pytest.raises(InvalidInputError, match="area=16"):
         Estimator(system).prepare([16])
 

@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from gridtwin.estimation import layout
 from gridtwin.estimation.estimator import Estimator
+from gridtwin.estimation.explanations.quarantine import extend_quarantines
 from gridtwin.estimation.local import estimate_frames
-from gridtwin.estimation.quarantine import extend_quarantines
+from gridtwin.estimation.network import layout
 from gridtwin.model.frame import EXCLUDED_DTYPE, RejectionReason
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import Label, Reason

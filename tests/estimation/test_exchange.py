@@ -3,7 +3,7 @@ from collections import Counter
 
 import pytest
 
-from gridtwin.estimation.exchange import MAX_RADIX, create_memory_exchanges, create_tag, gather_all
+from gridtwin.estimation.boundary.exchange import MAX_RADIX, create_memory_exchanges, create_tag, gather_all
 
 
 @pytest.mark.parametrize(("worker_count", "max_message_count"), [(1, 0), (2, 1), (MAX_RADIX, 15), (17, 9), (300, 20)])

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from gridtwin.estimation import breakers, layout, physics
 from gridtwin.estimation.estimator import Estimator
-from gridtwin.estimation.structure import create_structure
+from gridtwin.estimation.network import breakers, layout, physics
+from gridtwin.estimation.solver.structure import create_structure
 from gridtwin.model.assembly import build_system
 from gridtwin.simulator.placement import create_sensors
 from tests.estimation.support import load_grid, replace_branches

@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from gridtwin.estimation import layout
-from gridtwin.estimation.bad_data import readmit_rows
 from gridtwin.estimation.estimator import Estimator
-from gridtwin.estimation.quarantine import extend_quarantines
+from gridtwin.estimation.explanations.bad_data import readmit_rows
+from gridtwin.estimation.explanations.quarantine import extend_quarantines
+from gridtwin.estimation.network import layout
 from gridtwin.model.frame import EXCLUDED_DTYPE
 from tests.estimation.support import create_case, create_system
 

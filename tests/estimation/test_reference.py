@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from gridtwin.estimation.placement import assign_areas
+from gridtwin.estimation.boundary.placement import assign_areas
 from gridtwin.model.assembly import build_system
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import Label

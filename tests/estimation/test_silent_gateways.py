@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from gridtwin.estimation.estimator import Estimator
+from gridtwin.estimation.explanations.screening import Screening
 from gridtwin.estimation.local import estimate_frames
-from gridtwin.estimation.screening import Screening
 from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.state import Label, Reason
 from tests.estimation.support import (

@@ -3,32 +3,27 @@
 import numpy as np
 
 from gridtwin.arrays import ByteArray, FloatArray, RecordArray
-from gridtwin.estimation import (
-    bad_data,
-    breakers,
-    convergence,
-    critical,
-    islands,
-    layout,
-    physics,
-    quarantine,
-    readings,
-    relaxation,
-    sparse,
-    steps,
-    suspects,
-    ties,
+from gridtwin.estimation.boundary.blocks import Boundary, BoundaryBlock
+from gridtwin.estimation.explanations import bad_data, quarantine, suspects
+from gridtwin.estimation.explanations.screening import (
+    GROSS_ERROR_SIGMAS,
+    MAX_TRUSTED_SIGMAS,
+    MIN_SCORE_RATIO,
+    Budget,
+    Screening,
 )
-from gridtwin.estimation.boundary import Boundary, BoundaryBlock
-from gridtwin.estimation.expiry import GatewayExpiry
-from gridtwin.estimation.frames import normalize_frame
-from gridtwin.estimation.layout import Structure
-from gridtwin.estimation.publication import StateBuilder
+from gridtwin.estimation.measurements import readings, steps
+from gridtwin.estimation.measurements.expiry import GatewayExpiry
+from gridtwin.estimation.measurements.frames import normalize_frame
+from gridtwin.estimation.network import breakers, islands, layout, physics, ties
+from gridtwin.estimation.network.layout import Structure
+from gridtwin.estimation.network.tables import TableBuilder
+from gridtwin.estimation.publication import relaxation
+from gridtwin.estimation.publication.states import StateBuilder
 from gridtwin.estimation.rounds import Change, Round
-from gridtwin.estimation.screening import GROSS_ERROR_SIGMAS, MAX_TRUSTED_SIGMAS, MIN_SCORE_RATIO, Budget, Screening
-from gridtwin.estimation.structure_cache import StructureCache
-from gridtwin.estimation.tables import TableBuilder
-from gridtwin.estimation.variances import Variances
+from gridtwin.estimation.solver import convergence, critical, sparse
+from gridtwin.estimation.solver.structure_cache import StructureCache
+from gridtwin.estimation.solver.variances import Variances
 from gridtwin.model.frame import NO_AGE_US, Frame
 from gridtwin.model.state import State, create_unknown_state
 from gridtwin.model.system import System

@@ -12,18 +12,30 @@ import numpy as np
 
 from gridtwin.jit import Function
 
-_IMPORT = re.compile(r"^from gridtwin\.(estimation\.\w+|model\.(?:frame|state)) import", re.MULTILINE)
+_PACKAGE_DIRECTORY = Path(__file__).parents[1]
+_IMPORT = re.compile(r"^from gridtwin\.([\w.]+) import (\([^)]*\)|.*)", re.MULTILINE)
+_HASHED_PREFIXES = ("estimation", "model.frame", "model.state")
 
 Signatures: TypeAlias = dict[Any, tuple[Any, ...]]
 """The argument types of each Numba dispatcher."""
 _recordings: list[Signatures] = []
 
 
+def _get_source_path(module: str) -> Path:
+    return _PACKAGE_DIRECTORY.joinpath(*module.split(".")).with_suffix(".py")
+
+
 @cache
 def _hash_sources(module: str) -> str:
     """Hash a module of `gridtwin` together with the modules from which it imports kernels or constants."""
-    source = Path(__file__).parents[1].joinpath(*module.split(".")).with_suffix(".py").read_text(encoding="utf-8")
-    return hashlib.sha256("".join([source, *map(_hash_sources, _IMPORT.findall(source))]).encode()).hexdigest()
+    source = _get_source_path(module).read_text(encoding="utf-8")
+    imported = [
+        name
+        for parent, items in _IMPORT.findall(source)
+        for name in (parent, *(f"{parent}.{item}" for item in re.findall(r"\w+", items)))
+        if name.startswith(_HASHED_PREFIXES) and _get_source_path(name).is_file()
+    ]
+    return hashlib.sha256("".join([source, *map(_hash_sources, imported)]).encode()).hexdigest()
 
 
 def _create_placeholder(annotation: Any) -> Any:

@@ -9,15 +9,15 @@ import numpy as np
 from gridtwin.arrays import BoolArray, IndexArray
 from gridtwin.errors import InvalidInputError
 from gridtwin.estimation.area import Area
-from gridtwin.estimation.boundary import Attempt, Boundary, BoundarySolver
-from gridtwin.estimation.exchange import Exchange, create_tag, gather_all
-from gridtwin.estimation.islands import resolve_islands
-from gridtwin.estimation.layout import COMPONENT_DTYPE, ISLAND_DTYPE, TIE_END_DTYPE
-from gridtwin.estimation.merge_tree import MergeTreeSolver
+from gridtwin.estimation.boundary.blocks import Attempt, Boundary, BoundarySolver
+from gridtwin.estimation.boundary.exchange import Exchange, create_tag, gather_all
+from gridtwin.estimation.boundary.merge_tree import MergeTreeSolver
+from gridtwin.estimation.explanations.screening import Budget
+from gridtwin.estimation.network.islands import resolve_islands
+from gridtwin.estimation.network.layout import COMPONENT_DTYPE, ISLAND_DTYPE, TIE_END_DTYPE
+from gridtwin.estimation.network.tables import TableBuilder
+from gridtwin.estimation.network.ties import decide_ties
 from gridtwin.estimation.rounds import Change, Round
-from gridtwin.estimation.screening import Budget
-from gridtwin.estimation.tables import TableBuilder
-from gridtwin.estimation.ties import decide_ties
 from gridtwin.model.frame import NO_AGE_US, Frame
 from gridtwin.model.state import State
 from gridtwin.model.system import System
@@ -47,16 +47,6 @@ class _Assignment:
     """For each neighbouring worker: its ends of those ties."""
 
 
-def create_solver(scheme: str, boundary: Boundary) -> BoundarySolver:
-    if scheme == "merge_tree":
-        return MergeTreeSolver(boundary)
-    if scheme == "admm":
-        from gridtwin.estimation.admm import AdmmSolver  # It imports scipy.sparse, which the default does not need.
-
-        return AdmmSolver(boundary)
-    raise InvalidInputError(f"scheme={scheme!r} is unknown; expected 'merge_tree' or 'admm'")
-
-
 class Estimator:
     """Estimates the areas of one worker, together with the other workers' estimators. It runs one attempt at a time.
 
@@ -65,7 +55,12 @@ class Estimator:
     """
 
     def __init__(
-        self, system: System, scheme: str = "merge_tree", *, rejects_bad_data: bool = True, is_exact: bool = True
+        self,
+        system: System,
+        create_solver: Callable[[Boundary], BoundarySolver] = MergeTreeSolver,
+        *,
+        rejects_bad_data: bool = True,
+        is_exact: bool = True,
     ) -> None:
         """Without `rejects_bad_data`, the result is the plain WLS estimate of all plausible readings.
 
@@ -78,7 +73,7 @@ class Estimator:
         """The number of rounds that the latest attempt took."""
         self._boundary = boundary = Boundary(system)
         self._builder = TableBuilder(system, boundary)
-        self._solver = create_solver(scheme, boundary)
+        self._solver = create_solver(boundary)
         self._attempt_count = 0
         self._areas: dict[int, Area] = {}
         self._assignment = _Assignment((b"", -1), {}, {}, {}, {})

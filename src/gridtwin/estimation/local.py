@@ -4,8 +4,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from gridtwin.estimation.boundary.exchange import create_memory_exchanges
 from gridtwin.estimation.estimator import Estimator
-from gridtwin.estimation.exchange import create_memory_exchanges
 from gridtwin.model.frame import Frame
 from gridtwin.model.state import State, concatenate_states
 from gridtwin.model.system import System

@@ -9,8 +9,8 @@ import numpy as np
 
 from gridtwin.estimation.compilation import record_signatures
 from gridtwin.estimation.estimator import Estimator
-from gridtwin.estimation.layout import TIE_END_DTYPE
 from gridtwin.estimation.local import estimate_frames
+from gridtwin.estimation.network.layout import TIE_END_DTYPE
 from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, QUANTITY_DTYPE, Frame
 from gridtwin.model.grid import Branches, Buses, Generators, Grid, Substations
 from gridtwin.model.sensors import SensorKind, Sensors

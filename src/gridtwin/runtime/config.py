@@ -79,10 +79,6 @@ class IngestConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
 
 
 class EstimationConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    scheme: Literal["merge_tree", "admm"] = "merge_tree"
-    """With "admm", boundary values pass only between neighbouring areas, and no merge spans half of the grid. It is off
-    because a version needs hundreds of message rounds instead of about ten, and its sigmas are only upper bounds. Turn
-    it on to compare, or for a small grid whose top merge exceeds the size limit. See journal/admm-comparison.md."""
     version_interval_ms: float = 50.0
     """The shortest time between the starts of two attempts."""
     as_of_lag_ms: float = 120.0

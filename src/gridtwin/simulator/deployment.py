@@ -26,7 +26,7 @@ def get_layout(scenario: Scenario) -> Layout:
 
 def get_cluster_settings(scenario: Scenario) -> dict[str, Any]:
     cluster = scenario.cluster
-    estimation = EstimationConfig(scheme=cluster.scheme)
+    estimation = EstimationConfig()
     if cluster.version_interval_ms is not None:
         estimation = replace(estimation, version_interval_ms=cluster.version_interval_ms)
     if cluster.as_of_lag_ms is not None:

@@ -63,7 +63,6 @@ class ClusterSpec(Section, frozen=True):
     whatif_count: Count = 1
     metadata: Literal["embedded", "etcd"] = "embedded"
     tls: bool = False
-    scheme: Literal["merge_tree", "admm"] = "merge_tree"
     version_interval_ms: Annotated[float, Meta(gt=0.0, le=60_000.0)] | None = None
     """Replaces the cluster's default, as `as_of_lag_ms` does."""
     as_of_lag_ms: Annotated[float, Meta(ge=0.0, le=1000.0)] | None = None

@@ -12,7 +12,7 @@ from functools import partial
 import structlog
 
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
-from gridtwin.estimation.placement import assign_areas
+from gridtwin.estimation.boundary.placement import assign_areas
 from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
 from gridtwin.runtime.context import NodeContext

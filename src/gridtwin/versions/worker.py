@@ -11,8 +11,8 @@ import numpy as np
 
 from gridtwin.arrays import IndexArray
 from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.estimation.boundary.placement import assign_areas
 from gridtwin.estimation.estimator import Estimator
-from gridtwin.estimation.placement import assign_areas
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.log.client import ShardClient
 from gridtwin.runtime.context import NodeContext
@@ -177,7 +177,7 @@ class Worker:
 async def run_node(context: NodeContext) -> None:
     retain_freed_memory()
     system = context.system
-    estimator = Estimator(system, context.config.estimation.scheme)
+    estimator = Estimator(system)
     warm_up_kernels()
     estimator.prepare(range(system.partition.area_count))
     shard_client = ShardClient(context)

@@ -1,0 +1,1 @@
+"""Competing explanations of the readings: hypotheses, their score and the search."""

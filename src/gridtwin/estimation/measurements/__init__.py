@@ -1,0 +1,1 @@
+"""What the readings say: values, variances and the status of gateways."""

@@ -1,0 +1,362 @@
+"""Transfers a frame into an area's rows, and decides which rows the solve uses."""
+
+import math
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, RecordArray
+from gridtwin.estimation.compilation import (
+    compile_allocating,
+    compile_entry,
+    compile_helper,
+    compile_inline,
+    widen_integer,
+)
+from gridtwin.estimation.network.layout import (
+    ACCEPTED,
+    CLOSED,
+    DEAD,
+    DISCOUNTED,
+    LIVE,
+    MODE_FREE,
+    MODE_SHORT,
+    MODE_ZERO,
+    OPEN,
+    QUARANTINED,
+    REJECTED,
+    UNDETERMINED,
+    UNREPORTED,
+    Structure,
+    Tables,
+)
+from gridtwin.estimation.network.physics import MAX_MAGNITUDE_PU, wrap_angle
+from gridtwin.model.frame import NO_AGE_US, Evidence
+from gridtwin.model.sensors import MAX_READING_AGE_US
+
+SILENT_GATEWAY_AGE_US = 20_000
+"""A gateway that has not reported this close to the as-of time may hold back a change."""
+RETRY_INTERVAL_US = 1_000_000
+"""A rejected reading that no other reading can check is tried again this often."""
+INNOVATION_SIGMAS = 10.0
+"""A reading this far from the previous estimate, in its sensor's sigma, is a step or an error."""
+NOISY_INNOVATION_SIGMAS = 5.0
+"""The same limit in the reading's own sigma, which is larger while its gateway is noisy."""
+REPORTED_CHANGE_SIGMAS = 3.0
+"""Sensors report a larger change at once, and a smaller one only periodically."""
+MIN_ERROR_SIGMAS = 6.0
+DRIFT_SIGMAS_PER_S = 4.0
+"""Sensors report only large changes at once, so a good reading's error can grow with its age at this rate."""
+MAX_DRIFT_AGE_S = 1.5
+ANGLE_DRIFT_RATE = 10.0
+"""The variance that an angle reading gains per second, in its sensor's variance: every load change moves all angles."""
+SIGNIFICANT_SIGMAS = 6.0
+MIN_CURRENT_SIGMAS = 6.0
+"""A smaller current magnitude is not a differentiable function of the flow within its noise."""
+LINEAR_CURRENT_SIGMAS = 12.0
+AVERAGE_TIME_S = 0.5
+"""The time constant of the moving average from which `lag` measures an estimate's deviation."""
+MIN_RATE_INTERVAL_US = 300_000
+DEAD_VOLTAGE_PU = 0.1
+MIN_VOLTAGE_PU = 0.3
+MAX_READING_PU = 1e7
+MAX_WEIGHT = 1e14
+REFERENCE_WEIGHT = 1e12
+_FRESH, _OVERRIDE = int(Evidence.FRESH), int(Evidence.OVERRIDE)
+
+
+@compile_inline
+def is_usable(row: RecordArray) -> bool:
+    return bool(row["reading_weight"] > 0 and row["verdict"] == ACCEPTED)
+
+
+@compile_inline
+def is_observed(row: RecordArray) -> bool:
+    return bool(row["reading_weight"] > 0 and row["weight"] > 0)
+
+
+@compile_inline
+def is_rejected(row: RecordArray) -> bool:
+    return bool(row["reading_weight"] > 0 and row["verdict"] in (REJECTED, QUARANTINED))
+
+
+@compile_inline
+def is_determined(row: RecordArray) -> bool:
+    """Return whether the null space of the readings leaves the row's value unchanged."""
+    return bool(row["excess"] <= 0.1 * row["variance"] + 1e-18)
+
+
+@compile_inline
+def is_significant(row: RecordArray) -> bool:
+    return bool(is_usable(row) and row["measured"] ** 2 * row["reading_weight"] > SIGNIFICANT_SIGMAS**2)
+
+
+@compile_inline
+def is_test_powerful(row: RecordArray, past: RecordArray) -> bool:
+    """Return whether the estimate of an excluded row is exact enough to show the error for which it was excluded."""
+    spread = row["variance"] + row["excess"]
+    return bool(spread < max(3 / row["reading_weight"], (past["gross_error"] / 8) ** 2))
+
+
+@compile_inline
+def is_outdated(ends: RecordArray, index: int) -> bool:
+    """Return whether the gateway of end `index` has been silent since before the far end operated."""
+    return bool(ends[index].silence_us > ends[index ^ 1].change_age_us)
+
+
+@compile_entry
+def load_reports(
+    tables: Tables, breakers: RecordArray, gateway_age_us: RecordArray, is_distrusted: BoolArray
+) -> tuple[bool, int]:
+    """Return whether a breaker's report changed to or from open, and the age of the area's latest switching event."""
+    is_changed, switching_age_us = False, NO_AGE_US
+    for index in range(len(tables.ends)):
+        end = tables.ends[index]
+        if end.breaker < 0:
+            continue
+        breaker = breakers[end.breaker]
+        has_position = breaker.evidence in (_FRESH, _OVERRIDE) and breaker.position in (OPEN, CLOSED)
+        has_position &= not (is_distrusted[end.gateway] and breaker.evidence == _FRESH)
+        # Both ends of a branch usually operate together, so a report from before the far end's operation is void.
+        is_silent = gateway_age_us[end.gateway] > SILENT_GATEWAY_AGE_US and breaker.evidence == _FRESH
+        end.silence_us = breaker.evidence_age_us if is_silent else 0
+        if is_silent:
+            far_end = tables.ends[index ^ 1]
+            far_age_us = breakers[far_end.breaker].change_age_us if far_end.breaker >= 0 else far_end.change_age_us
+            has_position &= end.silence_us <= far_age_us
+        report = breaker.position if has_position else UNREPORTED
+        end.change_age_us = breaker.change_age_us if has_position else NO_AGE_US
+        switching_age_us = min(switching_age_us, end.change_age_us)
+        if report != end.report:
+            is_changed, end.report = is_changed or (report == OPEN) != (end.report == OPEN), report
+            tables.branches[index // 2].is_suspect = tables.branches[index // 2].is_contradicted = False
+    return is_changed, switching_age_us
+
+
+@compile_inline
+def _carry_verdict(row: RecordArray, past: RecordArray, innovation: float, as_of_us: int) -> bool:
+    """Retest an excluded reading against the previous estimate. Return whether it needs a new bad-data test."""
+    if past["gross_error"] == math.inf:
+        row["verdict"], past["gross_error"] = ACCEPTED, 0.0
+    elif row["verdict"] == DISCOUNTED:
+        if as_of_us - row["age_us"] > past["verdict_time_us"]:
+            row["verdict"] = ACCEPTED
+    elif row["verdict"] != QUARANTINED:
+        spread = 1 / row["reading_weight"] + row["variance"] + row["excess"]
+        is_checked = row["verdict"] == REJECTED and is_test_powerful(row, past)
+        if is_checked and innovation**2 < 9 * spread:
+            row["verdict"] = ACCEPTED
+        elif (is_checked or innovation**2 > 25 * spread) and row["verdict"] == REJECTED:
+            past["verdict_time_us"] = as_of_us
+        elif abs(as_of_us - past["verdict_time_us"]) > RETRY_INTERVAL_US:
+            row["verdict"], past["verdict_time_us"] = ACCEPTED, as_of_us
+            return True
+    return False
+
+
+@compile_helper
+def _track_angle(bus: RecordArray, angle: float, age_s: float, as_of_us: int) -> None:
+    """Measure how fast a bus's angle readings rotate, which they do while its island is off the nominal frequency."""
+    bus["angle_reading"], bus["angle_age_s"] = angle, age_s
+    time_us = as_of_us - round(age_s * 1e6)
+    interval_us = time_us - bus["anchor_time_us"]
+    if abs(interval_us) >= MIN_RATE_INTERVAL_US:
+        bus["has_rate"] = 0 < interval_us < MAX_READING_AGE_US
+        bus["measured_rate"] = wrap_angle(angle - bus["anchor_angle"]) * 1e6 / interval_us
+        bus["anchor_angle"], bus["anchor_time_us"] = angle, time_us
+
+
+@compile_helper
+def _is_opening_unconfirmed(tables: Tables, index: int, gateway_age_us: RecordArray, change_age_us: int) -> bool:
+    """Return whether end `index`'s gateway has reported past its branch's opening, but not that a large flow ended."""
+    row_index, end = 2 * (tables.flow_start + index), tables.ends[index]
+    row, past = tables.rows[row_index], tables.history[row_index]
+    if row.reading_weight == 0 or (end.report != OPEN and tables.ends[index ^ 1].report != OPEN):
+        return False
+    is_large = abs(row.measured) > INNOVATION_SIGMAS * past.sensor_sigma + 2 * abs(end.open_term.real)
+    return bool(is_large and row.age_us > change_age_us >= gateway_age_us[past.gateway])
+
+
+@compile_entry
+def load_quantities(
+    tables: Tables,
+    quantity_map: RecordArray,
+    quantities: RecordArray,
+    gateway_age_us: RecordArray,
+    times_us: tuple[int, int, int],
+) -> bool:
+    """Load the readings and carry verdicts over. Return whether any reading is surprising.
+
+    Args:
+        times_us: The as-of time, the age of the latest nearby switching event, and the age of the previous estimate
+            (negative without one).
+    """
+    rows, history, estimates, ends = tables.rows, tables.history, tables.estimates, tables.ends
+    as_of_us, switching_age_us, estimate_age_us = times_us
+    is_surprising = has_lost_reading = False
+    age_sum_s = noise_sum = reading_count = 0.0
+    for index in range(len(quantity_map)):
+        quantity, target = quantities[index], quantity_map[index]
+        row, past, element, part = rows[target.row], history[target.row], target.row >> 1, target.row & 1
+        value, variance = quantity.value * target.scale, quantity.variance * target.scale**2
+        is_voltage = element < tables.injection_start
+        is_angle, is_injection = is_voltage and part == 0, not is_voltage and element < tables.flow_start
+        row.rejection_count = 0
+        if target.is_constrained or not (math.isfinite(value) and 0 < variance < math.inf):
+            has_lost_reading |= row.reading_weight > 0
+            row.reading_weight, row.verdict = 0.0, REJECTED if row.verdict == REJECTED else ACCEPTED
+            continue
+        age_us, oldest_age_us = widen_integer(quantity.newest_age_us), widen_integer(quantity.oldest_age_us)
+        age_s = 0.5e-6 * (age_us + oldest_age_us)
+        noise_sum += AVERAGE_TIME_S / (AVERAGE_TIME_S + age_s)
+        age_sum_s, reading_count = age_sum_s + age_s, reading_count + 1
+        if is_angle:
+            _track_angle(tables.buses[element], value, age_s, as_of_us)
+            value += tables.buses[element].island_rate * age_s
+        if is_angle and estimate_age_us >= 0:
+            variance += ANGLE_DRIFT_RATE * age_s * past.sensor_sigma**2
+        past.variance, past.oldest_age_us = variance, oldest_age_us
+        past.tolerance = past.sensor_sigma * (
+            MIN_ERROR_SIGMAS + DRIFT_SIGMAS_PER_S * min(1e-6 * oldest_age_us, MAX_DRIFT_AGE_S)
+        )
+        was_present = row.reading_weight > 0
+        was_unsolved = was_present and row.weight == 0 and row.verdict == ACCEPTED
+        row.measured, row.reading_weight = value, min(1 / variance, MAX_WEIGHT)
+        row.age_us, row.sensor_count = age_us, quantity.sensor_count
+        row.is_stale = gateway_age_us[target.gateway] > SILENT_GATEWAY_AGE_US or age_us > switching_age_us
+        is_magnitude_implausible = is_voltage and part == 1 and not MIN_VOLTAGE_PU < value < MAX_MAGNITUDE_PU
+        if is_magnitude_implausible or abs(value) > MAX_READING_PU:
+            row.verdict, past.gross_error = REJECTED, math.inf
+            continue
+        innovation = wrap_angle(value - estimates[target.row]) if is_angle else value - estimates[target.row]
+        if row.verdict == ACCEPTED:
+            past.verdict_time_us = as_of_us - age_us
+        else:
+            is_surprising |= _carry_verdict(row, past, innovation, as_of_us)
+        limit = max((INNOVATION_SIGMAS * past.sensor_sigma) ** 2, NOISY_INNOVATION_SIGMAS**2 * variance)
+        is_comparable = row.verdict == ACCEPTED and not (is_angle or was_unsolved) and element < tables.current_start
+        if innovation**2 > limit and is_comparable:
+            is_surprising = True
+            if not is_voltage and was_present and age_us <= estimate_age_us:
+                home = element - tables.injection_start if is_injection else ends[element - tables.flow_start].bus
+                far = home if is_injection else ends[element - tables.flow_start].far_bus
+                for bus_index in (home, far if far < tables.own_count else home):
+                    bus = tables.buses[bus_index]
+                    bus.step_size, bus.step_age_us = (
+                        max(bus.step_size, abs(innovation)),
+                        min(oldest_age_us, estimate_age_us),
+                    )
+
+    for index in range(len(ends)):
+        end, branch, first_row = ends[index], tables.branches[index // 2], 2 * (tables.flow_start + index)
+        change_age_us = min(end.change_age_us, ends[index ^ 1].change_age_us)
+        if change_age_us < NO_AGE_US and estimate_age_us >= 0:
+            branch.is_contradicted |= _is_opening_unconfirmed(tables, index, gateway_age_us, change_age_us)
+        branch.was_contradicted = branch.is_contradicted
+        if end.current_element >= 0 and (has_lost_reading or is_surprising):
+            history[2 * end.current_element].is_corroborated = False
+        if change_age_us < NO_AGE_US:
+            for row_index in (first_row, first_row + 1, 2 * widen_integer(end.current_element)):
+                if row_index >= 0 and is_usable(rows[row_index]) and rows[row_index].age_us > change_age_us:
+                    rows[row_index].verdict, history[row_index].gross_error = DISCOUNTED, 0.0
+    tables.reading_age_s[0] = min(age_sum_s / max(reading_count, 1.0), MAX_DRIFT_AGE_S)
+    tables.noise_share[0] = noise_sum / max(reading_count, 1.0)
+    return is_surprising
+
+
+@compile_allocating
+def classify_buses(tables: Tables) -> bool:
+    """Set what each bus's readings say about its energization. Return whether the set of dead buses changed."""
+    rows, buses, ends = tables.rows, tables.buses, tables.ends
+    was_dead = np.empty(tables.own_count, np.bool_)
+    is_spreading = False
+    for index in range(tables.own_count):
+        bus, voltage = buses[index], rows[2 * index + 1]
+        was_dead[index] = bus.reading == DEAD
+        bus.has_readings = voltage.reading_weight > 0 or rows[2 * index].reading_weight > 0
+        bus.reading, bus.dead_sensor_count = LIVE, 0
+        if is_usable(voltage):
+            continue
+        significant_count = 0
+        for position in range(bus.incident_start - 1, bus.incident_stop):
+            is_flow = position >= bus.incident_start
+            element = tables.flow_start + tables.incident_ends[position] if is_flow else tables.injection_start + index
+            for row_index in (2 * element, 2 * element + 1):
+                bus.has_readings |= rows[row_index].reading_weight > 0
+                significant_count += is_significant(rows[row_index])
+        if voltage.reading_weight > 0 and voltage.measured < DEAD_VOLTAGE_PU and significant_count < 2:
+            bus.reading, bus.dead_sensor_count, is_spreading = DEAD, max(voltage.sensor_count, 1), True
+        elif significant_count == 0:
+            bus.reading = UNDETERMINED
+    while is_spreading:
+        is_spreading = False
+        for index in range(len(ends)):
+            end = ends[index]
+            is_closed = end.report == CLOSED and ends[index ^ 1].report == CLOSED and end.tie_slot < 0
+            if is_closed and buses[end.bus].reading == DEAD and buses[end.far_bus].reading == UNDETERMINED:
+                buses[end.far_bus].reading, is_spreading = DEAD, True
+    is_changed = False
+    for index in range(tables.own_count):
+        is_changed |= was_dead[index] != (buses[index].reading == DEAD)
+    return is_changed
+
+
+@compile_inline
+def is_current_large(tables: Tables, end: RecordArray) -> bool:
+    row = tables.rows[2 * end["current_element"]]
+    variance = tables.history[2 * end["current_element"]].variance
+    has_flow = end["mode"] != MODE_ZERO
+    return bool(has_flow and is_usable(row) and row.measured > MIN_CURRENT_SIGMAS * math.sqrt(variance))
+
+
+@compile_entry
+def set_weights(tables: Tables, structure: Structure, is_isolated: bool, is_exact: bool) -> None:
+    """Set every row's weight. An isolated solve uses neither angles nor currents.
+
+    A current magnitude has two solutions, so it only refines a flow that other readings determine.
+    """
+    rows, buses, ends, point = tables.rows, tables.buses, tables.ends, tables.point
+    for index in range(tables.own_count):
+        bus, angle = buses[index], rows[2 * index]
+        injection = 2 * (tables.injection_start + index)
+        for row_index in (2 * index, 2 * index + 1, injection, injection + 1):
+            row = rows[row_index]
+            row.weight = row.reading_weight if bus.is_solved and row.verdict == ACCEPTED else 0.0
+            if row_index >= injection and bus.zero_injection_weight > 0 and bus.is_solved:
+                row.weight = bus.zero_injection_weight
+        if angle.reading_weight > 0:
+            angle.measured = bus.angle_reading + bus.island_rate * bus.angle_age_s
+        if is_isolated or not bus.uses_angles:
+            angle.weight = 0.0
+        if bus.is_reference and bus.is_solved and not is_isolated:
+            angle.measured, angle.weight, angle.reading_weight = bus.reference_angle, REFERENCE_WEIGHT, 0.0
+        if angle.weight > 0 or angle.reading_weight > 0:
+            angle.measured = point[index, 0] + wrap_angle(angle.measured - point[index, 0])
+    for index in range(len(ends)):
+        end, first_row = ends[index], 2 * (tables.flow_start + index)
+        is_solved = end.is_own and buses[end.bus].is_solved
+        for row_index in (first_row, first_row + 1):
+            row = rows[row_index]
+            row.weight = row.reading_weight if is_solved and row.verdict == ACCEPTED else 0.0
+        if end.current_element < 0:
+            continue
+        row = rows[2 * end.current_element]
+        row.weight = 0.0
+        if is_solved and not (is_isolated or tables.branches[index // 2].is_relaxed) and is_current_large(tables, end):
+            is_paired = is_usable(rows[first_row]) and is_usable(rows[first_row + 1])
+            far_row = 2 * (tables.flow_start + (index ^ 1))
+            is_paired |= end.mode != MODE_FREE and is_usable(rows[far_row]) and is_usable(rows[far_row + 1])
+            flow = point[len(buses) + index]
+            # A live estimate has no time for the extra iterations that a current close to zero causes.
+            spread = 1 / row.reading_weight + rows[first_row].variance + rows[first_row + 1].variance
+            smallest = min(flow[0] ** 2 + flow[1] ** 2, row.measured**2)
+            is_differentiable = smallest > (1e-12 if is_exact else LINEAR_CURRENT_SIGMAS**2 * spread)
+            # A current that the screened flows contradict is tested by `corroborate_currents`, without another round.
+            error = row.measured - math.sqrt(flow[0] ** 2 + flow[1] ** 2) / point[end.bus, 1]
+            is_differentiable &= is_exact or error**2 < INNOVATION_SIGMAS**2 * spread
+            if is_differentiable and (is_paired or tables.history[2 * end.current_element].is_corroborated):
+                row.weight = row.reading_weight
+    for element in range(tables.link_start, structure.element_count):
+        index = structure.variable_slot[element - tables.link_start] - len(buses)
+        is_linked = ends[index].mode == MODE_SHORT and buses[ends[index].bus].is_solved
+        weight = tables.branches[index // 2].link_weight if is_linked else 0.0
+        rows[2 * element].weight = rows[2 * element + 1].weight = weight

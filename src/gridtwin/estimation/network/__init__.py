@@ -1,0 +1,1 @@
+"""An area's model, its topology and its equations."""

@@ -1,0 +1,195 @@
+"""What areas tell each other about their ties, and the decisions that all of them derive identically from it."""
+
+import cmath
+import math
+
+import numpy as np
+
+from gridtwin.arrays import FloatArray, IndexArray, RecordArray
+from gridtwin.estimation.compilation import (
+    compile_allocating,
+    compile_entry,
+    compile_helper,
+    widen_integer,
+)
+from gridtwin.estimation.measurements.readings import is_determined, is_observed, is_outdated, is_rejected, is_usable
+from gridtwin.estimation.network.breakers import (
+    Flow,
+    check_energization,
+    check_flows,
+    get_estimated_flow,
+    get_measured_flow,
+    is_unreported,
+    select_hypotheses,
+)
+from gridtwin.estimation.network.layout import (
+    ALL_HYPOTHESES,
+    BOTH_CLOSED,
+    CLOSED,
+    DEAD,
+    FORCED_FREE,
+    MODE_SERIES,
+    TIE_CONTRADICTED,
+    TIE_IDLE,
+    TIE_P_OBSERVED,
+    TIE_P_REJECTED,
+    TIE_RELAXED,
+    Tables,
+)
+from gridtwin.estimation.network.physics import MAX_MAGNITUDE_PU, MIN_MAGNITUDE_PU, compute_voltage_ratio, wrap_angle
+
+
+@compile_helper
+def get_evidence_age(tables: Tables, index: int) -> int:
+    """Return the age of the oldest reading of end `index`'s flow or, without one, of any flow at its bus; else -1."""
+    rows, bus_index = tables.rows, tables.ends[index].bus
+    age_us = -1
+    for row_index in (2 * (tables.flow_start + index), 2 * (tables.flow_start + index) + 1):
+        if is_usable(rows[row_index]):
+            age_us = max(age_us, rows[row_index].age_us)
+    if age_us < 0 and bus_index < tables.own_count:
+        bus = tables.buses[bus_index]
+        for position in range(bus.incident_start - 1, bus.incident_stop):
+            is_flow = position >= bus.incident_start
+            element = (
+                tables.flow_start + tables.incident_ends[position] if is_flow else tables.injection_start + bus_index
+            )
+            if is_usable(rows[2 * element]):
+                age_us = max(age_us, rows[2 * element].age_us)
+    return age_us
+
+
+@compile_entry
+def describe_tie_ends(tables: Tables, is_estimated: bool, is_global: bool, tie_table: RecordArray) -> None:
+    """Write the area's rows of `tie_table`, with flows from the latest solve if `is_estimated`, or else as measured."""
+    point = tables.estimate_point
+    for tie_end in tables.tie_ends:
+        index = widen_integer(tie_end)
+        end = tables.ends[index]
+        record, branch = tie_table[end.tie_slot], tables.branches[index // 2]
+        flow = get_estimated_flow(tables, index) if is_estimated else get_measured_flow(tables, index)
+        record.p, record.q, record.p_variance, record.q_variance, record.reading = flow
+        if is_global and not tables.buses[end.bus].is_solved:
+            # The neighbour publishes this flow, which must balance with the values of the bus.
+            record.p = record.q = 0.0
+            record.p_variance = record.q_variance = 0.0 if tables.buses[end.bus].energization == DEAD else math.inf
+        record.angle, record.magnitude = wrap_angle(point[end.bus, 0]), point[end.bus, 1]
+        if is_global and not (tables.buses[end.bus].is_solved and is_determined(tables.rows[2 * end.bus + 1])):
+            record.magnitude = 0.0 if tables.buses[end.bus].energization == DEAD else math.nan
+        ratio = compute_voltage_ratio(
+            end.drop_slope, end.drop_offset, point[end.bus, 1], point[len(tables.buses) + index]
+        )
+        record.far_angle = record.angle + cmath.phase(ratio)
+        record.age_us, record.change_age_us = get_evidence_age(tables, index), end.change_age_us
+        record.component, record.report = tables.buses[end.bus].component, end.report
+        record.step_size, record.step_age_us = end.step_size if end.is_step_new else 0.0, end.step_age_us
+        record.accepted = branch.retained if is_global else ALL_HYPOTHESES
+        record.flags = (TIE_IDLE if branch.is_idle else TIE_CONTRADICTED) if branch.is_contradicted else 0
+        record.flags |= TIE_RELAXED * branch.is_relaxed
+        is_current = not is_outdated(tables.ends, index)
+        for part in range(2):
+            row = tables.rows[2 * (tables.flow_start + index) + part]
+            record.flags |= (
+                TIE_P_OBSERVED * (is_observed(row) and is_current) + TIE_P_REJECTED * is_rejected(row)
+            ) << part
+
+
+@compile_helper
+def get_recorded_flow(record: RecordArray, change_age_us: int) -> Flow:
+    """Return a tie end's flow, which is undetermined if it rests on readings from before a breaker operated."""
+    penalty = math.inf if record["age_us"] > change_age_us else 0.0
+    p_variance, q_variance = record["p_variance"] + penalty, record["q_variance"] + penalty
+    return np.float64(record["p"]), np.float64(record["q"]), p_variance, q_variance, widen_integer(record["reading"])
+
+
+@compile_allocating
+def decide_ties(
+    ends: RecordArray,
+    branches: RecordArray,
+    tie_table: RecordArray,
+    slot_component: IndexArray,
+    components: RecordArray,
+    slot_accepted: RecordArray,
+) -> tuple[IndexArray, FloatArray, RecordArray]:
+    """Set each slot's accepted hypotheses, and return the tie arguments of `resolve_islands`."""
+    count = len(branches)
+    tie_components, gaps, modelled = np.empty((count, 2), np.int32), np.empty(count), np.empty(count, np.uint8)
+    for tie in range(count):
+        slots = ends[2 * tie].tie_slot, ends[2 * tie + 1].tie_slot
+        first, second = tie_table[slots[0]], tie_table[slots[1]]
+        ends[2 * tie].report, ends[2 * tie + 1].report = first.report, second.report
+        is_reported_closed = first.report == CLOSED and second.report == CLOSED
+        accepted = check_energization(first.reading, second.reading)
+        if not is_reported_closed:
+            change_age_us = min(first.change_age_us, second.change_age_us)
+            sent, received = get_recorded_flow(first, change_age_us), get_recorded_flow(second, change_age_us)
+            tested = check_flows(ends, branches[tie], tie, sent, received)
+            if tested == BOTH_CLOSED or is_unreported(ends, tie):
+                accepted = tested
+        # An area sees the flow vanish before it learns that the far end has opened.
+        flags = first.flags | second.flags
+        is_free = flags & TIE_CONTRADICTED != 0 or (flags & TIE_IDLE != 0 and is_reported_closed)
+        modelled[tie] = 0 if is_free else select_hypotheses(ends, tie, accepted)
+        gaps[tie] = first.far_angle - second.angle
+        for side in range(2):
+            slot_accepted[slots[side]] = accepted | (FORCED_FREE if is_free else 0)
+            tie_components[tie, side] = slot_component[slots[side]]
+            if is_reported_closed and modelled[tie] != BOTH_CLOSED:
+                components[tie_components[tie, side]].has_conflict = True
+    return tie_components, gaps, modelled
+
+
+@compile_entry
+def apply_islands(
+    tables: Tables, islands: RecordArray, components: RecordArray, tie_table: RecordArray, slot_accepted: RecordArray
+) -> None:
+    """Adopt the whole grid's decisions about the area's components and ties."""
+    ends = tables.ends
+    for index in range(tables.own_count):
+        bus = tables.buses[index]
+        island = islands[bus.component]
+        bus.energization, bus.is_solved = island.energization, island.is_solved
+        bus.uses_angles, bus.has_reference = island.uses_angles, island.has_reference
+        bus.is_reference = island.is_reference and components[bus.component].reference_bus == index
+        if bus.had_slack and not island.has_slack:
+            bus.has_rate, bus.anchor_time_us = False, 0
+        bus.island_rate, bus.had_slack = island.rate, island.has_slack
+        tables.point[index, 0] += island.rotation
+    for index in tables.tie_ends:
+        end, branch = ends[index ^ 1], tables.branches[index // 2]
+        record = tie_table[end.tie_slot]
+        branch.is_idle &= record.report == CLOSED
+        end.report, end.change_age_us = record.report, record.change_age_us
+        branch.accepted = slot_accepted[end.tie_slot] & ALL_HYPOTHESES
+        branch.is_forced_free = slot_accepted[end.tie_slot] & FORCED_FREE != 0
+        branch.is_contradicted &= branch.is_forced_free
+
+
+@compile_entry
+def place_ghosts(tables: Tables, boundary_buses: IndexArray, variables: IndexArray, base: FloatArray) -> None:
+    """Set each ghost's voltage from the flow of its stiffest closed tie or, without one, to the shared base."""
+    buses, ends, point = tables.buses, tables.ends, tables.point
+    for position in range(len(boundary_buses)):
+        ghost, stiffness = boundary_buses[position], 0.0
+        if ghost < tables.own_count:
+            continue
+        point[ghost, 0], point[ghost, 1] = base[variables[position], 0], base[variables[position], 1]
+        for incident in range(buses[ghost].incident_start, buses[ghost].incident_stop):
+            index = tables.incident_ends[incident] ^ 1
+            end = ends[index]
+            if end.mode == MODE_SERIES and abs(end.mutual_term) > stiffness:
+                stiffness = abs(end.mutual_term)
+                ratio = compute_voltage_ratio(
+                    end.drop_slope, end.drop_offset, point[end.bus, 1], point[len(buses) + index]
+                )
+                point[ghost, 0] = point[end.bus, 0] + cmath.phase(ratio)
+                point[ghost, 1] = min(max(point[end.bus, 1] * abs(ratio), MIN_MAGNITUDE_PU), MAX_MAGNITUDE_PU)
+
+
+@compile_entry
+def compute_offsets(
+    point: FloatArray, boundary_buses: IndexArray, variables: IndexArray, base: FloatArray, offsets: FloatArray
+) -> None:
+    for position in range(len(boundary_buses)):
+        offsets[position, 0] = wrap_angle(point[boundary_buses[position], 0] - base[variables[position], 0])
+        offsets[position, 1] = point[boundary_buses[position], 1] - base[variables[position], 1]

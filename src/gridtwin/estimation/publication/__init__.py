@@ -1,0 +1,1 @@
+"""Observability, labels and sigmas."""

@@ -1,0 +1,293 @@
+"""Turns an area's estimate into labelled values. docs/labels.md states the rules."""
+
+import math
+
+from gridtwin.arrays import RecordArray
+from gridtwin.estimation.compilation import (
+    compile_entry,
+    compile_helper,
+    compile_inline,
+    widen_integer,
+)
+from gridtwin.estimation.measurements.readings import (
+    DEAD_VOLTAGE_PU,
+    is_determined,
+    is_observed,
+    is_outdated,
+    is_rejected,
+)
+from gridtwin.estimation.network import layout
+from gridtwin.estimation.network.breakers import select_hypotheses
+from gridtwin.estimation.network.layout import (
+    CLOSED,
+    DEAD,
+    DISPUTED,
+    FROM_CLOSED,
+    LIVE,
+    MODE_FREE,
+    MODE_REMOTE,
+    MODE_ZERO,
+    OPEN,
+    TO_CLOSED,
+    UNREPORTED,
+    Tables,
+)
+from gridtwin.estimation.network.physics import wrap_angle
+from gridtwin.estimation.network.ties import get_evidence_age
+from gridtwin.model.frame import NO_AGE_US, Evidence
+from gridtwin.model.state import Label, Reason, ValueFlag
+
+_UNKNOWN, _OBSERVED, _INFERRED = int(Label.UNKNOWN), int(Label.OBSERVED), int(Label.INFERRED)
+_MEASURED, _DETERMINED, _UNOBSERVABLE = int(Reason.MEASURED), int(Reason.DETERMINED), int(Reason.UNOBSERVABLE)
+_NOT_CONVERGED, _DE_ENERGIZED = int(Reason.NOT_CONVERGED), int(Reason.DE_ENERGIZED)
+_BREAKER_OPEN, _SENSOR_REJECTED = int(Reason.BREAKER_OPEN), int(Reason.SENSOR_REJECTED)
+_TOPOLOGY_UNKNOWN, _NO_RATING = int(Reason.TOPOLOGY_UNKNOWN), int(Reason.NO_RATING)
+_NO_ANGLE_REFERENCE, _FROM_FLOWS = int(Reason.NO_ANGLE_REFERENCE), int(Reason.INFERRED_FROM_FLOWS)
+_NO_EVIDENCE, _CONTRADICTED, _OVERRIDE = int(Reason.NO_EVIDENCE), int(Reason.CONTRADICTED), int(Reason.OVERRIDE)
+_CRITICAL, _CONFLICT, _OVERRIDE_FLAG = int(ValueFlag.CRITICAL), int(ValueFlag.CONFLICT), int(ValueFlag.OVERRIDE)
+_OVERRIDE_EVIDENCE, _FRESH = int(Evidence.OVERRIDE), int(Evidence.FRESH)
+EXACT_EXCESS_RATIO = 1e-4
+"""A value can depend very weakly on an undetermined one at the same bus, so it then needs a stricter test."""
+
+
+@compile_inline
+def _write_value(target: RecordArray, value: float, sigma: float, label: int, reason: int) -> None:
+    is_known = label != _UNKNOWN
+    target["value"], target["sigma"] = value if is_known else math.nan, sigma if is_known else math.nan
+    target["label"], target["reason"] = label, reason
+
+
+@compile_helper
+def _has_known_context(tables: Tables, index: int) -> bool:
+    """Return whether the other row of the element, and the voltage at its bus, are determined."""
+    element = index // 2
+    if element < tables.injection_start:
+        return index % 2 == 0 or is_determined(tables.rows[index - 1])
+    bus = (
+        element - tables.injection_start
+        if element < tables.flow_start
+        else tables.ends[element - tables.flow_start].bus
+    )
+    return is_determined(tables.rows[index ^ 1]) and is_determined(tables.rows[2 * bus + 1])
+
+
+@compile_inline
+def _write_row(
+    target: RecordArray, tables: Tables, index: int, value: float, scale: float, unknown_reason: int
+) -> None:
+    row = tables.rows[index]
+    variance = row["variance"] + tables.trends[index].lag_variance
+    has_reading = row["reading_weight"] > 0
+    if is_observed(row):
+        variance += min(row["excess"], max(1 / row["weight"] - row["variance"], 0.0))
+        _write_value(target, value * scale, math.sqrt(variance) * scale, _OBSERVED, _MEASURED)
+    elif is_determined(row) and (
+        row["excess"] <= EXACT_EXCESS_RATIO * row["variance"] or _has_known_context(tables, index)
+    ):
+        reason = _SENSOR_REJECTED if is_rejected(row) else _DETERMINED
+        _write_value(target, value * scale, math.sqrt(variance + row["excess"]) * scale, _INFERRED, reason)
+    elif has_reading and (is_rejected(row) or row["verdict"] == layout.DIVERGED):
+        _write_value(target, 0.0, 0.0, _UNKNOWN, _SENSOR_REJECTED if is_rejected(row) else _NOT_CONVERGED)
+    else:
+        _write_value(target, 0.0, 0.0, _UNKNOWN, unknown_reason)
+
+
+@compile_inline
+def _write_zero(target: RecordArray, row: RecordArray, reason: int) -> None:
+    """Write a value that is exactly zero; it is observed if a reading agrees."""
+    is_confirmed = row["reading_weight"] > 0 and row["measured"] ** 2 * row["reading_weight"] < 25
+    _write_value(target, 0.0, 0.0, _OBSERVED if is_confirmed else _INFERRED, reason)
+
+
+@compile_entry
+def label_buses(tables: Tables, base_mva: float, values: RecordArray, energized: RecordArray) -> None:
+    rows, estimates = tables.rows, tables.estimates
+    for index in range(tables.own_count):
+        bus, voltage = tables.buses[index], rows[2 * index + 1]
+        injection = 2 * (tables.injection_start + index)
+        row_indices = (2 * index + 1, 2 * index, injection, injection + 1)
+        for column in range(4):
+            target, row_index = values[index, column], row_indices[column]
+            if bus.energization == DEAD and column != 1:
+                _write_zero(target, rows[row_index], _DE_ENERGIZED)
+            elif bus.is_unsettled:
+                _write_value(target, 0.0, 0.0, _UNKNOWN, _NOT_CONVERGED)
+            elif column >= 2 and bus.zero_injection_weight > 0:
+                _write_value(target, 0.0, 0.0, _INFERRED, _DETERMINED)
+            elif bus.energization in (DEAD, DISPUTED):
+                _write_value(target, 0.0, 0.0, _UNKNOWN, _DE_ENERGIZED if bus.energization == DEAD else _CONTRADICTED)
+            elif not bus.is_solved:
+                _write_value(target, 0.0, 0.0, _UNKNOWN, _UNOBSERVABLE)
+            elif column == 1 and not bus.has_reference:
+                _write_value(target, 0.0, 0.0, _UNKNOWN, _NO_ANGLE_REFERENCE)
+            else:
+                value = wrap_angle(estimates[row_index]) if column == 1 else estimates[row_index]
+                scale = base_mva if column >= 2 else (180 / math.pi if column == 1 else 1.0)
+                _write_row(target, tables, row_index, value, scale, _UNOBSERVABLE)
+                target.flags = _CRITICAL if tables.is_critical[row_index] and target.label != _UNKNOWN else 0
+        state = energized[index]
+        if bus.energization == LIVE:
+            state.value = 1
+            state.label, state.reason = (_OBSERVED, _MEASURED) if is_observed(voltage) else (_INFERRED, _DETERMINED)
+        elif bus.energization == DEAD:
+            is_measured = voltage.reading_weight > 0 and voltage.measured < DEAD_VOLTAGE_PU
+            state.label, state.reason = _OBSERVED if is_measured else _INFERRED, _DE_ENERGIZED
+        else:
+            state.reason = _CONTRADICTED if bus.energization == DISPUTED else _UNOBSERVABLE
+
+
+@compile_helper
+def _write_far_flow(target: RecordArray, record: RecordArray, part: int, base_mva: float) -> None:
+    value, variance = (record["q"], record["q_variance"]) if part else (record["p"], record["p_variance"])
+    label = _INFERRED if variance < math.inf else _UNKNOWN
+    _write_value(
+        target, value * base_mva, math.sqrt(variance) * base_mva, label, _DETERMINED if label else _TOPOLOGY_UNKNOWN
+    )
+
+
+@compile_helper
+def _is_relaxed_tie(tables: Tables, tie_table: RecordArray, index: int) -> bool:
+    branch = tables.branches[index]
+    if not branch.is_tie or branch.modelled != layout.BOTH_CLOSED:
+        return False
+    flags = tie_table[tables.ends[2 * index].tie_slot].flags | tie_table[tables.ends[2 * index + 1].tie_slot].flags
+    return bool(flags & layout.TIE_RELAXED)
+
+
+@compile_helper
+def _is_withheld(tables: Tables, tie_table: RecordArray, index: int) -> bool:
+    """Return whether a free flow could disagree, by its noise, with a published position or with the neighbour."""
+    end, branch = tables.ends[index], tables.branches[index // 2]
+    if _is_relaxed_tie(tables, tie_table, index // 2):
+        return True
+    if end.mode not in (MODE_FREE, MODE_REMOTE):
+        return False
+    is_open = branch.published != 0 and branch.published & (TO_CLOSED if index % 2 else FROM_CLOSED) == 0
+    return bool(
+        is_open or is_outdated(tables.ends, index) or (branch.is_tie and tables.ends[index ^ 1].mode != MODE_ZERO)
+    )
+
+
+@compile_entry
+def label_branches(tables: Tables, tie_table: RecordArray, base_mva: float, values: RecordArray) -> None:
+    rows, ends, buses = tables.rows, tables.ends, tables.buses
+    for index in range(len(values)):
+        branch = tables.branches[index]
+        is_open = branch.modelled != 0 and branch.modelled & layout.BOTH_CLOSED == 0
+        # The free flow at one end can refute the report from which the other end was modelled as open.
+        is_model_refuted = is_open and branch.published & branch.modelled == 0
+        free_reason = _UNOBSERVABLE if branch.modelled == layout.BOTH_CLOSED else _TOPOLOGY_UNKNOWN
+        largest, largest_sigma = -1.0, 0.0
+        for side in range(2):
+            end = ends[2 * index + side]
+            bus = buses[end.bus if end.is_own else end.far_bus]
+            # A ghost shares its island with the own bus only while the tie is closed.
+            is_far = not end.is_own and branch.modelled != layout.BOTH_CLOSED
+            for part in range(2):
+                target, row_index = values[index, 2 * side + part], 2 * (tables.flow_start + 2 * index + side) + part
+                if is_model_refuted:
+                    _write_value(target, 0.0, 0.0, _UNKNOWN, _TOPOLOGY_UNKNOWN)
+                    continue
+                if end.mode == MODE_ZERO or (is_open and end.open_term == 0):
+                    _write_zero(target, rows[row_index], _BREAKER_OPEN)
+                elif bus.is_solved and (buses[end.bus].is_unsettled or buses[end.far_bus].is_unsettled):
+                    _write_value(target, 0.0, 0.0, _UNKNOWN, _NOT_CONVERGED)
+                    continue
+                elif _is_withheld(tables, tie_table, 2 * index + side):
+                    _write_value(target, 0.0, 0.0, _UNKNOWN, free_reason)
+                    continue
+                elif is_far:
+                    _write_far_flow(target, tie_table[end.tie_slot], part, base_mva)
+                elif bus.energization == DEAD:
+                    _write_zero(target, rows[row_index], _DE_ENERGIZED)
+                elif not bus.is_solved:
+                    _write_value(
+                        target, 0.0, 0.0, _UNKNOWN, _CONTRADICTED if bus.energization == DISPUTED else _UNOBSERVABLE
+                    )
+                else:
+                    reason = free_reason if end.mode in (MODE_FREE, MODE_REMOTE) else _UNOBSERVABLE
+                    _write_row(target, tables, row_index, tables.estimates[row_index], base_mva, reason)
+                    target.flags = _CRITICAL if tables.is_critical[row_index] and target.label != _UNKNOWN else 0
+                flags = 0 if end.is_own else widen_integer(tie_table[end.tie_slot].flags) >> part
+                if flags & layout.TIE_P_OBSERVED:
+                    if target.label == _UNKNOWN:
+                        _write_far_flow(target, tie_table[end.tie_slot], part, base_mva)
+                    target.label, target.reason = (
+                        _OBSERVED,
+                        _MEASURED if target.reason == _DETERMINED else target.reason,
+                    )
+                elif flags & layout.TIE_P_REJECTED:
+                    target.reason = _SENSOR_REJECTED
+            p, q = values[index, 2 * side], values[index, 2 * side + 1]
+            apparent = math.sqrt(p.value**2 + q.value**2)
+            if math.isnan(apparent) or apparent > largest:
+                largest = apparent
+                spread = math.sqrt((p.value * p.sigma) ** 2 + (q.value * q.sigma) ** 2)
+                largest_sigma = spread / apparent if apparent > 0 else max(p.sigma, q.sigma)
+        loading = values[index, 4]
+        if not branch.rating > 0:
+            _write_value(loading, 0.0, 0.0, _UNKNOWN, _NO_RATING)
+        elif math.isnan(largest):
+            _write_value(loading, 0.0, 0.0, _UNKNOWN, _UNOBSERVABLE)
+        else:
+            scale = 100 / (branch.rating * base_mva)
+            _write_value(loading, largest * scale, largest_sigma * scale, _INFERRED, _DETERMINED)
+            loading.flags = (
+                values[index, 0].flags | values[index, 1].flags | values[index, 2].flags | values[index, 3].flags
+            )
+
+
+@compile_helper
+def _is_opening_disputed(tables: Tables, index: int) -> bool:
+    """Return whether only end `index` cuts off a bus that has shown a voltage or a flow since it reported open."""
+    end = tables.ends[index]
+    if end.report != OPEN or tables.ends[index ^ 1].report != CLOSED:
+        return False
+    is_disputed = False
+    for end_index in (index, index ^ 1):
+        bus_index = tables.ends[end_index].bus
+        bus, voltage = tables.buses[bus_index], tables.rows[2 * bus_index + 1]
+        age_us = voltage.age_us if voltage.reading_weight > 0 else get_evidence_age(tables, end_index)
+        is_disputed |= bus.energization == DISPUTED and bus.reading == LIVE and age_us <= end.change_age_us
+    return is_disputed
+
+
+@compile_entry
+def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray, breakers: RecordArray) -> None:
+    ends = tables.ends
+    for index in range(len(ends)):
+        end, far_end, branch = ends[index], ends[index ^ 1], tables.branches[index // 2]
+        if not end.is_own:
+            continue
+        retained = branch.retained if far_end.is_own else branch.retained & tie_table[far_end.tie_slot].accepted
+        published = branch.published = select_hypotheses(ends, index // 2, widen_integer(retained))
+        if end.breaker < 0:
+            continue
+        target, report = breakers[end.breaker], evidence[end.breaker]
+        target.last_report_time_us, target.last_report_position = report.last_report_time_us, report.position
+        target.evidence, target.evidence_age_us = report.evidence, NO_AGE_US
+        closed_here = TO_CLOSED if index % 2 else FROM_CLOSED
+        may_be_closed, may_be_open = published & closed_here != 0, published & ~closed_here != 0
+        is_inferred = (CLOSED if may_be_closed else OPEN) != end.report
+        if (
+            may_be_closed == may_be_open
+            or _is_opening_disputed(tables, index)
+            or (is_inferred and tables.buses[end.bus].is_unsettled)
+        ):
+            is_contradicted = end.report != UNREPORTED
+            target.reason, target.flags = (_CONTRADICTED, _CONFLICT) if is_contradicted else (_NO_EVIDENCE, 0)
+            continue
+        target.position = CLOSED if may_be_closed else OPEN
+        if target.position != end.report:
+            far_age_us = get_evidence_age(tables, index ^ 1) if far_end.is_own else tie_table[far_end.tie_slot].age_us
+            age_us = max(get_evidence_age(tables, index), far_age_us)
+            for row_index in range(2 * tables.link_start if age_us < 0 else 0):
+                age_us = max(age_us, tables.rows[row_index].age_us if is_observed(tables.rows[row_index]) else 0)
+            target.label, target.reason, target.evidence_age_us = _INFERRED, _FROM_FLOWS, age_us
+            is_distrusted = report.evidence == _FRESH and end.silence_us == 0 and target.position != report.position
+            target.flags = _CONFLICT if end.report != UNREPORTED or is_distrusted else 0
+        elif report.evidence == _OVERRIDE_EVIDENCE:
+            target.label, target.reason, target.flags = _INFERRED, _OVERRIDE, _OVERRIDE_FLAG
+            target.evidence_age_us = report.evidence_age_us
+        else:
+            target.label, target.reason, target.evidence_age_us = _OBSERVED, _MEASURED, report.evidence_age_us

@@ -1,0 +1,101 @@
+"""Withholds live values that a switching event could have falsified since their gateway last reported.
+
+The labels permit readings of up to 5 s, but a version is displayed some time after its as-of time. A position that was
+published for the full 5 s would be shown wrong for longer than that. See journal/breaker-tests.md.
+"""
+
+import math
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, RecordArray
+from gridtwin.estimation.compilation import compile_allocating, compile_helper, compile_inline, widen_integer
+from gridtwin.estimation.measurements.readings import SILENT_GATEWAY_AGE_US, is_outdated
+from gridtwin.estimation.network.layout import DISCOUNTED, Tables
+from gridtwin.model.frame import NO_AGE_US
+from gridtwin.model.sensors import MAX_READING_AGE_US
+from gridtwin.model.state import Label, Reason
+
+MAX_VOLTAGE_SILENCE_US = 1_000_000
+MAX_POSITION_SILENCE_US = 2_000_000
+MAX_INFERENCE_SILENCE_US = 3_000_000
+"""Readings then begin to expire, so that powers follow from loops of branches whose breakers have not reported."""
+_UNKNOWN, _INFERRED = int(Label.UNKNOWN), int(Label.INFERRED)
+_NO_EVIDENCE, _OVERRIDE = int(Reason.NO_EVIDENCE), int(Reason.OVERRIDE)
+
+
+@compile_helper
+def _find_superseded_gateways(tables: Tables, gateway_age_us: RecordArray, is_superseded: BoolArray) -> None:
+    """Mark the gateways with a reading or a report that newer ones contradict, or that precedes a step nearby."""
+    for index in range(2 * tables.link_start):
+        if tables.rows[index].verdict == DISCOUNTED:
+            is_superseded[tables.history[index].gateway] = True
+    for index in range(len(tables.ends)):
+        if is_outdated(tables.ends, index):
+            is_superseded[tables.ends[index].gateway] = True
+        end, gateway = tables.ends[index], tables.buses[tables.ends[index].bus].gateway
+        if gateway >= 0 and end.step_size > 0 and end.step_age_us < gateway_age_us[gateway]:
+            is_superseded[gateway] = True
+
+
+@compile_inline
+def _withhold_value(target: RecordArray) -> None:
+    target["value"] = target["sigma"] = math.nan
+    target["label"], target["reason"], target["flags"] = _UNKNOWN, _NO_EVIDENCE, 0
+
+
+@compile_helper
+def _withhold_inferred_powers(tables: Tables, index: int, buses: RecordArray, branches: RecordArray) -> None:
+    bus = tables.buses[index]
+    for column in range(2, 4):
+        if buses[index, column].label == _INFERRED and bus.zero_injection_weight == 0:
+            _withhold_value(buses[index, column])
+    for position in range(bus.incident_start, bus.incident_stop):
+        branch = tables.incident_ends[position] // 2
+        for column in range(4 if branch < len(branches) else 0):
+            if branches[branch, column].label == _INFERRED:
+                _withhold_value(branches[branch, column])
+                _withhold_value(branches[branch, 4])
+
+
+@compile_allocating
+def withhold_unconfirmed_values(
+    tables: Tables,
+    gateway_age_us: RecordArray,
+    buses: RecordArray,
+    energized: RecordArray,
+    breakers: RecordArray,
+    branches: RecordArray,
+) -> None:
+    """Withhold values of gateways that have been silent for long or superseded."""
+    is_silent = (gateway_age_us > SILENT_GATEWAY_AGE_US) & (gateway_age_us <= MAX_READING_AGE_US)
+    if not is_silent.any():
+        return
+    is_superseded = np.zeros(len(gateway_age_us), np.bool_)
+    _find_superseded_gateways(tables, gateway_age_us, is_superseded)
+    for index in range(tables.own_count):
+        gateway = tables.buses[index].gateway
+        if gateway < 0 or not is_silent[gateway]:
+            continue
+        for column in range(2 if is_superseded[gateway] or gateway_age_us[gateway] > MAX_VOLTAGE_SILENCE_US else 0):
+            _withhold_value(buses[index, column])
+        if is_superseded[gateway] or gateway_age_us[gateway] > MAX_INFERENCE_SILENCE_US:
+            _withhold_inferred_powers(tables, index, buses, branches)
+        # A neighbour's injection can be the sum of this gateway's old flow and of newer ones.
+        bus = tables.buses[index]
+        for position in range(bus.incident_start, bus.incident_stop if is_superseded[gateway] else 0):
+            far_bus = widen_integer(tables.ends[tables.incident_ends[position]].far_bus)
+            if far_bus < tables.own_count:
+                _withhold_inferred_powers(tables, far_bus, buses, branches)
+        if is_superseded[gateway] or gateway_age_us[gateway] > MAX_POSITION_SILENCE_US:
+            energized[index].value, energized[index].label, energized[index].reason = 0, _UNKNOWN, _NO_EVIDENCE
+    for index in range(len(tables.ends)):
+        end = tables.ends[index]
+        if end.breaker < 0 or not is_silent[end.gateway]:
+            continue
+        breaker = breakers[end.breaker]
+        limit_us = SILENT_GATEWAY_AGE_US if is_superseded[end.gateway] else MAX_POSITION_SILENCE_US
+        is_old = min(breaker.evidence_age_us, gateway_age_us[end.gateway]) > limit_us
+        if is_old and breaker.label != _UNKNOWN and breaker.reason != _OVERRIDE:
+            breaker.position, breaker.label, breaker.reason, breaker.flags = 0, _UNKNOWN, _NO_EVIDENCE, 0
+            breaker.evidence_age_us = NO_AGE_US

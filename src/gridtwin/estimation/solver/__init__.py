@@ -1,0 +1,1 @@
+"""Sparse factorization and covariances."""

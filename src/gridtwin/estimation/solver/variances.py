@@ -1,0 +1,70 @@
+"""Reuses an area's variances and critical rows over attempts, and decides when they are computed again."""
+
+import numpy as np
+
+from gridtwin.estimation.boundary.blocks import BoundaryBlock
+from gridtwin.estimation.network.layout import Structure, Tables
+from gridtwin.estimation.solver import critical, sparse
+
+INTERIOR_WEIGHT_CHANGE = 0.15
+BOUNDARY_WEIGHT_CHANGE = 0.6
+"""Variances are reused until a changed weight moves one by such a fraction, or for VARIANCE_PERIOD attempts."""
+URGENT_WEIGHT_CHANGE = 30.0
+COVARIANCE_BATCH_US = 250_000
+VARIANCE_PERIOD = 16
+VARIANCE_ERROR = 0.1
+
+
+class Variances:
+    def __init__(self, tables: Tables, block: BoundaryBlock, area: int) -> None:
+        self._tables, self._block = tables, block
+        self._period = VARIANCE_PERIOD - area % 5
+        self._critical_errors = np.zeros(len(tables.rows))
+        self._has_critical = self.has_new_critical = False
+        self._is_covariance_queued = self._is_batch_due = False
+        self._modes, self._variance_age = b"", 0
+        self._variance_structure: Structure | None = None
+        self._needs_variances = self._block.needs_covariance = True
+
+    def start_attempt(self, as_of_us: int, previous_as_of_us: int) -> None:
+        self._is_batch_due = as_of_us // COVARIANCE_BATCH_US != previous_as_of_us // COVARIANCE_BATCH_US
+
+    def request_update(self, structure: Structure, are_overwritten: bool, is_exact: bool, is_live: bool) -> None:
+        """Call this once a round's weights are set. `are_overwritten` if screening has replaced the rows' variances."""
+        change = sparse.measure_weight_change(self._tables)
+        modes = self._tables.ends["mode"].tobytes()
+        self._block.needs_covariance |= (
+            is_exact
+            or change > URGENT_WEIGHT_CHANGE
+            or modes != self._modes
+            or structure is not self._variance_structure
+        )
+        # Other requests are made by all areas in the same attempts, so that most attempts carry none.
+        self._is_covariance_queued |= change > BOUNDARY_WEIGHT_CHANGE
+        if self._is_batch_due or not is_live:
+            self._block.needs_covariance |= self._is_covariance_queued
+            self._is_covariance_queued = False
+        self._needs_variances |= change > INTERIOR_WEIGHT_CHANGE or are_overwritten
+        self._modes = modes
+
+    def add_critical_errors(self, structure: Structure) -> None:
+        self.has_new_critical = False
+        if self._has_critical:
+            critical.add_critical_errors(self._tables, structure, self._critical_errors)
+
+    def update_rows(self, structure: Structure) -> None:
+        """Compute the variances after a solve if they are due."""
+        if self._block.has_new_covariance or self._needs_variances:
+            sparse.compute_variances(self._tables, structure, True)
+            self._has_critical, has_new_critical = critical.draw_critical_errors(self._tables, self._critical_errors)
+            self.has_new_critical |= has_new_critical
+            self._variance_structure, self._needs_variances, self._variance_age = structure, False, 0
+        is_current = self._block.needs_covariance and self._block.has_new_covariance
+        self._tables.variance_error[0] = 0.0 if is_current else VARIANCE_ERROR
+        self._block.needs_covariance &= not is_current
+
+    def finish_attempt(self, structure: Structure) -> None:
+        if self.has_new_critical:
+            critical.mark_dependent_rows(self._tables, structure, self._critical_errors)
+        self._variance_age += 1
+        self._needs_variances |= self._variance_age >= self._period
