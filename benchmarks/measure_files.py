@@ -30,7 +30,7 @@ from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS
 from gridtwin.offline import estimate_files
 from gridtwin.simulator.placement import create_sensors
 from gridtwin.simulator.synthetic import create_synthetic_grid
-from gridtwin.verification.accuracy import flatten_tables
+from gridtwin.verification.field import flatten_tables
 from gridtwin.verification.network import get_kind_offsets, get_sensor_rows, get_unit_scales
 from gridtwin.verification.reference import estimate_reference, wrap_angle
 

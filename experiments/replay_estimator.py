@@ -27,11 +27,12 @@ from gridtwin.simulator.scenario import load_scenario
 from gridtwin.simulator.simulation import Simulation, StepKind
 from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.table import TelemetryTable
-from gridtwin.verification.accuracy import SampleEvaluation, collect_inputs
+from gridtwin.verification.accuracy import SampleEvaluation
 from gridtwin.verification.check_state import Observable, StateChecker
-from gridtwin.verification.check_subscribers import format_offset, is_wrong_status_undetectable
+from gridtwin.verification.clock import format_offset
 from gridtwin.verification.inspector import plan_samples
 from gridtwin.verification.records import WRONG_BREAKER_DTYPE, StateSample
+from gridtwin.verification.simulated_field import SimulatedField
 from gridtwin.verification.subscriber import STEP_SHARE
 from gridtwin.verification.summary import Findings
 from gridtwin.versions.lateness import LagController, LatenessMeter
@@ -309,17 +310,16 @@ class Replay:
             print(f"{kind.name} steps: p50/p90/p99/max ms {percentiles}, versions missed:", end=" ")
             print(sorted(Counter(self.missed_counts[is_selected].tolist()).items()))
         periods = np.array(sorted(self.wrong_periods, key=lambda period: period[1] - period[2]), WRONG_BREAKER_DTYPE)
-        for period in [period for period in periods[:60] if not is_wrong_status_undetectable(simulation, period)][:8]:
+        for period in periods[:8]:
             breaker, start_us, end_us = period.tolist()
             print(
                 f"wrong breaker {breaker}: {(end_us - start_us) / 1e6:.2f} s from {format_offset(simulation, start_us)}"
             )
         for sample in [*self.samples, *self.worst_samples] if self.options.reference else []:
             findings, own = Findings(), copy.copy(simulation)
-            evaluation = SampleEvaluation(own, sample, collect_inputs(own, sample))
+            evaluation = SampleEvaluation(SimulatedField(own), sample)
             evaluation.measure(findings)
             evaluation.check_inferred_labels(self.findings)
-            evaluation.check_gross_errors(self.findings)
             sums = findings.sums
             print(
                 f"{format_offset(simulation, sample.as_of_us)} error_ratio={evaluation.compute_error_ratio() or 0:.2f}",

@@ -20,6 +20,7 @@ REQUIRED_KEYS = {
     *("server_cores", "compaction_cores", "server_memory_gib", "error_ratio", "coverage", "three_sigma_fraction"),
     *("wrong_breaker_max_s", "backlog_readings_per_s", "what_if_p95_s", "history_p95_s", "stored_bytes_per_reading"),
     *("bus_count", "sensor_count", "gateway_count", "area_count", "client_count", "offered_readings_per_s"),
+    *("wrong_energization_max_s", "false_value_max_s", "false_value_fraction"),
     *("acknowledged_readings_per_s", "version_count", "node_fault_count", "violation_count", "checked_promises"),
 }
 # Each bug must be found by its own check, not through a side effect of another bug.
@@ -72,6 +73,7 @@ def test_smoke_scenario_keeps_the_promises_and_its_record_can_be_checked_again(t
         assert run_command(*arguments, "--output", output).returncode == 0
         repeated = json.loads(output.read_text())
         assert {key: repeated[key] for key in REQUIRED_KEYS} == {key: report[key] for key in REQUIRED_KEYS}
+    assert run_command("verify", record, "--strict").returncode == bool(report["missed_targets"])
     assert "not seed=2" in run_command("bench", SMOKE_PATH, "--merge", record, "--seed", 2).stderr
     (record / "gateways-0.record").unlink()
     assert "part=gateways has 0 summaries" in run_command("verify", record, "--skip-accuracy").stderr

@@ -15,7 +15,6 @@ from gridtwin.verification.check_subscribers import (
     check_common_content,
     check_polls,
     check_subscriber,
-    is_wrong_status_undetectable,
 )
 from gridtwin.verification.freshness import FRESHNESS_PARTS, measure_freshness
 from gridtwin.verification.histogram import NEVER_MS, build_histogram, get_percentile_ms
@@ -273,19 +272,3 @@ def test_malformed_summary_is_an_input_error(tmp_path, content):
 def test_invalid_override_is_named(simulation, override):
     with pytest.raises(InvalidInputError, match=override):
         apply_overrides(simulation.scenario, [override])
-
-
-def test_wrong_status_is_exempt_only_if_no_flow_or_voltage_contradicts_it(simulation):
-    scenario = apply_overrides(simulation.scenario, ["corruptions=[{kind='wrong_status', count=10000}]"])
-    corrupt, system = Simulation(scenario, 1, simulation.start_time_us), simulation.system
-    truth = corrupt.get_truth(corrupt.end_us - 1)
-    flow_mw = np.abs(truth.branches[system.breakers.branch_index, 0])
-    periods = np.zeros(len(flow_mw), records.WRONG_BREAKER_DTYPE)
-    periods["breaker_index"], periods["start_us"], periods["end_us"] = (
-        np.arange(len(flow_mw)),
-        *[corrupt.end_us - 1] * 2,
-    )
-    is_exempt = np.array([is_wrong_status_undetectable(corrupt, period) for period in periods])
-    assert is_exempt.any()
-    assert is_exempt[flow_mw > 10].mean() < is_exempt[flow_mw < 0.1].mean()
-    assert not any(is_wrong_status_undetectable(simulation, period) for period in periods[is_exempt])

@@ -1,32 +1,25 @@
 """A correct version passes the checks on states, and each planted error fails the matching one."""
 
-from dataclasses import replace
-
 import numpy as np
 import pytest
 
 from gridtwin.model.sensors import Position
 from gridtwin.model.state import Label
-from gridtwin.verification.accuracy import (
-    SampleEvaluation,
-    check_observed_labels,
-    collect_inputs,
-    find_uncontradicted_outages,
-)
-from gridtwin.verification.reference import get_bus_table
+from gridtwin.verification.accuracy import SampleEvaluation
+from gridtwin.verification.check_inspector import check_observed_labels
+from gridtwin.verification.false_values import check_past_state
+from gridtwin.verification.simulated_field import SimulatedField
 
 OUTAGE_S = 9.0
 """A quarter of the gateways has been offline for 8 s."""
 
 
 def check_sample(simulation, sample):
-    inputs = collect_inputs(simulation, sample)
-    findings, evaluation = (
-        check_observed_labels(simulation, sample, inputs),
-        SampleEvaluation(simulation, sample, inputs),
-    )
+    field = SimulatedField(simulation)
+    evaluation = SampleEvaluation(field, sample)
+    findings = check_observed_labels(simulation, evaluation)
     evaluation.check_inferred_labels(findings)
-    evaluation.check_gross_errors(findings)
+    check_past_state(field, sample.state, sample.as_of_us, sample.received_at_us, findings)
     evaluation.measure(findings)
     return findings
 
@@ -150,20 +143,3 @@ def test_figures_reveal_errors_withheld_values_and_inflated_sigmas(simulation, c
     assert degraded.maxima["worst_error_ratio"] > 1.5
     assert degraded.sums["covered_value_count"] < 0.99 * degraded.sums["determinable_value_count"]
     assert degraded.sums["three_sigma_count"] < 0.99 * degraded.sums["published_value_count"]
-
-
-def test_bus_behind_a_false_open_report_is_exempt_only_if_no_reading_contradicts_it(simulation, create_sample):
-    system, sample = simulation.system, create_sample(0.5)
-    grid, inputs = system.grid, collect_inputs(simulation, sample)
-    ends = np.column_stack([grid.branches.from_bus_index, grid.branches.to_bus_index])
-    is_leaf = (np.bincount(ends.ravel()) == 1) & inputs.truth.is_energized
-    is_leaf[grid.generators.bus_index] = False
-    breaker = np.flatnonzero(is_leaf[ends[system.breakers.branch_index]].any(axis=1))[0]
-    bus = next(bus for bus in ends[system.breakers.branch_index[breaker]] if is_leaf[bus])
-    sample.state.breakers["position"][breaker] = Position.OPEN
-    zero_inputs = replace(inputs, value=np.zeros_like(inputs.value))
-    assert not find_uncontradicted_outages(system, sample.state, zero_inputs).any()
-    inputs.bias_sigmas[system.breakers.sensor_index[breaker]] = np.inf
-    assert not find_uncontradicted_outages(system, sample.state, inputs).any()
-    is_exempt = get_bus_table(grid, find_uncontradicted_outages(system, sample.state, zero_inputs))
-    assert np.flatnonzero(is_exempt.any(axis=1)).tolist() == [bus]

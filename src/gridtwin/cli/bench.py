@@ -25,6 +25,9 @@ HEADLINE_KEYS = (
     "coverage",
     "three_sigma_fraction",
     "wrong_breaker_max_s",
+    "wrong_energization_max_s",
+    "false_value_max_s",
+    "false_value_fraction",
     "backlog_readings_per_s",
     "what_if_p95_s",
     "history_p95_s",
@@ -37,6 +40,7 @@ HEADLINE_KEYS = (
 )
 
 SkipAccuracy = Annotated[bool, typer.Option("--skip-accuracy", help="Skip the reference; its figures become null.")]
+Strict = Annotated[bool, typer.Option("--strict", help="Also exit with status 1 if a target was missed.")]
 
 
 class PartName(StrEnum):
@@ -52,8 +56,8 @@ def require_parent_directory(output: Path | None) -> None:
         raise InvalidInputError(f"--output={output}; expected a file in an existing directory")
 
 
-def publish_report(report: dict[str, Any], output: Path | None) -> None:
-    """Write and print `report`, and exit with status 1 if a promise was violated."""
+def publish_report(report: dict[str, Any], output: Path | None, is_strict: bool) -> None:
+    """Write and print `report`. Exit with status 1 if a promise was violated or, if `is_strict`, a target missed."""
     if output is not None:
         output.write_text(json.dumps(report, indent=2, allow_nan=False) + "\n")
     for key in HEADLINE_KEYS:
@@ -61,7 +65,7 @@ def publish_report(report: dict[str, Any], output: Path | None) -> None:
             typer.echo(f"{key:<30}{' '.join(value) if isinstance(value, list) else value}")
     for line in (*report["notes"], *report["violations"]):
         typer.echo(line)
-    if report["violation_count"]:
+    if report["violation_count"] or (is_strict and report["missed_targets"]):
         raise typer.Exit(1)
 
 
@@ -72,6 +76,7 @@ def run_bench(
     overrides: Annotated[
         list[str] | None, typer.Option("--set", metavar="KEY=VALUE", help="Change a scenario value; repeatable.")
     ] = None,
+    strict: Strict = False,
     skip_accuracy: SkipAccuracy = False,
     skip_compaction: Annotated[
         bool, typer.Option("--skip-compaction", help="Do not compact after the run; stored bytes become null.")
@@ -104,7 +109,7 @@ def run_bench(
 ) -> None:
     """Run a scenario, measure freshness, accuracy and cost from outside, and check the promises.
 
-    The exit status is 1 if a promise was violated. A missed target is listed, and is not an error.
+    The exit status is 1 if a promise was violated. A missed target is listed, and is an error only with --strict.
     """
     from gridtwin.runtime.config_file import resolve_config_path
     from gridtwin.simulator.scenario import load_scenario
@@ -132,7 +137,7 @@ def run_bench(
         return
     if merge is not None:
         faults = Findings(sums={"node_fault_count": node_fault_count})
-        publish_report(checker.merge_report(scenario, seed, merge, faults), output)
+        publish_report(checker.merge_report(scenario, seed, merge, faults), output, strict)
         return
 
     from gridtwin.verification import bench
@@ -155,7 +160,7 @@ def run_bench(
             record_directory=record,
             report_progress=report_progress,
         )
-        publish_report(report, output)
+        publish_report(report, output, strict)
 
 
 def register(app: typer.Typer) -> None:

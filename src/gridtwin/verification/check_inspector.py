@@ -10,15 +10,13 @@ from gridtwin.model.sensors import MAX_READING_AGE_US, SensorKind
 from gridtwin.model.system import System
 from gridtwin.runtime.process import get_core_count
 from gridtwin.simulator.simulation import CorruptionKind, Simulation
-from gridtwin.verification.accuracy import (
-    DETECTABLE_SIGMAS,
-    SampleEvaluation,
-    check_observed_labels,
-    collect_inputs,
-    compute_prediction_sigmas,
-)
+from gridtwin.verification.accuracy import SampleEvaluation, compute_prediction_sigmas, describe_sample
+from gridtwin.verification.check_state import Observable, StateChecker
 from gridtwin.verification.check_subscribers import check_subscriber, measure_max_gap
+from gridtwin.verification.exemptions import CONTRADICTION_SIGMAS
+from gridtwin.verification.false_values import check_versions
 from gridtwin.verification.records import InspectorRecord, StateSample
+from gridtwin.verification.simulated_field import SimulatedField
 from gridtwin.verification.summary import Findings
 
 COVERAGE_TARGET = 0.99
@@ -90,8 +88,8 @@ def measure_detection(
         rows = np.flatnonzero(is_eligible & (corruptions["start_us"] == start_us))
         index, deadline_us = corruptions["sensor_index"][rows], start_us + DETECTION_TIMEOUT_US
         nearest = min(evaluations, key=lambda evaluation: abs(evaluation.sample.as_of_us - deadline_us))
-        limit = DETECTABLE_SIGMAS * compute_prediction_sigmas(
-            simulation, nearest.reference, nearest.inputs.sensor_index, index
+        limit = CONTRADICTION_SIGMAS * compute_prediction_sigmas(
+            sensors, nearest.reference, nearest.readings.sensor_index, index
         )
         limit[np.isin(corruptions["kind"][rows], FLAGGED_BY_QUALITY)] = 0.0
         is_detectable = np.ones(len(rows), bool)
@@ -105,26 +103,38 @@ def measure_detection(
         )
 
 
+def check_observed_labels(simulation: Simulation, evaluation: SampleEvaluation) -> Findings:
+    """Repeat the checks on every version, now with the exact set of sensors that had a reading."""
+    findings, system, sample = Findings(), simulation.system, evaluation.sample
+    times_us = range(sample.as_of_us - MAX_READING_AGE_US, sample.received_at_us + 1, 50_000)
+    was_online = np.any([simulation.get_online_gateways(time_us) for time_us in times_us], axis=0)
+    has_evidence = system.sensors.is_on_change & was_online[system.sensors.gateway_index]
+    has_evidence[evaluation.delivered.sensor_index] = True
+    checker = StateChecker(system, findings)
+    checker.check(sample.state, Observable(system, has_evidence), describe_sample(simulation, sample))
+    return findings
+
+
 def check_inspector(simulation: Simulation, record: InspectorRecord, findings: Findings, skips_accuracy: bool) -> None:
     findings.merge(record.findings)
     findings.add_sum("inspected_version_count", _is_measured(simulation, record.subscriber.updates).sum())
     check_subscriber(simulation, record.subscriber, findings)
     measure_covered_gap(simulation, record, findings)
     measure_false_flags(simulation, record, findings)
+    check_versions(SimulatedField(simulation), record.errors, findings)
     if skips_accuracy or not record.samples:
         return
 
     def evaluate_sample(sample: StateSample) -> SampleEvaluation:
         # A Simulation generates readings in buffers of its own, so threads cannot share one.
         own = Simulation(simulation.scenario, simulation.seed, simulation.start_time_us)
-        return SampleEvaluation(own, sample, collect_inputs(own, sample))
+        return SampleEvaluation(SimulatedField(own), sample)
 
     with ThreadPoolExecutor(get_core_count()) as executor:
         evaluations = list(executor.map(evaluate_sample, record.samples))
     for evaluation in evaluations:
-        findings.merge(check_observed_labels(simulation, evaluation.sample, evaluation.inputs))
+        findings.merge(check_observed_labels(simulation, evaluation))
         evaluation.check_inferred_labels(findings)
-        evaluation.check_gross_errors(findings)
         if (fault_index := evaluation.sample.fault_index) is None:
             evaluation.measure(findings)
         else:

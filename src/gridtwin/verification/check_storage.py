@@ -4,7 +4,7 @@ import numpy as np
 
 from gridtwin.simulator.record import DigestTable, GatewayRecord
 from gridtwin.simulator.simulation import Simulation
-from gridtwin.verification.check_subscribers import format_offset
+from gridtwin.verification.clock import format_offset
 from gridtwin.verification.histogram import NEVER_MS, build_histogram
 from gridtwin.verification.records import RawSample, StorageRecord, StoredDigests
 from gridtwin.verification.summary import Findings, Promise

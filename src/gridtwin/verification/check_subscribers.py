@@ -5,10 +5,10 @@ from collections.abc import Sequence
 import numpy as np
 
 from gridtwin.arrays import Int64Array, RecordArray
-from gridtwin.model.sensors import Position, SensorKind
-from gridtwin.model.system import System
-from gridtwin.simulator.simulation import CorruptionKind, Simulation, Truth
+from gridtwin.simulator.simulation import Simulation
+from gridtwin.verification.clock import format_offset
 from gridtwin.verification.records import SubscriberRecord
+from gridtwin.verification.simulated_field import SimulatedField
 from gridtwin.verification.summary import Findings
 
 STALE_AFTER_US = 5_000_000
@@ -18,13 +18,6 @@ CERTAINLY_CURRENT_US = 2_000_000
 """A version whose as-of time is less than this ago must not be shown as stale."""
 MAX_FUTURE_US = 1_000_000
 MAX_WRONG_BREAKER_S = 5.0
-CONTRADICTING_FLOW_SIGMAS = 10.0
-"""In sigmas of the mean of all active power readings on the branch."""
-
-
-def format_offset(simulation: Simulation, time_us: int | np.integer) -> str:
-    """Return a time as seconds after the warm-up, as scenarios state it."""
-    return f"t={(time_us - simulation.measurement_start_us) / 1e6:.2f}s"
 
 
 def measure_max_gap(simulation: Simulation, received_at_us: Int64Array, findings: Findings) -> None:
@@ -73,66 +66,27 @@ def check_staleness(
             )
 
 
-def _supplies_voltage_sensor(system: System, truth: Truth, branch: int) -> bool:
-    """Return whether opening `branch` would de-energize a bus that has a voltage sensor."""
-    from gridtwin.verification.network import find_components
-
-    grid, is_connected = system.grid, truth.is_closed[:, 0] & truth.is_closed[:, 1]
-    is_connected[branch] = False
-    island = find_components(grid, is_connected)
-    is_supplied = np.isin(island, island[grid.generators.bus_index[grid.generators.is_in_service]])
-    measured_bus = system.sensors.element_index[system.sensors.kind == SensorKind.VOLTAGE_PU]
-    return bool((truth.is_energized & ~is_supplied)[measured_bus].any())
-
-
-def is_wrong_status_undetectable(simulation: Simulation, period: np.void) -> bool:
-    """Return whether the breaker reports a wrong position that no other reading contradicts.
-
-    That holds for a closed breaker without a significant measured flow and without a measured voltage that depends on
-    it, and for an open one whose branch is open at the other end too or has no voltage difference to drive such a flow.
-    """
-    system, breaker = simulation.system, int(period["breaker_index"])
-    corruptions = simulation.get_corruptions()
-    is_cause = corruptions["kind"] == CorruptionKind.WRONG_STATUS
-    is_cause &= (corruptions["start_us"] <= period["end_us"]) & (period["start_us"] <= corruptions["end_us"])
-    if breaker not in system.sensor_target_index[corruptions["sensor_index"][is_cause]]:
-        return False
-    sensors, branches, branch = system.sensors, system.grid.branches, system.breakers.branch_index[breaker]
-    is_flow_sensor = (sensors.kind == SensorKind.P_FLOW_MW) & (sensors.element_index == branch)
-    fused_sigma_mw = max(np.sum(sensors.sigma[is_flow_sensor] ** -2.0), 1e-30) ** -0.5
-    truth = simulation.get_truth(int(period["start_us"] + period["end_us"]) // 2)
-    flow_mva = abs(truth.branches[branch, 2 * system.breakers.side[breaker]])
-    if truth.is_closed[branch].all() and _supplies_voltage_sensor(system, truth, branch):
-        return False
-    if truth.breaker_positions[breaker] == Position.OPEN and truth.is_closed[branch].any():
-        ends = truth.buses[[branches.from_bus_index[branch], branches.to_bus_index[branch]]]
-        voltage = ends[:, 0] * np.exp(1j * np.radians(np.nan_to_num(ends[:, 1])))
-        tap = branches.ratio[branch] * np.exp(1j * np.radians(branches.shift_deg[branch]))
-        impedance = max(np.hypot(branches.resistance_pu[branch], branches.reactance_pu[branch]), 1e-3)
-        flow_mva = abs(voltage[0] / tap - voltage[1]) / impedance * system.grid.base_mva
-    return bool(flow_mva < CONTRADICTING_FLOW_SIGMAS * fused_sigma_mw)
-
-
 def check_wrong_breakers(simulation: Simulation, record: SubscriberRecord, findings: Findings) -> None:
+    """Measure on the client's clock. Only a period over the limit needs a solve, to find its exempt seconds."""
     findings.mark_checked("P5")
-    findings.add_maximum("wrong_breaker_max_s", 0.0)
     periods = record.wrong_breakers[record.wrong_breakers["end_us"] >= simulation.measurement_start_us]
     durations_s = (periods["end_us"] - periods["start_us"]) / 1e6
+    is_long = durations_s > MAX_WRONG_BREAKER_S
+    if is_long.any():
+        # Only then does a client pay for importing SciPy and the reference estimator.
+        from gridtwin.verification.exemptions import measure_non_exempt_durations
+
+        durations_s[is_long] = measure_non_exempt_durations(SimulatedField(simulation), periods[is_long]) / 1e6
+    findings.add_maximum("wrong_breaker_max_s", durations_s.max(initial=0.0))
     system = simulation.system
-    for index in np.argsort(-durations_s):
-        period, duration_s = periods[index], durations_s[index]
-        if is_wrong_status_undetectable(simulation, period):
-            findings.add_maximum("undetectable_wrong_breaker_max_s", duration_s)
-            continue
-        findings.add_maximum("wrong_breaker_max_s", duration_s)
-        if duration_s <= MAX_WRONG_BREAKER_S:
-            return
-        breaker_id = system.sensors.id[system.breakers.sensor_index[period["breaker_index"]]].decode()
-        findings.add_violation(
-            "P5",
-            f"{record.name} showed breaker {breaker_id} (index {period['breaker_index']}) in the wrong position for "
-            f"{duration_s:.2f} s from {format_offset(simulation, period['start_us'])}",
-        )
+    for period, duration_s in zip(periods, durations_s, strict=True):
+        if duration_s > MAX_WRONG_BREAKER_S:
+            breaker_id = system.sensors.id[system.breakers.sensor_index[period["breaker_index"]]].decode()
+            findings.add_violation(
+                "P5",
+                f"{record.name} showed breaker {breaker_id} (index {period['breaker_index']}) in the wrong position "
+                f"for {duration_s:.2f} s after {format_offset(simulation, period['start_us'])}",
+            )
 
 
 def check_subscriber(simulation: Simulation, record: SubscriberRecord, findings: Findings) -> None:

@@ -1,6 +1,9 @@
 """Schedules on a participant's wall clock, and that clock's offset from the cluster's."""
 
 import asyncio
+from typing import Protocol
+
+import numpy as np
 
 from gridtwin.client.operator import OperatorClient
 from gridtwin.errors import UnavailableError
@@ -34,3 +37,12 @@ def get_request_times_us(simulation: Simulation, requests_per_s: float) -> list[
     """Return evenly spaced times from the start of the query load to the end of the run."""
     start_us = simulation.start_time_us + simulation.scenario.get_offset_us(simulation.scenario.clients.load_start_s)
     return list(range(start_us, simulation.end_us, round(1e6 / requests_per_s))) if requests_per_s else []
+
+
+class Timeline(Protocol):
+    measurement_start_us: int
+
+
+def format_offset(timeline: Timeline, time_us: int | np.integer) -> str:
+    """Return a time as seconds after the warm-up, as scenarios state it."""
+    return f"t={(time_us - timeline.measurement_start_us) / 1e6:.2f}s"

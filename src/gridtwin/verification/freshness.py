@@ -4,7 +4,8 @@ import numpy as np
 
 from gridtwin.arrays import RecordArray
 from gridtwin.simulator.simulation import Simulation, StepKind
-from gridtwin.verification.check_subscribers import format_offset, measure_max_gap
+from gridtwin.verification.check_subscribers import measure_max_gap
+from gridtwin.verification.clock import format_offset
 from gridtwin.verification.histogram import NEVER_MS, build_histogram, find_percentile_bin
 from gridtwin.verification.records import SubscriberRecord
 from gridtwin.verification.summary import MAX_SLOW_STEP_COUNT, Findings

@@ -11,14 +11,15 @@ from gridtwin.arrays import FloatArray
 from gridtwin.client.operator import OperatorClient
 from gridtwin.client.operator_update import Update
 from gridtwin.errors import GridtwinError
-from gridtwin.model.state import concatenate_states
+from gridtwin.model.state import concatenate_states, create_unknown_area_state
 from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.simulator.simulation import Simulation
 from gridtwin.verification.check_documents import check_state_document, find_differences
 from gridtwin.verification.check_state import Observable, StateChecker
-from gridtwin.verification.check_subscribers import format_offset
-from gridtwin.verification.clock import get_request_times_us, sleep_until
+from gridtwin.verification.clock import format_offset, get_request_times_us, sleep_until
+from gridtwin.verification.false_values import check_past_state
 from gridtwin.verification.histogram import NEVER_MS, build_histogram
+from gridtwin.verification.simulated_field import SimulatedField
 from gridtwin.verification.subscriber import compute_area_digests
 from gridtwin.verification.summary import Findings
 
@@ -37,6 +38,8 @@ class _Query:
     version: int
     areas: list[int] | None
     answer: Update
+    known_at_us: int
+    """When `version` was first seen, by which time every reading in it had been delivered."""
 
 
 def is_same_content(first: Update, second: Update) -> bool:
@@ -62,6 +65,7 @@ class HistoryLoad:
         self._generator = np.random.default_rng([simulation.seed, 3])
         self._queries: list[_Query] = []
         self._versions: list[tuple[int, int]] = []
+        self._seen_at_us: dict[int, int] = {}
 
     async def run(self) -> None:
         times_us = get_request_times_us(self._simulation, self._simulation.scenario.clients.history_queries_per_s)
@@ -82,13 +86,14 @@ class HistoryLoad:
         try:
             status = await self._client.get_status([0])
             self._versions.append((status.version, parse_time(status.as_of)))
+            self._seen_at_us.setdefault(status.version, get_system_time_us())
             version, as_of_us = self._versions[int(self._generator.integers(len(self._versions)))]
             time_us = int(
                 self._generator.integers(min(self._simulation.start_time_us + MIN_HISTORY_US, as_of_us - 1), as_of_us)
             )
             answer = await self._client.get_past_update(time_us, version, areas)
             latency_ms = (get_system_time_us() - scheduled_us) / 1000
-            self._queries.append(_Query(time_us, version, areas, answer))
+            self._queries.append(_Query(time_us, version, areas, answer, self._seen_at_us[version]))
         except GridtwinError as error:
             self._findings.add_note(f"a history query failed: {error}")
         self._findings.add_sum("history_query_count", 1)
@@ -111,6 +116,20 @@ class HistoryLoad:
         indices = self._generator.permutation(len(versions))[:COMPARISON_COUNT]
         checks += [self._check_displayed_version(*versions[index]) for index in indices]
         await asyncio.gather(*map(run_check, checks))
+
+    def check_values(self) -> None:
+        """This blocks, so call it after the requests of every load have finished."""
+        partition = self._simulation.system.partition
+        for query in self._queries:
+            state = concatenate_states(
+                [
+                    query.answer.get_state(area)
+                    if area in query.answer.areas
+                    else create_unknown_area_state(partition, area)
+                    for area in range(partition.area_count)
+                ]
+            )
+            check_past_state(SimulatedField(self._simulation), state, query.time_us, query.known_at_us, self._findings)
 
     async def _check_answer(self, query: _Query) -> None:
         findings, system, answer = self._findings, self._simulation.system, query.answer

@@ -8,12 +8,15 @@ import numpy as np
 from gridtwin.arrays import Int64Array
 from gridtwin.client.operator import OperatorClient
 from gridtwin.client.operator_update import Update
-from gridtwin.model.sensors import MAX_READING_AGE_US
+from gridtwin.model.sensors import compute_max_reading_age_us
 from gridtwin.model.state import Label, Reason, State, concatenate_states
 from gridtwin.simulator.simulation import Simulation
 from gridtwin.verification.check_state import Observable, StateChecker, count_known_values
-from gridtwin.verification.check_subscribers import CERTAINLY_CURRENT_US, STALE_AFTER_US, format_offset
+from gridtwin.verification.check_subscribers import CERTAINLY_CURRENT_US, STALE_AFTER_US
+from gridtwin.verification.clock import format_offset
+from gridtwin.verification.false_values import ErrorMonitor
 from gridtwin.verification.records import InspectorRecord, StateSample
+from gridtwin.verification.simulated_field import SimulatedField
 from gridtwin.verification.subscriber import SubscriberRecorder
 from gridtwin.verification.summary import MAX_EXAMPLE_COUNT, Findings
 
@@ -42,8 +45,13 @@ class Inspector:
         self._recorder = SubscriberRecorder("the inspector", simulation, np.arange(area_count, dtype=np.int32))
         self._findings = Findings()
         self._checker = StateChecker(self._system, self._findings)
+        self._error_monitor = ErrorMonitor(SimulatedField(simulation))
         self._offline_periods = simulation.get_offline_periods()
         self._silent_gateways = np.zeros(0, np.int32)
+        self._max_age_us = np.zeros(len(self._system.sensors.gateway_id), np.int64)
+        np.maximum.at(
+            self._max_age_us, self._system.sensors.gateway_index, compute_max_reading_age_us(self._system.sensors)
+        )
         self._observable = Observable(self._system, np.ones(len(self._system.sensors), bool))
         self._corruptions = simulation.get_corruptions()
         self._is_good = simulation.clock_offset_us[self._system.sensors.gateway_index] == 0
@@ -60,6 +68,8 @@ class Inspector:
 
     async def record(self, client: OperatorClient) -> InspectorRecord:
         subscriber = await self._recorder.record(client, self._inspect)
+        if self._error_monitor.is_overflowed:
+            self._findings.add_violation("P5", "the versions have too many false values to record them all")
         return InspectorRecord(
             subscriber,
             self._findings,
@@ -69,6 +79,7 @@ class Inspector:
             self._flagged_at_us,
             self._samples,
             self._violating_samples,
+            self._error_monitor.versions,
         )
 
     def _inspect(self, update: Update, received_at_us: int) -> None:
@@ -82,6 +93,8 @@ class Inspector:
         has_violation = sum(self._findings.violation_counts.values()) > violation_count
         if has_violation and len(self._violating_samples) < MAX_EXAMPLE_COUNT:
             self._violating_samples.append(StateSample(update.version, update.as_of_us, received_at_us, state))
+        if self._simulation.measurement_start_us <= update.as_of_us < self._simulation.end_us:
+            self._error_monitor.add_version(state, update.as_of_us, received_at_us)
         self._known_counts.append(count_known_values(self._system, state))
         self._record_rejections(state, update.as_of_us, received_at_us)
 
@@ -93,10 +106,12 @@ class Inspector:
             self._samples.append(StateSample(update.version, update.as_of_us, received_at_us, state, fault_index))
 
     def _get_observable(self, as_of_us: int, received_at_us: int) -> Observable:
-        """Exclude the gateways that have been offline from 5 s before the as-of time until now."""
+        """Exclude the gateways that are offline, and whose readings have all expired at the as-of time."""
         periods = self._offline_periods
         stamped_start_us = periods["start_us"] + self._simulation.clock_offset_us[periods["gateway_index"]]
-        is_silent = (stamped_start_us < as_of_us - MAX_READING_AGE_US) & (received_at_us < periods["end_us"])
+        is_silent = (stamped_start_us < as_of_us - self._max_age_us[periods["gateway_index"]]) & (
+            received_at_us < periods["end_us"]
+        )
         if not np.array_equal(silent_gateways := periods["gateway_index"][is_silent], self._silent_gateways):
             self._silent_gateways = silent_gateways
             self._observable = Observable(self._system, ~np.isin(self._system.sensors.gateway_index, silent_gateways))

@@ -17,6 +17,13 @@ def find_components(grid: Grid, is_connecting: BoolArray) -> IndexArray:
     return np.asarray(connected_components(graph, directed=False)[1], np.int32)
 
 
+def find_supplied_buses(grid: Grid, bus_island: IndexArray) -> BoolArray:
+    """Return the buses of the islands that have a slack bus or a generator in service."""
+    has_source = grid.buses.is_slack.copy()
+    has_source[grid.generators.bus_index[grid.generators.is_in_service]] = True
+    return np.isin(bus_island, bus_island[has_source])
+
+
 def find_couplers(grid: Grid) -> BoolArray:
     branches = grid.branches
     is_zero_impedance = (branches.resistance_pu == 0) & (branches.reactance_pu == 0)

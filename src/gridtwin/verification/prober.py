@@ -59,6 +59,9 @@ class Prober:
         if self._polls:
             checks.append(self._check_exports(self._polls[len(self._polls) // 2][2]))
         await asyncio.gather(*checks)
+        for load in self._loads:
+            if isinstance(load, HistoryLoad):
+                load.check_values()
         return ProberRecord(np.array(self._polls, POLL_DTYPE), self._findings)
 
     async def _poll(self, node_index: int) -> None:

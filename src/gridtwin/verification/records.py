@@ -16,6 +16,7 @@ UPDATE_DTYPE = np.dtype([("version", "<i8"), ("as_of_us", "<i8"), ("received_at_
 DISPLAY_DTYPE = np.dtype([("time_us", "<i8"), ("update_index", "<i4"), ("is_stale", "?")])
 SHOWN_STEP_DTYPE = np.dtype([("step_index", "<i4"), ("shown_at_us", "<i8"), ("as_of_us", "<i8")])
 WRONG_BREAKER_DTYPE = np.dtype([("breaker_index", "<i4"), ("start_us", "<i8"), ("end_us", "<i8")])
+ERROR_DTYPE = np.dtype([("index", "<i4"), ("value", "<f4"), ("sigma", "<f4"), ("true_value", "<f4")])
 POLL_DTYPE = np.dtype([("node_index", "<i4"), ("sent_at_us", "<i8"), *UPDATE_DTYPE.descr, ("is_stale", "?")])
 USAGE_DTYPE = np.dtype(
     [
@@ -65,6 +66,22 @@ class StateSample(msgspec.Struct):
     """The scenario's node fault during which the sample was taken; None for a random sample."""
 
 
+class VersionErrors(msgspec.Struct):
+    """Each table is ERROR_DTYPE, sorted by index: a row of the quantity vector, a breaker or a bus."""
+
+    as_of_us: int
+    received_at_us: int
+    value_count: int
+    """The published voltages and powers."""
+    values: RecordArray
+    breakers: RecordArray
+    buses: RecordArray
+
+    @property
+    def tables(self) -> tuple[RecordArray, RecordArray, RecordArray]:
+        return self.values, self.breakers, self.buses
+
+
 class InspectorRecord(msgspec.Struct):
     subscriber: SubscriberRecord
     findings: Findings
@@ -79,6 +96,8 @@ class InspectorRecord(msgspec.Struct):
     samples: list[StateSample]
     violating_samples: list[StateSample] = []
     """The first versions that failed a live check, for diagnosis."""
+    errors: list[VersionErrors] = []
+    """Of each version of the measured period, before exemptions."""
 
 
 class StoredDigests(msgspec.Struct):

@@ -13,7 +13,14 @@ from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int
 from gridtwin.errors import GridtwinError
 from gridtwin.model.grid import Grid
 from gridtwin.model.sensors import MAX_READING_AGE_US, Readings, SensorKind, Sensors
-from gridtwin.verification.network import Network, find_components, get_kind_offsets, get_sensor_rows, get_unit_scales
+from gridtwin.verification.network import (
+    Network,
+    find_components,
+    find_supplied_buses,
+    get_kind_offsets,
+    get_sensor_rows,
+    get_unit_scales,
+)
 from gridtwin.verification.normal_equations import NormalEquations
 
 CONSTRAINT_SIGMA_PU = 1e-5
@@ -92,6 +99,11 @@ def select_newest_readings(readings: Readings, as_of_us: int) -> tuple[IndexArra
     return sensor_index, readings.value[usable[first]]
 
 
+def get_reading_sigmas(sensors: Sensors, sensor_index: IndexArray | Int64Array) -> FloatArray:
+    """A value that is reported on a deadband may have moved anywhere inside it since."""
+    return np.sqrt(sensors.sigma[sensor_index] ** 2 + np.nan_to_num(sensors.deadband[sensor_index]) ** 2 / 3)
+
+
 def wrap_angle(angle: FloatArray, half_turn: float = np.pi) -> FloatArray:
     return (angle + half_turn) % (2 * half_turn) - half_turn
 
@@ -129,9 +141,9 @@ def _build_measurements(
     is_energized: BoolArray,
 ) -> _Measurements:
     offsets, scale, bus_count = get_kind_offsets(grid), get_unit_scales(grid), len(grid.buses)
-    is_used = (sensors.kind[sensor_index] != SensorKind.BREAKER) & np.isfinite(value)
+    is_used = (sensors.kind[sensor_index] < SensorKind.BREAKER) & np.isfinite(value)
     row, value = get_sensor_rows(grid, sensors, sensor_index[is_used]), value[is_used]
-    value, sensor_weight = value / scale[row], (scale[row] / sensors.sigma[sensor_index[is_used]]) ** 2
+    value, sensor_weight = value / scale[row], (scale[row] / get_reading_sigmas(sensors, sensor_index[is_used])) ** 2
     weight = np.bincount(row, sensor_weight, offsets[-1]).astype(np.float64)
     kind = np.repeat(np.arange(len(offsets) - 1), np.diff(offsets))
     anchor = np.zeros(offsets[-1])
@@ -239,9 +251,7 @@ def estimate_reference(
     """
     bus_island = find_components(grid, is_closed[:, 0] & is_closed[:, 1])
     if is_energized is None:
-        has_source = grid.buses.is_slack.copy()
-        has_source[grid.generators.bus_index[grid.generators.is_in_service]] = True
-        is_energized = np.isin(bus_island, bus_island[has_source])
+        is_energized = find_supplied_buses(grid, bus_island)
     network = Network(grid, is_closed, is_energized)
     equations = NormalEquations(network.build_structure())
     measurements = _build_measurements(grid, sensors, sensor_index, value, bus_island, is_energized)

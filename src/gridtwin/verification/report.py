@@ -18,10 +18,13 @@ UPPER_TARGETS = {
     "breaker_freshness_p99_ms": 250.0,
     "worst_area_freshness_p95_ms": 500.0,
     "max_version_gap_ms": 1000.0,
-    "server_cores": 16.0,
+    "server_cores": 12.0,
     "server_memory_gib": 24.0,
     "error_ratio": 1.5,
     "wrong_breaker_max_s": 5.0,
+    "wrong_energization_max_s": 5.0,
+    "false_value_max_s": 1.0,
+    "false_value_fraction": 1e-5,
     "what_if_p95_s": 3.0,
     "history_p95_s": 2.0,
     "stored_bytes_per_reading": 6.0,
@@ -30,10 +33,15 @@ LOWER_TARGETS = {"coverage": 0.99, "three_sigma_fraction": 0.99}
 CLEAN_ERROR_RATIO = 1.05
 CLEAN_ONE_SIGMA_RANGE = (0.60, 0.76)
 MIN_STEP_COUNT = 2000
+FULL_SIZE_BUS_COUNT = 38_000
+NORMAL_DAY_READINGS_PER_S = 2e6
+NORMAL_DAY_CORES = 8.0
+TLS_CORES = 14.0
 MAX_INTERFERENCE_RATIO = 1.25
 MIN_ISOLATION_SAMPLE_COUNT = 100
 
 RATIOS = {
+    "false_value_fraction": ("false_value_count", "checked_value_count"),
     "coverage": ("covered_value_count", "determinable_value_count"),
     "three_sigma_fraction": ("three_sigma_count", "published_value_count"),
     "one_sigma_fraction": ("one_sigma_count", "random_value_count"),
@@ -96,7 +104,13 @@ def _check_isolation(simulation: Simulation, findings: Findings, by_second: Int6
 
 
 def _find_missed_targets(simulation: Simulation, report: Report) -> list[str]:
-    scenario, upper, lower = simulation.scenario, dict(UPPER_TARGETS), {**LOWER_TARGETS, "step_count": MIN_STEP_COUNT}
+    scenario, upper, lower = simulation.scenario, dict(UPPER_TARGETS), dict(LOWER_TARGETS)
+    if len(simulation.system.grid.buses) >= FULL_SIZE_BUS_COUNT:
+        lower["step_count"] = MIN_STEP_COUNT
+    if scenario.traffic.readings_per_s <= NORMAL_DAY_READINGS_PER_S and not scenario.backlog:
+        upper["server_cores"] = NORMAL_DAY_CORES
+    elif scenario.cluster.tls:
+        upper["server_cores"] = TLS_CORES
     upper |= {f"freshness_with_{name}_ratio": MAX_INTERFERENCE_RATIO for name in ("queries", "what_if_burst", "replay")}
     upper |= {"faulted_area_error_ratio": upper["error_ratio"], "good_sensor_flagged_fraction": 0.001}
     lower |= {"acknowledged_within_1_s_fraction": 0.999, "corrupt_sensor_detection_fraction": 0.95}
