@@ -13,6 +13,7 @@ from gridtwin.arrays import Int64Array, RecordArray
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.ingest import metrics
 from gridtwin.ingest.admission import MIN_LARGE_BATCH_BYTES, Admission
+from gridtwin.ingest.clocks import ClockMonitor
 from gridtwin.ingest.connection import GatewayConnection
 from gridtwin.ingest.validation import RESULT_DTYPE, Verdict, create_rejection, validate_batches
 from gridtwin.log.entries import EntryId, StreamKind
@@ -38,6 +39,10 @@ REPLAY_ENTRY_SPAN_US = 60_000_000
 """The event-time index has one range per entry, so an entry that is large enough ends after this span."""
 
 _ACKNOWLEDGEMENT_SIZE = ACKNOWLEDGEMENT.size
+_CLOCK_MESSAGE = (
+    "sent_at_us is behind the cluster clock; reconnect and wait for the Welcome, so that a slow clock can be "
+    "distinguished from a delay"
+)
 
 
 class WritableLog(Protocol):
@@ -62,7 +67,8 @@ class _Responses(NamedTuple):
 class GroupCollector:
     """Collects batches until `commit_group` is called, or until MAX_GROUP_BYTES."""
 
-    def __init__(self, committer: "Committer") -> None:
+    def __init__(self, committer: "Committer", gateway_count: int) -> None:
+        self.clocks = ClockMonitor(gateway_count)
         self.scheduled_s = 0.0
         """When the present round of reading was due."""
         self._committer = committer
@@ -85,7 +91,7 @@ class GroupCollector:
         connections, messages = self._connections, self._messages
         if messages:
             self._connections, self._messages, self._size = [], [], 0
-            self._committer.commit_batches(connections, messages, min(self.scheduled_s, time.monotonic()))
+            self._committer.commit_batches(connections, messages, self.clocks, min(self.scheduled_s, time.monotonic()))
 
 
 class Committer:
@@ -114,8 +120,10 @@ class Committer:
             self._refuse_as_overloaded(connection, [message])
         return must_refuse
 
-    def commit_batches(self, connections: list[GatewayConnection], messages: list[bytes], scheduled_s: float) -> None:
-        now_s = time.monotonic()
+    def commit_batches(
+        self, connections: list[GatewayConnection], messages: list[bytes], clocks: ClockMonitor, scheduled_s: float
+    ) -> None:
+        now_s, now_us = time.monotonic(), self._get_time_us()
         self._admission.record_group(now_s - scheduled_s, now_s - self._commit_time_s)
         self._commit_time_s = now_s
         payload = bytearray().join(messages)
@@ -127,10 +135,11 @@ class Committer:
             self._gateway_sensor_start,
             self._is_breaker,
             self._is_on_change,
-            self._get_time_us(),
+            now_us,
             results,
             acknowledgements,
         )
+        clocks.check_batches(connections, payload, results, now_us)
         flawless_count, reading_count, min_time_us, max_time_us = self._admission.admit_batches(
             results, self._log.get_pending_bytes(StreamKind.LIVE), self._log.get_pending_bytes(StreamKind.REPLAY)
         )
@@ -169,6 +178,9 @@ class Committer:
         for (connection, verdict), batches in refused.items():
             if verdict == Verdict.OVERLOADED:
                 self._refuse_as_overloaded(connection, batches)
+            elif verdict == Verdict.CLOCK_UNVERIFIED:
+                _refuse_batches(connection, batches, "unavailable", MIN_RETRY_DELAY_S, _CLOCK_MESSAGE)
+                connection.close()
             else:
                 _refuse_batches(connection, batches, "needs_credit", 4 * MIN_RETRY_DELAY_S)
                 connection.add_penalty(sum(map(len, batches)) / UNCREDITED_BYTES_PER_S)

@@ -42,6 +42,7 @@ class GatewayConnection(asyncio.Protocol):
         self.principal: Principal | None = None
         self.channel: wire.Channel = "live"
         self.backlog_reading_count = 0
+        self.welcome_time_us = 0
         self.write: Callable[[bytes], None] = _discard_message
         self.is_closing = False
         self._owner = owner
@@ -138,6 +139,8 @@ class GatewayConnection(asyncio.Protocol):
     def _handle_stream(self, data: bytes) -> None:
         if self.principal is None:
             data = self._handle_greeting(data)
+            if data:  # These bytes were sent before the Welcome, and may have waited for any time.
+                self.welcome_time_us = 0
         messages = self._splitter.split_messages(data)
         for message in messages:
             if self._add_batch is None:

@@ -48,7 +48,9 @@ class IngestServer:
         self._sensor_table_hashes: dict[int, str] = {}
         self._admission: Admission[GatewayConnection] = Admission(len(self._gateway_indices))
         self._committer = Committer(system, replica, self._admission, context.clock.get_time_us)
-        self._collectors = {channel: GroupCollector(self._committer) for channel in ("live", "replay")}
+        self._collectors = {
+            channel: GroupCollector(self._committer, len(self._gateway_indices)) for channel in ("live", "replay")
+        }
         self._replay_readings_per_s = 0.0
         warm_up_kernels()
 
@@ -101,6 +103,7 @@ class IngestServer:
         if len(connections) > MAX_CONNECTIONS_PER_GATEWAY:
             connections.pop(0).abort()
         sensors = create_sensor_table(self._context.system, gateway) if hello.needs_sensors else None
+        connection.welcome_time_us = self._context.clock.get_time_us()
         connection.send_control(wire.Welcome(replicas, sensors, sensors.compute_hash() if sensors else None))
         return self._collectors[hello.channel].add_batch
 
@@ -158,6 +161,8 @@ class IngestServer:
         if self._context.node.public_address not in replicas:  # This node was drained or replaced.
             for connection in list(self._connections):
                 connection.close()
+        for collector in self._collectors.values():
+            collector.clocks.remove_closed_connections()
         metrics.CONNECTIONS.set(len(self._connections))
         metrics.BACKLOG_READINGS.set(self._count_backlog_readings())
         metrics.REPLAY_RATE_LIMIT.set(self._admission.replay_rate.readings_per_s)

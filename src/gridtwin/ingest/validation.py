@@ -36,6 +36,8 @@ class Verdict(IntEnum):
     OVERLOADED = 5
     """Set by admission control, like NEEDS_CREDIT."""
     NEEDS_CREDIT = 6
+    CLOCK_UNVERIFIED = 7
+    """Set by the clock check: the batch was either delayed or stamped by a slow clock."""
 
 
 RESULT_DTYPE = np.dtype(
