@@ -3,7 +3,6 @@
 An override is a log entry of its own, so a cut determines which overrides a frame contains.
 """
 
-from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
@@ -18,7 +17,10 @@ OVERRIDE_MESSAGE_TYPE = 128
 MAX_OVERRIDE_DURATION_US = 7 * 86_400_000_000
 MAX_TEXT_LENGTH = 500
 
+_PRUNE_INTERVAL_US = 1_000_000
+
 OverrideKind = Literal["breaker_position", "suppression"]
+_Target = tuple[OverrideKind, int]
 
 
 class Override(msgspec.Struct, frozen=True):
@@ -75,9 +77,53 @@ def decode_override(payload: bytes) -> Override:
     return msgspec.json.decode(payload[PREFIX.size :], type=Override)
 
 
-def select_active_overrides(overrides: Iterable[Override], as_of_us: int) -> list[Override]:
-    """Return the overrides that are in force at `as_of_us`, whatever the order of `overrides`."""
-    known = (override for override in overrides if override.created_at_us <= as_of_us)
-    ordered = sorted(known, key=lambda override: (override.created_at_us, msgspec.json.encode(override)))
-    newest = {(override.kind, override.sensor_index): override for override in ordered}
-    return [override for override in newest.values() if as_of_us < override.expires_at_us]
+def _is_newer(override: Override, other: Override | None) -> bool:
+    """A total order, so that the order of arrival does not matter."""
+    if other is None or override.created_at_us != other.created_at_us:
+        return other is None or override.created_at_us > other.created_at_us
+    return msgspec.json.encode(override) > msgspec.json.encode(other)
+
+
+class OverrideIndex:
+    """The overrides in force from a horizon on. Those that have ended before it add no work to `select_active`."""
+
+    def __init__(self, horizon_us: int) -> None:
+        self._horizon_us = horizon_us
+        self._pending: set[Override] = set()
+        """Created after the horizon."""
+        self._newest: dict[_Target, Override] = {}
+        """Up to the horizon. One that has ended stays while an earlier one, arriving late, could be in force."""
+        self._unexpired: dict[_Target, Override] = {}
+        """The part of `_newest` that was in force when it was last pruned or added."""
+        self._prune_time_us = self._forget_time_us = horizon_us
+
+    def add_override(self, override: Override) -> None:
+        target = (override.kind, override.sensor_index)
+        if override.created_at_us > self._horizon_us:
+            self._pending.add(override)
+        elif _is_newer(override, self._newest.get(target)):
+            self._newest[target] = self._unexpired[target] = override
+            if override.expires_at_us <= self._horizon_us:
+                del self._unexpired[target]
+
+    def advance_horizon(self, horizon_us: int) -> None:
+        """Declare that no later call of `select_active` has an as-of time before `horizon_us`."""
+        self._horizon_us = horizon_us = max(self._horizon_us, horizon_us)
+        pending, self._pending = self._pending, set()
+        for override in pending:
+            self.add_override(override)
+        if horizon_us - self._prune_time_us > _PRUNE_INTERVAL_US:
+            self._prune_time_us = horizon_us
+            self._unexpired = {key: item for key, item in self._unexpired.items() if item.expires_at_us > horizon_us}
+        if horizon_us - self._forget_time_us > MAX_OVERRIDE_DURATION_US // 7:
+            self._forget_time_us, oldest_us = horizon_us, horizon_us - MAX_OVERRIDE_DURATION_US
+            self._newest = {key: item for key, item in self._newest.items() if item.created_at_us > oldest_us}
+
+    def select_active(self, as_of_us: int) -> list[Override]:
+        """Return the overrides that are in force at `as_of_us`, in no defined order."""
+        newest = self._unexpired.copy()
+        for override in self._pending:
+            target = (override.kind, override.sensor_index)
+            if override.created_at_us <= as_of_us and _is_newer(override, newest.get(target)):
+                newest[target] = override
+        return [override for override in newest.values() if override.created_at_us <= as_of_us < override.expires_at_us]

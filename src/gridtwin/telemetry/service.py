@@ -17,7 +17,7 @@ from gridtwin.runtime.context import NodeContext
 from gridtwin.telemetry import messages
 from gridtwin.telemetry.columns import encode_columns, get_array_bytes
 from gridtwin.telemetry.layout import TableLayout
-from gridtwin.telemetry.overrides import Override, select_active_overrides
+from gridtwin.telemetry.overrides import Override
 from gridtwin.telemetry.scan import EntryScan, compute_digests, read_reading_page, rebuild_table
 from gridtwin.telemetry.table import TelemetryTable
 from gridtwin.telemetry.warmup import warm_up_kernels
@@ -222,7 +222,7 @@ class FrameService:
 
     async def _list_overrides(self, request: messages.OverridesRequest) -> list[Override]:
         await self._replica.wait_until_complete(COMPLETENESS_TIMEOUT_S)
-        return select_active_overrides(self._get_complete_table().overrides, request.as_of_us)
+        return self._get_complete_table().overrides.select_active(request.as_of_us)
 
     async def _read_readings(self, request: messages.ReadingsRequest) -> messages.ReadingsResponse:
         if not 1 <= request.limit <= messages.MAX_PAGE_READING_COUNT:

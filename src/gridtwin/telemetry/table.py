@@ -13,13 +13,7 @@ from gridtwin.telemetry import apply, voting
 from gridtwin.telemetry.columns import FrameColumns, split_frames
 from gridtwin.telemetry.evidence import collect_evidence
 from gridtwin.telemetry.layout import INTERVAL_COUNT, TableLayout
-from gridtwin.telemetry.overrides import (
-    MAX_OVERRIDE_DURATION_US,
-    Override,
-    decode_override,
-    is_override,
-    select_active_overrides,
-)
+from gridtwin.telemetry.overrides import Override, OverrideIndex, decode_override, is_override
 
 LOOKBACK_US = INTEGRITY_INTERVAL_US + 6_000_000
 """The entries that overlap this much event time before an as-of time contain all of its usable readings."""
@@ -38,7 +32,7 @@ class TelemetryTable:
         self.layout = layout
         self.newest_event_time_us = 0
         """Of the readings that are not marked FUTURE."""
-        self.overrides: set[Override] = set()
+        self.overrides = OverrideIndex(as_of_us)
         self.area_as_of_us: Int64Array = np.full(area_count, as_of_us, np.int64)
         self.intervals: Int64Array = np.zeros((gateway_count, INTERVAL_COUNT, 2), np.int64)
         """For each gateway, the newest disjoint intervals (from, until] that it reported, newest first."""
@@ -58,7 +52,7 @@ class TelemetryTable:
     def add_entry(self, payload: bytes) -> None:
         """Add the payload of a LIVE or REPLAY entry, which a log node has validated."""
         if is_override(payload):
-            self.overrides.add(decode_override(payload))
+            self.overrides.add_override(decode_override(payload))
             return
         required_count = self._pending_count + len(payload) // HEADER_SIZE
         if required_count > len(self._pending):
@@ -94,8 +88,7 @@ class TelemetryTable:
         """Raise the as-of times to at least `as_of_us`, given for all areas or for each, to release entries."""
         np.maximum(self.area_as_of_us, as_of_us, out=self.area_as_of_us)
         self._apply_pending(np.empty(0, np.int32))
-        horizon_us = int(self.area_as_of_us.min()) - 2 * MAX_OVERRIDE_DURATION_US
-        self.overrides = {override for override in self.overrides if override.created_at_us > horizon_us}
+        self.overrides.advance_horizon(int(self.area_as_of_us.min()))
 
     def build_frames(self, areas: Sequence[int], as_of_us: int) -> list[Frame]:
         return split_frames(areas, self.build_columns(areas, as_of_us))
@@ -111,7 +104,7 @@ class TelemetryTable:
         apply.find_reported_intervals(
             self.intervals, layout.gateway_start, area_index, as_of_us, self._reported_from_us, self._reported_until_us
         )
-        overrides = select_active_overrides(self.overrides, as_of_us)
+        overrides = self.overrides.select_active(as_of_us)
         quantities, excluded = self._fuse_quantities(area_index, as_of_us, overrides)
         breakers = self._collect_evidence(area_index, as_of_us, overrides)
         is_requested = np.zeros(len(self.area_as_of_us), np.bool_)
