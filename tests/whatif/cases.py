@@ -43,6 +43,7 @@ def create_exact_state(system, **changes):
     state.branches["value"] = np.column_stack([ends[0].real, ends[0].imag, ends[1].real, ends[1].imag, loading])
     for table in (state.buses, state.branches):
         table["label"] = np.where(np.isnan(table["value"]), Label.UNKNOWN, Label.INFERRED)
+        table["sigma"] = 0 * table["value"]
     state.energized["value"], state.energized["label"] = flow.is_energized, Label.INFERRED
     is_closed = np.stack(
         [changes.get(name, getattr(grid.branches, name)) for name in ("is_from_closed", "is_to_closed")]

@@ -21,6 +21,7 @@ from gridtwin.history.messages import EncodedAreas
 from gridtwin.history.shard_client import ScanClient
 from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, NO_AGE_US, QUANTITY_DTYPE, Evidence, Frame
 from gridtwin.model.sensors import Position
+from gridtwin.model.settings import find_setting_starts
 from gridtwin.model.state import State, concatenate_states
 from gridtwin.model.system import System
 from gridtwin.versions.answers import AnswerStore
@@ -185,7 +186,7 @@ def _split_state(system: System, state: State) -> Iterator[State]:
     sensor_start = system.gateway_sensor_start[partition.gateway_start]
     rejection_start = np.searchsorted(state.rejections["sensor_index"], sensor_start)
     row_starts = partition.bus_start, partition.bus_start, partition.branch_start, partition.breaker_start
-    starts = [start.tolist() for start in (*row_starts, rejection_start)]
+    starts = [start.tolist() for start in (*row_starts, rejection_start, find_setting_starts(system, state.settings))]
     tables = [getattr(state, field.name) for field in fields(State)]
     for area in range(partition.area_count):
         yield State(*(table[start[area] : start[area + 1]] for table, start in zip(tables, starts, strict=True)))

@@ -9,7 +9,7 @@ from gridtwin.errors import InvalidInputError
 from gridtwin.model.graph import find_components
 from gridtwin.model.grid import Grid
 from gridtwin.model.partitioning import partition_graph
-from gridtwin.model.sensors import FIRST_BRANCH_KIND, SensorKind, Sensors
+from gridtwin.model.sensors import ELEMENT_TYPES, QUANTITY_KINDS, ElementType, SensorKind, Sensors
 from gridtwin.model.storage import compute_content_hash
 from gridtwin.model.system import Breakers, Partition, Quantities, System
 from gridtwin.model.tables import compute_group_starts, invert_permutation, select_rows
@@ -55,7 +55,9 @@ def build_system(grid: Grid, sensors: Sensors, area_count: int) -> System:
         sensors=ordered_sensors,
         gateway_sensor_start=compute_group_starts(ordered_sensors.gateway_index, len(gateway_area)),
         sensor_target_index=target_index,
-        quantities=Quantities(kind[quantity_sensor], element_index[quantity_sensor], side[quantity_sensor]),
+        quantities=Quantities(
+            QUANTITY_KINDS[kind[quantity_sensor]], element_index[quantity_sensor], side[quantity_sensor]
+        ),
         breakers=Breakers(element_index[breaker_sensor], side[breaker_sensor], breaker_sensor),
         partition=Partition(
             bus_start=compute_group_starts(bus_area, area_count),
@@ -87,7 +89,7 @@ def _reorder_grid(grid: Grid, bus_area: IndexArray) -> tuple[Grid, IndexArray, I
     """Return the grid sorted by area, and the new index of each bus and of each branch."""
     bus_order = np.argsort(bus_area, kind="stable")
     branch_order = np.argsort(bus_area[grid.branches.from_bus_index], kind="stable")
-    bus_index = invert_permutation(bus_order)
+    bus_index, branch_index = invert_permutation(bus_order), invert_permutation(branch_order)
     ordered = replace(
         grid,
         buses=select_rows(grid.buses, bus_order),
@@ -98,8 +100,10 @@ def _reorder_grid(grid: Grid, bus_area: IndexArray) -> tuple[Grid, IndexArray, I
             to_bus_index=bus_index[grid.branches.to_bus_index[branch_order]],
         ),
         generators=replace(grid.generators, bus_index=bus_index[grid.generators.bus_index]),
+        taps=replace(grid.taps, branch_index=branch_index[grid.taps.branch_index]),
+        shunt_steps=replace(grid.shunt_steps, bus_index=bus_index[grid.shunt_steps.bus_index]),
     )
-    return ordered, bus_index, invert_permutation(branch_order)
+    return ordered, bus_index, branch_index
 
 
 def _reorder_sensors(
@@ -108,8 +112,10 @@ def _reorder_sensors(
     gateway_order = np.argsort(gateway_area, kind="stable")
     gateway_index = invert_permutation(gateway_order)[sensors.gateway_index]
     order = np.argsort(gateway_index, kind="stable")
-    element_offset = np.where(sensors.kind >= FIRST_BRANCH_KIND, len(bus_index), 0)
-    element_index = np.concatenate([bus_index, branch_index])[sensors.element_index + element_offset]
+    element_index = sensors.element_index.astype(np.int32)
+    for element_type, new_index in ((ElementType.BUS, bus_index), (ElementType.BRANCH, branch_index)):
+        is_selected = ELEMENT_TYPES[sensors.kind] == element_type
+        element_index[is_selected] = new_index[element_index[is_selected]]
     return select_rows(
         sensors,
         order,
@@ -122,7 +128,9 @@ def _reorder_sensors(
 
 def _find_targets(sensors: Sensors, sensor_area: IndexArray) -> tuple[IndexArray, IndexArray, IndexArray]:
     """Return each sensor's quantity or breaker row, and the first sensor of each quantity and of each breaker."""
-    key = ((sensor_area.astype(np.int64) * len(SensorKind) + sensors.kind) << 32) + 2 * sensors.element_index
+    key = (
+        (sensor_area.astype(np.int64) * len(SensorKind) + QUANTITY_KINDS[sensors.kind]) << 32
+    ) + 2 * sensors.element_index
     key += sensors.side
     target_index = np.empty(len(sensors), np.int32)
     first_sensors = []

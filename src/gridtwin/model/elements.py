@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from gridtwin.arrays import Int64Array, TextArray
 from gridtwin.errors import NotFoundError
-from gridtwin.model.sensors import FIRST_BRANCH_KIND
+from gridtwin.model.sensors import ELEMENT_TYPES, ElementType
 from gridtwin.model.system import System
 
 
@@ -51,10 +51,11 @@ class ElementIndex:
         system, branches = self._system, self._system.grid.branches
         ends = (branches.from_bus_index, branches.to_bus_index)
         bus_indices = [end[element_index] for end in ends] if is_branch else [element_index]
+        element_type = ElementType.BRANCH if is_branch else ElementType.BUS
         found: list[int] = []
         for area in np.unique(np.searchsorted(system.partition.bus_start, bus_indices, side="right") - 1):
             start, stop = system.gateway_sensor_start[system.partition.gateway_start[area : area + 2]]
             is_match = system.sensors.element_index[start:stop] == element_index
-            is_match &= (system.sensors.kind[start:stop] >= FIRST_BRANCH_KIND) == is_branch
+            is_match &= ELEMENT_TYPES[system.sensors.kind[start:stop]] == element_type
             found += (start + np.flatnonzero(is_match)).tolist()
         return found

@@ -3,8 +3,10 @@
 An `*_id` is the user's identifier; an `*_index` is a row number. Values named `*_pu` are per unit on `Grid.base_mva`.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
+
+import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, TextArray
 
@@ -103,9 +105,63 @@ class Substations:
 
 
 @dataclass(frozen=True)
+class Taps:
+    """One row for each position of each tap changer or phase shifter, with its branch's parameters at that position.
+
+    The rows of one branch are adjacent, in the order of their positions.
+    """
+
+    branch_index: IndexArray
+    position: Int64Array
+    is_initial: BoolArray
+    """True for the one position of each branch whose parameters are in `Branches`."""
+    resistance_pu: FloatArray
+    reactance_pu: FloatArray
+    from_conductance_pu: FloatArray
+    from_susceptance_pu: FloatArray
+    to_conductance_pu: FloatArray
+    to_susceptance_pu: FloatArray
+    ratio: FloatArray
+    shift_deg: FloatArray
+
+    def __len__(self) -> int:
+        return len(self.position)
+
+
+@dataclass(frozen=True)
+class ShuntSteps:
+    """One row for each step of each switched shunt. The rows of one shunt are adjacent, in the order of their steps.
+
+    A shunt's element index is its first row.
+    """
+
+    shunt_id: Int64Array
+    bus_index: IndexArray
+    step: Int64Array
+    is_initial: BoolArray
+    """True for the one step of each shunt whose admittance is included in the shunt of `Buses`."""
+    conductance_pu: FloatArray
+    susceptance_pu: FloatArray
+
+    def __len__(self) -> int:
+        return len(self.step)
+
+
+def create_empty_taps() -> Taps:
+    return Taps(np.zeros(0, np.int32), np.zeros(0, np.int64), np.zeros(0, np.bool_), *np.zeros((8, 0)))
+
+
+def create_empty_shunt_steps() -> ShuntSteps:
+    integers = np.zeros(0, np.int64)
+    return ShuntSteps(integers, np.zeros(0, np.int32), integers, np.zeros(0, np.bool_), np.zeros(0), np.zeros(0))
+
+
+@dataclass(frozen=True)
 class Grid:
     base_mva: float
     buses: Buses
     branches: Branches
     generators: Generators
     substations: Substations
+    taps: Taps = field(default_factory=create_empty_taps)
+    shunt_steps: ShuntSteps = field(default_factory=create_empty_shunt_steps)

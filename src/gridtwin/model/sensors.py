@@ -28,10 +28,49 @@ class SensorKind(IntEnum):
     Q_FLOW_MVAR = 5
     CURRENT_KA = 6
     BREAKER = 7
+    TAP_POSITION = 8
+    SHUNT_STEP = 9
+    GENERATOR_STATUS = 10
+    """0 offline, 1 online."""
+    VOLTAGE_KV = 11
+    CURRENT_A = 12
 
+
+class ElementType(IntEnum):
+    """The table to which an element index refers."""
+
+    BUS = 0
+    BRANCH = 1
+    SHUNT = 2
+    GENERATOR = 3
+
+
+SETTING_KINDS = (SensorKind.TAP_POSITION, SensorKind.SHUNT_STEP, SensorKind.GENERATOR_STATUS)
+"""Their values are integers. They are sent, stored and fused as analog readings with the sigma SETTING_SIGMA."""
+SETTING_SIGMA = 0.01
+"""Small enough that two sensors that differ by one position dispute each other."""
+
+QUANTITY_KINDS = np.array(
+    [
+        {SensorKind.VOLTAGE_KV: SensorKind.VOLTAGE_PU, SensorKind.CURRENT_A: SensorKind.CURRENT_KA}.get(kind, kind)
+        for kind in SensorKind
+    ],
+    np.uint8,
+)
+"""For each SensorKind, the kind of the quantity that it measures. They differ for a kind in field units."""
 
 FIRST_BRANCH_KIND = SensorKind.P_FLOW_MW
-"""Kinds below this one are on a bus; the others are on a branch end."""
+"""Of the kinds up to BREAKER, those below this one are on a bus, and the others on a branch end."""
+
+HAS_SIDE = np.isin(QUANTITY_KINDS, range(FIRST_BRANCH_KIND, SensorKind.BREAKER + 1))
+"""For each SensorKind, whether it is at one end of a branch."""
+
+ELEMENT_TYPES = np.where(HAS_SIDE, ElementType.BRANCH, ElementType.BUS).astype(np.uint8)
+"""The ElementType of each SensorKind."""
+ELEMENT_TYPES[list(SETTING_KINDS)] = ElementType.BRANCH, ElementType.SHUNT, ElementType.GENERATOR
+
+IS_DISCRETE = np.isin(list(SensorKind), (SensorKind.BREAKER, *SETTING_KINDS))
+"""For each SensorKind, whether its values are positions instead of measurements."""
 
 
 class Side(IntEnum):
@@ -76,9 +115,9 @@ class Sensors:
     gateway_index: IndexArray
     kind: ByteArray
     element_index: IndexArray
-    """A bus index or a branch index, according to `kind`."""
+    """A row of the table that `ELEMENT_TYPES[kind]` names."""
     side: ByteArray
-    """0 for a bus sensor."""
+    """0 unless `HAS_SIDE[kind]`."""
     sigma: FloatArray
     """NaN for a breaker sensor."""
     is_on_change: BoolArray
@@ -110,7 +149,7 @@ def compute_max_reading_age_us(sensors: Sensors, rows: IndexArray | slice = slic
     that is longer. For a sensor that reports on change, the age counts from the event time up to which its gateway
     has reported without a sequence gap.
     """
-    is_scanned = (sensors.kind[rows] != SensorKind.BREAKER) & ~sensors.is_on_change[rows]
+    is_scanned = ~IS_DISCRETE[sensors.kind[rows]] & ~sensors.is_on_change[rows]
     period_us = np.where(is_scanned, np.nan_to_num(sensors.scan_period_s[rows]) * 1e6, 0.0).round().astype(np.int64)
     return np.maximum(period_us + SCAN_DELIVERY_ALLOWANCE_US, MAX_READING_AGE_US)
 

@@ -1,7 +1,7 @@
 """The labelled estimate of one area, or of consecutive areas."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from enum import IntEnum, IntFlag
 
 import numpy as np
@@ -44,7 +44,7 @@ class ValueFlag(IntFlag):
     CRITICAL = 1
     """The value rests on one sensor that no other reading can check."""
     CONFLICT = 2
-    """The reported breaker position contradicts the flows."""
+    """The reported position contradicts the flows."""
     OVERRIDE = 4
 
 
@@ -72,6 +72,35 @@ BREAKER_DTYPE = np.dtype(
 REJECTION_DTYPE = np.dtype([("since_us", "<i8"), ("sensor_index", "<i4"), ("reason", "u1")], align=True)
 
 
+class SettingKind(IntEnum):
+    """What a row of `State.settings` gives. The numbers are stored: append only."""
+
+    TAP_POSITION = 0
+    SHUNT_STEP = 1
+    GENERATOR_STATUS = 2
+    TAP_RATIO = 3
+    """This and the following kinds are estimated parameters that differ from the model's."""
+    PHASE_SHIFT_DEG = 4
+    REACTANCE_PU = 5
+    SHUNT_MVAR = 6
+    """The reactive power that all shunts of a bus generate at 1 per unit."""
+
+
+SETTING_DTYPE = np.dtype(
+    [
+        ("value", "<f8"),  # NaN exactly where `label` is UNKNOWN.
+        ("reported_value", "<f8"),  # The position that the sensors report; NaN without a usable reading.
+        ("sigma", "<f4"),  # 0 for a position, and NaN where `label` is UNKNOWN.
+        ("element_index", "<i4"),  # A row of the table that `SETTING_ELEMENT_TYPES[kind]` names.
+        ("kind", "u1"),
+        ("label", "u1"),
+        ("reason", "u1"),
+        ("flags", "u1"),
+    ],
+    align=True,
+)
+
+
 @dataclass(frozen=True, slots=True)
 class State:
     buses: RecordArray
@@ -84,6 +113,8 @@ class State:
     """BREAKER_DTYPE, shape (breaker_count,)."""
     rejections: RecordArray
     """REJECTION_DTYPE, sorted by sensor, with a RejectionReason each."""
+    settings: RecordArray = field(default_factory=lambda: np.zeros(0, SETTING_DTYPE))
+    """SETTING_DTYPE, sorted by (area, kind, element): the settings that have a sensor or differ from the model."""
 
 
 def create_unknown_state(bus_count: int, branch_count: int, breaker_count: int) -> State:
@@ -110,5 +141,5 @@ def _concatenate_records(parts: Sequence[RecordArray]) -> RecordArray:
 
 def concatenate_states(states: Sequence[State]) -> State:
     """Join area states. With every area in order, the rows are the `System`'s indices."""
-    tables = ([getattr(state, field.name) for state in states] for field in fields(State))
+    tables = ([getattr(state, table.name) for state in states] for table in fields(State))
     return State(*map(_concatenate_records, tables))

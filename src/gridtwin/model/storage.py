@@ -2,7 +2,7 @@
 
 The content hash is a SHA-256 prefix over the description and the array file. A save writes the array file first and
 then replaces `system.json` atomically, so a reader sees the old system or the new one. An optional column that is all
-NaN is not stored, so that adding such a column to the format changes no content hash.
+NaN, or an optional table that is empty, is not stored, so that adding one to the format changes no content hash.
 """
 
 import hashlib
@@ -10,10 +10,10 @@ import math
 import mmap
 import os
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sized
 from dataclasses import MISSING, fields, is_dataclass
 from pathlib import Path
-from typing import Annotated, Any, get_type_hints
+from typing import Annotated, Any, cast, get_type_hints
 
 import msgspec
 import numpy as np
@@ -96,6 +96,8 @@ def _iterate_arrays(value: Any, prefix: str) -> Iterator[tuple[str, NDArray[Any]
     for field in fields(value):
         member = getattr(value, field.name)
         if is_dataclass(member):
+            if field.default_factory is not MISSING and len(cast(Sized, member)) == 0:
+                continue
             yield from _iterate_arrays(member, f"{prefix}{field.name}.")
         elif isinstance(member, np.ndarray) and (field.default_factory is MISSING or not np.isnan(member).all()):
             yield prefix + field.name, member
@@ -108,7 +110,7 @@ def _construct_dataclass(cls: Any, values: dict[str, Any], prefix: str) -> Any:
             if is_dataclass(hint)
             else values[prefix + name]
             for name, hint in get_type_hints(cls).items()
-            if is_dataclass(hint) or prefix + name in values
+            if any(f"{key}.".startswith(f"{prefix}{name}.") for key in values)
         }
     )
 

@@ -1,15 +1,26 @@
 """Checks of a grid and its sensors. Each error names the element, the field and the value."""
 
+from collections.abc import Sequence
 from dataclasses import fields
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from gridtwin.arrays import BoolArray, IndexArray
+from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.grid import BranchKind, Grid
-from gridtwin.model.sensors import FIRST_BRANCH_KIND, MAX_FLUSH_INTERVAL_S, MAX_SCAN_PERIOD_S, SensorKind, Sensors, Side
+from gridtwin.model.sensors import (
+    ELEMENT_TYPES,
+    HAS_SIDE,
+    IS_DISCRETE,
+    MAX_FLUSH_INTERVAL_S,
+    MAX_SCAN_PERIOD_S,
+    ElementType,
+    SensorKind,
+    Sensors,
+    Side,
+)
 
 MAX_TEXT_BYTES = 256
 """The limit for a CSV cell. Text columns have a fixed width, so one long ID would widen every row."""
@@ -74,6 +85,35 @@ def validate_grid(grid: Grid) -> None:
         (~is_coupler | is_in_one_substation, "to_bus", buses.id[to_bus], "a bus in the coupler's substation"),
     ):
         require_rows(is_valid, "branch", branches.id, field, values, expected)
+    _validate_positions(grid)
+
+
+def _validate_positions(grid: Grid) -> None:
+    taps, steps = grid.taps, grid.shunt_steps
+    _validate_table("tap row", taps, np.arange(len(taps)), {"branch_index": len(grid.branches)})
+    _validate_table("shunt step row", steps, np.arange(len(steps)), {"bus_index": len(grid.buses)})
+    branches, branch_id = grid.branches, grid.branches.id[taps.branch_index]
+    require_rows(
+        taps.ratio > 1 / MAX_MAGNITUDE, "branch", branch_id, "ratio", taps.ratio, "a positive value at each tap"
+    )
+    substation = grid.buses.substation_index
+    is_internal = substation[branches.from_bus_index] == substation[branches.to_bus_index]
+    is_valid = (is_internal & (branches.kind == BranchKind.TRANSFORMER))[taps.branch_index]
+    require_rows(
+        is_valid, "branch", branch_id, "tap position", taps.position, "taps only on a substation's transformers"
+    )
+    for element, ids, position, is_initial in (
+        ("branch", branch_id, taps.position, taps.is_initial),
+        ("shunt", steps.shunt_id, steps.step, steps.is_initial),
+    ):
+        is_first = np.diff(ids, prepend=ids[:1] - 1) != 0
+        require_unique(f"the position table of {element}", ids[is_first])
+        is_ascending = is_first | (np.diff(position, prepend=0) > 0)
+        require_rows(is_ascending, element, ids, "position", position, "ascending positions")
+        count = np.bincount(np.cumsum(is_first) - 1, is_initial).astype(np.int64)
+        require_rows(
+            count == 1, element, ids[is_first], "initial_count", count, "one initial position within its range"
+        )
 
 
 _OPTIONAL_FIELDS = {"rating_mva", "voltage_setpoint_pu"}
@@ -96,33 +136,71 @@ def _validate_table(element: str, table: Any, ids: NDArray[Any], index_limits: d
             require_rows(is_valid, element, ids, field.name, column, f"a magnitude below {MAX_MAGNITUDE:g}")
 
 
+def get_element_ids(grid: Grid, element_type: NDArray[Any], element_index: NDArray[Any]) -> Int64Array:
+    """Return the ID of each element, given its ElementType."""
+    tables = (grid.buses.id, grid.branches.id, grid.shunt_steps.shunt_id, grid.generators.id)
+    return _take_by_type(tables, element_type, element_index, np.int64)
+
+
+def find_element_buses(grid: Grid, element_type: NDArray[Any], element_index: NDArray[Any]) -> IndexArray:
+    """Return the bus of each element, given its ElementType. That of a branch is its from bus."""
+    tables = (
+        np.arange(len(grid.buses), dtype=np.int32),
+        grid.branches.from_bus_index,
+        grid.shunt_steps.bus_index,
+        grid.generators.bus_index,
+    )
+    return _take_by_type(tables, element_type, element_index, np.int32)
+
+
+def _take_by_type(
+    tables: Sequence[NDArray[Any]], element_type: NDArray[Any], element_index: NDArray[Any], dtype: Any
+) -> NDArray[Any]:
+    result = np.empty(len(element_index), dtype)
+    for value, table in zip(ElementType, tables, strict=True):
+        is_selected = element_type == value
+        result[is_selected] = table[element_index[is_selected]]
+    return result
+
+
 def find_home_buses(grid: Grid, kind: NDArray[Any], element_index: IndexArray, side: NDArray[Any]) -> IndexArray:
-    """Return the bus of each bus sensor, and the bus at the end of each branch sensor."""
-    home_bus = element_index.copy()
-    is_on_branch = kind >= FIRST_BRANCH_KIND
-    ends = np.stack([grid.branches.from_bus_index, grid.branches.to_bus_index])
-    home_bus[is_on_branch] = ends[side[is_on_branch], element_index[is_on_branch]]
+    """Return the bus of each sensor's element, or the bus at its end of a branch."""
+    home_bus = find_element_buses(grid, ELEMENT_TYPES[kind], element_index)
+    is_at_to_end = side == Side.TO
+    home_bus[is_at_to_end] = grid.branches.to_bus_index[element_index[is_at_to_end]]
     return home_bus
+
+
+def compute_unit_scales(grid: Grid, sensors: Sensors) -> FloatArray:
+    """Return the factor that converts each sensor's value, sigma and deadband to the unit of its quantity."""
+    scale = np.where(sensors.kind == SensorKind.CURRENT_A, 1e-3, 1.0)
+    is_in_kv = sensors.kind == SensorKind.VOLTAGE_KV
+    scale[is_in_kv] = 1 / grid.buses.base_kv[sensors.element_index[is_in_kv]]
+    return scale
 
 
 def validate_sensors(grid: Grid, sensors: Sensors) -> None:
     require_unique("sensor", sensors.id)
     require_unique("gateway", sensors.gateway_id)
-    is_on_branch = sensors.kind >= FIRST_BRANCH_KIND
-    element_count = np.where(is_on_branch, len(grid.branches), len(grid.buses))
+    require_rows(sensors.kind <= max(SensorKind), "sensor", sensors.id, "kind", sensors.kind, "a SensorKind")
+    tables = (grid.buses, grid.branches, grid.shunt_steps, grid.generators)
+    element_count = np.array([len(table) for table in tables])[ELEMENT_TYPES[sensors.kind]]
     element, gateway, sigma = sensors.element_index, sensors.gateway_index, sensors.sigma
     is_sigma_valid = (sensors.kind == SensorKind.BREAKER) | ((sigma >= SIGMA_RANGE[0]) & (sigma <= SIGMA_RANGE[1]))
     for is_valid, field, values, expected in (
-        (sensors.kind <= max(SensorKind), "kind", sensors.kind, "a SensorKind"),
         ((element >= 0) & (element < element_count), "element_index", element, "a row of the model"),
         ((gateway >= 0) & (gateway < len(sensors.gateway_id)), "gateway_index", gateway, "a row of gateway_id"),
-        (sensors.side <= np.where(is_on_branch, Side.TO, 0), "side", sensors.side, "0, or 1 on a branch"),
+        (sensors.side <= HAS_SIDE[sensors.kind], "side", sensors.side, "0, or 1 at a branch end"),
         (is_sigma_valid, "sigma", sigma, "a positive value from {:g} to {:g}".format(*SIGMA_RANGE)),
     ):
         require_rows(is_valid, "sensor", sensors.id, field, values, expected)
     base_kv = grid.buses.base_kv[find_home_buses(grid, sensors.kind, element, sensors.side)]
-    has_base = (sensors.kind != SensorKind.CURRENT_KA) | (base_kv > 0)
-    require_rows(has_base, "sensor", sensors.id, "base_kv", base_kv, "a positive base voltage at a current sensor")
+    has_base = ~np.isin(sensors.kind, (SensorKind.CURRENT_KA, SensorKind.CURRENT_A, SensorKind.VOLTAGE_KV))
+    expected = "a positive base voltage at a sensor in kA, A or kV"
+    require_rows(has_base | (base_kv > 0), "sensor", sensors.id, "base_kv", base_kv, expected)
+    rows = np.flatnonzero(sensors.kind == SensorKind.TAP_POSITION)
+    has_table, branch_id = np.isin(element[rows], grid.taps.branch_index), grid.branches.id[element[rows]]
+    require_rows(has_table, "sensor", sensors.id[rows], "element_id", branch_id, "a branch with a table of taps")
     _validate_declarations(sensors)
 
 
@@ -136,5 +214,5 @@ def _validate_declarations(sensors: Sensors) -> None:
         if values.shape != ids.shape:
             raise InvalidInputError(f"{element} column {field} has shape {values.shape}; expected {ids.shape}")
         require_rows(~((values < 0) | (values > limit)), element, ids, field, values, f"0 to {limit:g}, or no value")
-    is_valid = (sensors.kind != SensorKind.BREAKER) | ~(sensors.deadband > 0)
-    require_rows(is_valid, "sensor", sensors.id, "deadband", sensors.deadband, "no value for a breaker")
+    is_valid = ~IS_DISCRETE[sensors.kind] | ~(sensors.deadband > 0)
+    require_rows(is_valid, "sensor", sensors.id, "deadband", sensors.deadband, "no value for a position or status")

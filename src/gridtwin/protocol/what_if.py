@@ -81,6 +81,14 @@ class AssumedInjection(msgspec.Struct):
     is_relevant: bool
 
 
+class AssumedSetting(msgspec.Struct):
+    kind: str
+    element_id: int
+    value: float | None
+    """None for the model's setting."""
+    source: Literal["last_report", "model", "no_output"]
+
+
 class Variant(msgspec.Struct):
     description: str
     lost_mw: float | None
@@ -121,6 +129,7 @@ class WhatIfResult(msgspec.Struct, kw_only=True):
     assumptions: list[str] = []
     assumed_breakers: list[AssumedBreaker] = []
     assumed_injections: list[AssumedInjection] = []
+    assumed_settings: list[AssumedSetting] = []
     outcome_range: OutcomeRange | None = None
     warnings: list[str] = []
 

@@ -6,18 +6,24 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
-from gridtwin.arrays import BoolArray, ComplexArray, FloatArray
+from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, RecordArray
 from gridtwin.model.graph import find_components
 from gridtwin.model.grid import Generators, Grid
 from gridtwin.model.power_flow import sum_by_index
 from gridtwin.model.sensors import Position
-from gridtwin.model.state import Label, State
+from gridtwin.model.settings import apply_settings
+from gridtwin.model.state import Label, SettingKind, State
 from gridtwin.model.system import System
 from gridtwin.model.tables import concatenate_tables
 from gridtwin.protocol.what_if import Mode
 from gridtwin.whatif.network import Network
 
 EXTERNAL_GRID_CAPACITY_MW = 1e5
+IDLE_SIGMAS = 4.0
+IDLE_TOLERANCE_PU = 1e-5
+"""The quantization of published powers."""
+LOAD_ERROR_FRACTION = 0.2
+"""How far the load at a generator's bus may be from its schedule, relative to its apparent power."""
 
 
 @dataclass
@@ -52,6 +58,10 @@ class Assumptions:
     is_injection_assumed: BoolArray
     """Also true at a de-energized bus, whose load after restoration is not known."""
     injection_mva: ComplexArray
+    is_generator_idle: BoolArray
+    """Where a generator without a known status is assumed offline because its bus generates nothing."""
+    settings: RecordArray
+    """The unknown rows of `State.settings`. `value` is the reported position, or NaN for the model's."""
 
 
 def get_published_flows(state: State) -> ComplexArray:
@@ -61,7 +71,10 @@ def get_published_flows(state: State) -> ComplexArray:
 
 
 def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumptions]:
-    grid, breakers = system.grid, system.breakers
+    # As with a breaker, an unknown setting keeps its reported position, or else the model's.
+    settings = state.settings.copy()
+    settings["value"] = np.where(settings["label"] == Label.UNKNOWN, settings["reported_value"], settings["value"])
+    grid, breakers = apply_settings(system.grid, settings), system.breakers
     buses, bus_count = grid.buses, len(grid.buses)
     is_closed = np.stack([grid.branches.is_from_closed, grid.branches.is_to_closed])
     is_assumed = state.breakers["label"] == Label.UNKNOWN
@@ -76,14 +89,18 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
     is_isolating = is_assumed & is_dividing[breakers.branch_index]
     is_closed[breakers.side[is_isolating], breakers.branch_index[is_isolating]] = False
 
-    generators = _add_external_grids(grid)
+    is_idle = _find_idle_generators(grid, state)
+    generators = _add_external_grids(system.grid, grid.generators)
     bus = generators.bus_index
     is_running = generators.is_in_service & ~is_dead[bus]
+    is_running[np.flatnonzero(is_idle)] = False
     scheduled_load = buses.load_p_mw + 1j * buses.load_q_mvar
     scheduled = sum_by_index(bus, (generators.p_mw + 1j * generators.q_mvar) * is_running, bus_count) - scheduled_load
     value = state.buses["value"]
     published = np.where(is_dead[:, None], np.nan, value[:, 2:4])
-    published[buses.is_zero_injection] = 0
+    # The estimator may find an injection that the model lacks; one within its noise is zero.
+    is_significant = np.abs(published) > IDLE_SIGMAS * state.buses["sigma"][:, 2:4] + IDLE_TOLERANCE_PU * grid.base_mva
+    published[buses.is_zero_injection[:, None] & ~is_significant] = 0
     is_unknown = np.isnan(published)
     parts = np.where(is_unknown, np.column_stack([scheduled.real, scheduled.imag]), published)
     injection = _balance_unknown_regions(grid, state, is_closed, parts, is_unknown & ~is_dead[:, None])
@@ -117,15 +134,42 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         *np.zeros((2, len(generators)), np.int8),
     )
     return case, Assumptions(
-        is_assumed, is_assumed & has_position, is_isolating, is_unknown[:, 0] | is_unknown[:, 1], injection
+        is_assumed,
+        is_assumed & has_position,
+        is_isolating,
+        is_unknown[:, 0] | is_unknown[:, 1],
+        injection,
+        is_idle,
+        settings[settings["label"] == Label.UNKNOWN],
     )
 
 
-def _add_external_grids(grid: Grid) -> Generators:
-    """Append an unlimited generator at each slack bus that has no regulating one."""
-    generators = grid.generators
+def _find_idle_generators(grid: Grid, state: State) -> BoolArray:
+    """Return the generators in service, without a known status, whose bus's published generation is zero.
+
+    Generation is the injection plus the scheduled load. Where the uncertainty of that load could hide the scheduled
+    output, the model's status holds. So it does at a slack bus, and for a unit that can consume, such as storage.
+    """
+    buses, generators = grid.buses, grid.generators
+    load = np.column_stack([buses.load_p_mw, buses.load_q_mvar])
+    generation = state.buses["value"][:, 2:4] + load
+    load_error = LOAD_ERROR_FRACTION * np.hypot(*load.T)
+    tolerance = IDLE_SIGMAS * state.buses["sigma"][:, 2:4] + load_error[:, None] + IDLE_TOLERANCE_PU * grid.base_mva
+    bus, is_in_service = generators.bus_index, generators.is_in_service
+    scheduled_mw = np.bincount(bus, generators.p_mw * is_in_service, len(buses))
+    is_bus_idle = (np.abs(generation) <= tolerance).all(axis=1) & ~buses.is_slack
+    is_bus_idle &= (load_error == 0) | (scheduled_mw > 2 * tolerance[:, 0])
+    is_idle = is_in_service & is_bus_idle[bus] & (generators.min_p_mw >= 0)
+    is_known = (state.settings["kind"] == SettingKind.GENERATOR_STATUS) & (state.settings["label"] != Label.UNKNOWN)
+    is_idle[state.settings["element_index"][is_known]] = False
+    return np.asarray(is_idle)
+
+
+def _add_external_grids(grid: Grid, generators: Generators) -> Generators:
+    """Append to `generators` an unlimited one at each slack bus that has no regulating one in the model `grid`."""
+    is_regulating = grid.generators.is_in_service & ~np.isnan(grid.generators.voltage_setpoint_pu)
     is_external = grid.buses.is_slack.copy()
-    is_external[generators.bus_index[generators.is_in_service & ~np.isnan(generators.voltage_setpoint_pu)]] = False
+    is_external[generators.bus_index[is_regulating]] = False
     bus = np.flatnonzero(is_external).astype(np.int32)
     zero, limit = np.zeros(len(bus)), np.full(len(bus), EXTERNAL_GRID_CAPACITY_MW)
     setpoint = np.where(grid.buses.voltage_pu[bus] > 0, grid.buses.voltage_pu[bus], 1.0)

@@ -11,9 +11,11 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray
 from gridtwin.model.grid import Grid
-from gridtwin.model.state import Label, State
+from gridtwin.model.settings import SETTING_ELEMENT_TYPES
+from gridtwin.model.state import Label, SettingKind, State
 from gridtwin.model.system import System
 from gridtwin.model.times import format_time
+from gridtwin.model.validation import get_element_ids
 from gridtwin.protocol import what_if as wire
 from gridtwin.whatif.actions import Outage
 from gridtwin.whatif.cascade import MAX_STEP_COUNT, BaseCase, Outcome, run_cascade, solve_base_case
@@ -29,12 +31,13 @@ _LABEL_NAMES: dict[int, Any] = {label.value: label.name.lower() for label in Lab
 
 
 def hash_state(state: State) -> str:
-    """Return the SHA-256 of the bus and branch values (row-major float64, unknown as 0), their labels, and the
-    breaker positions."""
+    """Return the SHA-256 of the bus and branch values (row-major float64, unknown as 0), their labels, the
+    breaker positions and the settings' values."""
     digest = hashlib.sha256()
     for table in (state.buses, state.branches):
         digest.update(np.nan_to_num(table["value"]).astype("<f8").tobytes() + table["label"].tobytes())
     digest.update(state.breakers["position"].tobytes())
+    digest.update(np.nan_to_num(state.settings["value"]).astype("<f8").tobytes())
     return digest.hexdigest()
 
 
@@ -222,6 +225,28 @@ def _describe_assumptions(
             f"{len(rows)} unknown injections follow the model's schedule, scaled to the published flows into their "
             f"region; {is_load_relevant.sum()} are near the change."
         )
+    result.assumed_settings = _list_assumed_settings(system.grid, assumed)
+    if result.assumed_settings:
+        result.assumptions.append(
+            f"{len(assumed.settings)} unknown settings are as reported, or else the model's. "
+            f"{assumed.is_generator_idle.sum()} generators without a known status have no output, and are offline."
+        )
     result.assumptions.append(
-        "Generators have the model's availability and limits, and the load at a generator's bus is the model's."
+        "Other taps, shunts and generator statuses are the version's, or else the model's. Generators have the "
+        "model's limits, and the load at a generator's bus is the model's."
     )
+
+
+def _list_assumed_settings(grid: Grid, assumed: Assumptions) -> list[wire.AssumedSetting]:
+    settings = assumed.settings
+    is_status = settings["kind"] == SettingKind.GENERATOR_STATUS
+    settings = settings[~(is_status & np.isin(settings["element_index"], np.flatnonzero(assumed.is_generator_idle)))]
+    ids = get_element_ids(grid, SETTING_ELEMENT_TYPES[settings["kind"]], settings["element_index"])
+    items = []
+    for kind, element_id, value in zip(
+        settings["kind"].tolist(), ids.tolist(), settings["value"].tolist(), strict=True
+    ):
+        assumption: Any = (None, "model") if math.isnan(value) else (value, "last_report")
+        items.append(wire.AssumedSetting(SettingKind(kind).name.lower(), element_id, *assumption))
+    idle_ids = grid.generators.id[assumed.is_generator_idle].tolist()
+    return items + [wire.AssumedSetting("generator_status", element_id, 0.0, "no_output") for element_id in idle_ids]
