@@ -169,7 +169,7 @@ class ApiCluster:
     async def stop_node(self, index):
         await self._stacks.pop(index).aclose()
 
-    async def publish(self, *, age_s=0.0, frameless_areas=(), edit_states=None):
+    async def publish(self, *, age_s=0.0, frameless_areas=(), silent_areas=(), edit_states=None):
         """Commit the next version. `edit_states` may change the list of area states first."""
         version = self.manifest.version + 1 if self.manifest else 1
         areas = tuple(range(self.system.partition.area_count))
@@ -180,6 +180,9 @@ class ApiCluster:
         if version % KEYFRAME_INTERVAL == 1:
             self._keyframes, keyframe_bytes = zip(*(codec.encode_keyframe(state, 100) for state in states), strict=True)
         items = [PartArea(codec.encode_delta(self._keyframes[a], states[a]), a not in frameless_areas) for a in areas]
+        for area in silent_areas:
+            gateway_count = np.diff(self.system.partition.gateway_start)[area]
+            items[area].silent_gateways, items[area].is_silent = tuple(range(gateway_count)), True
         return await self.commit(Part(items, list(keyframe_bytes)), age_s)
 
     async def commit(self, content, age_s=0.0):

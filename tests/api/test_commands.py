@@ -9,7 +9,7 @@ import sys
 import pyarrow.parquet as pq
 from rich.console import Console
 
-from gridtwin.client.operator_watch import _format_screen, summarize_update
+from gridtwin.client.operator_watch import _format_line, _format_screen, summarize_update
 from gridtwin.cluster.initialization import get_profile_path
 from tests.api.harness import AREA_COUNT, MARKUP_NAME, TIMEOUT_S
 
@@ -35,6 +35,21 @@ async def test_watch_reports_a_head_that_stopped_as_stale(cluster, config_path):
     assert (summary["version"], summary["stale"], summary["stale_areas"]) == (1, True, list(range(AREA_COUNT)))
     assert summary["labels"]["voltages"]["observed"] == len(cluster.system.grid.buses)
     assert summary["labels"]["breakers"]["unknown"] == len(cluster.system.breakers)
+
+
+async def test_loss_of_telemetry_shows_in_watch_and_in_the_api(cluster):
+    client = cluster.create_client()
+    await cluster.publish(age_s=-1000, silent_areas=[1])
+    status = await client.get_status()
+    assert (status.telemetry_lost, status.silent_areas) == (False, [1])
+    assert (await client.get_state([1]))["telemetry_lost"]
+    await cluster.publish(age_s=-1000, silent_areas=range(AREA_COUNT))
+    assert (await cluster.request("GET", "/v1/state?format=csv")).headers["Gridtwin-Telemetry-Lost"] == "true"
+    async with client.subscribe() as updates:
+        summary = summarize_update(await anext(updates), await client.get_model())
+    assert summary.silent_gateway_count == len(cluster.system.sensors.gateway_id)
+    summary.stale = False
+    assert _format_line(summary).startswith("NO TELEMETRY")
 
 
 async def test_watch_shows_markup_in_a_name_as_text(cluster):

@@ -127,6 +127,8 @@ async def test_errors_name_the_valid_range(cluster, client):
         await client.export_past_state(cluster.time_us, 10**6)
     with pytest.raises(NotFoundError, match="or later"):
         await client.find_version_at(cluster.time_us)
+    with pytest.raises(InvalidInputError, match="is in the future"):
+        await client.find_version_at(parse_time(as_of) + 86_400 * 10**6)
     with pytest.raises(InvalidInputError, match=f"expected {cluster.late} or later"):
         await client.list_changes(cluster.time_us, cluster.late, cluster.early)
     with pytest.raises(InvalidInputError, match="expected one of p_from_mw"):

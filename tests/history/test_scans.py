@@ -201,7 +201,7 @@ def test_cached_runs_give_the_changes_of_all_reports(log, seed, monkeypatch):
         start_us, end_us = sorted(get_time_us(generator.randrange(-80, 40) / 4) for _ in range(2))
         cuts = {area: encode_cut(None, counts) for area, counts in enumerate(area_counts)}
         changes = index.find_changes(cuts, start_us, end_us, None, math.inf).tolist()
-        assert changes == list_expected_changes(log, area_counts, start_us, end_us)
+        assert [change[:4] for change in changes] == list_expected_changes(log, area_counts, start_us, end_us)
         change_count += len(changes)
     assert change_count
 
@@ -221,6 +221,29 @@ def test_a_late_report_splits_a_run_and_chatter_is_grouped(log):
         (2, "closed", False),
     ]
     assert report.events[-1].event_time.endswith(":05.000Z")
+    assert report.events[-1].earliest_time.endswith(":02.000Z")
+    assert report.groups[-1].positions == ["open", "closed"]
+
+
+@pytest.mark.parametrize("is_compacted", [False, True])
+def test_change_across_a_gap_has_an_interval_until_the_gap_is_replayed(log, is_compacted):
+    def append_batch(readings, claim_s):
+        log.append_entry(STREAM_IDS[0], create_payload("gw-a", readings, claim_s), claim_s, starts_segment=True)
+
+    def list_intervals():
+        if is_compacted:
+            log.compact_segments()
+        index = BreakerIndex(get_layout(), log.view)
+        changes = index.find_changes(log.get_cuts(), get_time_us(0), get_time_us(60), None, math.inf)
+        return (changes[["earliest_time_us", "event_time_us"]]).tolist()
+
+    append_batch([("cb-change", 1, CLOSED)], (0, 2))
+    append_batch([("v", 3, 1.0)], (2, 4))
+    append_batch([("cb-change", 14.5, OPEN)], (14, 15))
+    append_batch([("cb-change", 18, CLOSED)], (15, 19))
+    assert list_intervals() == [(get_time_us(4), get_time_us(14.5)), (get_time_us(18), get_time_us(18))]
+    append_batch([("cb-change", 7, OPEN)], (4, 14))
+    assert list_intervals()[0] == (get_time_us(7), get_time_us(7))
 
 
 def test_a_damaged_segment_gives_a_retry_signal_instead_of_a_partial_table(log):

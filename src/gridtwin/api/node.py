@@ -11,6 +11,7 @@ from aiohttp import web
 from gridtwin.api.application import create_application
 from gridtwin.api.limits import MAX_REQUEST_LINE_BYTES
 from gridtwin.api.services import Services
+from gridtwin.api.silence import export_silence_metrics
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
@@ -67,6 +68,7 @@ async def run_node(context: NodeContext) -> None:
     context.add_status("subscribers", lambda: services.feed.listener_count)
     async with serve_http(services), asyncio.TaskGroup() as group:
         group.create_task(services.run())
+        group.create_task(export_silence_metrics(services.heads, services.reader))
         context.set_ready()
         # This also starts the first render process, so that no client waits for its imports.
         with contextlib.suppress(UnavailableError):

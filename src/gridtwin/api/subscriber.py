@@ -5,6 +5,7 @@ from collections.abc import Hashable, Sequence
 
 from gridtwin.api.currency import CurrencyMonitor
 from gridtwin.api.feed import Snapshot
+from gridtwin.api.silence import summarize_silence
 from gridtwin.protocol.subscription import (
     FORMAT_VERSION,
     MAX_UNACKNOWLEDGED_UPDATES,
@@ -78,6 +79,7 @@ class Subscriber:
             self._request_id,
             self._present_at_request_us - manifest.as_of_us,
             self._currency.find_stale_areas(has_frame),
+            *summarize_silence([snapshot.records[area] for area in self.areas]),
         )
         return encode_update(header, entries)
 

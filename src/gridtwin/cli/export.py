@@ -33,6 +33,8 @@ def export_version(
             typer.echo(f"warning: this version is stale: it is {status.age_s:.1f} s old", err=True)
         elif status is not None and status.stale_areas:
             typer.echo(f"warning: areas {status.stale_areas} are stale in this version", err=True)
+        if status is not None and status.silent_areas:
+            typer.echo(f"warning: areas {status.silent_areas} lack telemetry in this version", err=True)
 
     asyncio.run(download_version())
 

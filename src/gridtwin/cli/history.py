@@ -255,9 +255,13 @@ def _format_changes(report: wire.ChangeReport) -> Iterator[str]:
 def _format_events(report: wire.BreakerEventReport) -> Iterator[str]:
     yield f"{report.event_count} reported changes in {report.group_count} groups, up to {_format_heading(report)}"
     for group in report.groups:
-        line = f"{group.last_event_time:27}  {group.breaker_id}  {group.previous_position} -> {group.position}"
+        positions: list[str] = [group.previous_position, *group.positions]
+        positions += ["...", group.position] if group.change_count > len(group.positions) else []
+        line = f"{group.last_event_time:27}  {group.breaker_id}  {' -> '.join(positions)}"
         if group.change_count > 1:
             line += f" ({'chatter: ' * group.is_chatter}{group.change_count} changes since {group.first_event_time})"
+        if group.earliest_time != group.first_event_time:
+            line += f" (happened between {group.earliest_time} and {group.first_event_time})"
         yield line
 
 

@@ -14,7 +14,7 @@ def watch_versions(
     interval: Annotated[float, typer.Option(min=0.05, max=2.0, help="Seconds between refreshes.")] = 0.5,
     duration: Annotated[float | None, typer.Option(min=0, help="Exit after this many seconds.")] = None,
 ) -> None:
-    """Show the latest version, its age, its labels and its extremes, and say when it is stale."""
+    """Show the latest version, its age, its labels and its extremes, and say when it is stale or lacks telemetry."""
     import asyncio
     import contextlib
 

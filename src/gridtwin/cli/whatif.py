@@ -99,6 +99,12 @@ def _format_job(job: WhatIfJob) -> Iterator[str]:
             f"{step.time_s:8.1f} s  {step.cause:13}  opens branches {step.opened_branch_ids}; "
             f"loses {len(step.lost_bus_ids)} buses and {step.lost_mw:.1f} MW"
         )
+    for flow in result.flow_changes[:MAX_PRINTED_COUNT]:
+        before = "unknown" if flow.base_p_from_mw is None else f"{flow.base_p_from_mw:.1f} MW ({flow.base_label})"
+        loading = "" if flow.loading_percent is None else f", loading {flow.loading_percent:.0f}%"
+        yield f"Final flow in branch {flow.branch_id}: {before} -> {flow.p_from_mw:.1f} MW{loading} ({flow.label})"
+    if len(result.flow_changes) > MAX_PRINTED_COUNT:
+        yield f"Final: {len(result.flow_changes) - MAX_PRINTED_COUNT} more changed flows; see --json"
     for title, violations in (("Final", result.violations), ("Existing", result.existing_violations)):
         for item in violations[:MAX_PRINTED_COUNT]:
             yield f"{title} {item.kind} at {item.element_id}: {item.value:g} ({item.label})"

@@ -46,7 +46,7 @@ class OperatorClient(HistoryClient, TelemetryClient, WhatIfClient):
         response = await self.request("GET", "/v1/encoded-state", {"areas": areas, "version": version})
         header, keyframes, deltas = decode_update(response.body)
         self._record_version(header.version)
-        claim = CurrencyClaim(requested_at_s, header.age_us / 1e6, frozenset(header.stale_areas))
+        claim = CurrencyClaim.from_header(header, requested_at_s)
         encoded_keyframes = {area: EncodedKeyframe(data) for area, data in keyframes.items()}
         return Update(header.version, header.as_of_us, claim, encoded_keyframes, deltas)
 

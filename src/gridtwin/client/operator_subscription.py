@@ -75,7 +75,7 @@ class _Connection:
             raise InvalidInputError(f"version={header.version} lacks the keyframe of an area")
         # A request that was evicted counts as expired.
         requested_at_s = self._request_times_s.get(header.request_id, read_monotonic_clock_s() - MAX_PENDING_REQUESTS)
-        claim = CurrencyClaim(requested_at_s, header.age_us / 1e6, frozenset(header.stale_areas))
+        claim = CurrencyClaim.from_header(header, requested_at_s)
         return Update(header.version, header.as_of_us, claim, self._keyframes, deltas)
 
     def _create_request_id(self) -> int:

@@ -12,7 +12,7 @@ from gridtwin.errors import NotFoundError
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import Label, Reason, State, ValueFlag
-from gridtwin.protocol.subscription import STALE_AFTER_S
+from gridtwin.protocol.subscription import STALE_AFTER_S, UpdateHeader, is_telemetry_lost
 from gridtwin.versions import codec
 
 
@@ -31,6 +31,14 @@ class CurrencyClaim:
     """When the client sent that request, by `read_monotonic_clock_s`."""
     age_at_request_s: float
     stale_areas: frozenset[int] = frozenset()
+    silent_areas: frozenset[int] = frozenset()
+    """The areas in which most gateways are silent, or no voltage is known."""
+    silent_gateway_count: int = 0
+
+    @classmethod
+    def from_header(cls, header: UpdateHeader, requested_at_s: float) -> "CurrencyClaim":
+        stale_areas, silent_areas = frozenset(header.stale_areas), frozenset(header.silent_areas)
+        return cls(requested_at_s, header.age_us / 1e6, stale_areas, silent_areas, header.silent_gateway_count)
 
     def get_age_s(self) -> float:
         """Return an upper bound on how far the version's as-of time is behind the newest acknowledged reading."""
@@ -96,6 +104,10 @@ class Update:
     def get_stale_areas(self) -> frozenset[int]:
         """Return the areas that must be shown as stale now."""
         return frozenset(self.areas) if self.claim.is_expired() else self.claim.stale_areas
+
+    def is_telemetry_lost(self) -> bool:
+        """Return whether most areas are silent. Such a version can be current and still say almost nothing."""
+        return is_telemetry_lost(len(self.claim.silent_areas), len(self.areas))
 
     def is_stale(self, area: int | None = None) -> bool:
         """Return whether `area`, or by default the update as a whole, must be shown as stale now."""

@@ -42,6 +42,9 @@ class Summary(msgspec.Struct):
     age_s: float
     stale: bool
     stale_areas: list[int]
+    telemetry_lost: bool
+    silent_areas: list[int]
+    silent_gateway_count: int
     labels: dict[str, dict[str, int]]
     open_breaker_count: int
     de_energized_bus_count: int
@@ -86,6 +89,9 @@ def summarize_update(update: Update, model: GridModel) -> Summary:
         round(update.get_age_s(), 3),
         update.is_stale(),
         sorted(update.get_stale_areas()),
+        update.is_telemetry_lost(),
+        sorted(update.claim.silent_areas),
+        update.claim.silent_gateway_count,
         {
             "voltages": _count_labels(voltages),
             "flows": _count_labels(state.branches[:, BRANCH_COLUMNS.index("p_from_mw")]),
@@ -107,11 +113,16 @@ def _format_headline(summary: Summary | None) -> Text:
     details = f"  version {summary.version}  as of {summary.as_of}  age {summary.age_s:.1f} s"
     if summary.stale:
         return Text("STALE" + details, style="bold white on red")
-    headline = Text("CURRENT" + details, style="bold")
-    if summary.stale_areas:
-        listed_areas = ",".join(map(str, summary.stale_areas[:MAX_LISTED_AREAS]))
-        ellipsis = ",..." if len(summary.stale_areas) > MAX_LISTED_AREAS else ""
-        headline.append(f"  STALE AREAS {listed_areas}{ellipsis}", style="bold white on red")
+    if summary.telemetry_lost:
+        headline = Text("NO TELEMETRY" + details, style="bold white on red")
+    else:
+        headline = Text("CURRENT" + details, style="bold")
+    for title, areas in (("STALE", summary.stale_areas), ("SILENT", summary.silent_areas)):
+        if areas:
+            listed_areas = ",".join(map(str, areas[:MAX_LISTED_AREAS])) + ",..." * (len(areas) > MAX_LISTED_AREAS)
+            headline.append(f"  {title} AREAS {listed_areas}", style="bold white on red")
+    if summary.silent_gateway_count:
+        headline.append(f"  silent gateways: {summary.silent_gateway_count}", style="bold red")
     return headline
 
 

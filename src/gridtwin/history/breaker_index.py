@@ -16,8 +16,10 @@ import numpy as np
 from gridtwin.arrays import BoolArray, ByteArray, IndexArray, RecordArray
 from gridtwin.compaction.reader import RowSelection
 from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.history.claims import extract_claims, find_confirmed_times, merge_claims
 from gridtwin.history.log_view import LogView, StreamCounts
 from gridtwin.history.messages import POSITION_CHANGE_DTYPE
+from gridtwin.history.summary_kernels import CLAIM_DTYPE
 from gridtwin.jit import compile_kernel, compile_leaf_kernel
 from gridtwin.log.segment import Segment
 from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_OFFSET_US, MAX_READING_COUNT, READING_DTYPE
@@ -43,10 +45,11 @@ class _Block:
     first_index: int
     end_index: int
     runs: RecordArray
+    claims: RecordArray
 
     @property
     def size_bytes(self) -> int:
-        return self.runs.nbytes + BLOCK_OVERHEAD_BYTES
+        return self.runs.nbytes + self.claims.nbytes + BLOCK_OVERHEAD_BYTES
 
 
 class BreakerIndex:
@@ -86,7 +89,8 @@ class BreakerIndex:
             for number in np.unique(block_numbers[is_expandable]).tolist():
                 self._expand_runs(blocks[number], runs["sensor_index"][is_expandable & (block_numbers == number)])
         # What still overlaps is one identity with two positions, of which neither is trusted.
-        changes = _list_changes(layout, runs[~is_interrupted])
+        runs = runs[~is_interrupted]
+        changes = _list_changes(layout, runs, self._select_claims(blocks, counts, runs["sensor_index"]))
         changes = changes[(changes["event_time_us"] >= start_us) & (changes["event_time_us"] <= end_us)]
         if len(changes) > MAX_CHANGE_COUNT:
             raise InvalidInputError(f"start and end span over {MAX_CHANGE_COUNT} changes; expected a shorter range")
@@ -115,8 +119,10 @@ class BreakerIndex:
         if key not in self._blocks:
             segment = self._view.find_segment(*key[:2])
             end_index = key[2] or segment.end_index
-            reports = self._read_reports(segment, key[1], end_index, self._layout.is_breaker)
-            block = self._blocks[key] = _Block(key[0], key[1], end_index, summarize_reports(reports))
+            reports, claims = self._read_reports(segment, key[1], end_index, self._layout.is_breaker)
+            block = self._blocks[key] = _Block(
+                key[0], key[1], end_index, summarize_reports(reports), merge_claims(claims)
+            )
             self._cache_bytes += block.size_bytes
         self._blocks.move_to_end(key)
         while self._cache_bytes > MAX_CACHE_BYTES and len(self._blocks) > 1:
@@ -127,19 +133,35 @@ class BreakerIndex:
         is_selected = np.zeros(len(self._layout.is_breaker), np.bool_)
         is_selected[sensors] = True
         segment = self._view.find_segment(block.stream_id, block.first_index)
-        reports = self._read_reports(segment, block.first_index, block.end_index, is_selected)
+        reports, _ = self._read_reports(segment, block.first_index, block.end_index, is_selected)
         block.runs = np.concatenate([block.runs[~is_selected[block.runs["sensor_index"]]], reports])
         self._cache_bytes = sum(cached.size_bytes for cached in self._blocks.values())
 
-    def _read_reports(self, segment: Segment, first_index: int, end_index: int, is_selected: BoolArray) -> RecordArray:
-        """Return the selected sensors' readings of good quality, each as a run of its own."""
+    def _read_reports(
+        self, segment: Segment, first_index: int, end_index: int, is_selected: BoolArray
+    ) -> tuple[RecordArray, RecordArray]:
+        """Return the selected sensors' readings of good quality, each as a run of its own, and the batches' claims."""
         if time.monotonic() >= self._deadline_s:
             raise UnavailableError("the breaker reports of this range are being indexed; a retry continues", 0.05)
         selection = RowSelection(lambda group: group.has_breakers)
         entries = self._view.read_selection(segment, range(first_index, end_index), None, selection)
         payloads = (np.frombuffer(entry.payload, np.uint8) for entry in entries if not is_override(entry.payload))
-        chunks = [extract_reports(payload, self._layout.gateway_sensor_start, is_selected) for payload in payloads]
-        return np.frombuffer(bytearray().join(chunk.data for chunk in chunks), RUN_DTYPE)
+        reports, claims = bytearray(), bytearray()
+        for payload in payloads:
+            reports += extract_reports(payload, self._layout.gateway_sensor_start, is_selected).data
+            claims += extract_claims(payload).data
+        return np.frombuffer(reports, RUN_DTYPE), np.frombuffer(claims, CLAIM_DTYPE)
+
+    def _select_claims(self, blocks: list[_Block], counts: StreamCounts, sensors: IndexArray) -> RecordArray:
+        """Return the merged claims of the gateways of `sensors`."""
+        gateway_area = self._layout.gateway_area
+        is_selected = np.zeros(len(gateway_area), np.bool_)
+        is_selected[self._layout.sensor_gateway[sensors]] = True
+        parts = [np.zeros(0, CLAIM_DTYPE)]
+        for block in blocks:
+            claims = block.claims[is_selected[block.claims["gateway_index"]]]
+            parts.append(claims[counts[block.stream_id][gateway_area[claims["gateway_index"]]] >= block.end_index])
+        return merge_claims(np.concatenate(parts))
 
     def _select_runs(
         self, blocks: list[_Block], counts: StreamCounts, start_us: int, end_us: int, breaker_index: int | None
@@ -180,7 +202,7 @@ def _find_run_starts(key: IndexArray, position: ByteArray) -> BoolArray:
     return is_start
 
 
-def _list_changes(layout: TableLayout, runs: RecordArray) -> RecordArray:
+def _list_changes(layout: TableLayout, runs: RecordArray, claims: RecordArray) -> RecordArray:
     """Take runs that are sorted by sensor and time. A change that redundant sensors repeat is listed once."""
     sensor, position = runs["sensor_index"], runs["position"]
     rows = np.flatnonzero((sensor[1:] == sensor[:-1]) & (position[1:] != position[:-1])) + 1
@@ -188,6 +210,12 @@ def _list_changes(layout: TableLayout, runs: RecordArray) -> RecordArray:
     changes["event_time_us"] = runs["first_us"][rows]
     changes["breaker_index"] = layout.system.sensor_target_index[sensor[rows]]
     changes["position"], changes["previous_position"] = position[rows], position[rows - 1]
+    previous_us = runs["last_us"][rows - 1]
+    confirmed_us = find_confirmed_times(claims, layout.sensor_gateway[sensor[rows]], previous_us)
+    is_on_change = layout.system.sensors.is_on_change[sensor[rows]]
+    changes["earliest_time_us"] = np.minimum(
+        np.where(is_on_change, confirmed_us, previous_us), changes["event_time_us"]
+    )
     changes = changes[np.lexsort((changes["event_time_us"], changes["breaker_index"]))]
     return changes[_find_run_starts(changes["breaker_index"], changes["position"])]
 
@@ -264,3 +292,4 @@ def warm_up_kernels() -> None:
     runs = summarize_reports(reports)
     mark_positions(runs, 0, 0, np.zeros(0, np.uint8))
     _find_overlaps(runs)
+    merge_claims(extract_claims(np.frombuffer(b"", np.uint8)))

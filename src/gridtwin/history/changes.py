@@ -18,18 +18,23 @@ LABEL_CHANGE_SIGMAS = 10.0
 
 
 def list_value_changes(
-    system: System, areas: Sequence[int], before: State, after: State, limit: int
+    system: System, areas: Sequence[int], before: State, control: State, after: State, limit: int
 ) -> tuple[int, list[ValueChange]]:
-    """Compare the concatenated states of `areas`. Returns the number of changes and the `limit` largest."""
-    tables: list[tuple[ElementKind, Sequence[str], FloatArray]] = [
-        ("breaker", ["position"], _score_switches(before.breakers, after.breakers, "position")),
-        ("bus", ["energized"], _score_switches(before.energized, after.energized, "value")),
-        ("bus", BUS_COLUMNS, _score_analogs(before.buses, after.buses)),
-        ("branch", BRANCH_COLUMNS, _score_analogs(before.branches, after.branches)),
+    """Compare the concatenated states of `areas`. Returns the number of changes and the `limit` largest.
+
+    A published `before` comes from an estimator with a memory, and `after` from one without. `control` is the estimate
+    without a memory from the readings of `before`, so only new evidence makes a value differ from both.
+    """
+    tables: list[tuple[ElementKind, Sequence[str]]] = [
+        ("breaker", ["position"]),
+        ("bus", ["energized"]),
+        ("bus", BUS_COLUMNS),
+        ("branch", BRANCH_COLUMNS),
     ]
     change_count, ranked = 0, []
-    for kind, columns, scores in tables:
-        positions = np.flatnonzero(scores > MIN_CHANGE_SIGMAS)
+    comparisons = zip(tables, _score_states(before, after), _score_states(control, after), strict=True)
+    for (kind, columns), scores, control_scores in comparisons:
+        positions = np.flatnonzero(np.minimum(scores, control_scores) > MIN_CHANGE_SIGMAS)
         change_count += len(positions)
         indices = list_area_rows(get_area_starts(system, kind), areas)
         for position in positions[np.argsort(-scores[positions], kind="stable")[:limit]].tolist():
@@ -55,6 +60,15 @@ def describe_late_readings(system: System, readings: RecordArray, as_of_us: int)
             replaced=describe_reading(system, sensor, old_stamp, old_value, as_of_us) if old_stamp else None,
         )
         for sensor, _, stamp, value, old_stamp, old_value in readings.tolist()
+    ]
+
+
+def _score_states(before: State, after: State) -> list[FloatArray]:
+    return [
+        _score_switches(before.breakers, after.breakers, "position"),
+        _score_switches(before.energized, after.energized, "value"),
+        _score_analogs(before.buses, after.buses),
+        _score_analogs(before.branches, after.branches),
     ]
 
 

@@ -14,6 +14,7 @@ from gridtwin.protocol.history import BreakerEvent, BreakerEventGroup, BreakerEv
 from gridtwin.telemetry.evidence import CHATTER_CHANGE_COUNT
 
 GROUP_GAP_US = 10_000_000
+MAX_LISTED_POSITIONS = 10
 
 
 def create_event_report(
@@ -28,20 +29,22 @@ def create_event_report(
     operation_counts = np.cumsum(np.append(0, np.isin(changes["position"], (Position.OPEN, Position.CLOSED))))
 
     def describe_event(row: int) -> BreakerEvent:
-        time_us, breaker, *positions = changes[row].tolist()
+        time_us, breaker, *positions, earliest_us = changes[row].tolist()
         position, previous = (cast(PositionName, Position(item).name.lower()) for item in positions)
         breaker_id = str(get_element_id(system, Element("breaker", breaker)))
-        return BreakerEvent(breaker_id, format_time(time_us), position, previous)
+        return BreakerEvent(breaker_id, format_time(time_us), position, previous, format_time(earliest_us))
 
     def describe_group(first_row: int, last_row: int) -> BreakerEventGroup:
         first, last = describe_event(first_row), describe_event(last_row)
         return BreakerEventGroup(
             breaker_id=first.breaker_id,
+            earliest_time=first.earliest_time,
             first_event_time=first.event_time,
             last_event_time=last.event_time,
             change_count=last_row - first_row + 1,
             previous_position=first.previous_position,
             position=last.position,
+            positions=[describe_event(row).position for row in range(first_row, last_row + 1)[:MAX_LISTED_POSITIONS]],
             is_chatter=bool(operation_counts[last_row + 1] - operation_counts[first_row] >= CHATTER_CHANGE_COUNT),
         )
 

@@ -3,7 +3,7 @@
 import msgspec
 import numpy as np
 
-from gridtwin.protocol.history import ElementKind
+from gridtwin.protocol.history import ElementKind, SeriesFormat
 
 INDEX_WINDOW_US = 630_000_000
 """The 10 minutes of events that the console shows, and their lookback."""
@@ -21,7 +21,13 @@ LATE_READING_DTYPE = np.dtype(
 """Stamps and values are those of SLOT_DTYPE."""
 
 POSITION_CHANGE_DTYPE = np.dtype(
-    [("event_time_us", "<i8"), ("breaker_index", "<i4"), ("position", "u1"), ("previous_position", "u1")]
+    [
+        ("event_time_us", "<i8"),
+        ("breaker_index", "<i4"),
+        ("position", "u1"),
+        ("previous_position", "u1"),
+        ("earliest_time_us", "<i8"),  # Up to which the previous position was confirmed.
+    ]
 )
 
 
@@ -78,6 +84,7 @@ class GetSeries(HistoryQuery, frozen=True):
     quantity: str
     point_count: int
     is_revised: bool
+    format: SeriesFormat = "json"
 
 
 class ListBreakerEvents(HistoryQuery, frozen=True):

@@ -1,25 +1,25 @@
 """The history worker role. It holds no durable state, so any worker can answer any query."""
 
 import asyncio
-import contextlib
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 import msgspec
 
-from gridtwin.errors import NotFoundError, UnavailableError
+from gridtwin.errors import UnavailableError
 from gridtwin.history import messages
 from gridtwin.history.changes import describe_late_readings, list_value_changes
 from gridtwin.history.events import create_event_report
 from gridtwin.history.provenance import ProvenanceSources
+from gridtwin.history.series import SeriesReader
 from gridtwin.history.shard_client import ScanClient
 from gridtwin.history.states import PastStates
-from gridtwin.history.values import describe_values, get_element_id, locate_element
+from gridtwin.history.values import locate_element
 from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
 from gridtwin.model.state import concatenate_states
 from gridtwin.model.times import format_time
-from gridtwin.protocol.history import ChangeReport, Series, SeriesPoint
+from gridtwin.protocol.history import ChangeReport
 from gridtwin.runtime.context import NodeContext
 from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.manifest import Manifest
@@ -48,7 +48,7 @@ class HistoryWorker:
         self._register(messages.GetPastState, self._read_state)
         self._register(messages.GetProvenance, self._describe_provenance)
         self._register(messages.ListChanges, self._list_changes)
-        self._register(messages.GetSeries, self._read_series)
+        self._register(messages.GetSeries, SeriesReader(context.system, self._reader, self._states).read_series)
         self._register(messages.ListBreakerEvents, self._list_breaker_events)
         context.add_status("history", lambda: {"queued_state_count": self._states.open_count})
 
@@ -96,7 +96,10 @@ class HistoryWorker:
             self._states.read_states(query.owner, manifest, query.time_us, query.areas),
             self._scans.fetch_late_readings(earlier, manifest, query.time_us, query.areas, query.limit),
         )
-        states = concatenate_states(before), concatenate_states(after)
+        control = before
+        if query.time_us == earlier.as_of_us and earlier.version < manifest.version:
+            control = await self._states.read_states(query.owner, earlier, query.time_us - 1, query.areas)
+        states = concatenate_states(before), concatenate_states(control), concatenate_states(after)
         change_count, changes = list_value_changes(self._system, query.areas, *states, query.limit)
         report = ChangeReport(
             version=query.version,
@@ -108,38 +111,6 @@ class HistoryWorker:
             late_readings=describe_late_readings(self._system, late, query.time_us),
         )
         return msgspec.json.encode(report)
-
-    async def _read_series(self, query: messages.GetSeries, manifest: Manifest) -> bytes:
-        """One point is computed at a time, so that other queries take turns with a long series."""
-        area, row = locate_element(self._system, query.element)
-        span_us, interval_count = query.time_us - query.start_us, query.point_count - 1
-        points: dict[int, SeriesPoint] = {}
-        for number in range(query.point_count):
-            source, time_us = manifest, query.start_us + span_us * number // interval_count
-            if not query.is_revised:
-                if (published := await self._find_published_version(time_us)) is None:
-                    continue
-                source, time_us = published, published.as_of_us
-            if time_us not in points:
-                (state,) = await self._states.read_states(query.owner, source, time_us, [area])
-                value = msgspec.structs.asdict(describe_values(state, query.element.kind, row)[query.quantity])
-                points[time_us] = SeriesPoint(**value, version=source.version, as_of=format_time(time_us))
-        series = Series(
-            version=query.version,
-            as_of=format_time(query.time_us),
-            element_kind=query.element.kind,
-            element_id=get_element_id(self._system, query.element),
-            quantity=query.quantity,
-            points=list(points.values()),
-        )
-        return msgspec.json.encode(series)
-
-    async def _find_published_version(self, time_us: int) -> Manifest | None:
-        with contextlib.suppress(NotFoundError):
-            manifest = await self._reader.find_version_at(time_us)
-            if manifest.model_hash == self._system.content_hash:
-                return manifest
-        return None
 
     async def _list_breaker_events(self, query: messages.ListBreakerEvents, manifest: Manifest) -> bytes:
         areas = query.areas

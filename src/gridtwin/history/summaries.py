@@ -19,6 +19,7 @@ from xxhash import xxh3_64_intdigest
 from gridtwin.arrays import RecordArray
 from gridtwin.errors import UnavailableError
 from gridtwin.history import summary_kernels as kernels
+from gridtwin.history.claims import merge_claims
 from gridtwin.history.log_view import LogView
 from gridtwin.log.entries import Entry, StreamKind, get_stream_kind
 from gridtwin.log.segment import HEADER_BYTES, Segment, SegmentFormat
@@ -188,7 +189,7 @@ class SummaryCache:
             _complete_spans(spans[span_count : span_count + counts[0]], entry, file_offset)
             span_count, claim_count = span_count + counts[0], claim_count + counts[1]
         summary.write_section("spans", 0, get_array_bytes(spans[:span_count]))
-        summary.write_section("claims", 0, get_array_bytes(_merge_claims(claims[:claim_count])))
+        summary.write_section("claims", 0, get_array_bytes(_create_claim_batches(claims[:claim_count])))
         for period in range(kernels.PERIOD_COUNT):
             sizes = kernels.take_period(accumulator, period, workspace.outputs)
             for name, output, size in zip(kernels.SECTION_NAMES, workspace.outputs, sizes, strict=True):
@@ -220,15 +221,11 @@ def join_payloads(payloads: Iterable[bytes]) -> Iterator[bytes]:
     yield b"".join(pieces)
 
 
-def _merge_claims(items: RecordArray) -> RecordArray:
+def _create_claim_batches(items: RecordArray) -> RecordArray:
     """Return batches without readings that claim the same event times as `items`; adjacent claims become one."""
-    rows = np.lexsort((items["reported_from_us"], items["gateway_index"]))
-    gateway, from_us, until_us = (items[name][rows] for name in kernels.CLAIM_DTYPE.names or ())
-    is_start = np.ones(len(rows), np.bool_)
-    is_start[1:] = (gateway[1:] != gateway[:-1]) | (from_us[1:] > until_us[:-1])
-    starts = np.flatnonzero(is_start)
-    claims = np.zeros(len(starts), HEADER_DTYPE)
-    claims["size"], claims["newest_offset_us"] = HEADER_SIZE, -1
-    claims["gateway_index"], claims["reported_from_us"] = gateway[starts], from_us[starts]
-    claims["reported_until_us"] = np.maximum.reduceat(until_us, starts)
-    return claims
+    merged = merge_claims(items)
+    batches = np.zeros(len(merged), HEADER_DTYPE)
+    batches["size"], batches["newest_offset_us"] = HEADER_SIZE, -1
+    for name in kernels.CLAIM_DTYPE.names or ():
+        batches[name] = merged[name]
+    return batches

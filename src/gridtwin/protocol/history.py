@@ -7,6 +7,7 @@ import msgspec
 from gridtwin.protocol.operator import LabelName
 
 ElementKind = Literal["bus", "branch", "breaker"]
+SeriesFormat = Literal["json", "csv", "parquet"]
 PositionName = Literal["intermediate", "open", "closed", "bad"]
 
 
@@ -103,17 +104,23 @@ class BreakerEvent(msgspec.Struct):
     event_time: str
     position: PositionName
     previous_position: PositionName
+    earliest_time: str
+    """The change happened from this time to `event_time`. They differ across an outage, and for a periodic sensor."""
 
 
 class BreakerEventGroup(msgspec.Struct, kw_only=True):
     """Consecutive changes of one breaker, each less than 10 s after the one before."""
 
     breaker_id: str
+    earliest_time: str
+    """That of the first change."""
     first_event_time: str
     last_event_time: str
     change_count: int
     previous_position: PositionName
     position: PositionName
+    positions: list[PositionName]
+    """After each of the first 10 changes."""
     is_chatter: bool
 
 

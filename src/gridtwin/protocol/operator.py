@@ -27,6 +27,11 @@ class VersionStatus(msgspec.Struct, kw_only=True):
     stale_areas: list[int]
     age_s: float
     """How far `as_of` is behind the present. Add the time since the request was sent; above 5 s it is stale."""
+    telemetry_lost: bool = False
+    """Most of the selected areas are silent."""
+    silent_areas: list[int] = []
+    """The areas in which most gateways are silent, or no voltage is known."""
+    silent_gateway_count: int = 0
 
 
 class VersionInfo(msgspec.Struct):

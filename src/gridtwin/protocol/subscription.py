@@ -68,6 +68,14 @@ class UpdateHeader(msgspec.Struct):
     """
     stale_areas: list[int]
     """The subscribed areas that are stale regardless of age."""
+    silent_areas: list[int] = []
+    """The subscribed areas in which most gateways are silent, or no voltage is known."""
+    silent_gateway_count: int = 0
+
+
+def is_telemetry_lost(silent_area_count: int, area_count: int) -> bool:
+    """Return whether the selected areas as a whole must be shown as having lost their telemetry."""
+    return 2 * silent_area_count > area_count
 
 
 class AreaEntry(NamedTuple):

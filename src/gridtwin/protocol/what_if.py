@@ -59,6 +59,11 @@ class FlowChange(msgspec.Struct):
     base_label: Literal["observed", "inferred", "unknown"]
     p_from_mw: float
     label: Literal["simulated"]
+    q_from_mvar: float | None = None
+    p_to_mw: float | None = None
+    q_to_mvar: float | None = None
+    loading_percent: float | None = None
+    """None without a rating. The reactive powers are None in DC mode, and all four in a result of release 0.2."""
 
 
 class Island(msgspec.Struct):

@@ -16,6 +16,10 @@ Record = TypeVar("Record", bound=msgspec.Struct)
 class PartArea(msgspec.Struct, array_like=True):
     delta: bytes
     has_frame: bool
+    silent_gateways: tuple[int, ...] = ()
+    """The rows, within the area, of the gateways that had not reported for over MAX_READING_AGE_US."""
+    is_silent: bool = False
+    """The area has a frame, but most of its gateways are silent or none of its voltages is known."""
 
 
 class Part(msgspec.Struct):

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.model.frame import Frame
+from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import State
 from gridtwin.protocol.rpc import RpcClient
 from gridtwin.versions.codec import Keyframe, encode_delta, encode_keyframe
@@ -19,6 +20,16 @@ KEYFRAME_INTERVAL = 64
 class _StoredKeyframes:
     keyframes: list[Keyframe]
     blob: BlobRef
+
+
+def create_part_area(delta: bytes, state: State, frame: Frame | None) -> PartArea:
+    if frame is None:
+        return PartArea(delta, False)
+    silent_gateways = tuple((frame.gateway_age_us > MAX_READING_AGE_US).nonzero()[0].tolist())
+    has_voltage = state.buses["label"][:, 0].any()
+    return PartArea(
+        delta, True, silent_gateways, 2 * len(silent_gateways) > len(frame.gateway_age_us) or not has_voltage
+    )
 
 
 class PartWriter:
@@ -41,7 +52,7 @@ class PartWriter:
         keyframes = stored.keyframes if stored else [keyframe for keyframe, _ in encoded]
         cut_index = {cut: index for index, cut in enumerate(dict.fromkeys(cuts.values()))}
         items = [
-            PartArea(encode_delta(keyframe, states[area]), frames[area] is not None)
+            create_part_area(encode_delta(keyframe, states[area]), states[area], frames[area])
             for area, keyframe in zip(areas, keyframes, strict=True)
         ]
         data = encode_record(Part(items, [keyframe_data for _, keyframe_data in encoded]))

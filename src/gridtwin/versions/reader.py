@@ -28,6 +28,9 @@ class AreaRecord(NamedTuple):
     cut: bytes
     """The log entries that the area's newest frame contained; empty if it never had a frame."""
     has_frame: bool
+    silent_gateways: tuple[int, ...] = ()
+    is_silent: bool = False
+    """Both as in `PartArea`."""
 
 
 def decode_area(record: AreaRecord) -> State:
@@ -66,9 +69,9 @@ class VersionReader:
             raise NotFoundError(f"version={version} was skipped when the metadata store was restored")
         return manifest
 
-    async def find_version_at(self, time_us: int) -> Manifest:
-        """Return the version that was the newest at cluster time `time_us`."""
-        head = await self.get_head()
+    async def find_version_at(self, time_us: int, head: Manifest | None = None) -> Manifest:
+        """Return the version that was the newest at cluster time `time_us`, up to `head` if that is given."""
+        head = head or await self.get_head()
         if head.committed_at_us <= time_us:
             return head
         successor = await self._find_oldest(head, lambda ancestor: ancestor.committed_at_us > time_us)
@@ -121,7 +124,16 @@ class VersionReader:
         keyframes = (await self._read_record(reference.keyframe_blob, Part)).keyframes
         cuts = reference.get_area_cuts()
         return [
-            AreaRecord(area, reference.keyframe_blob, keyframe, item.delta, cuts[area], item.has_frame)
+            AreaRecord(
+                area,
+                reference.keyframe_blob,
+                keyframe,
+                item.delta,
+                cuts[area],
+                item.has_frame,
+                item.silent_gateways,
+                item.is_silent,
+            )
             for area, item, keyframe in zip(reference.areas, part.areas, keyframes, strict=True)
         ]
 

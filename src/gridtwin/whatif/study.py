@@ -157,7 +157,8 @@ def _describe_outcome(result: wire.WhatIfResult, state: State, base: BaseCase, o
         grid, state.branches["value"][:, 4], state.buses["value"][:, 0], state
     )
     magnitude = np.abs(solution.voltage_pu) * (1 if result.mode == "ac" else np.nan)
-    final = _list_violations(grid, 100 * np.abs(flow_mva).max(axis=0) / grid.branches.rating_mva, magnitude, None)
+    loading_percent = 100 * np.abs(flow_mva).max(axis=0) / grid.branches.rating_mva
+    final = _list_violations(grid, loading_percent, magnitude, None)
     existing = {(item.kind, item.element_id): item.value for item in result.existing_violations}
     result.violations = [
         item
@@ -170,9 +171,18 @@ def _describe_outcome(result: wire.WhatIfResult, state: State, base: BaseCase, o
     rows = rows[np.argsort(-change_mw[rows], kind="stable")[:MAX_FLOW_CHANGE_COUNT]]
     published = state.branches[rows, 0]
     columns = (grid.branches.id[rows].tolist(), published["value"].tolist(), published["label"].tolist())
+    p_mw, q_mvar = flow_mva[:, rows].real, flow_mva[:, rows].imag * (1 if result.mode == "ac" else np.nan)
+    simulated = np.stack([p_mw[0], q_mvar[0], p_mw[1], q_mvar[1], loading_percent[rows]], axis=1).round(3)
     result.flow_changes = [
-        wire.FlowChange(branch_id, None if label == Label.UNKNOWN else base_mw, _LABEL_NAMES[label], p_mw, "simulated")
-        for branch_id, base_mw, label, p_mw in zip(*columns, flow_mva[0, rows].real.round(3).tolist(), strict=True)
+        wire.FlowChange(
+            branch_id,
+            None if label == Label.UNKNOWN else base_mw,
+            _LABEL_NAMES[label],
+            p_from_mw,
+            "simulated",
+            *(value if math.isfinite(value) else None for value in others),
+        )
+        for branch_id, base_mw, label, (p_from_mw, *others) in zip(*columns, simulated.tolist(), strict=True)
     ]
     result.base_mismatch_mw = round(float(np.abs(base.offset_mva.real).max(initial=0)), 3)
     if result.mode == "dc":

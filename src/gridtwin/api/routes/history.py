@@ -1,6 +1,6 @@
 """Bitemporal queries: the grid at event time T, as known at version K."""
 
-from typing import Annotated
+from typing import Annotated, get_args
 
 import msgspec
 from aiohttp import hdrs, web
@@ -16,7 +16,8 @@ from gridtwin.model.export import MEDIA_TYPES
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS
 from gridtwin.model.times import format_time, parse_time
-from gridtwin.protocol.history import BreakerEventReport, ChangeReport, Provenance, Series
+from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US
+from gridtwin.protocol.history import BreakerEventReport, ChangeReport, Provenance, Series, SeriesFormat
 from gridtwin.protocol.operator import ExportFormat, StateDocument, VersionInfo
 from gridtwin.protocol.subscription import FORMAT_VERSION, AreaEntry, UpdateHeader, encode_update
 from gridtwin.versions.manifest import Manifest
@@ -73,6 +74,7 @@ class SeriesParameters(ElementParameters, kw_only=True):
     known_at: KnownAt = None
     point_count: Annotated[int, msgspec.Meta(ge=2, le=MAX_PUBLISHED_POINT_COUNT)] = 10
     revised: Annotated[bool, msgspec.Meta(description="If false, the values that were published at the time.")] = True
+    format: SeriesFormat = "json"
 
 
 class EventParameters(Parameters):
@@ -143,15 +145,20 @@ async def _send(call: Call, chunks: list[bytes], media_type: str, version: int, 
     return await call.services.renderer.send(call.request, chunks, {hdrs.CONTENT_TYPE: media_type, **headers})
 
 
-async def _forward_query(call: Call, query: messages.HistoryQuery) -> web.StreamResponse:
+async def _forward_query(call: Call, query: messages.HistoryQuery, file_format: str = "json") -> web.StreamResponse:
     body = await dispatch_query(call.services.context, query, bytes)
-    return await _send(call, [body], "application/json", query.version, query.time_us)
+    return await _send(call, [body], MEDIA_TYPES[file_format], query.version, query.time_us)
 
 
 @routes.add("GET", "/v1/history/version")
 async def find_version(call: Call, parameters: TimeParameters) -> VersionInfo:
-    """Return the version that was the latest at a time. For a time that has not passed, it is the latest now."""
-    manifest = await call.services.reader.find_version_at(parse_time(parameters.time))
+    """Return the version that was the latest at a time."""
+    time_us, now_us = parse_time(parameters.time), call.services.context.clock.get_time_us()
+    if time_us > now_us + MAX_CLOCK_LEAD_US:
+        raise InvalidInputError(
+            f"time={format_time(time_us)} is in the future; expected {format_time(now_us)} or earlier"
+        )
+    manifest = await call.services.reader.find_version_at(time_us)
     return await get_version(call, VersionParameters(version=manifest.version))
 
 
@@ -191,7 +198,13 @@ async def list_changes(call: Call, parameters: ChangeParameters) -> web.StreamRe
     return await _forward_query(call, query)
 
 
-@routes.add("GET", "/v1/history/series", rate_limit=BULK, response_type=Series)
+@routes.add(
+    "GET",
+    "/v1/history/series",
+    rate_limit=BULK,
+    media_types=[MEDIA_TYPES[name] for name in get_args(SeriesFormat)],
+    response_type=Series,
+)
 async def get_series(call: Call, parameters: SeriesParameters) -> web.StreamResponse:
     """Return one value at evenly spaced times from `start` to `end`. Each revised point costs one past state."""
     element, quantity, count = _find_element(call, parameters), parameters.quantity, parameters.point_count
@@ -203,9 +216,17 @@ async def get_series(call: Call, parameters: SeriesParameters) -> web.StreamResp
     manifest, end_us = await _resolve_time(call, parameters.known_at, parameters.end, "end")
     start_us = _parse_start(parameters.start, end_us)
     query = messages.GetSeries(
-        call.principal.name, manifest.version, end_us, start_us, element, quantity, count, parameters.revised
+        call.principal.name,
+        manifest.version,
+        end_us,
+        start_us,
+        element,
+        quantity,
+        count,
+        parameters.revised,
+        parameters.format,
     )
-    return await _forward_query(call, query)
+    return await _forward_query(call, query, parameters.format)
 
 
 @routes.add("GET", "/v1/history/breaker-events", rate_limit=BULK, response_type=BreakerEventReport)

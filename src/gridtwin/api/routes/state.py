@@ -9,6 +9,7 @@ from aiohttp import hdrs, web
 from gridtwin.api.limits import BULK
 from gridtwin.api.render_jobs import EncodedVersion, RenderJob, RenderRejections, RenderState, RenderViolations
 from gridtwin.api.routing import Call, Parameters, RouteTable
+from gridtwin.api.silence import summarize_silence
 from gridtwin.model.export import FILE_EXTENSIONS, MEDIA_TYPES
 from gridtwin.model.times import format_time
 from gridtwin.protocol.operator import (
@@ -19,7 +20,14 @@ from gridtwin.protocol.operator import (
     VersionStatus,
     ViolationReport,
 )
-from gridtwin.protocol.subscription import FORMAT_VERSION, STALE_AFTER_S, AreaEntry, UpdateHeader, encode_update
+from gridtwin.protocol.subscription import (
+    FORMAT_VERSION,
+    STALE_AFTER_S,
+    AreaEntry,
+    UpdateHeader,
+    encode_update,
+    is_telemetry_lost,
+)
 from gridtwin.versions.manifest import Manifest
 from gridtwin.versions.reader import AreaRecord
 
@@ -57,12 +65,16 @@ def _create_status(call: Call, manifest: Manifest, records: Sequence[AreaRecord]
         stale_areas = [record.area for record in records]
     else:
         stale_areas = currency.find_stale_areas({record.area: record.has_frame for record in records})
+    silent_areas, silent_gateway_count = summarize_silence(records)
     return VersionStatus(
         version=manifest.version,
         as_of=format_time(manifest.as_of_us),
         stale=len(stale_areas) == len(records),
         stale_areas=stale_areas,
         age_s=age_s,
+        telemetry_lost=is_telemetry_lost(len(silent_areas), len(records)),
+        silent_areas=silent_areas,
+        silent_gateway_count=silent_gateway_count,
     )
 
 
@@ -91,10 +103,11 @@ async def _respond(
         headers["Gridtwin-Stale"] = "true" if status.stale else "false"
         headers["Gridtwin-Stale-Areas"] = ",".join(map(str, status.stale_areas))
         headers["Gridtwin-Age-Seconds"] = f"{status.age_s:.6f}"
+        headers["Gridtwin-Telemetry-Lost"] = "true" if status.telemetry_lost else "false"
+        headers["Gridtwin-Silent-Areas"] = ",".join(map(str, status.silent_areas))
         if export_format == "json":
-            claim = msgspec.json.encode(
-                {"stale": status.stale, "stale_areas": status.stale_areas, "age_s": status.age_s}
-            )
+            fields = msgspec.structs.asdict(status)
+            claim = msgspec.json.encode({name: fields[name] for name in fields if name not in ("version", "as_of")})
             chunks = [claim[:-1] + b"," + chunks[0][1:], *chunks[1:]]
     return await services.renderer.send(call.request, chunks, headers)
 
@@ -110,7 +123,7 @@ async def get_state(call: Call, parameters: StateParameters) -> web.StreamRespon
     """Return the labelled values of the latest version, or of a stored one.
 
     The latest is never lower than a version that any client had seen when the request arrived. Its JSON also has
-    `stale`, `stale_areas` and `age_s`; other formats carry them in `Gridtwin-*` headers.
+    the fields of /v1/status; other formats carry them in `Gridtwin-*` headers.
     """
     return await _respond(call, parameters, lambda source: RenderState(source, parameters.format), parameters.format)
 
@@ -129,7 +142,7 @@ async def list_rejections(call: Call, parameters: ReportParameters) -> web.Strea
 
 @routes.add("GET", "/v1/status")
 async def get_status(call: Call, parameters: StatusParameters) -> VersionStatus:
-    """Return the latest version's number, as-of time, age and stale areas."""
+    """Return the latest version's number, as-of time, age, and stale and silent areas."""
     areas = call.services.resolve_areas(parameters.areas)
     manifest = await call.services.heads.get_head()
     return _create_status(call, manifest, await call.services.reader.read_areas(manifest, areas))
@@ -154,7 +167,15 @@ async def get_encoded_state(call: Call, parameters: SelectionParameters) -> web.
     status = _create_status(call, manifest, records)
     age_us = round(status.age_s * 1e6)
     header = UpdateHeader(
-        FORMAT_VERSION, manifest.model_hash, manifest.version, manifest.as_of_us, 0, age_us, status.stale_areas
+        FORMAT_VERSION,
+        manifest.model_hash,
+        manifest.version,
+        manifest.as_of_us,
+        0,
+        age_us,
+        status.stale_areas,
+        status.silent_areas,
+        status.silent_gateway_count,
     )
     update = encode_update(header, (AreaEntry(record.area, record.keyframe, record.delta) for record in records))
     return await services.renderer.send(call.request, [update], {hdrs.CONTENT_TYPE: "application/octet-stream"})
