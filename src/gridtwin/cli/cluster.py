@@ -1,5 +1,6 @@
 """`gridtwin cluster`: create, start, inspect, restart and stop a cluster."""
 
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -86,6 +87,18 @@ def print_targets(config_path: ConfigArgument) -> None:
     typer.echo(json.dumps(groups, indent=2))
 
 
+def export_host(
+    config_path: ConfigArgument,
+    host: Annotated[str, typer.Argument(help="A host of the configuration.")],
+    output: Annotated[Path, typer.Option(help="The directory to write, or to update if it holds an earlier export.")],
+) -> None:
+    """Write what one machine needs: no authority key, no other host's key and no client's credential."""
+    from gridtwin.cluster.host_export import export_host_directory
+
+    export_host_directory(config_path, host, output)
+    typer.echo(f"Wrote {output}. Copy it to {host}, and run there: gridtwin node DIRECTORY --host {host}")
+
+
 def compile_all_kernels() -> None:
     """Compile the numerical kernels now instead of at the first start, such as when building a machine image."""
     from gridtwin.cluster.kernels import compile_kernels
@@ -102,6 +115,7 @@ def register(app: typer.Typer) -> None:
     group.command("restart")(restart_cluster)
     group.command("down")(stop_cluster)
     group.command("certify")(create_certificates)
+    group.command("export-host")(export_host)
     group.command("targets")(print_targets)
     group.command("compile")(compile_all_kernels)
     app.add_typer(group, name="cluster")

@@ -34,20 +34,33 @@ def issue_credential(
     name: NameArgument,
     role: Annotated[RoleName, typer.Option(help="What the credential permits.")],
     output: Annotated[Path, typer.Option(help="The connection profile to write; only its owner can read it.")],
+    address: Annotated[
+        list[str] | None, typer.Option(help="HOST:PORT of a proxy or NAT to dial instead of the nodes; repeatable.")
+    ] = None,
 ) -> None:
     """Write a connection profile with a new credential. Earlier credentials of NAME stop working."""
     import os
 
+    from msgspec.structs import replace
+
     from gridtwin.cluster.initialization import create_profile
-    from gridtwin.runtime.config_file import load_config
+    from gridtwin.log.membership import fetch_membership
+    from gridtwin.runtime.config_file import load_config, parse_public_address
     from gridtwin.runtime.profile import save_profile
+    from gridtwin.runtime.security import is_loopback
 
     config = load_config(config_path)
     if output.is_dir() or not os.access(output.absolute().parent, os.W_OK):
         raise InvalidInputError(f"output={str(output)!r} is not a file in a writable directory")
     shard = _get_gateway_shard(config, name) if role == RoleName.GATEWAY else None
+    addresses = tuple(parse_public_address(config, text) for text in address or ())
+    if shard is not None and not addresses:
+        membership, _ = run_operation(config, lambda cluster: fetch_membership(cluster.store, config, shard))
+        addresses = tuple(node.public_address for node in membership.members)
     credential = run_operation(config, lambda cluster: cluster.registry.issue(cluster.store, role.value, name))
-    save_profile(create_profile(config, credential, shard), output)
+    profile = create_profile(config, credential, shard)
+    tls = "always" if address and not is_loopback(config.nodes[0].host) else profile.tls  # Also through a tunnel.
+    save_profile(replace(profile, addresses=addresses or profile.addresses, tls=tls), output)
     typer.echo(f"Wrote {output} for {name} with role {role}")
 
 

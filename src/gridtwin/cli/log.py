@@ -66,10 +66,10 @@ def add_node(
         port = allocate_ports(3) if is_loopback(host) else max(node.ports.stop for node in config.nodes)
     nodes = (*config.nodes, NodeConfig(name, "log", port, host, failure_domain=failure_domain))
     validate_config(replace(config, nodes=nodes))
-    certify_hosts(Path(config.secrets_directory), [host])
+    certify_hosts(Path(config.secrets_directory), [host], config.public_hosts)
     # The loaded configuration has absolute paths, which would not be valid on other machines.
     save_config(replace(read_toml(path, ClusterConfig), nodes=nodes), path)
-    typer.echo(f"Added {name}. Give {host} the updated cluster directory, then run: gridtwin node {path} {name}")
+    typer.echo(f"Added {name}. Copy the output of `cluster export-host` to {host}, then run: gridtwin node DIR {name}")
 
 
 def drain_node(

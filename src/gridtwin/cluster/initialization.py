@@ -56,7 +56,7 @@ def initialize_cluster(
     config_path = directory / CONFIG_FILE_NAME
     try:
         save_system(system, directory / config.model_path)
-        create_secrets(directory / config.secrets_directory, (node.host for node in config.nodes))
+        create_secrets(directory / config.secrets_directory, (node.host for node in config.nodes), config.public_hosts)
         save_config(config, config_path)
         config = load_config(config_path)
         save_profiles(config, system, Security.from_config(config).credentials, directory / CLIENTS_DIRECTORY_NAME)
@@ -86,7 +86,7 @@ def get_gateway_shards(config: ClusterConfig, system: System) -> dict[str, int]:
 
 
 def create_profile(config: ClusterConfig, credential: str, shard: int | None = None) -> ConnectionProfile:
-    """Return a person's profile or, with `shard`, a gateway's."""
+    """Return a person's profile or, with `shard`, a gateway's with the initial replicas."""
     nodes = config.get_nodes("api") if shard is None else [node for node in config.nodes if node.shard == shard]
     ca_certificate = SecretPaths(Path(config.secrets_directory)).ca_certificate.read_text()
     return ConnectionProfile(tuple(node.public_address for node in nodes), credential, ca_certificate, config.tls)

@@ -3,7 +3,7 @@
 import datetime
 import ipaddress
 import secrets
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from cryptography import x509
@@ -20,7 +20,7 @@ BACKDATING = datetime.timedelta(days=2)
 """A machine whose clock is behind must still accept a new certificate."""
 
 
-def create_secrets(directory: Path, hosts: Iterable[str]) -> None:
+def create_secrets(directory: Path, hosts: Iterable[str], public_hosts: Sequence[str] = ()) -> None:
     """Create whatever is missing of the cluster key, the authority and one certificate for each of `hosts`."""
     paths = SecretPaths(directory)
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -29,13 +29,13 @@ def create_secrets(directory: Path, hosts: Iterable[str]) -> None:
         write_file_atomically(paths.cluster_key, secrets.token_hex(32).encode())
     if not paths.ca_certificate.exists():
         _create_authority(paths)
-    certify_hosts(directory, hosts)
+    certify_hosts(directory, hosts, public_hosts)
 
 
-def certify_hosts(directory: Path, hosts: Iterable[str]) -> None:
-    """Issue the missing certificates of `hosts` with the existing authority in `directory`."""
+def certify_hosts(directory: Path, hosts: Iterable[str], public_hosts: Sequence[str] = ()) -> None:
+    """Issue the certificates of `hosts` that are missing or lack one of `public_hosts`, with the existing authority."""
     paths = SecretPaths(directory)
-    missing_hosts = [host for host in set(hosts) if not paths.get_host_certificate(host).exists()]
+    missing_hosts = [host for host in set(hosts) if not _covers_names(paths.get_host_certificate(host), public_hosts)]
     if not missing_hosts:
         return
     if not paths.ca_key.exists():
@@ -44,7 +44,19 @@ def certify_hosts(directory: Path, hosts: Iterable[str]) -> None:
     assert isinstance(ca_key, ec.EllipticCurvePrivateKey)
     ca_name = x509.load_pem_x509_certificate(paths.ca_certificate.read_bytes()).subject
     for host in missing_hosts:
-        write_file_atomically(paths.get_host_certificate(host), _create_host_certificate(host, ca_name, ca_key))
+        certificate = _create_host_certificate([host, *public_hosts], ca_name, ca_key)
+        write_file_atomically(paths.get_host_certificate(host), certificate)
+
+
+def _covers_names(path: Path, hosts: Sequence[str]) -> bool:
+    if not path.exists():
+        return False
+    try:
+        extensions = x509.load_pem_x509_certificate(path.read_bytes()).extensions
+    except ValueError as error:
+        raise InvalidInputError(f"{path} is not a PEM certificate; delete it to have another issued") from error
+    names = extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    return all(_parse_alternative_name(host) in names for host in hosts)
 
 
 def _create_authority(paths: SecretPaths) -> None:
@@ -71,10 +83,10 @@ def _create_authority(paths: SecretPaths) -> None:
     write_file_atomically(paths.ca_certificate, certificate.public_bytes(serialization.Encoding.PEM))
 
 
-def _create_host_certificate(host: str, ca_name: x509.Name, ca_key: ec.EllipticCurvePrivateKey) -> bytes:
+def _create_host_certificate(hosts: list[str], ca_name: x509.Name, ca_key: ec.EllipticCurvePrivateKey) -> bytes:
     key = ec.generate_private_key(ec.SECP256R1())
     # etcd's JSON gateway connects to its own gRPC listener through loopback.
-    names = [_parse_alternative_name(name) for name in sorted({host, "localhost", "127.0.0.1"})]
+    names = [_parse_alternative_name(name) for name in sorted({*hosts, "localhost", "127.0.0.1"})]
     usage = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
     certificate = (
         _create_builder(_create_name("gridtwin node"), ca_name, key)

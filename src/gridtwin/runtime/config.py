@@ -76,6 +76,8 @@ class LogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
 class IngestConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     group_commit_ms: float = 20.0
     """How often a log node reads its gateways and appends an entry; see journal/gateway-port.md."""
+    max_gateway_bytes_per_s: int = 16 * 2**20
+    """The live bytes that one gateway may send to one log node, with a burst of 16 s. A reading has 10 bytes."""
 
 
 class EstimationConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -94,6 +96,9 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     secrets_directory: str = "secrets"
     data_directory: str = "data"
     tls: TlsMode = "off_loopback"
+    public_hosts: tuple[str, ...] = ()
+    """The names or addresses of proxies and NAT that clients dial. `gridtwin cluster certify` adds them to every
+    host's certificate."""
     result_shard_count: int = 0
     """This many shards, those with the highest numbers, have no areas and no gateways. Versions and answers are stored
     there, so that they never queue behind readings. It takes three more log nodes for each, so it pays only on a grid

@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from gridtwin.errors import InvalidInputError
-from gridtwin.runtime.config import REPLICA_COUNT, ClusterConfig, NodeConfig, Role
+from gridtwin.runtime.config import REPLICA_COUNT, Address, ClusterConfig, NodeConfig, Role
 from gridtwin.runtime.files import read_toml, write_file_atomically
 from gridtwin.runtime.security import is_loopback
 
@@ -55,6 +55,8 @@ def validate_config(config: ClusterConfig) -> None:
         raise InvalidInputError(f"nodes has {len(config.nodes)} entries; expected at most {MAX_NODE_COUNT}")
     for node in config.nodes:
         _validate_node(node)
+    for host in config.public_hosts:
+        validate_host(host)
     _validate_uniqueness(config)
     for role in _REQUIRED_ROLES:
         if not config.get_nodes(role):
@@ -80,6 +82,19 @@ def validate_host(host: str) -> None:
         is_valid = _HOST_PATTERN.fullmatch(host) is not None
     if not is_valid:
         raise InvalidInputError(f"host={host[:80]!r} is not a host name or address that other nodes can connect to")
+
+
+def parse_public_address(config: ClusterConfig, text: str) -> Address:
+    """Parse the HOST:PORT that a client is to dial. The nodes' certificates must name the host."""
+    host, _, port = text.rpartition(":")
+    host = host.removeprefix("[").removesuffix("]")
+    if not port.isdecimal() or not 0 < int(port) < 65536:
+        raise InvalidInputError(f"address={text[:80]!r} is invalid; expected HOST:PORT")
+    if host not in (*config.public_hosts, *(node.host for node in config.nodes), "localhost", "127.0.0.1"):
+        raise InvalidInputError(
+            f"host={host[:80]!r} is in no certificate; add it to public_hosts, and run `gridtwin cluster certify`"
+        )
+    return Address(host, int(port))
 
 
 def _validate_node(node: NodeConfig) -> None:
@@ -133,7 +148,7 @@ def _validate_numbers(section_name: str, section: msgspec.Struct) -> None:
     for name, value in msgspec.structs.asdict(section).items():
         if isinstance(value, bool) or not isinstance(value, int | float):
             continue
-        must_be_positive = "interval" in name or name.endswith("_bytes") or name == "replace_after_s"
+        must_be_positive = "interval" in name or "_bytes" in name or name == "replace_after_s"
         if not math.isfinite(value) or value < 0 or (must_be_positive and value == 0):
             expected = "positive" if must_be_positive else "non-negative"
             raise InvalidInputError(f"{section_name}.{name}={value}; expected a finite, {expected} number")

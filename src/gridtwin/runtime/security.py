@@ -84,7 +84,9 @@ class Security:
         self._tls = tls
         for path in (self.paths.cluster_key, self.paths.ca_certificate, self.certificate_path):
             if not path.is_file():
-                raise InvalidInputError(f"{path} is missing; copy it from the directory of `gridtwin cluster init`")
+                raise InvalidInputError(
+                    f"{path} is missing; write this host's files with `gridtwin cluster export-host`"
+                )
         key_paths = (self.paths.cluster_key, self.paths.next_cluster_key, self.paths.previous_cluster_key)
         keys = [read_key(path) for path in key_paths if path.exists()]
         self.accepted_node_tokens = [hmac.digest(key, b"node token", "sha256") for key in keys]

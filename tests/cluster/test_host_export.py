@@ -1,0 +1,74 @@
+import pytest
+from cryptography import x509
+from msgspec.structs import replace
+from typer.testing import CliRunner
+
+from gridtwin.cli.main import create_app
+from gridtwin.cluster.host_export import export_host_directory
+from gridtwin.cluster.initialization import initialize_cluster
+from gridtwin.cluster.key_rotation import add_key
+from gridtwin.cluster.layout import Layout
+from gridtwin.errors import InvalidInputError, NotFoundError
+from gridtwin.model.storage import load_system
+from gridtwin.runtime.config import Address, ClusterConfig
+from gridtwin.runtime.config_file import load_config, parse_public_address, save_config
+from gridtwin.runtime.files import read_toml
+from gridtwin.runtime.security import SecretPaths, Security
+from tests.telemetry.support import create_system
+
+
+@pytest.fixture
+def config_path(tmp_path):
+    return initialize_cluster(tmp_path / "grid", create_system(), Layout(shard_count=1), hosts=["a", "b", "c"])
+
+
+def list_files(directory):
+    paths = (path.relative_to(directory) for path in directory.rglob("*") if path.is_file())
+    return {str(path) for path in paths if path.parts[0] != "model"}
+
+
+def test_a_host_gets_what_its_nodes_load_and_no_other_secret(config_path, tmp_path):
+    output = tmp_path / "b"
+    result = CliRunner().invoke(
+        create_app(), ["cluster", "export-host", str(config_path), "b", "--output", str(output)]
+    )
+    assert result.exit_code == 0, result.output
+    assert list_files(output) == {"cluster.toml", "secrets/cluster.key", "secrets/ca.pem", "secrets/hosts/b.pem"}
+    assert not any(path.stat().st_mode & 0o077 for path in (output / "secrets").rglob("*"))
+    config = load_config(output)
+    security = Security.from_config(config, "b")
+    assert security.mutual_client_context is not None
+    assert security.node_token == Security.from_config(load_config(config_path)).node_token
+    assert load_system(config.model_path).content_hash == create_system().content_hash
+
+
+def test_an_export_is_updated_through_a_key_rotation_and_keeps_its_data(config_path, tmp_path):
+    output, paths = tmp_path / "b", SecretPaths(config_path.parent / "secrets")
+    add_key(paths)
+    export_host_directory(config_path, "b", output)
+    assert "secrets/cluster.next.key" in list_files(output)
+    (output / "data").write_text("kept")
+    paths.next_cluster_key.unlink()
+    export_host_directory(config_path, "b", output)
+    assert "secrets/cluster.next.key" not in list_files(output)
+    assert (output / "data").read_text() == "kept"
+
+
+def test_an_export_overwrites_nothing_else(config_path, tmp_path):
+    export_host_directory(config_path, "b", tmp_path / "b")
+    for output in (tmp_path, tmp_path / "b", config_path.parent, config_path):
+        with pytest.raises(InvalidInputError, match="output="):
+            export_host_directory(config_path, "a", output)
+    with pytest.raises(NotFoundError, match="a, b, c"):
+        export_host_directory(config_path, "d", tmp_path / "d")
+
+
+def test_a_proxy_must_be_a_public_host_and_is_then_in_the_certificate(config_path, tmp_path):
+    with pytest.raises(InvalidInputError, match="public_hosts"):
+        parse_public_address(load_config(config_path), "proxy.example:443")
+    save_config(replace(read_toml(config_path, ClusterConfig), public_hosts=("proxy.example",)), config_path)
+    assert parse_public_address(load_config(config_path), "proxy.example:443") == Address("proxy.example", 443)
+    export_host_directory(config_path, "b", tmp_path / "b")
+    certificate = x509.load_pem_x509_certificate((tmp_path / "b/secrets/hosts/b.pem").read_bytes())
+    names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    assert {"b", "proxy.example"} <= set(names.get_values_for_type(x509.DNSName))
