@@ -43,6 +43,7 @@ async def wait_until(is_satisfied):
 class MemoryLog:
     def __init__(self, shard, members, entries):
         self.shard = shard
+        self.free_bytes = float("inf")
         self.is_stalled = False
         self.failure = None
         self.retry_after_s = 0.1
@@ -107,7 +108,7 @@ class Shard:
     """The three replicas of the shard of gw-a and gw-b, and one replica of the other shard at index 3."""
 
     def __init__(self, directory, tls):
-        create_secrets(directory / "secrets", ["127.0.0.1"])
+        create_secrets(directory / "secrets", ["127.0.0.1"], ["127.0.0.2"])
         self.security = Security(directory / "secrets", tls=tls)
         self.metadata = MemoryStore()
         self.entries = []

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from gridtwin.client.gateway_addresses import AddressBook
 from gridtwin.client.gateway_delivery import Callbacks, Delivery
 from gridtwin.client.gateway_link import Link
 from gridtwin.client.gateway_readings import ReadingBuffer
@@ -114,7 +115,7 @@ async def test_a_timeout_that_slow_nodes_have_lengthened_does_not_delay_leaving_
 
 def test_a_silence_that_has_ended_lengthens_the_timeout_for_a_while():
     owner = SimpleNamespace(get_response_wait_s=lambda now_s: owner.wait_s, get_silence_s=lambda now_s: owner.wait_s)
-    link = Link(owner, [Address("127.0.0.1", port) for port in (1, 2, 3)], lambda address: None, 0.2)
+    link = Link(owner, AddressBook([Address("127.0.0.1", port) for port in (1, 2, 3)]), lambda address: None, 0.2)
     link.connection, link._timeout_s = object(), 3.0
 
     def needs_switch(now_s, wait_s):
@@ -345,7 +346,7 @@ def test_a_link_that_becomes_slow_but_is_not_full_carries_every_flush(monkeypatc
     clock = SimpleNamespace(monotonic=lambda: now_s)
     monkeypatch.setattr("gridtwin.client.gateway_delivery.time", clock)
     callbacks = Callbacks(None, None, None, print, print, get_system_time_us)
-    delivery = Delivery([Address("127.0.0.1", 1)], lambda _: None, None, callbacks)
+    delivery = Delivery(AddressBook([Address("127.0.0.1", 1)]), lambda _: None, None, callbacks)
     live = delivery.live
     live.link.connection = SimpleNamespace(retry_time_s=0.0, transport=SimpleNamespace(write=len))
     for step in range(200):

@@ -9,6 +9,7 @@ from typing import Any, Self
 
 import structlog
 
+from gridtwin.client.gateway_addresses import AddressBook
 from gridtwin.client.gateway_delivery import BacklogSource, Callbacks, Delivery
 from gridtwin.client.gateway_link import SslContextSource
 from gridtwin.client.gateway_readings import ReadingBuffer
@@ -56,7 +57,8 @@ class GatewayClient:
     """Use it from one event loop, as `async with GatewayClient.from_profile(...) as client`, and call `report`.
 
     Args:
-        addresses: The gateway ports of any log nodes; the client is redirected to its shard.
+        addresses: The gateway ports of any log nodes, or proxies in front of them; the client is redirected to its
+            shard, follows its membership, and remembers that in `spool_directory`.
         spool_directory: Receives what is unacknowledged after 1 s or at shutdown. With None, that is kept in memory
             only, and lost with the process.
         ssl_context: A context, or a function that returns one for an address. None means plain TCP.
@@ -104,7 +106,8 @@ class GatewayClient:
         self._is_closed = False
         callbacks = Callbacks(on_acknowledged, on_refused, on_rejected, self._handle_welcome, self._create_hello, clock)
         get_ssl_context = ssl_context if callable(ssl_context) else lambda _: ssl_context
-        self._delivery = Delivery(addresses, get_ssl_context, self._spool, callbacks)
+        address_book = AddressBook(addresses, None if spool_directory is None else Path(spool_directory))
+        self._delivery = Delivery(address_book, get_ssl_context, self._spool, callbacks)
         self.set_backlog(backlog)
 
     @classmethod

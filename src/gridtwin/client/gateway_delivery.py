@@ -5,18 +5,18 @@ import math
 import random
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Protocol
 
 import msgspec
 import structlog
 
+from gridtwin.client.gateway_addresses import AddressBook
 from gridtwin.client.gateway_link import Link, SslContextSource
 from gridtwin.client.spool import Location, Spool
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.batch import HEADER_SIZE, MAX_READING_COUNT, READING_SIZE, Batch, encode_batch
-from gridtwin.runtime.config import Address
 
 LIVE_TIMEOUT_S = 0.2
 REPLAY_TIMEOUT_S = 5.0
@@ -82,7 +82,7 @@ class _Channel:
     name: wire.Channel
     timeout_s: float
 
-    def __init__(self, delivery: "Delivery", addresses: Sequence[Address], get_ssl_context: SslContextSource) -> None:
+    def __init__(self, delivery: "Delivery", addresses: AddressBook, get_ssl_context: SslContextSource) -> None:
         self.delivery = delivery
         self.link = Link(self, addresses, get_ssl_context, self.timeout_s)
         self.queue: deque[_Item] = deque()
@@ -263,7 +263,7 @@ class _ReplayChannel(_Channel):
     name: wire.Channel = "replay"
     timeout_s = REPLAY_TIMEOUT_S
 
-    def __init__(self, delivery: "Delivery", addresses: Sequence[Address], get_ssl_context: SslContextSource) -> None:
+    def __init__(self, delivery: "Delivery", addresses: AddressBook, get_ssl_context: SslContextSource) -> None:
         super().__init__(delivery, addresses, get_ssl_context)
         self.source: BacklogSource | None = None
         self._queued_reading_count = 0
@@ -301,8 +301,6 @@ class _ReplayChannel(_Channel):
         if self.link.is_open:
             self.link.handle_tick(now_s)
         elif remaining_count and self.delivery.live.is_healthy(now_s):
-            live_addresses = self.delivery.live.link.addresses
-            self.link.addresses = random.sample(live_addresses, len(live_addresses))
             self.link.open(random.uniform(0.0, MAX_REPLAY_START_DELAY_S))
         if remaining_count and self._request_time_s is None and self.can_send(now_s):
             self._request_time_s = now_s
@@ -350,7 +348,7 @@ class _ReplayChannel(_Channel):
 
 class Delivery:
     def __init__(
-        self, addresses: Sequence[Address], get_ssl_context: SslContextSource, spool: Spool | None, callbacks: Callbacks
+        self, addresses: AddressBook, get_ssl_context: SslContextSource, spool: Spool | None, callbacks: Callbacks
     ) -> None:
         self.callbacks = callbacks
         self.live = _LiveChannel(self, addresses, get_ssl_context)

@@ -5,21 +5,26 @@ import math
 import random
 import ssl
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Protocol, cast
 
 import structlog
 
+from gridtwin.client.gateway_addresses import AddressBook
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError, create_error
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.gateway import MessageType
 from gridtwin.protocol.gateway_tls import TlsLayer, has_handshake_backlog
-from gridtwin.runtime.config import Address
+from gridtwin.runtime.config import REPLICA_COUNT, Address
 
 HANDSHAKE_TIMEOUT_S = 30.0
 ATTEMPT_STAGGER_S = 2.5
 """A handshake that takes longer is joined by one with the next replica. In a reconnection storm all are slow."""
 MAX_RECONNECT_DELAY_S = 2.0
+FALLBACK_DELAY_S = 5.0
+"""How long the primary addresses must fail before others are tried. A proxy that restarts is not bypassed."""
+FALLBACK_INTERVAL_S = 15.0
+"""Between two passes over the fallback addresses, so that the gateways of a lost shard do not load the others."""
 MAX_TIMEOUT_FACTOR = 16.0
 MAX_SILENCE_FACTOR = 2.0
 """Limits the timeout for a node that sends nothing, as a multiple of the shortest timeout and of the longest recent
@@ -100,6 +105,9 @@ class _Connection(asyncio.Protocol):
             owner.handle_control(wire.decode_control(message, wire.Refusal))
         elif message_type == MessageType.REJECTION:
             owner.handle_control(wire.decode_control(message, wire.Rejection))
+        elif message_type == MessageType.MEMBERSHIP:
+            membership = wire.decode_control(message, wire.Membership)
+            self._link.record_members(membership.replicas, membership.fallbacks)
         elif message_type == MessageType.CREDIT and self._link.connection is self:
             owner.handle_control(wire.decode_control(message, wire.Credit))
 
@@ -121,7 +129,7 @@ class Link:
     """
 
     def __init__(
-        self, owner: LinkOwner, addresses: Sequence[Address], get_ssl_context: SslContextSource, timeout_s: float
+        self, owner: LinkOwner, address_book: AddressBook, get_ssl_context: SslContextSource, timeout_s: float
     ) -> None:
         self.owner = owner
         self.connection: _Connection | None = None
@@ -130,9 +138,13 @@ class Link:
         """While this holds and no response is outstanding, the link needs no ticks."""
         self.error: GridtwinError | None = None
         """Why the last connection or attempt failed, until a connection succeeds."""
-        self.addresses = random.sample(addresses, len(addresses))
+        self.addresses: list[Address] = []
         """The next attempt uses the first address."""
-        self._initial_addresses = tuple(addresses)
+        self._address_book = address_book
+        self._fallbacks: list[Address] = []
+        """What is left of the present pass."""
+        self._next_fallback_s = math.inf
+        self._adopt_primary_addresses()
         self._get_ssl_context = get_ssl_context
         self._min_timeout_s = self._timeout_s = timeout_s * random.uniform(1.0, 1.25)
         self._standbys: dict[Address, _Connection] = {}
@@ -146,7 +158,8 @@ class Link:
     def open(self, delay_s: float = 0.0) -> None:
         if not self.is_open:
             self.is_open = True
-            self._attempt_count = 0
+            self._adopt_primary_addresses()
+            self._attempt_count, self._next_fallback_s = 0, math.inf
             self._next_attempt_s = time.monotonic() + delay_s
             self.handle_tick(time.monotonic())
 
@@ -163,13 +176,19 @@ class Link:
             self.connection.retry_time_s = max(self.connection.retry_time_s, retry_time_s)
         self._must_switch, self.is_settled = True, False
 
+    def record_members(self, replicas: list[Address], fallbacks: list[Address]) -> None:
+        self._address_book.record_members(replicas, fallbacks)
+        self._adopt_primary_addresses()
+
     def handle_tick(self, now_s: float) -> None:
         if self._needs_switch(now_s):
             self.is_settled = False
             # In a process with many clients, a slow attempt may only be waiting for this process's own threads.
             if now_s >= self._next_attempt_s and not (self._attempts and has_handshake_backlog()):
+                self._attempt_fallbacks(now_s)
                 self._switch_replica(now_s)
             return
+        self._next_fallback_s = math.inf
         if self._attempt_count:
             self._lengthen_timeout()
             self._attempt_count, self._next_attempt_s = 0, now_s
@@ -212,8 +231,31 @@ class Link:
         connection, self.connection, self.is_settled = self.connection, None, False
         if connection is not None:
             connection.is_responsive = self._must_switch  # A node that refuses batches is not silent.
-            self._standbys[connection.address] = connection
+            self._keep_standby(connection)
             self.owner.handle_disconnection()
+
+    def _keep_standby(self, connection: _Connection) -> None:
+        if (earlier := self._standbys.get(connection.address)) is not None:
+            earlier.transport.abort()
+        self._standbys[connection.address] = connection
+
+    def _adopt_primary_addresses(self) -> None:
+        if set(addresses := self._address_book.get_primary_addresses()) != set(self.addresses):
+            self.addresses = random.sample(addresses, len(addresses))
+
+    def _attempt_fallbacks(self, now_s: float) -> None:
+        """These attempts run beside those with the primary addresses, and never delay them."""
+        if self._next_fallback_s == math.inf:
+            self._fallbacks, self._next_fallback_s = [], now_s + FALLBACK_DELAY_S
+        if now_s < self._next_fallback_s:
+            return
+        self._fallbacks = self._fallbacks or self._address_book.get_fallback_addresses()
+        addresses, self._fallbacks = self._fallbacks[:REPLICA_COUNT], self._fallbacks[REPLICA_COUNT:]
+        if not self._fallbacks:
+            self._next_fallback_s = now_s + FALLBACK_INTERVAL_S * random.uniform(0.5, 1.0)
+        for address in addresses:
+            if address not in self._attempts and address not in self._standbys:
+                self._attempts[address] = asyncio.create_task(self._run_attempt(address))
 
     def _cancel_attempts(self) -> None:
         while self._attempts:
@@ -222,6 +264,10 @@ class Link:
     def _switch_replica(self, now_s: float) -> None:
         """Prefer a standby that has answered since it was left, then a replica without a connection."""
         available = [standby for standby in self._standbys.values() if standby.retry_time_s <= now_s]
+        if len(self.addresses) == 1:  # A load balancer may choose another replica for a new connection.
+            if self.addresses[0] not in self._attempts and (available or not self._standbys):
+                self._start_attempt(self.addresses[0], now_s)
+            return
         responsive = [standby for standby in available if standby.is_responsive]
         used = {*self._attempts, *self._standbys, self.connection and self.connection.address}
         unused = [address for address in self.addresses if address not in used]
@@ -263,20 +309,21 @@ class Link:
             raise
         self._attempts.pop(address, None)
         now_s = time.monotonic()
+        is_primary = address in self.addresses
+        if not isinstance(greeting, GridtwinError):
+            self._address_book.record_route(address, greeting.address)
+            self.record_members(greeting.replicas, greeting.fallbacks if isinstance(greeting, wire.Welcome) else [])
         if isinstance(greeting, wire.Welcome) and not connection.transport.is_closing():
-            if greeting.replicas and set(greeting.replicas) != set(self.addresses):
-                self.addresses = random.sample(greeting.replicas, len(greeting.replicas))
             if self._needs_switch(now_s):
                 self._adopt_connection(connection, now_s)
             else:
-                self._standbys[address] = connection
+                self._keep_standby(connection)
             return
         _abort_connection(connection)
-        self._next_attempt_s = now_s + _get_backoff_s(0.01, self._attempt_count)
-        if isinstance(greeting, wire.Redirect) and greeting.replicas:
-            self.addresses = random.sample(greeting.replicas, len(greeting.replicas))
-        elif isinstance(greeting, GridtwinError):
-            self._record_failure(greeting, now_s)
+        if is_primary:
+            self._next_attempt_s = now_s + _get_backoff_s(0.01, self._attempt_count)
+            if isinstance(greeting, GridtwinError):
+                self._record_failure(greeting, now_s)
 
     def _adopt_connection(self, connection: _Connection, now_s: float) -> None:
         if self.connection is not None:
@@ -286,6 +333,7 @@ class Link:
         self._leave_connection()
         self.connection, self.error = connection, None
         self._must_switch, self._attempt_count = False, 0
+        self._next_fallback_s = math.inf
         self._next_attempt_s = now_s + _get_backoff_s(0.1, 0)
         self.owner.handle_connection(cast(wire.Welcome, connection.greeting.result()))
 
@@ -297,8 +345,6 @@ class Link:
             if str(error) != str(self.error):
                 logger.error("gateway_connection_refused", error=str(error))
         self.error = error
-        if self._attempt_count > 2 * len(self.addresses):
-            self.addresses += [address for address in self._initial_addresses if address not in self.addresses]
 
 
 def _abort_connection(connection: _Connection) -> None:

@@ -14,7 +14,8 @@ from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.ingest import metrics
 from gridtwin.ingest.admission import MIN_LARGE_BATCH_BYTES, Admission
 from gridtwin.ingest.clocks import ClockMonitor
-from gridtwin.ingest.connection import GatewayConnection
+from gridtwin.ingest.connection import MAX_CONNECTIONS_PER_GATEWAY, GatewayConnection
+from gridtwin.ingest.shares import MAX_BATCHES_PER_S, GatewayShares
 from gridtwin.ingest.validation import RESULT_DTYPE, Verdict, create_rejection, validate_batches
 from gridtwin.log.entries import EntryId, StreamKind
 from gridtwin.model.sensors import SensorKind
@@ -27,6 +28,7 @@ PACKED_RECORD_VERSION = 2
 MAX_GROUP_BYTES = 2 << 20
 MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 4.0
+DISK_SHARE_RETRY_DELAY_S = 1.0
 REFUSAL_COST_BYTES = 10_000
 """The fixed CPU cost of one refusal, as the size of a batch that costs as much to receive."""
 REJECTION_PENALTY_S = 0.002
@@ -46,6 +48,8 @@ _CLOCK_MESSAGE = (
 
 
 class WritableLog(Protocol):
+    free_bytes: float
+
     def get_pending_bytes(self, kind: StreamKind) -> int: ...
 
     def get_common_record_version(self) -> int: ...
@@ -96,16 +100,22 @@ class GroupCollector:
 
 class Committer:
     def __init__(
-        self, system: System, log: WritableLog, admission: Admission[GatewayConnection], get_time_us: Callable[[], int]
+        self,
+        system: System,
+        log: WritableLog,
+        admission: Admission[GatewayConnection],
+        shares: GatewayShares,
+        get_time_us: Callable[[], int],
     ) -> None:
         self.replayed_reading_count = 0
         self._system = system
         self._log = log
         self._admission = admission
+        self._shares = shares
         self._get_time_us = get_time_us
         self._gateway_sensor_start = np.array(system.gateway_sensor_start, np.int32)
         self._is_breaker = np.array(system.sensors.kind == SensorKind.BREAKER)
-        self._is_on_change = np.array(system.sensors.is_on_change & self._is_breaker)
+        self._is_on_change = np.array(system.sensors.is_on_change)
         self._packer = BatchPacker()
         self._retry_time_s = self._commit_time_s = 0.0
         self._acknowledged_readings = {
@@ -140,6 +150,7 @@ class Committer:
             acknowledgements,
         )
         clocks.check_batches(connections, payload, results, now_us)
+        self._shares.check_batches(results, self._log.free_bytes)
         flawless_count, reading_count, min_time_us, max_time_us = self._admission.admit_batches(
             results, self._log.get_pending_bytes(StreamKind.LIVE), self._log.get_pending_bytes(StreamKind.REPLAY)
         )
@@ -176,14 +187,32 @@ class Committer:
             metrics.REJECTED_BATCHES.inc(rejection.is_whole_batch)
             metrics.REJECTED_READINGS.inc(rejection.invalid_count)
         for (connection, verdict), batches in refused.items():
-            if verdict == Verdict.OVERLOADED:
-                self._refuse_as_overloaded(connection, batches)
-            elif verdict == Verdict.CLOCK_UNVERIFIED:
-                _refuse_batches(connection, batches, "unavailable", MIN_RETRY_DELAY_S, _CLOCK_MESSAGE)
-                connection.close()
-            else:
-                _refuse_batches(connection, batches, "needs_credit", 4 * MIN_RETRY_DELAY_S)
-                connection.add_penalty(sum(map(len, batches)) / UNCREDITED_BYTES_PER_S)
+            self._refuse_by_verdict(connection, batches, verdict)
+
+    def _refuse_by_verdict(self, connection: GatewayConnection, batches: list[bytes], verdict: int) -> None:
+        gateway, size = connection.gateway_index, sum(map(len, batches))
+        if verdict == Verdict.OVERLOADED:
+            self._shares.refund_batch_bytes(gateway, size, is_live=True)
+            self._refuse_as_overloaded(connection, batches)
+        elif verdict == Verdict.NEEDS_CREDIT:
+            self._shares.refund_batch_bytes(gateway, size, is_live=False)
+            _refuse_batches(connection, batches, "needs_credit", 4 * MIN_RETRY_DELAY_S)
+            connection.add_penalty(size / UNCREDITED_BYTES_PER_S)
+        elif verdict == Verdict.OVER_RATE_SHARE:
+            # The delay includes the refused bytes, so that reading them cannot take more CPU than storing would.
+            rate = self._shares.max_bytes_per_s
+            cost_s = MAX_CONNECTIONS_PER_GATEWAY * (size + REFUSAL_COST_BYTES * len(batches)) / rate
+            delay_s = min(max(self._shares.get_rate_delay_s(gateway) + cost_s, MIN_RETRY_DELAY_S), MAX_RETRY_DELAY_S)
+            text = f"the gateway exceeds ingest.max_gateway_bytes_per_s={rate:.0f} or {MAX_BATCHES_PER_S} batches/s"
+            _refuse_batches(connection, batches, "overloaded", delay_s, text)
+            connection.suspend_reading(delay_s)
+        elif verdict == Verdict.OVER_DISK_SHARE:
+            text = f"the gateway has used its share of this node's free_bytes={self._log.free_bytes:.0f}"
+            _refuse_batches(connection, batches, "unavailable", DISK_SHARE_RETRY_DELAY_S, text)
+            connection.suspend_reading(DISK_SHARE_RETRY_DELAY_S)
+        else:
+            _refuse_batches(connection, batches, "unavailable", MIN_RETRY_DELAY_S, _CLOCK_MESSAGE)
+            connection.close()
 
     def _refuse_as_overloaded(self, connection: GatewayConnection, batches: list[bytes]) -> None:
         now_s, size = time.monotonic(), sum(map(len, batches)) + REFUSAL_COST_BYTES * len(batches)

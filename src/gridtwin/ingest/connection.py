@@ -11,6 +11,8 @@ from gridtwin.protocol.batch import BATCH_MESSAGE_TYPE, FORMAT_VERSION, HEADER_S
 from gridtwin.runtime.credentials import Principal
 
 HELLO_TIMEOUT_S = 30.0
+MAX_CONNECTIONS_PER_GATEWAY = 8
+"""One more closes the gateway's oldest connection."""
 MAX_MESSAGES_PER_S = 20_000
 """A connection that sends bursts of messages faster than this is not read for a while."""
 PENALTY_ALLOWANCE_S = 0.1
@@ -37,7 +39,9 @@ def _discard_message(message: bytes) -> None:
 
 
 class GatewayConnection(asyncio.Protocol):
-    def __init__(self, owner: ConnectionOwner, connections: set["GatewayConnection"]) -> None:
+    def __init__(
+        self, owner: ConnectionOwner, connections: set["GatewayConnection"], on_authenticated: Callable[[], None]
+    ) -> None:
         self.gateway_index = -1
         self.principal: Principal | None = None
         self.channel: wire.Channel = "live"
@@ -46,6 +50,7 @@ class GatewayConnection(asyncio.Protocol):
         self.write: Callable[[bytes], None] = _discard_message
         self.is_closing = False
         self._owner = owner
+        self._on_authenticated = on_authenticated
         self._connections = connections
         self._splitter = wire.MessageSplitter(wire.MAX_CONTROL_SIZE)
         self._add_batch: BatchHandler | None = None
@@ -163,6 +168,7 @@ class GatewayConnection(asyncio.Protocol):
                 if self._add_batch is None:
                     self.close()
                 else:
+                    self._on_authenticated()
                     self._abort_timer.cancel()
                     self._splitter.max_size = MAX_BATCH_SIZE
             data = data[size:]

@@ -5,6 +5,7 @@ slices, so that no amount of input delays frame requests and replication. See jo
 """
 
 import asyncio
+import functools
 import select
 import socket
 import time
@@ -14,6 +15,7 @@ from typing import Any
 import structlog
 
 from gridtwin.runtime.config import Address
+from gridtwin.runtime.connection_limits import ConnectionLimiter, compute_connection_limit
 
 READ_SIZE = 1 << 19
 BULK_READ_SIZE = 1 << 17
@@ -24,6 +26,8 @@ MAX_WRITE_BUFFER_BYTES = 1 << 16
 LISTEN_BACKLOG = 4096
 ACCEPT_BATCH_SIZE = 64
 KEEPALIVE_IDLE_S = 15
+MAX_UNAUTHENTICATED_COUNT = 4096
+"""In a reconnection storm, a node has fewer handshakes open than its shard has gateways."""
 
 logger = structlog.get_logger()
 
@@ -109,9 +113,11 @@ class PolledTransport(asyncio.Transport):
 
 
 class SocketPoller:
-    def __init__(self, address: Address, create_protocol: Callable[[], asyncio.Protocol]) -> None:
+    def __init__(self, address: Address, create_protocol: Callable[[Callable[[], None]], asyncio.Protocol]) -> None:
+        """`create_protocol` receives the function to call once the connection has presented a credential."""
         # Both have the same interface and event numbers, but the cost of poll grows with the idle sockets.
         self.selector: Any = select.epoll() if hasattr(select, "epoll") else select.poll()
+        self._unauthenticated = ConnectionLimiter("gateway", compute_connection_limit(MAX_UNAUTHENTICATED_COUNT, 0.25))
         self._create_protocol = create_protocol
         self._transports: dict[int, PolledTransport] = {}
         self._is_bulk = False
@@ -133,6 +139,7 @@ class SocketPoller:
 
     def remove_socket(self, connection: socket.socket) -> None:
         del self._transports[connection.fileno()]
+        self._unauthenticated.remove_connection(connection)
         self.selector.unregister(connection)
         connection.close()
 
@@ -181,15 +188,15 @@ class SocketPoller:
     def _accept_connections(self) -> None:
         for _ in range(ACCEPT_BATCH_SIZE):
             try:
-                connection, _ = self._listener.accept()
+                connection, (host, *_) = self._listener.accept()
             except OSError:  # None is waiting, or no descriptor is free; the next round tries again.
                 return
             connection.setblocking(False)
-            transport = self._transports[connection.fileno()] = PolledTransport(
-                self, connection, self._create_protocol()
-            )
+            protocol = self._create_protocol(functools.partial(self._unauthenticated.remove_connection, connection))
+            transport = self._transports[connection.fileno()] = PolledTransport(self, connection, protocol)
             self.selector.register(connection, select.POLLIN)
             transport.protocol.connection_made(transport)
+            self._unauthenticated.add_connection(connection, host, transport.abort)
             try:
                 _configure_socket(connection)
             except OSError as error:

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
+from collections.abc import Callable
 
 import numpy as np
 
@@ -11,9 +12,10 @@ from gridtwin.errors import AuthenticationError, InvalidInputError, NotFoundErro
 from gridtwin.ingest import metrics
 from gridtwin.ingest.admission import Admission
 from gridtwin.ingest.commit import Committer, GroupCollector
-from gridtwin.ingest.connection import BatchHandler, GatewayConnection
+from gridtwin.ingest.connection import MAX_CONNECTIONS_PER_GATEWAY, BatchHandler, GatewayConnection
 from gridtwin.ingest.messages import ConnectedGateway, ConnectionsRequest, OverrideRequest
 from gridtwin.ingest.polling import SocketPoller
+from gridtwin.ingest.shares import GatewayShares
 from gridtwin.ingest.warmup import warm_up_kernels
 from gridtwin.log.client import ShardClient
 from gridtwin.log.entries import StreamKind
@@ -22,11 +24,12 @@ from gridtwin.model.sensors import SensorKind
 from gridtwin.model.system import System, get_gateway_areas
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.gateway_tls import TlsLayer
+from gridtwin.runtime.config import Address, ClusterConfig
 from gridtwin.runtime.context import NodeContext
 from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, encode_override, validate_override
 
-MAX_CONNECTIONS_PER_GATEWAY = 8
-"""One more closes the gateway's oldest connection."""
+MAX_SPARE_FALLBACK_COUNT = 8
+MAX_OTHER_FALLBACK_COUNT = 3
 CREDIT_INTERVAL_S = 0.035
 REPLAY_INTERVAL_S = 0.11
 """Between group commits of the replay connections. Each takes syncs from the disk, and wakes every replica."""
@@ -47,7 +50,11 @@ class IngestServer:
         self._gateway_connections: defaultdict[int, list[GatewayConnection]] = defaultdict(list)
         self._sensor_table_hashes: dict[int, str] = {}
         self._admission: Admission[GatewayConnection] = Admission(len(self._gateway_indices))
-        self._committer = Committer(system, replica, self._admission, context.clock.get_time_us)
+        sensor_counts = np.diff(system.gateway_sensor_start).astype(np.int64)
+        self._shares = GatewayShares(sensor_counts, context.config.ingest.max_gateway_bytes_per_s)
+        self._fallbacks = list_fallback_addresses(context.config, replica.shard)
+        self._announced_replicas = [member.public_address for member in replica.get_members()]
+        self._committer = Committer(system, replica, self._admission, self._shares, context.clock.get_time_us)
         self._collectors = {
             channel: GroupCollector(self._committer, len(self._gateway_indices)) for channel in ("live", "replay")
         }
@@ -63,8 +70,8 @@ class IngestServer:
         context.server.register(OverrideRequest, self._append_override)
         context.add_status("ingest", self._get_status)
 
-        def create_protocol() -> asyncio.Protocol:
-            connection = GatewayConnection(self, self._connections)
+        def create_protocol(on_authenticated: Callable[[], None]) -> asyncio.Protocol:
+            connection = GatewayConnection(self, self._connections, on_authenticated)
             return connection if ssl_context is None else TlsLayer(connection, ssl_context)
 
         poller = SocketPoller(address, create_protocol)
@@ -88,8 +95,9 @@ class IngestServer:
         is_own_shard = shard == self._replica.shard
         members = self._replica.get_members() if is_own_shard else self._shard_client.get_members(shard)
         replicas = [member.public_address for member in members]
-        if not is_own_shard or self._context.node.public_address not in replicas:
-            connection.send_control(wire.Redirect(replicas))
+        address = self._context.node.public_address
+        if not is_own_shard or address not in replicas:
+            connection.send_control(wire.Redirect(replicas, address))
             return None
         if hello.sensor_table_hash is not None and hello.sensor_table_hash != self._get_sensor_table_hash(gateway):
             raise InvalidInputError(
@@ -104,7 +112,8 @@ class IngestServer:
             connections.pop(0).abort()
         sensors = create_sensor_table(self._context.system, gateway) if hello.needs_sensors else None
         connection.welcome_time_us = self._context.clock.get_time_us()
-        connection.send_control(wire.Welcome(replicas, sensors, sensors.compute_hash() if sensors else None))
+        table_hash = sensors.compute_hash() if sensors else None
+        connection.send_control(wire.Welcome(replicas, sensors, table_hash, address=address, fallbacks=self._fallbacks))
         return self._collectors[hello.channel].add_batch
 
     def handle_backlog(self, connection: GatewayConnection) -> None:
@@ -150,6 +159,7 @@ class IngestServer:
 
     def _grant_credits(self, elapsed_s: float) -> None:
         self._admission.advance_time(elapsed_s)
+        self._shares.advance_time(elapsed_s)
         for connection, credit in self._admission.grant_credits(self._replica.get_pending_bytes(StreamKind.REPLAY)):
             connection.send_control(wire.Credit(credit))
 
@@ -158,6 +168,11 @@ class IngestServer:
         for connection, _ in self._admission.waiters.values():
             connection.write(keepalive)
         replicas = [member.public_address for member in self._replica.get_members()]
+        if replicas != self._announced_replicas:
+            self._announced_replicas = replicas
+            announcement = wire.encode_control(wire.Membership(replicas, self._fallbacks))
+            for connection in [connection for connection in self._connections if connection.principal is not None]:
+                connection.write(announcement)
         if self._context.node.public_address not in replicas:  # This node was drained or replaced.
             for connection in list(self._connections):
                 connection.close()
@@ -216,6 +231,15 @@ class IngestServer:
         await self._replica.append(
             StreamKind.LIVE, encode_override(override), start_us, start_us + MAX_OVERRIDE_DURATION_US
         )
+
+
+def list_fallback_addresses(config: ClusterConfig, shard: int) -> list[Address]:
+    """Return the nodes at which a gateway can find `shard` after all replicas that it knew have left."""
+    nodes = config.get_nodes("log")
+    spares = [node for node in nodes if node.shard is None]
+    others = [node for node in nodes if node.shard not in (None, shard) and node.shard in range(config.shard_count)]
+    others.sort(key=lambda node: ((node.shard or 0) - shard) % config.shard_count)
+    return [node.public_address for node in (*spares[:MAX_SPARE_FALLBACK_COUNT], *others[:MAX_OTHER_FALLBACK_COUNT])]
 
 
 def create_sensor_table(system: System, gateway: int) -> wire.SensorTable:

@@ -38,6 +38,8 @@ class Verdict(IntEnum):
     NEEDS_CREDIT = 6
     CLOCK_UNVERIFIED = 7
     """Set by the clock check: the batch was either delayed or stamped by a slow clock."""
+    OVER_RATE_SHARE = 8
+    OVER_DISK_SHARE = 9
 
 
 RESULT_DTYPE = np.dtype(

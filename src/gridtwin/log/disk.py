@@ -34,6 +34,11 @@ def classify_disk_usage(used_bytes: int, capacity_bytes: int) -> DiskState:
     return DiskState(sum(used_bytes >= threshold * capacity_bytes for threshold in _STATE_THRESHOLDS))
 
 
+def compute_free_bytes(used_bytes: int, capacity_bytes: int) -> float:
+    """Return how much more can be stored before live readings are refused."""
+    return max(0.0, _STATE_THRESHOLDS[DiskState.READINGS_REFUSED - 1] * capacity_bytes - used_bytes)
+
+
 def measure_capacity(directory: Path, used_bytes: int, max_data_bytes: int | None) -> int:
     """Return how large the log in `directory` may become, leaving 3% or 1 GiB of the file system for others."""
     usage = shutil.disk_usage(directory)

@@ -11,7 +11,7 @@ import structlog
 
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log import metrics
-from gridtwin.log.disk import DiskState, classify_disk_usage, measure_capacity
+from gridtwin.log.disk import DiskState, classify_disk_usage, compute_free_bytes, measure_capacity
 from gridtwin.log.replica import Replica
 from gridtwin.log.segment import RECORD_VERSION, CorruptSegmentError, Segment, SegmentFormat, compute_file_checksum
 from gridtwin.log.status import count_missing_entries
@@ -59,6 +59,7 @@ class Maintenance:
         core, used_bytes = self._replica.core, self._store.get_used_bytes()
         capacity_bytes = measure_capacity(self._store.directory, used_bytes, self._config.max_data_bytes)
         state = classify_disk_usage(used_bytes, capacity_bytes)
+        self._replica.free_bytes = compute_free_bytes(used_bytes, capacity_bytes)
         self._is_short_of_space = used_bytes > SHORT_OF_SPACE_FRACTION * capacity_bytes
         if state != core.disk_state:
             report = logger.info if state == DiskState.NORMAL else logger.warning

@@ -68,6 +68,8 @@ class Replica:
     ) -> None:
         self.shard = membership.shard
         self.store = store
+        self.free_bytes = float("inf")
+        """What the disk takes before it refuses live readings, as of the last check."""
         self.core = ReplicationCore(name, membership, stored_counts, limits, random.SystemRandom(), time.monotonic())
         self.writer = DiskWriter(store, self._handle_synced, self._handle_write_failure)
         self.membership_notices: asyncio.Queue[Membership] = asyncio.Queue(1)

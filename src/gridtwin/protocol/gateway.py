@@ -38,6 +38,7 @@ class MessageType(IntEnum):
     REFUSAL = 20
     REJECTION = 21
     CREDIT = 22
+    MEMBERSHIP = 23
 
 
 class SensorTable(msgspec.Struct, frozen=True):
@@ -73,12 +74,24 @@ class Welcome(msgspec.Struct, frozen=True, omit_defaults=True):
     replicas: list[Address]
     sensors: SensorTable | None = None
     sensor_table_hash: str | None = None
+    address: Address | None = None
+    """The node's own. A gateway that dialled another is behind a proxy or NAT."""
+    fallbacks: list[Address] = []
+    """Other log nodes, which may become replicas or can redirect to them."""
 
 
 class Redirect(msgspec.Struct, frozen=True):
     """The node is no replica of the gateway's shard, and closes the connection."""
 
     replicas: list[Address]
+    address: Address | None = None
+
+
+class Membership(msgspec.Struct, frozen=True):
+    """The replicas of the gateway's shard have changed since the Welcome."""
+
+    replicas: list[Address]
+    fallbacks: list[Address] = []
 
 
 class Failure(msgspec.Struct, frozen=True):
@@ -123,7 +136,7 @@ class Credit(msgspec.Struct, frozen=True):
     reading_count: int
 
 
-Control = Hello | Backlog | Welcome | Redirect | Failure | Refusal | Rejection | Credit
+Control = Hello | Backlog | Welcome | Redirect | Failure | Refusal | Rejection | Credit | Membership
 ControlType = TypeVar("ControlType", bound=Control)
 
 

@@ -1,0 +1,72 @@
+"""Where a gateway connects: its configured addresses, and what the log nodes have told it."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+import structlog
+
+from gridtwin.runtime.config import Address
+from gridtwin.runtime.files import write_file_atomically
+
+FILE_NAME = "addresses.json"
+
+logger = structlog.get_logger()
+
+
+class _Knowledge(msgspec.Struct, frozen=True):
+    configured: list[Address]
+    is_proxied: bool = False
+    """A node has answered at a configured address that is not its own."""
+    replicas: list[Address] = []
+    fallbacks: list[Address] = []
+
+
+class AddressBook:
+    """Nodes advertise their own addresses, which a gateway behind a proxy or NAT may be unable to reach."""
+
+    def __init__(self, configured: Sequence[Address], directory: Path | None = None) -> None:
+        """With `directory`, what is learned outlives the process."""
+        self._path = directory and directory / FILE_NAME
+        self._known = _Knowledge(list(dict.fromkeys(configured)))
+        if (saved := self._load()) is not None:
+            is_same_profile = set(saved.configured) == set(self._known.configured)
+            self._known = saved if is_same_profile else _Knowledge(self._known.configured, fallbacks=saved.replicas)
+
+    def get_primary_addresses(self) -> list[Address]:
+        known = self._known
+        return known.configured if known.is_proxied or not known.replicas else known.replicas
+
+    def get_fallback_addresses(self) -> list[Address]:
+        """Return the addresses to try once every primary address has failed."""
+        known, primary = self._known, self.get_primary_addresses()
+        addresses = dict.fromkeys((*known.replicas, *known.configured, *known.fallbacks))
+        return [address for address in addresses if address not in primary]
+
+    def record_route(self, dialled: Address, advertised: Address | None) -> None:
+        """Record that the node whose own address is `advertised` answered at `dialled`."""
+        if advertised not in (None, dialled) and dialled in self._known.configured:
+            self._update(msgspec.structs.replace(self._known, is_proxied=True))
+
+    def record_members(self, replicas: list[Address], fallbacks: list[Address]) -> None:
+        if replicas and (replicas != self._known.replicas or not set(fallbacks) <= set(self._known.fallbacks)):
+            # The sender's list can be older than the one that it replaces.
+            fallbacks = list(dict.fromkeys((*fallbacks, *self._known.replicas)))
+            self._update(msgspec.structs.replace(self._known, replicas=replicas, fallbacks=fallbacks))
+
+    def _update(self, known: _Knowledge) -> None:
+        has_changed, self._known = known != self._known, known
+        if has_changed and self._path is not None:
+            try:
+                write_file_atomically(self._path, msgspec.json.encode(known))
+            except OSError as error:
+                logger.error("addresses_not_saved", path=str(self._path), error=str(error))
+
+    def _load(self) -> _Knowledge | None:
+        if self._path is None or not self._path.exists():
+            return None
+        try:
+            return msgspec.json.decode(self._path.read_bytes(), type=_Knowledge)
+        except (OSError, ValueError, msgspec.DecodeError) as error:
+            logger.warning("addresses_unreadable", path=str(self._path), error=str(error))
+            return None

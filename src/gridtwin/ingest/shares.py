@@ -1,0 +1,88 @@
+"""Limits what one gateway may send to a log node, and store on its disk. It does no I/O and reads no clock.
+
+Each limit is a leaky bucket whose level is in seconds: a batch adds the time that it takes at the permitted rate.
+See journal/client-isolation.md.
+"""
+
+import math
+
+import numpy as np
+
+from gridtwin.arrays import Int64Array, RecordArray
+from gridtwin.ingest.validation import Verdict
+from gridtwin.jit import compile_kernel
+from gridtwin.protocol.batch import HEADER_SIZE, READING_SIZE
+
+BURST_S = 16.0
+"""The storm's busiest gateway sends 8 MB/s on average, and 42 MB/s for 6 s while the front passes."""
+MAX_BATCHES_PER_S = 1000
+"""Of the client's shortest flush interval. A smaller batch costs as much as the mean batch at this rate."""
+BASE_BYTES_PER_SENSOR_S = 10 * READING_SIZE
+BASE_BYTES_PER_GATEWAY_S = 20 * HEADER_SIZE
+"""A gateway that has used its share of the disk may still send each sensor 10 times and 20 batches per second."""
+LIVE_DISK_FRACTION = 0.125
+"""Of the free space. A gateway can use its share on each of three replicas, and each batch is stored on all."""
+REPLAY_DISK_FRACTION = 1.0
+"""The log refuses all replay well before it refuses live readings."""
+DISK_DECAY_S = 3600.0
+
+SHARE_DTYPE = np.dtype(
+    [
+        ("level_s", "<f8"),
+        ("base_level_s", "<f8"),  # Rises only while the gateway is over its share of the disk.
+        ("base_bytes_per_s", "<f8"),
+        ("live_bytes", "<f8"),  # Stored, with exponential decay; like `replay_bytes`.
+        ("replay_bytes", "<f8"),
+    ]
+)
+
+_LIVE, _REPLAY = Verdict.LIVE.value, Verdict.REPLAY.value
+
+
+@compile_kernel
+def _check_batches(results: RecordArray, shares: RecordArray, bytes_per_s: float, free_bytes: float) -> None:
+    for index in range(len(results)):
+        result = results[index]
+        share = shares[result["gateway_index"]]
+        if result["verdict"] == _LIVE:
+            is_over_disk_share = share["live_bytes"] > LIVE_DISK_FRACTION * free_bytes
+            if is_over_disk_share and share["base_level_s"] > BURST_S:
+                result["verdict"] = Verdict.OVER_DISK_SHARE.value
+            elif share["level_s"] > BURST_S:
+                result["verdict"] = Verdict.OVER_RATE_SHARE.value
+            else:
+                share["level_s"] += max(result["size"] / bytes_per_s, 1 / MAX_BATCHES_PER_S)
+                share["base_level_s"] += is_over_disk_share * result["size"] / share["base_bytes_per_s"]
+                share["live_bytes"] += result["size"]
+        elif result["verdict"] == _REPLAY:
+            if share["replay_bytes"] > REPLAY_DISK_FRACTION * free_bytes:
+                result["verdict"] = Verdict.OVER_DISK_SHARE.value
+            else:
+                share["replay_bytes"] += result["size"]
+
+
+class GatewayShares:
+    def __init__(self, sensor_counts: Int64Array, max_bytes_per_s: float) -> None:
+        self.max_bytes_per_s = float(max_bytes_per_s)
+        self._shares: RecordArray = np.zeros(len(sensor_counts), SHARE_DTYPE)
+        self._shares["base_bytes_per_s"] = BASE_BYTES_PER_GATEWAY_S + BASE_BYTES_PER_SENSOR_S * sensor_counts
+
+    def check_batches(self, results: RecordArray, free_bytes: float) -> None:
+        """Set the verdict of each batch that exceeds its gateway's share, and charge the others."""
+        _check_batches(results, self._shares, self.max_bytes_per_s, float(free_bytes))
+
+    def refund_batch_bytes(self, gateway: int, size: int, is_live: bool) -> None:
+        """Undo the charge for batches that were refused for another cause, so that retries use no share."""
+        share = self._shares[gateway]
+        share["live_bytes" if is_live else "replay_bytes"] -= size
+        if is_live:
+            share["level_s"] = max(0.0, share["level_s"] - size / self.max_bytes_per_s)
+
+    def get_rate_delay_s(self, gateway: int) -> float:
+        return float(self._shares["level_s"][gateway]) - BURST_S
+
+    def advance_time(self, elapsed_s: float) -> None:
+        for name in ("level_s", "base_level_s"):
+            self._shares[name] = np.maximum(self._shares[name] - elapsed_s, 0.0)
+        for name in ("live_bytes", "replay_bytes"):
+            self._shares[name] *= math.exp(-elapsed_s / DISK_DECAY_S)
