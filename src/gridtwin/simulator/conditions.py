@@ -1,17 +1,16 @@
 """Plans the state of the telemetry in a run: gateway outages and faults, sensor corruption, and traffic shares."""
 
-from typing import Any
-
 import numpy as np
 
-from gridtwin.arrays import BoolArray, Int64Array, RecordArray
-from gridtwin.model.sensors import Position, Quality, SensorKind
+from gridtwin.arrays import Int64Array, RecordArray
+from gridtwin.model.sensors import SensorKind
 from gridtwin.model.system import System
 from gridtwin.model.validation import find_home_buses
-from gridtwin.simulator.events import EventPlan, create_generator, find_event_rows
-from gridtwin.simulator.scenario import CorruptionSpec, Scenario
+from gridtwin.simulator.corruptions import CorruptionPlanner
+from gridtwin.simulator.events import EventPlan
+from gridtwin.simulator.sampling import create_generator, order_candidates
+from gridtwin.simulator.scenario import Scenario
 from gridtwin.simulator.tables import (
-    CORRUPTION_DTYPE,
     DRIFT_DTYPE,
     GATEWAY_DTYPE,
     OFFLINE_DTYPE,
@@ -20,18 +19,17 @@ from gridtwin.simulator.tables import (
     CorruptionKind,
     get_sensor_columns,
 )
-
-POWER_KINDS = (SensorKind.P_INJECTION_MW, SensorKind.Q_INJECTION_MVAR, SensorKind.P_FLOW_MW, SensorKind.Q_FLOW_MVAR)
-GROSS_ERROR_SIGMAS = (20.0, 100.0)
-SUBSTITUTION_ERROR_SIGMAS = 10.0
-SCALE_ERRORS = (0.5, 0.8, 1.25, 2.0)
+from gridtwin.simulator.timing import set_gateway_timing, set_sensor_timing
 
 
-def plan_gateways(scenario: Scenario, system: System, plan: EventPlan, seed: int) -> tuple[RecordArray, RecordArray]:
-    """Return the gateway table (GATEWAY_DTYPE) and the offline periods (OFFLINE_DTYPE)."""
+def plan_gateways(
+    scenario: Scenario, system: System, plan: EventPlan, seed: int
+) -> tuple[RecordArray, RecordArray, list[Int64Array]]:
+    """Return the gateway table (GATEWAY_DTYPE), the offline periods (OFFLINE_DTYPE) and each fault's gateways."""
     random = create_generator(seed, "gateways")
     gateway_count = len(system.sensors.gateway_id)
     gateways = np.zeros(gateway_count, GATEWAY_DTYPE)
+    set_gateway_timing(scenario, system.sensors, seed, gateways)
     phase_count = scenario.flush_interval_us // PHASE_SPACING_US
     gateway_phase = random.permutation(gateway_count) * phase_count // gateway_count
     gateways["phase_us"] = scenario.flush_interval_us - gateway_phase * PHASE_SPACING_US
@@ -56,10 +54,17 @@ def plan_gateways(scenario: Scenario, system: System, plan: EventPlan, seed: int
     for region in plan.regions:
         if region.spec.kind == "gateway_outage":
             add_periods(np.flatnonzero(region.contains_bus[gateway_bus]), region.spec.start_s, region.spec.duration_s)
+    fault_gateways = []
     for fault in scenario.gateway_faults:
-        chosen = random.permutation(gateway_count)[: fault.count]
+        chosen = order_candidates(system.grid, np.arange(gateway_count), gateway_bus, fault.location, seed, random)
+        chosen = chosen[: fault.count]
+        fault_gateways.append(chosen)
         if fault.kind == "reboot":
             add_periods(chosen, fault.start_s, fault.duration_s)
+            if fault.returns_with == "unset_clock":
+                return_s = fault.start_s + fault.duration_s
+                gateways["unset_clock_start_us"][chosen] = scenario.get_offset_us(return_s)
+                gateways["unset_clock_end_us"][chosen] = scenario.get_offset_us(return_s + fault.recovery_s)
         elif fault.kind == "wrong_clock":
             gateways["clock_offset_us"][chosen] = round(fault.clock_offset_s * 1e6)
         else:
@@ -67,10 +72,12 @@ def plan_gateways(scenario: Scenario, system: System, plan: EventPlan, seed: int
     if scenario.backlog and scenario.backlog.disconnect_s:
         backlog = scenario.backlog
         add_periods(np.arange(gateway_count), backlog.start_s - backlog.disconnect_s, backlog.disconnect_s)
-    return gateways, np.concatenate(periods)
+    return gateways, np.concatenate(periods), fault_gateways
 
 
-def plan_sensors(scenario: Scenario, system: System, plan: EventPlan, seed: int) -> tuple[RecordArray, ...]:
+def plan_sensors(
+    scenario: Scenario, system: System, plan: EventPlan, fault_gateways: list[Int64Array], seed: int
+) -> tuple[RecordArray, ...]:
     """Return the `sensors`, `corruptions`, `drifts` and `drift_buses` of RunTables."""
     random = create_generator(seed, "sensors")
     sensors = system.sensors
@@ -79,12 +86,14 @@ def plan_sensors(scenario: Scenario, system: System, plan: EventPlan, seed: int)
     table["sigma"] = np.where(sensors.kind == SensorKind.BREAKER, 0.0, sensors.sigma)
     table["kind"], table["is_on_change"] = sensors.kind, sensors.is_on_change
     table["corruption_index"] = table["drift_index"] = -1
+    set_sensor_timing(scenario, sensors, seed, table)
 
     # Within each gateway, the periodic sensors take the first ranks in a random order.
     order = np.argsort(sensors.gateway_index + (sensors.is_on_change + random.random(len(sensors))) / 2)
     rank = np.empty(len(sensors))
     rank[order] = np.arange(len(sensors)) - system.gateway_sensor_start[sensors.gateway_index] + 1
-    weight = np.where(sensors.is_on_change, 0.0, rank**-scenario.traffic.zipf_exponent)
+    is_slow = np.bincount(sensors.gateway_index, (table["scan_interval"] > 0) | (table["deadband"] > 0)) > 0
+    weight = np.where(sensors.is_on_change | is_slow[sensors.gateway_index], 0.0, rank**-scenario.traffic.zipf_exponent)
     table["share"] = weight / np.maximum(np.bincount(sensors.gateway_index, weight), 1.0)[sensors.gateway_index]
 
     islands = [region for region in plan.regions if region.spec.kind == "island"]
@@ -94,82 +103,12 @@ def plan_sensors(scenario: Scenario, system: System, plan: EventPlan, seed: int)
     for drift_index, contains_bus in enumerate(drift_buses):
         table["drift_index"][angle_sensors[contains_bus[sensors.element_index[angle_sensors]]]] = drift_index
 
-    corruptions = np.zeros(0, CORRUPTION_DTYPE)
+    planner = CorruptionPlanner(scenario, system, plan, table, seed, random)
+    planner.add_trip_failures()
+    for fault, gateways in zip(scenario.gateway_faults, fault_gateways, strict=True):
+        if fault.kind == "reboot" and fault.returns_with.startswith("zeros"):
+            kind = CorruptionKind[fault.returns_with.upper()]
+            planner.add_gateway_failure(kind, gateways, fault.start_s, fault.duration_s + fault.recovery_s)
     for spec in scenario.corruptions:
-        rows = find_event_rows(scenario, plan.flow_times_us, spec.start_s, spec.duration_s)
-        if rows[0] == rows[1]:
-            continue
-        is_candidate = _find_corruptible(spec, system, plan, rows) & (table["corruption_index"] < 0)
-        added = _create_corruptions(spec, system, table, _choose_sensors(spec, system, is_candidate, random), random)
-        added["start_row"], added["end_row"] = rows
-        table["corruption_index"][added["sensor_index"]] = len(corruptions) + np.arange(len(added))
-        corruptions = np.concatenate([corruptions, added], dtype=CORRUPTION_DTYPE)
-    return table, corruptions, np.array(drifts, DRIFT_DTYPE), drift_buses
-
-
-def _find_corruptible(spec: CorruptionSpec, system: System, plan: EventPlan, rows: list[int]) -> BoolArray:
-    kind, sensors = CorruptionKind[spec.kind.upper()], system.sensors
-    is_breaker: BoolArray = sensors.kind == SensorKind.BREAKER
-    if kind == CorruptionKind.SEQUENCE_GAP:  # Only a breaker that operates has a report to lose.
-        trips = plan.trips[(rows[0] <= plan.trips["start_row"]) & (plan.trips["start_row"] < rows[1])]
-        return is_breaker & sensors.is_on_change & np.isin(sensors.element_index, trips["branch_index"])
-    if kind >= CorruptionKind.WRONG_STATUS:
-        return is_breaker
-    if kind == CorruptionKind.REVERSED:
-        return np.isin(sensors.kind, POWER_KINDS)
-    if kind == CorruptionKind.MISSCALED:
-        return ~np.isin(sensors.kind, (SensorKind.ANGLE_DEG, SensorKind.BREAKER))
-    return ~is_breaker
-
-
-def _choose_sensors(
-    spec: CorruptionSpec, system: System, is_candidate: BoolArray, random: np.random.Generator
-) -> Int64Array:
-    """Return the candidates in `spec.count` random groups. A breaker's sensors share its auxiliary contact."""
-    if spec.scope == "gateway":
-        group = system.sensors.gateway_index
-    elif CorruptionKind[spec.kind.upper()] >= CorruptionKind.WRONG_STATUS:
-        group = system.sensor_target_index
-    else:
-        group = np.arange(len(is_candidate), dtype=np.int32)
-    chosen = random.permutation(np.unique(group[is_candidate]))[: spec.count]
-    return np.flatnonzero(is_candidate & np.isin(group, chosen))
-
-
-def _create_corruptions(
-    spec: CorruptionSpec, system: System, table: RecordArray, indices: Int64Array, random: np.random.Generator
-) -> RecordArray:
-    kind, count, sigma = CorruptionKind[spec.kind.upper()], len(indices), table["sigma"][indices]
-    fields: dict[CorruptionKind, dict[str, Any]] = {
-        CorruptionKind.GROSS: {
-            "bias": sigma * random.uniform(*GROSS_ERROR_SIGMAS, count) * random.choice([-1, 1], count)
-        },
-        CorruptionKind.STUCK: {"is_frozen": True},
-        CorruptionKind.REVERSED: {"gain": -1.0},
-        CorruptionKind.MISSCALED: {"gain": random.choice(SCALE_ERRORS, count)},
-        CorruptionKind.SUBSTITUTED: {
-            "is_frozen": True,
-            "bias": sigma * SUBSTITUTION_ERROR_SIGMAS,
-            "quality": Quality.SUBSTITUTED,
-        },
-        CorruptionKind.COMMUNICATION_LOST: {"is_frozen": True, "quality": Quality.COMMUNICATION_LOST},
-        CorruptionKind.WRONG_STATUS: {"gain": -1.0, "bias": Position.OPEN + Position.CLOSED},
-        CorruptionKind.INTERMEDIATE_STATUS: {"gain": 0.0, "bias": Position.INTERMEDIATE},
-        CorruptionKind.BAD_STATUS: {"gain": 0.0, "bias": Position.BAD},
-    }
-    rows = np.zeros(count, CORRUPTION_DTYPE)
-    rows["sensor_index"], rows["kind"], rows["column"], rows["gain"] = indices, kind, table["column"][indices], 1.0
-    for name, value in fields.get(kind, {}).items():
-        rows[name] = value
-    if kind == CorruptionKind.MISWIRED:
-        rows["column"] = [_find_other_column(system, table, int(index)) for index in indices]
-        rows = rows[rows["column"] != table["column"][indices]]
-    return rows
-
-
-def _find_other_column(system: System, table: RecordArray, sensor_index: int) -> int:
-    """Return the next quantity of the sensor's kind in its gateway, cyclically; its own if there is no other."""
-    gateway = system.sensors.gateway_index[sensor_index]
-    peers = table[system.gateway_sensor_start[gateway] : system.gateway_sensor_start[gateway + 1]]
-    columns = np.unique(peers["column"][peers["kind"] == table["kind"][sensor_index]])
-    return int(columns[np.searchsorted(columns, table["column"][sensor_index], side="right") % len(columns)])
+        planner.add_corruption(spec)
+    return table, planner.corruptions, np.array(drifts, DRIFT_DTYPE), drift_buses

@@ -7,7 +7,7 @@ from gridtwin.jit import compile_kernel
 from gridtwin.protocol import batch
 from gridtwin.simulator.kernels import mix_bits
 from gridtwin.simulator.record import DigestTable
-from gridtwin.simulator.tables import DUPLICATE_FLAG, FLUSH_DTYPE
+from gridtwin.simulator.tables import DUPLICATE_FLAG, FLUSH_DTYPE, UNSET_CLOCK_FLAG
 
 
 def describe_flush(readings: RecordArray) -> RecordArray:
@@ -58,7 +58,7 @@ def add_digests(
         interval, interval_start_us = 0, start_us[row]
         for index in range(flushes[position].start, flushes[position].end):
             reading = readings[index]
-            if reading.flags & DUPLICATE_FLAG:
+            if reading.flags & (DUPLICATE_FLAG | UNSET_CLOCK_FLAG):
                 continue
             event_time_us = epoch_us[row] + reading.time_us
             if not 0 <= event_time_us - interval_start_us < interval_us:

@@ -10,8 +10,17 @@ from gridtwin.errors import InvalidInputError
 from gridtwin.model.graph import find_components
 from gridtwin.model.grid import BranchKind, Grid
 from gridtwin.model.system import System
-from gridtwin.simulator.scenario import RegionEventSpec, Scenario
-from gridtwin.simulator.tables import LIVE_START_US, LOAD_CHANGE_DTYPE, TRIP_DTYPE, find_active, get_injection_sigmas
+from gridtwin.simulator.grid_changes import plan_grid_changes
+from gridtwin.simulator.sampling import create_generator, order_candidates
+from gridtwin.simulator.scenario import GridEventSpec, RegionEventSpec, Scenario
+from gridtwin.simulator.tables import (
+    GRID_CHANGE_DTYPE,
+    LIVE_START_US,
+    LOAD_CHANGE_DTYPE,
+    TRIP_DTYPE,
+    find_active,
+    get_injection_sigmas,
+)
 
 LOAD_STEP_SIGMAS = (22.0, 26.0)
 """The range of a load change. It leaves a margin above 20 sigma for simultaneous load drift."""
@@ -29,17 +38,13 @@ class Region:
 
 @dataclass(frozen=True)
 class EventPlan:
-    """A trip or a load change is in effect in the rows [start_row, end_row) of the truth table."""
+    """A trip or a change is in effect in the rows [start_row, end_row) of the truth table."""
 
     flow_times_us: Int64Array
     regions: list[Region]
     trips: RecordArray
     load_changes: RecordArray
-
-
-def create_generator(seed: int, purpose: str) -> np.random.Generator:
-    """Return a random generator that is independent of those for other purposes."""
-    return np.random.default_rng([seed, *purpose.encode()])
+    grid_changes: RecordArray
 
 
 def get_flow_time_us(scenario: Scenario, start_s: float) -> int:
@@ -53,10 +58,31 @@ def find_event_rows(scenario: Scenario, flow_times_us: Int64Array, start_s: floa
     return [int(row) for row in np.searchsorted(flow_times_us, times_us)]
 
 
-def plan_flow_times(scenario: Scenario, seed: int) -> Int64Array:
+def draw_event_periods(scenario: Scenario, spec: GridEventSpec, random: np.random.Generator) -> Int64Array:
+    """Return the start and end time of each of an event's changes, with shape (spec.count, 2)."""
+    if spec.start_s is None:
+        return np.tile([np.iinfo(np.int64).min, get_flow_time_us(scenario, spec.duration_s)], (spec.count, 1))
+    starts_s = spec.start_s + random.uniform(0.0, spec.spread_s, spec.count)
+    times_us = [
+        get_flow_time_us(scenario, start_s + delay_s) for start_s in starts_s for delay_s in (0, spec.duration_s)
+    ]
+    return np.array(times_us, np.int64).reshape(-1, 2)
+
+
+def draw_poisson_periods(scenario: Scenario, steps_per_s: float, random: np.random.Generator) -> Int64Array:
+    """Return the start and end times of changes that arrive independently, sorted, with shape (count, 2)."""
+    count = random.poisson(scenario.length_us * 1e-6 * steps_per_s / 2)
+    starts_us = np.sort(random.uniform(0, scenario.length_us, count))
+    ends_us = starts_us + scenario.events.hold_s * 1e6 * random.uniform(0.75, 1.25, count)
+    return np.column_stack([starts_us, ends_us]).astype(np.int64) // 4 * 4 + 1
+
+
+def plan_flow_times(scenario: Scenario, seed: int, periods_us: Int64Array) -> Int64Array:
+    """Return the times of the power flows, which include the times in `periods_us` that lie within the run."""
     rate = scenario.events.flows_per_s
     gaps_s = create_generator(seed, "flows").uniform(0.2, 1.8, int(scenario.length_us * 1e-6 * rate * 5) + 1) / rate
     times_us = [LIVE_START_US, *(np.cumsum(gaps_s * 1e6).astype(np.int64) // 4 * 4 + 1)]
+    times_us += periods_us[periods_us > 0].tolist()
     for event in scenario.region_events:
         times_us += [get_flow_time_us(scenario, event.start_s + delay_s) for delay_s in (0.0, event.duration_s)]
     if scenario.backlog:
@@ -92,7 +118,15 @@ class EventPlanner:
         self._system = system
         self._grid = grid = system.grid
         self._random = create_generator(seed, "events")
-        self.flow_times_us = plan_flow_times(scenario, seed)
+        self._seed = seed
+        random, events = create_generator(seed, "event times"), scenario.events
+        self._event_periods_us = [draw_event_periods(scenario, spec, random) for spec in scenario.grid_events]
+        self._trip_periods_us, self._load_periods_us = (
+            draw_poisson_periods(scenario, rate * (events.timing == "poisson"), random)
+            for rate in (events.breaker_operations_per_s, events.load_steps_per_s)
+        )
+        periods_us = np.concatenate([*self._event_periods_us, self._trip_periods_us, self._load_periods_us])
+        self.flow_times_us = plan_flow_times(scenario, seed, periods_us)
         self._trips = np.zeros(0, TRIP_DTYPE)
         self._has_breaker = np.zeros((len(grid.branches), 2), bool)
         self._has_breaker[system.breakers.branch_index, system.breakers.side] = True
@@ -106,14 +140,28 @@ class EventPlanner:
         is_operable = self._is_in_service & self._has_breaker.any(axis=1)
         for region in regions:
             self._plan_unreported_trips(region, is_operable & ~self._is_coupler)
+        grid_changes = np.zeros(0, GRID_CHANGE_DTYPE)
+        for index, event in enumerate(self._scenario.grid_events):
+            rows = np.searchsorted(self.flow_times_us, self._event_periods_us[index])
+            rows = rows[rows[:, 0] < len(self.flow_times_us)]
+            if event.kind in ("trip", "radial_trip"):
+                self._plan_scheduled_trips(index, rows, is_operable & ~self._is_coupler)
+            else:
+                added = plan_grid_changes(self._grid, event, rows, grid_changes, self._seed, self._random)
+                grid_changes = np.concatenate([grid_changes, added])
         self._plan_random_trips(is_operable)
-        return EventPlan(self.flow_times_us, regions, self._trips, self._plan_load_changes())
+        return EventPlan(self.flow_times_us, regions, self._trips, self._plan_load_changes(), grid_changes)
 
     def _plan_region(self, spec: RegionEventSpec, others: list[Region], is_usable: RegionTest) -> Region:
         substations = self._grid.substations
         start_row, end_row = find_event_rows(self._scenario, self.flow_times_us, spec.start_s, spec.duration_s)
-        for _ in range(MAX_DRAW_COUNT):
+        buses = np.arange(len(self._grid.buses))
+        if spec.location is not None:
+            buses = order_candidates(self._grid, buses, buses, spec.location, self._seed, self._random)
+        for draw in range(MAX_DRAW_COUNT):
             centre = self._random.integers(len(substations))
+            if spec.location is not None:
+                centre = self._grid.buses.substation_index[buses[draw % len(buses)]]
             distance = np.hypot(
                 substations.x_km - substations.x_km[centre], substations.y_km - substations.y_km[centre]
             )
@@ -126,6 +174,7 @@ class EventPlanner:
             trips = np.zeros(len(boundary), TRIP_DTYPE)
             trips["branch_index"], trips["is_opened"] = boundary, self._has_breaker[boundary]
             trips["start_row"], trips["end_row"], trips["is_boundary"] = start_row, end_row, True
+            trips["event_index"] = -1
             is_disjoint = not any(
                 other.spec.kind != "gateway_outage" and (other.contains_bus & region.contains_bus).any()
                 for other in others
@@ -145,42 +194,62 @@ class EventPlanner:
             return
         for row in self._random.integers(region.start_row + 1, region.end_row, region.spec.trip_count):
             # The branch is still open when its gateways return.
-            self._add_trip(
-                candidates, [(int(row), self._draw_end_row(min(region.end_row, len(self.flow_times_us) - 1)))]
-            )
+            end_row = self._draw_end_row(min(region.end_row, len(self.flow_times_us) - 1))
+            self._add_random_trip(candidates, [(int(row), end_row)])
+
+    def _plan_scheduled_trips(self, event_index: int, rows: Int64Array, is_candidate: BoolArray) -> None:
+        """A `trip` splits the grid only if no candidate is in a mesh; a `radial_trip` always does."""
+        spec, candidates = self._scenario.grid_events[event_index], np.flatnonzero(is_candidate)
+        buses = self._grid.branches.from_bus_index[candidates]
+        for start_row, end_row in rows.tolist():
+            branches = order_candidates(self._grid, candidates, buses, spec.location, self._seed, self._random)
+            for splits in (True,) if spec.kind == "radial_trip" else (False, True):
+                if self._add_trip(branches[: 5 * MAX_DRAW_COUNT], [(start_row, end_row)], splits, event_index):
+                    break
 
     def _plan_random_trips(self, is_operable: BoolArray) -> None:
         spec = self._scenario.events
         couplers = np.flatnonzero(is_operable & self._is_coupler)
         branches = np.flatnonzero(is_operable & ~self._is_coupler)
-        for row, count in enumerate(self._count_starts(spec.breaker_operations_per_s)):
-            for _ in range(count):
-                periods = [(row, self._draw_end_row(row))]
+        for row, end_rows in self._list_starts(spec.breaker_operations_per_s, self._trip_periods_us):
+            for end_row in end_rows:
+                periods = [(row, end_row or self._draw_end_row(row))]
                 if self._random.random() < spec.reclose_fraction:
                     periods = [(row, row + 1), (row + 2, max(row + 3, periods[0][1]))]
                 is_split = len(couplers) and self._random.random() < spec.bus_split_fraction
-                self._add_trip(couplers if is_split else branches, periods)
+                self._add_random_trip(couplers if is_split else branches, periods)
 
-    def _add_trip(self, candidates: Int64Array, periods: list[tuple[int, int]]) -> None:
-        """Open a random candidate that is otherwise undisturbed, during each of `periods`."""
+    def _add_random_trip(self, candidates: Int64Array, periods: list[tuple[int, int]]) -> None:
+        if len(candidates):
+            splits = None if self._scenario.events.trips_radial_branches else False
+            self._add_trip(self._random.choice(candidates, MAX_DRAW_COUNT), periods, splits, -1)
+
+    def _add_trip(
+        self, branches: Int64Array, periods: list[tuple[int, int]], splits: bool | None, event_index: int
+    ) -> bool:
+        """Open the first of `branches` that is otherwise undisturbed, during each of `periods`, if there is one.
+
+        `splits` is whether the trip must split the grid, must not, or may.
+        """
         spec = self._scenario.events
         start_row, end_row = periods[0][0], periods[-1][1]
         concurrent = self._trips[(self._trips["start_row"] <= end_row) & (start_row <= self._trips["end_row"])]
         concurrent["start_row"], concurrent["end_row"] = 0, 1
         is_closed = get_closed_ends(self._grid, concurrent, 0)
         component_count = find_islands(self._grid, is_closed)[0]
-        for branch in self._random.choice(candidates, MAX_DRAW_COUNT) if len(candidates) else []:
+        for branch in branches:
             if not is_closed[branch].all():
                 continue
             is_closed[branch] = False
-            if spec.trips_radial_branches or find_islands(self._grid, is_closed)[0] == component_count:
+            if splits is None or splits == (find_islands(self._grid, is_closed)[0] > component_count):
                 is_opened = self._has_breaker[branch].copy()
                 if is_opened.all() and self._random.random() < spec.one_end_fraction:
                     is_opened[self._random.integers(2)] = False
-                trips = np.array([(branch, is_opened, *period, False) for period in periods], TRIP_DTYPE)
+                trips = np.array([(branch, is_opened, *period, False, event_index) for period in periods], TRIP_DTYPE)
                 self._trips = np.concatenate([self._trips, trips])
-                return
+                return True
             is_closed[branch] = True
+        return False
 
     def _plan_load_changes(self) -> RecordArray:
         buses = self._grid.buses
@@ -188,15 +257,23 @@ class EventPlanner:
         is_candidate = (sigma_mw > 0) & (buses.load_p_mw != 0) & ~buses.is_slack
         busy_until_row = np.zeros(len(buses), np.int64)
         changes = []
-        for row, count in enumerate(self._count_starts(self._scenario.events.load_steps_per_s)):
+        for row, end_rows in self._list_starts(self._scenario.events.load_steps_per_s, self._load_periods_us):
             candidates = np.flatnonzero(is_candidate & (busy_until_row <= row))
-            for bus in self._random.choice(candidates, min(count, len(candidates)), replace=False):
+            chosen = self._random.choice(candidates, min(len(end_rows), len(candidates)), replace=False)
+            for bus, planned_end_row in zip(chosen, end_rows, strict=False):
                 change_mw = sigma_mw[bus] * self._random.uniform(*LOAD_STEP_SIGMAS)
                 is_decrease = change_mw < buses.load_p_mw[bus] and self._random.random() < 0.5
-                end_row = self._draw_end_row(row)
+                end_row = planned_end_row or self._draw_end_row(row)
                 changes.append((bus, -change_mw if is_decrease else change_mw, row, end_row))
                 busy_until_row[bus] = self._draw_end_row(min(end_row, len(self.flow_times_us) - 1)) + 1
         return np.array(changes, LOAD_CHANGE_DTYPE)
+
+    def _list_starts(self, steps_per_s: float, poisson_periods_us: Int64Array) -> list[tuple[int, list[int]]]:
+        """Return rows, each with the end rows of the changes that begin in it; 0 for one that is yet to be drawn."""
+        if self._scenario.events.timing == "poisson":
+            rows = np.searchsorted(self.flow_times_us, poisson_periods_us).tolist()
+            return [(row, [end_row]) for row, end_row in rows if row < len(self.flow_times_us)]
+        return [(row, [0] * count) for row, count in enumerate(self._count_starts(steps_per_s))]
 
     def _count_starts(self, steps_per_s: float) -> list[int]:
         """Return how many changes begin in each row. Each change makes two steps; a backlog row has one second's."""

@@ -26,6 +26,10 @@ class NoncompliantClient(GatewayClient):
             if channel.link.connection is not None:
                 channel.link.connection.retry_time_s = 0.0
 
+    def restart_reported_interval(self, time_us: int) -> None:
+        """Forget the intervals that were reported, as a restarted program does."""
+        self._reported_until_us = time_us
+
     def grant_own_credit(self, reading_count: int) -> None:
         if self._delivery.replay.link.connection is not None:
             self._delivery.replay.handle_control(wire.Credit(reading_count))
@@ -70,8 +74,13 @@ class SimulatedGateway:
         max_buffered_bytes: int,
     ) -> None:
         behaviour = simulation.tables.gateways[gateway_index]
-        clock_offset_us = int(behaviour["clock_offset_us"])
-        self._epoch_us = simulation.start_time_us + clock_offset_us
+        self.link_delay_us = int(behaviour["link_delay_us"])
+        """A slow link is a gateway that sends everything, the time of transmission included, this much later."""
+        self._start_time_us = simulation.start_time_us
+        self._epochs_us = [simulation.get_epoch_us(gateway_index, is_unset) for is_unset in (False, True)]
+        self._has_unset_clock = False
+        self._epoch_us = self._epochs_us[0]
+        has_exact_clock = not (behaviour["clock_offset_us"] or behaviour["unset_clock_end_us"] or self.link_delay_us)
         self._ignores_retry_delay = bool(behaviour["ignores_retry_delay"])
         self._ignores_credits = bool(behaviour["ignores_credits"])
         self._replays_on_live_connection = bool(behaviour["replays_on_live_connection"])
@@ -87,7 +96,7 @@ class SimulatedGateway:
             spool_directory=None,
             flush_interval_s=None,
             max_buffered_bytes=max_buffered_bytes,
-            clock=(lambda: get_system_time_us() + clock_offset_us) if clock_offset_us else get_system_time_us,
+            clock=get_system_time_us if has_exact_clock else self._read_clock,
             on_acknowledged=self._handle_acknowledgement if recorder else None,
             on_refused=self._handle_refusal,
             on_rejected=self._handle_rejection if recorder else None,
@@ -102,6 +111,11 @@ class SimulatedGateway:
         """Resume flushing; the client buffers until `connect` is called."""
         self.is_online = True
         self.report_gap(time_us)
+
+    def set_clock(self, is_unset: bool, time_us: int) -> None:
+        if is_unset != self._has_unset_clock:
+            self._has_unset_clock, self._epoch_us = is_unset, self._epochs_us[is_unset]
+            self.client.restart_reported_interval(self._epoch_us + time_us)
 
     def connect(self) -> None:
         if self.is_online:
@@ -129,6 +143,9 @@ class SimulatedGateway:
     def stop_replay(self) -> None:
         self._is_replaying = False
         self.client.set_backlog(None)
+
+    def _read_clock(self) -> int:
+        return self._epoch_us + get_system_time_us() - self._start_time_us - self.link_delay_us
 
     def _replay_without_credit(self) -> None:
         if self.client.buffered_bytes > self._max_buffered_bytes // 2:

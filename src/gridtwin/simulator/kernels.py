@@ -18,6 +18,7 @@ from gridtwin.simulator.tables import (
     DUPLICATE_FLAG,
     EXCEPTION_SIGMAS,
     NOISY_FLAG,
+    UNSET_CLOCK_FLAG,
     CorruptionKind,
 )
 
@@ -27,6 +28,7 @@ MAX_REORDER_FLUSH_COUNT = 3
 NORMAL_QUANTILE_COUNT = 1 << 14
 
 _PHASE_STREAM, _COUNT_STREAM, _BURST_STREAM, _IMPAIRMENT_STREAM, _NOISE_STREAM, _BACKLOG_STREAM = range(6)
+_DEADBAND_STREAM = 6
 _INVALID_QUALITY = int(Quality.INVALID)
 _POSITION_SUM = int(Position.OPEN) + int(Position.CLOSED)
 _FAR_PAST_US = -(1 << 62)
@@ -46,6 +48,7 @@ class SignalTables(NamedTuple):
     drifts: RecordArray
     normal_quantiles: FloatArray
     noise_factor: float
+    max_report_delay_us: int
 
 
 class ScheduleTables(NamedTuple):
@@ -55,8 +58,14 @@ class ScheduleTables(NamedTuple):
     flush_count: int
     report_interval: int
     integrity_interval: int
+    poll_interval: int
+    """Between two integrity polls of the analog sensors with a deadband."""
     phase_us: Int64Array
-    """Gateway g makes flush j at j * flush_interval_us + phase_us[g], for the interval that ends then."""
+    """Gateway g makes flush j at j * flush_interval_us + phase_us[g], for the intervals since its previous flush."""
+    flush_periods: Int64Array
+    flush_residues: Int64Array
+    unset_clock_flushes: Int64Array
+    """Shape (gateway_count, 2): a half-open range of flush indices."""
     offline_flushes: Int64Array
     """Shape (gateway_count, period_count, 2): half-open ranges of flush indices."""
     extra_counts: FloatArray
@@ -138,10 +147,12 @@ def fill_values(signals: SignalTables, gateway: int, readings: RecordArray) -> N
             corruption = corruptions[sensor.corruption_index]
             value = compute_corrupt_value(truth, corruption, row, time_us)
             reading.quality = corruption.quality
-            if corruption.kind != CorruptionKind.SEQUENCE_GAP:
+            if corruption.kind == CorruptionKind.NOISY:
+                reading.flags |= NOISY_FLAG
+            elif corruption.kind != CorruptionKind.SEQUENCE_GAP:
                 reading.flags |= CORRUPT_FLAG
-            if corruption.is_frozen:
-                sigma, is_rotating = 0.0, False
+            sigma *= corruption.noise_gain
+            is_rotating = is_rotating and not corruption.is_frozen and corruption.gain != 0
         if is_rotating:
             drift = drifts[sensor.drift_index]
             value += drift.deg_per_s * 1e-6 * (time_us % signals.length_us - flow_times_us[drift.start_row])
@@ -174,6 +185,12 @@ def is_gateway_online(schedule: ScheduleTables, gateway: int, flush_index: int) 
         if periods[gateway, period, 0] <= cycle_index < periods[gateway, period, 1]:
             return False
     return flush_index >= 0
+
+
+@compile_kernel
+def has_unset_clock(schedule: ScheduleTables, gateway: int, flush_index: int) -> bool:
+    flushes = schedule.unset_clock_flushes
+    return bool(flushes[gateway, 0] <= flush_index % schedule.flush_count < flushes[gateway, 1])
 
 
 @compile_kernel
@@ -214,7 +231,8 @@ def select_periodic(
             continue
         rounding = draw_uniform(seed, _COUNT_STREAM, sensor_index, flush_index)
         sample_count = int(extra_count * sensors[sensor_index].share + rounding)
-        sample_count += (flush_index + sensor_index) % schedule.report_interval == 0
+        scan_interval = sensors[sensor_index].scan_interval
+        sample_count += (flush_index + sensor_index) % (scan_interval or schedule.report_interval) == 0
         if sample_count == 0:
             continue
         sample_count = min(sample_count, slot_count)
@@ -239,13 +257,24 @@ def select_periodic(
 
 @compile_kernel
 def select_exceptions(
-    signals: SignalTables, gateway: int, old_row: int, row: int, time_us: int, readings: RecordArray, flush: Any
+    signals: SignalTables,
+    gateway: int,
+    old_row: int,
+    row: int,
+    change_us: int,
+    start_us: int,
+    end_us: int,
+    readings: RecordArray,
+    flush: Any,
 ) -> None:
-    """Append a report at `time_us` for each sensor that the change from `old_row` to `row` moves."""
+    """Append the reports in (start_us, end_us] of the sensors that the change from `old_row` to `row` moves."""
     truth, sensors, corruptions = signals.truth, signals.sensors, signals.corruptions
     first_sensor = signals.gateway_sensor_start[gateway]
     for local_index in range(signals.gateway_sensor_start[gateway + 1] - first_sensor):
         sensor = sensors[first_sensor + local_index]
+        time_us = change_us + sensor.report_delay_us
+        if sensor.scan_interval or not start_us < time_us <= end_us:
+            continue
         before, after = float(truth[old_row, sensor.column]), float(truth[row, sensor.column])
         is_lost = is_forced = False
         if sensor.corruption_index >= 0:
@@ -255,9 +284,16 @@ def select_exceptions(
             if is_active(corruption, row):
                 after = compute_corrupt_value(truth, corruption, row, time_us)
                 is_lost = corruption.kind == CorruptionKind.SEQUENCE_GAP
-            is_boundary = is_active(corruption, old_row) != is_active(corruption, row)
-            is_forced = is_boundary and corruption.kind != CorruptionKind.SEQUENCE_GAP
-        is_moved = abs(after - before) > EXCEPTION_SIGMAS * sensor.sigma or math.isnan(after) != math.isnan(before)
+            if is_active(corruption, old_row) != is_active(corruption, row):
+                is_forced = corruption.kind != CorruptionKind.SEQUENCE_GAP
+                is_forced = is_forced and (corruption.is_start_reported or not is_active(corruption, row))
+        if math.isnan(before) or math.isnan(after):
+            is_moved = math.isnan(after) != math.isnan(before)
+        elif sensor.deadband:  # Fixed levels, one deadband apart, need no memory of the last report.
+            level = draw_uniform(signals.seed, _DEADBAND_STREAM, first_sensor + local_index, 0)
+            is_moved = math.floor(before / sensor.deadband + level) != math.floor(after / sensor.deadband + level)
+        else:
+            is_moved = abs(after - before) > EXCEPTION_SIGMAS * sensor.sigma
         if is_moved and is_lost:
             flush.lost_status_count += 1
         elif is_moved or is_forced:
@@ -266,11 +302,18 @@ def select_exceptions(
 
 @compile_kernel
 def select_statuses(
-    signals: SignalTables, gateway: int, start_us: int, end_us: int, readings: RecordArray, flush: Any
+    signals: SignalTables,
+    gateway: int,
+    start_us: int,
+    end_us: int,
+    is_integrity: bool,
+    is_poll: bool,
+    readings: RecordArray,
+    flush: Any,
 ) -> None:
-    """Append the chatter of the interval that ends at `end_us`, and the integrity report if one is due."""
+    """Append the chatter of the interval, with `is_integrity` the on-change breakers, with `is_poll` the analogs."""
     is_toggled = (end_us - 1) // CHATTER_INTERVAL_US != (start_us - 1) // CHATTER_INTERVAL_US
-    if not flush.is_integrity and not (is_toggled and len(signals.corruptions)):
+    if not is_integrity and not is_poll and not (is_toggled and len(signals.corruptions)):
         return
     sensors, corruptions = signals.sensors, signals.corruptions
     row = find_row(signals.flow_times_us, signals.length_us, end_us - 1)[0]
@@ -281,8 +324,42 @@ def select_statuses(
             corruption = corruptions[sensor.corruption_index]
             if corruption.kind == CorruptionKind.CHATTER and is_active(corruption, row):
                 flush.end = append_identity(readings, flush.end, local_index, end_us - 1, 0)
-        if flush.is_integrity and sensor.is_on_change:
+        if sensor.is_on_change and (is_poll if sensor.deadband else is_integrity):
             flush.end = append_identity(readings, flush.end, local_index, end_us, 0)
+
+
+@compile_kernel
+def select_interval(
+    signals: SignalTables, schedule: ScheduleTables, gateway: int, flush_index: int, readings: RecordArray, flush: Any
+) -> None:
+    """Append to `flush` the identities that an online gateway has to send at the end of one flush interval."""
+    end_us = flush_index * schedule.flush_interval_us + schedule.phase_us[gateway]
+    start_us = end_us - schedule.flush_interval_us
+    row, _, change_us = find_row(signals.flow_times_us, signals.length_us, start_us - signals.max_report_delay_us)
+    while change_us <= end_us:
+        next_row, _, next_change_us = find_row(signals.flow_times_us, signals.length_us, change_us)
+        select_exceptions(signals, gateway, row, next_row, change_us, start_us, end_us, readings, flush)
+        row, change_us = next_row, next_change_us
+    is_first = not is_gateway_online(schedule, gateway, flush_index - 1)
+    is_first = is_first or flush_index % schedule.flush_count == schedule.unset_clock_flushes[gateway, 1]
+    is_integrity = is_first or (flush_index + gateway) % schedule.integrity_interval == 0
+    is_poll = is_first or (flush_index + 37 * gateway) % schedule.poll_interval == 0
+    flush.is_integrity |= is_integrity
+    select_statuses(signals, gateway, start_us, end_us, is_integrity, is_poll, readings, flush)
+
+    # Adding the gateway's index staggers the boundaries of bursts.
+    newest_burst = (flush_index + gateway) // schedule.burst_length
+    impairment = get_burst(signals.seed, schedule, gateway, newest_burst)[0]
+    count = select_periodic(signals, schedule, gateway, flush_index, impairment, False, readings, flush.end)
+    for burst in range((flush_index + gateway - schedule.max_delay) // schedule.burst_length, newest_burst + 1):
+        impairment, delay = get_burst(signals.seed, schedule, gateway, burst)
+        source = flush_index - delay
+        is_due = delay > 0 and (source + gateway) // schedule.burst_length == burst
+        if is_due and is_gateway_online(schedule, gateway, source):
+            is_same_clock = has_unset_clock(schedule, gateway, source) == flush.has_unset_clock
+            if is_same_clock:
+                count = select_periodic(signals, schedule, gateway, source, impairment, True, readings, count)
+    flush.end = count
 
 
 @compile_kernel
@@ -298,36 +375,23 @@ def generate_flushes(
     count = 0
     for position in range(len(gateways)):
         gateway, flush = int(gateways[position]), flushes[position]
+        period = schedule.flush_periods[gateway]
         flush.start = flush.end = count
         flush.lost_status_count = 0
+        flush.is_integrity = False
         flush.is_online = is_gateway_online(schedule, gateway, flush_index)
-        flush.is_integrity = flush.is_online and (
-            (flush_index + gateway) % schedule.integrity_interval == 0
-            or not is_gateway_online(schedule, gateway, flush_index - 1)
-        )
-        if not flush.is_online:
+        flush.is_due = flush_index % period == schedule.flush_residues[gateway]
+        flush.has_unset_clock = has_unset_clock(schedule, gateway, flush_index)
+        if not (flush.is_online and flush.is_due):
             continue
-        end_us = flush_index * schedule.flush_interval_us + schedule.phase_us[gateway]
-        start_us = end_us - schedule.flush_interval_us
-        row, _, change_us = find_row(signals.flow_times_us, signals.length_us, start_us)
-        while change_us <= end_us:
-            next_row, _, next_change_us = find_row(signals.flow_times_us, signals.length_us, change_us)
-            select_exceptions(signals, gateway, row, next_row, change_us, readings, flush)
-            row, change_us = next_row, next_change_us
-        select_statuses(signals, gateway, start_us, end_us, readings, flush)
-
-        # Adding the gateway's index staggers the boundaries of bursts.
-        newest_burst = (flush_index + gateway) // schedule.burst_length
-        impairment = get_burst(signals.seed, schedule, gateway, newest_burst)[0]
-        count = select_periodic(signals, schedule, gateway, flush_index, impairment, False, readings, flush.end)
-        for burst in range((flush_index + gateway - schedule.max_delay) // schedule.burst_length, newest_burst + 1):
-            impairment, delay = get_burst(signals.seed, schedule, gateway, burst)
-            source = flush_index - delay
-            is_due = delay > 0 and (source + gateway) // schedule.burst_length == burst
-            if is_due and is_gateway_online(schedule, gateway, source):
-                count = select_periodic(signals, schedule, gateway, source, impairment, True, readings, count)
-        flush.end = count
+        for index in range(flush_index - period + 1, flush_index + 1):
+            if is_gateway_online(schedule, gateway, index):
+                select_interval(signals, schedule, gateway, index, readings, flush)
+        count = flush.end
         fill_values(signals, gateway, readings[flush.start : count])
+        if flush.has_unset_clock:
+            for index in range(flush.start, count):
+                readings[index].flags |= UNSET_CLOCK_FLAG
 
 
 @compile_kernel
@@ -350,14 +414,15 @@ def keep_newest(
     first_sensors: IndexArray,
     flushes: RecordArray,
     readings: RecordArray,
-    limit_us: int,
+    limits_us: Int64Array,
     excluded_flags: int,
     newest: RecordArray,
 ) -> None:
-    """Update `newest`, one row per sensor, with the good-quality readings up to `limit_us` without `excluded_flags`."""
+    """Update `newest`, one row per sensor, with each flush's readings up to its limit that lack `excluded_flags`."""
     for position in range(len(flushes)):
         for index in range(flushes[position].start, flushes[position].end):
             reading = readings[index]
             target = newest[first_sensors[position] + reading.sensor]
-            if target.time_us < reading.time_us <= limit_us and not reading.quality | (reading.flags & excluded_flags):
+            if target.time_us < reading.time_us <= limits_us[position] and not reading.flags & excluded_flags:
                 target.time_us, target.value = reading.time_us, reading.value
+                target.quality, target.flags = reading.quality, reading.flags

@@ -1,6 +1,6 @@
 """Seeded placement of sensors and gateways on any grid."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from scipy.sparse import csr_array
@@ -11,6 +11,7 @@ from gridtwin.errors import InvalidInputError
 from gridtwin.model.graph import find_components, find_group_maxima
 from gridtwin.model.grid import Grid
 from gridtwin.model.partitioning import partition_graph
+from gridtwin.model.power_flow import PowerFlow
 from gridtwin.model.sensors import FIRST_BRANCH_KIND, SensorKind, Sensors, Side
 from gridtwin.model.tables import concatenate_tables, join_text, select_rows
 from gridtwin.model.validation import find_home_buses
@@ -21,6 +22,11 @@ _ON_CHANGE_FRACTION = 0.7
 _VOLTAGE_SIGMA_PU = 0.004
 _ANGLE_SIGMA_DEG = 0.03
 _POWER_SIGMA_RANGE_MW = (0.1, 3.0)
+_RELATIVE_VOLTAGE_SIGMA = 0.002
+_RELATIVE_POWER_SIGMA = 0.01
+_MIN_RANGE_SHARE = 0.25
+"""With sigmas relative to the value, a meter's range is at least this share of the median power in the grid."""
+_METERED_ZERO_INJECTION_FRACTION = 0.3
 _ID_PREFIXES = np.array([b"v-", b"a-", b"pi-", b"qi-", b"p-", b"q-", b"i-", b"cb-"])
 
 
@@ -36,12 +42,23 @@ class _Candidates:
     """0 for a quantity that is always measured. P and Q of one location share a rank."""
 
 
-def create_sensors(grid: Grid, sensor_count: int, gateway_count: int, seed: int) -> Sensors:
+def create_sensors(
+    grid: Grid,
+    sensor_count: int,
+    gateway_count: int,
+    seed: int,
+    *,
+    unmetered_fraction: float = 0.0,
+    base_flow: PowerFlow | None = None,
+) -> Sensors:
     """Place `sensor_count` sensors of every kind, with uneven density, behind `gateway_count` gateways.
 
     The result has more sensors only if `sensor_count` is below the minimum: a breaker sensor at each branch end,
     P and Q flows on a spanning forest, and one voltage per island. It has fewer gateways only if the grid has
     fewer substations. Sensors beyond one for each measured quantity are redundant.
+
+    `unmetered_fraction` of the buses get no analog sensor, whatever that leaves unobservable. With `base_flow`, sigmas
+    are relative to its values, and some buses without an injection in the model have injection sensors too.
     """
     if gateway_count < 1:
         raise InvalidInputError(f"gateway_count={gateway_count}; expected at least 1")
@@ -49,6 +66,10 @@ def create_sensors(grid: Grid, sensor_count: int, gateway_count: int, seed: int)
     density = _create_density(grid, random)
     candidates = _create_candidates(grid, density, random)
     home_bus = find_home_buses(grid, candidates.kind, candidates.element_index, candidates.side)
+    if base_flow is not None:
+        candidates = _scale_to_base_flow(grid, candidates, home_bus, base_flow, random)
+    if unmetered_fraction:
+        candidates = _remove_unmetered(grid, candidates, home_bus, unmetered_fraction, random)
     copy_count = _allocate_sensors(candidates, density[home_bus], sensor_count, random)
 
     quantities = select_rows(candidates, copy_count > 0)
@@ -66,7 +87,7 @@ def create_sensors(grid: Grid, sensor_count: int, gateway_count: int, seed: int)
     gateway_index = _assign_gateways(grid, gateway_count)[home_bus][rows]
     gateway_count = int(gateway_index.max()) + 1
     kind = quantities.kind[rows]
-    accuracy_class = random.choice([1.0, 1.5, 2.0], len(rows), p=[0.6, 0.25, 0.15])
+    accuracy_class = random.choice([1.0, 1.5, 2.0], len(rows), p=[0.6, 0.25, 0.15]) if base_flow is None else 1.0
     return Sensors(
         id=join_text(quantity_id[rows], copy_suffix[copy_index]),
         gateway_index=gateway_index,
@@ -142,6 +163,35 @@ def _create_candidates(grid: Grid, density: FloatArray, random: np.random.Genera
         add_candidates(SensorKind.CURRENT_KA, side, flow_sigma / (3**0.5 * np.where(base_kv, base_kv, 1)), current_rank)
         add_candidates(SensorKind.BREAKER, side, np.nan, np.zeros(len(branches)))
     return concatenate_tables(parts)
+
+
+def _scale_to_base_flow(
+    grid: Grid, candidates: _Candidates, home_bus: IndexArray, flow: PowerFlow, random: np.random.Generator
+) -> _Candidates:
+    kind, is_on_branch = candidates.kind, candidates.kind >= FIRST_BRANCH_KIND
+    power_mva = np.abs(flow.injection_mva)[home_bus]
+    end_mva = np.abs([flow.from_power_mva, flow.to_power_mva])
+    power_mva[is_on_branch] = end_mva[candidates.side[is_on_branch], candidates.element_index[is_on_branch]]
+    min_range_mva = _MIN_RANGE_SHARE * np.median(power_mva[power_mva > 1e-6]) if (power_mva > 1e-6).any() else 1.0
+    sigma = _RELATIVE_POWER_SIGMA * np.maximum(power_mva, min_range_mva)
+    base_kv = grid.buses.base_kv[home_bus]
+    sigma = np.where(kind == SensorKind.CURRENT_KA, sigma / (3**0.5 * np.where(base_kv, base_kv, 1)), sigma)
+    sigma = np.where(kind == SensorKind.VOLTAGE_PU, _RELATIVE_VOLTAGE_SIGMA, sigma)
+    sigma = np.where(np.isin(kind, (SensorKind.ANGLE_DEG, SensorKind.BREAKER)), candidates.sigma, sigma)
+    bus_rank = (1 - random.random(len(grid.buses))) / _METERED_ZERO_INJECTION_FRACTION
+    is_injection = np.isin(kind, (SensorKind.P_INJECTION_MW, SensorKind.Q_INJECTION_MVAR))
+    rank = np.where(is_injection & grid.buses.is_zero_injection[home_bus], bus_rank[home_bus], candidates.rank)
+    return replace(candidates, sigma=sigma, rank=rank)
+
+
+def _remove_unmetered(
+    grid: Grid, candidates: _Candidates, home_bus: IndexArray, fraction: float, random: np.random.Generator
+) -> _Candidates:
+    """Keep the breakers, the slack buses and the one required voltage of each island."""
+    is_unmetered = (random.permutation(len(grid.buses)) < fraction * len(grid.buses)) & ~grid.buses.is_slack
+    is_unmetered[home_bus[(candidates.kind == SensorKind.VOLTAGE_PU) & (candidates.rank == 0)]] = False
+    is_removed = is_unmetered[home_bus] & (candidates.kind != SensorKind.BREAKER)
+    return replace(candidates, rank=np.where(is_removed, np.inf, candidates.rank))
 
 
 def _allocate_sensors(

@@ -47,7 +47,9 @@ class Recorder:
         self._live.add_offered(flushes, readings, np.arange(len(flushes), dtype=np.int32))
         self._is_skipped[flush_index] = False
         counts = self._reading_counts[:, flush_index] = flushes["end"] - flushes["start"]
-        self._flushes["newest_event_time_us"][:, flush_index] = np.where(counts > 0, self._epoch_us + newest_us, 0)
+        self._flushes["newest_event_time_us"][:, flush_index] = np.where(
+            (counts > 0) & ~flushes["has_unset_clock"], self._epoch_us + newest_us, 0
+        )
 
     def add_transmissions(self, flush_index: int, sent_at_us: list[int]) -> None:
         self._flushes["sent_at_us"][:, flush_index] = sent_at_us
@@ -112,10 +114,13 @@ class Recorder:
         lag_ms = (flushes["sent_at_us"] - scheduled_us)[is_sent] / 1000 if is_sent.any() else np.zeros(1)
         response_ms = (flushes["acknowledged_at_us"] - flushes["sent_at_us"])[is_acknowledged] / 1000
         reconnect_s = []
-        for row, index in np.argwhere(is_sent[:, 1:] & ~is_sent[:, :-1]):
-            times_us = flushes["acknowledged_at_us"][row, index + 1 :]
+        periods = simulation.tables.gateways["flush_period"][self._gateways, None]
+        previous = np.arange(is_sent.shape[1]) - periods
+        was_sent = np.take_along_axis(is_sent, np.maximum(previous, 0), axis=1) | (previous < 0)
+        for row, index in np.argwhere(is_sent & ~was_sent):
+            times_us = flushes["acknowledged_at_us"][row, index:]
             first_us = times_us[times_us > 0].min(initial=simulation.end_us)
-            reconnect_s.append(max(0.0, float(first_us - scheduled_us[row, index + 1]) / 1e6))
+            reconnect_s.append(max(0.0, float(first_us - scheduled_us[row, index]) / 1e6))
         backlog_count = int(simulation.traffic.backlog_counts[self._gateways].sum())
         lag_p99_ms = float(np.percentile(lag_ms, 99))
         backlog = scenario.backlog

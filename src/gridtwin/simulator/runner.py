@@ -47,7 +47,7 @@ logger = structlog.get_logger()
 
 
 class _EncodedFlush(NamedTuple):
-    rows: list[tuple[int, int, int, bool, bool]]
+    rows: list[tuple[int, int, int, bool, bool, bool, bool]]
     """FLUSH_DTYPE, for each gateway."""
     base_us: list[int]
     bodies: memoryview
@@ -88,8 +88,9 @@ class GatewayProcess:
         self._simulation = simulation
         gateway_shard = get_gateway_areas(simulation.system) % simulation.scenario.cluster.shard_count
         indices = select_gateways(simulation.tables.gateways["traffic_rank"], gateway_shard, index, count)
-        indices = indices[np.argsort(traffic.schedule.phase_us[indices], kind="stable")]
-        self._indices, self._phases_us = indices, traffic.schedule.phase_us[indices]
+        phases_us = simulation.tables.gateways["phase_us"]
+        indices = indices[np.argsort(phases_us[indices], kind="stable")]
+        self._indices, self._phases_us = indices, phases_us[indices]
         self._slots = [
             (phase_us, np.flatnonzero(self._phases_us == phase_us).tolist())
             for phase_us in np.unique(self._phases_us).tolist()
@@ -148,7 +149,7 @@ class GatewayProcess:
     def _generate_flush(self, flush_index: int) -> _EncodedFlush:
         traffic = self._simulation.traffic
         flushes, readings = traffic.generate_flushes(self._indices, flush_index)
-        start_us = (flush_index - 1) * traffic.schedule.flush_interval_us + self._phases_us
+        start_us = (flush_index - 1) * traffic.schedule.flush_interval_us + traffic.schedule.phase_us[self._indices]
         bodies, times_us = encode_flushes(flushes, readings, start_us)
         if self.recorder is not None:
             self.recorder.add_flushes(flush_index, flushes, readings, times_us[:, 1])
@@ -158,17 +159,21 @@ class GatewayProcess:
         interval_us = self._simulation.scenario.flush_interval_us
         sent_at_us = [0] * len(self._gateways)
         for phase_us, rows in self._slots:
-            end_us = flush_index * interval_us + phase_us
-            await self._wait_until(self._simulation.start_time_us + end_us)
+            send_us = flush_index * interval_us + phase_us
+            await self._wait_until(self._simulation.start_time_us + send_us)
             for row in rows:
-                first, last, lost_status_count, is_online, _ = flush.rows[row]
+                first, last, lost_status_count, is_online, is_due, _, has_unset_clock = flush.rows[row]
                 gateway = self._gateways[row]
+                end_us = send_us - gateway.link_delay_us
                 if not is_online:
                     gateway.go_offline()
                     continue
+                gateway.set_clock(has_unset_clock, end_us - interval_us)
                 if not gateway.is_online:
                     gateway.go_online(end_us - interval_us)
                     self._unconnected.append(gateway)
+                if not is_due:
+                    continue
                 if lost_status_count:
                     gateway.report_gap(end_us)
                 # A copy, so that one unacknowledged batch does not retain those of all gateways.
@@ -206,7 +211,7 @@ class GatewayProcess:
     def _skip_flushes(self, start_index: int, end_index: int) -> None:
         interval_us = self._simulation.scenario.flush_interval_us
         for gateway, phase_us in zip(self._gateways, self._phases_us.tolist(), strict=True):
-            gateway.report_gap((end_index - 1) * interval_us + phase_us)
+            gateway.report_gap((end_index - 1) * interval_us + phase_us - gateway.link_delay_us)
         if self.recorder is not None:
             self.recorder.skipped_flush_count += (end_index - start_index) * len(self._gateways)
 

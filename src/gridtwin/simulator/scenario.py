@@ -17,6 +17,8 @@ from gridtwin.runtime.files import read_toml
 FORMAT_VERSION = 1
 MAX_SCENARIO_BYTES = 1 << 20
 MATPOWER_PREFIX = "matpower:"
+MAX_CLOCK_ERROR_US = 100_000
+"""A gateway clock that is further off is a fault; a smaller error is a normal field condition."""
 
 Count = Annotated[int, Meta(ge=0, le=1_000_000)]
 PositiveCount = Annotated[int, Meta(ge=1, le=20_000_000)]
@@ -26,12 +28,40 @@ PositiveSeconds = Annotated[float, Meta(ge=0.1, le=86_400.0)]
 Rate = Annotated[float, Meta(ge=0.0, le=10_000.0)]
 Exponent = Annotated[float, Meta(ge=0.0, le=2.0)]
 
-AnalogCorruption = Literal["gross", "stuck", "reversed", "misscaled", "miswired", "substituted", "communication_lost"]
-BreakerCorruption = Literal["wrong_status", "intermediate_status", "bad_status", "chatter", "sequence_gap"]
+Milliseconds = Annotated[float, Meta(ge=0.0, le=1000.0)]
+Location = Annotated[int, Meta(ge=0, le=1000)]
+"""Names a random bus. Events and faults with the same location choose the elements nearest to it."""
+
+AnalogCorruption = Literal[
+    "gross",
+    "stuck",
+    "reversed",
+    "misscaled",
+    "miswired",
+    "substituted",
+    "communication_lost",
+    "swapped",
+    "noisy",
+    "zeros",
+]
+BreakerCorruption = Literal[
+    "wrong_status", "intermediate_status", "bad_status", "chatter", "sequence_gap", "stuck_status"
+]
+GatewayCorruption = Literal["frozen", "frozen_with_noise", "zeros_and_open"]
+"""These affect analog and breaker sensors alike."""
+GridEventKind = Literal[
+    "trip", "radial_trip", "generator_trip", "tap_step", "capacitor_step", "unmodelled_load", "wrong_reactance"
+]
+TripTelemetry = Literal["correct", "stuck_at_one_end", "stuck_at_both_ends", "frozen", "frozen_with_noise"]
 
 
 class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A table of the scenario file."""
+
+
+def _check_range(name: str, bounds: tuple[float, float] | None) -> None:
+    if bounds is not None and bounds[0] > bounds[1]:
+        raise ValueError(f"{name}={list(bounds)}; expected the lower bound first")
 
 
 class GridSpec(Section, frozen=True):
@@ -46,6 +76,15 @@ class GridSpec(Section, frozen=True):
     """Fixes the grid and its sensors; without it they follow the run's seed."""
     parameter_error: Annotated[float, Meta(ge=0.0, le=0.2)] = 0.0
     """The relative standard deviation of the true branch impedances around those of the model."""
+    line_error_range: tuple[Annotated[float, Meta(ge=0.0, le=0.5)], Annotated[float, Meta(ge=0.0, le=0.5)]] = (0.0, 0.0)
+    """Each line's true resistance, reactance and charging differ from the model's by a share within this range."""
+    unmetered_fraction: Annotated[float, Meta(ge=0.0, le=0.9)] = 0.0
+    """The share of buses without any analog sensor, at the bus or at its branch ends."""
+    noise: Literal["of_range", "of_value"] = "of_range"
+    """A sensor's sigma is a share of its range, or 0.2% of the voltage and 1% of the power in the base case."""
+
+    def __post_init__(self) -> None:
+        _check_range("line_error_range", self.line_error_range)
 
 
 class ClusterSpec(Section, frozen=True):
@@ -85,6 +124,32 @@ class TrafficSpec(Section, frozen=True):
     front_crossing_s: Annotated[int, Meta(ge=1, le=600)] = 60
 
 
+class TimingSpec(Section, frozen=True):
+    """How gateways differ. Each draws its own value from a range. The point list declares the first three settings."""
+
+    flush_interval_s: tuple[Annotated[float, Meta(ge=0.01)], Annotated[float, Meta(le=4.0)]] | None = None
+    """Drawn log-uniformly and rounded to a multiple of `traffic.flush_interval_ms`, which is the default."""
+    scan_fraction: Fraction = 0.0
+    """The share of gateways that scan their analog sensors in turn, and never report them by exception."""
+    scan_period_s: tuple[Annotated[float, Meta(ge=1.0)], Annotated[float, Meta(le=60.0)]] = (2.0, 10.0)
+    deadband_fraction: Fraction = 0.0
+    """The share of gateways that report analog sensors only when they move by a deadband, and in integrity polls."""
+    deadband_sigmas: tuple[Annotated[float, Meta(ge=0.1)], Annotated[float, Meta(le=100.0)]] = (1.0, 3.0)
+    integrity_poll_s: Annotated[float, Meta(ge=1.0, le=60.0)] = 30.0
+    event_spread_ms: Milliseconds = 0.0
+    """A sensor reports a change up to this much later, with the time of the report."""
+    link_delay_ms: tuple[Milliseconds, Milliseconds] = (0.0, 0.0)
+    """From a flush to its arrival at the cluster."""
+    clock_error_ms: Annotated[float, Meta(ge=0.0, le=MAX_CLOCK_ERROR_US / 1000)] = 0.0
+    """Every gateway's clock is ahead or behind by up to this much."""
+
+    def __post_init__(self) -> None:
+        for name in ("flush_interval_s", "scan_period_s", "deadband_sigmas", "link_delay_ms"):
+            _check_range(name, getattr(self, name))
+        if self.scan_fraction + self.deadband_fraction > 1:
+            raise ValueError(f"{self.scan_fraction=} and {self.deadband_fraction=}; expected a sum of at most 1")
+
+
 class ImpairmentSpec(Section, frozen=True):
     """Bursts in which most of one gateway's periodic readings suffer one kind of impairment."""
 
@@ -108,11 +173,15 @@ class EventSpec(Section, frozen=True):
     """Random steps. Each load change and each trip is undone after about `hold_s`, which is a step too."""
 
     flows_per_s: Annotated[float, Meta(ge=0.01, le=4.0)] = 2.0
+    timing: Literal["grouped", "poisson"] = "grouped"
+    """Whether the steps share `flows_per_s` power flows, or each has its own at an independent random time."""
     load_steps_per_s: Rate = 10.0
     breaker_operations_per_s: Rate = 2.0
     hold_s: Annotated[float, Meta(ge=3.0, le=3600.0)] = 6.0
     load_drift: Annotated[float, Meta(ge=0.0, le=0.3)] = 0.02
     """The relative amplitude of the slow regional variation of load."""
+    load_fluctuation: Annotated[float, Meta(ge=0.0, le=0.3)] = 0.0
+    """The relative amplitude of each load's own variation, which has a period of 30 to 120 s."""
     one_end_fraction: Fraction = 0.0
     """The share of trips that open only one end of the branch."""
     bus_split_fraction: Fraction = 0.0
@@ -135,15 +204,39 @@ class RegionEventSpec(Section, frozen=True):
     """For a gateway outage: the number of branches that trip unreported inside the region."""
     frequency_offset_hz: Annotated[float, Meta(ge=-5.0, le=5.0)] = 0.0
     """For an island: its frequency relative to the rest of the grid."""
+    location: Location | None = None
+
+
+class GridEventSpec(Section, frozen=True):
+    """Changes of the grid at `count` random elements, each in its own power flow."""
+
+    kind: GridEventKind
+    count: Count = 1
+    start_s: Seconds | None = None
+    """Without it the change is in effect from before the run."""
+    spread_s: Seconds = 0.0
+    """Each change starts at an independent random time up to this much later."""
+    duration_s: PositiveSeconds = 86_400.0
+    telemetry: TripTelemetry = "correct"
+    """For a trip: the statuses that stay closed, or how the gateway at one end freezes shortly before it."""
+    location: Location | None = None
+
+    def __post_init__(self) -> None:
+        if self.telemetry != "correct" and (self.kind not in ("trip", "radial_trip") or self.start_s is None):
+            raise ValueError(f"telemetry={self.telemetry!r} needs a trip with a start_s; got kind={self.kind!r}")
 
 
 class CorruptionSpec(Section, frozen=True):
-    kind: AnalogCorruption | BreakerCorruption
+    kind: AnalogCorruption | BreakerCorruption | GatewayCorruption
     count: Count
     """The number of random sensors, or of gateways."""
-    scope: Literal["sensor", "gateway"] = "sensor"
+    scope: Literal["sensor", "critical_sensor", "gateway"] = "sensor"
+    """A critical sensor measures an active power that no other sensor determines."""
     start_s: Seconds = 0.0
     duration_s: PositiveSeconds = 86_400.0
+    factor: Annotated[float, Meta(gt=0.0, le=1e6)] | None = None
+    """The gain of a `misscaled` sensor, or the standard deviation of a `noisy` one in sigmas; by default random."""
+    location: Location | None = None
 
 
 class GatewayFaultSpec(Section, frozen=True):
@@ -153,6 +246,10 @@ class GatewayFaultSpec(Section, frozen=True):
     """For a reboot. The other kinds last for the whole run."""
     duration_s: PositiveSeconds = 2.0
     clock_offset_s: Annotated[float, Meta(ge=-86_400.0, le=86_400.0)] = 0.0
+    returns_with: Literal["correct", "zeros", "zeros_and_open", "unset_clock"] = "correct"
+    """What a gateway sends for `recovery_s` after a reboot. An unset clock counts from 1970."""
+    recovery_s: PositiveSeconds = 12.0
+    location: Location | None = None
 
 
 class BacklogSpec(Section, frozen=True):
@@ -213,8 +310,10 @@ class Scenario(Section, frozen=True):
     description: str = ""
     cluster: ClusterSpec = ClusterSpec()
     traffic: TrafficSpec = TrafficSpec()
+    timing: TimingSpec = TimingSpec()
     impairments: ImpairmentSpec = ImpairmentSpec()
     events: EventSpec = EventSpec()
+    grid_events: tuple[GridEventSpec, ...] = ()
     region_events: tuple[RegionEventSpec, ...] = ()
     corruptions: tuple[CorruptionSpec, ...] = ()
     gateway_faults: tuple[GatewayFaultSpec, ...] = ()
@@ -227,8 +326,11 @@ class Scenario(Section, frozen=True):
             raise ValueError(f"format_version={self.format_version} is not supported; expected {FORMAT_VERSION}")
         if (self.grid.bus_count is None) == (self.grid.model is None):
             raise ValueError("exactly one of grid.bus_count and grid.model must be given")
-        if self.backlog and any(fault.kind == "wrong_clock" for fault in self.gateway_faults):
-            raise ValueError("a backlog cannot be combined with wrong_clock: distinct readings could share an identity")
+        if self.backlog and (self.timing.clock_error_ms or any(f.kind == "wrong_clock" for f in self.gateway_faults)):
+            raise ValueError(
+                "a backlog cannot be combined with wrong_clock or clock_error_ms: "
+                "distinct readings could share an identity"
+            )
 
     def get_offset_us(self, start_s: float) -> int:
         """Return the time from the start of the run to `start_s` after the warm-up."""
@@ -240,7 +342,7 @@ class Scenario(Section, frozen=True):
 
     @property
     def flush_count(self) -> int:
-        """The number of flushes of one gateway in the whole run."""
+        """The number of flush intervals in the whole run. A gateway with a longer interval uses every n-th."""
         return -(-self.get_offset_us(self.duration_s) // self.flush_interval_us)
 
     @property

@@ -5,27 +5,34 @@ Every time in this interface is in microseconds since the Unix epoch.
 
 from dataclasses import dataclass
 from functools import cached_property
+from pathlib import Path
 
 import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, RecordArray
+from gridtwin.model.grid import Grid
 from gridtwin.model.sensors import Position, Readings, SensorKind
+from gridtwin.model.system import System
 from gridtwin.simulator import kernels
 from gridtwin.simulator.compilation import warm_up_traffic
+from gridtwin.simulator.delivery import find_usable_readings
+from gridtwin.simulator.grid_changes import apply_grid_changes, perturb_parameters
 from gridtwin.simulator.preparation import get_run_directory, load_scenario_system
-from gridtwin.simulator.scenario import Scenario
+from gridtwin.simulator.sampling import create_generator
+from gridtwin.simulator.scenario import MAX_CLOCK_ERROR_US, Scenario
 from gridtwin.simulator.steps import StepKind
 from gridtwin.simulator.tables import (
     CORRUPT_FLAG,
     ISLAND_COLUMN,
     NOISY_FLAG,
     POSITION_COLUMN,
+    UNSET_CLOCK_START_US,
     CorruptionKind,
     find_active,
     load_run_tables,
     split_row,
 )
-from gridtwin.simulator.traffic import NO_TIME_US, Traffic
+from gridtwin.simulator.traffic import Traffic
 
 __all__ = ["CorruptionKind", "Simulation", "StepKind", "Truth", "load_scenario_system", "prepare_simulation"]
 
@@ -55,18 +62,23 @@ def prepare_simulation(scenario: Scenario, seed: int) -> None:
 
 
 class Simulation:
-    def __init__(self, scenario: Scenario, seed: int, start_time_us: int) -> None:
-        """`start_time_us` is the start of the warm-up."""
+    def __init__(
+        self, scenario: Scenario, seed: int, start_time_us: int, prepared: tuple[System, Path] | None = None
+    ) -> None:
+        """`start_time_us` is the start of the warm-up. `prepared`, a system and its `build_run`, bypasses the cache."""
         self.scenario = scenario
         self.seed = seed
         self.start_time_us = start_time_us
         self.measurement_start_us = start_time_us + scenario.get_offset_us(0)
         self.end_us = start_time_us + scenario.length_us
-        self.system = load_scenario_system(scenario, seed)
-        self._directory = get_run_directory(scenario, seed)
+        self.system, self._directory = prepared or (
+            load_scenario_system(scenario, seed),
+            get_run_directory(scenario, seed),
+        )
         self.tables = load_run_tables(self._directory)
         self.flow_times_us: Int64Array = start_time_us + self.tables.flow_times_us
         self.clock_offset_us: Int64Array = self.tables.gateways["clock_offset_us"]
+        self.has_wrong_clock: BoolArray = np.abs(self.clock_offset_us) > MAX_CLOCK_ERROR_US
         self._steps: RecordArray = np.load(self._directory / "steps.npy")
         self._breaker_changes: RecordArray = np.load(self._directory / "breaker_changes.npy")
 
@@ -96,6 +108,14 @@ class Simulation:
             is_closed=positions == Position.CLOSED,
             breaker_positions=positions[breakers.branch_index, breakers.side],
         )
+
+    @cached_property
+    def _perturbed_grid(self) -> Grid:
+        return perturb_parameters(self.system.grid, self.scenario.grid, create_generator(self.seed, "truth"))
+
+    def get_true_grid(self, time_us: int) -> Grid:
+        """Return the grid with its true parameters, taps, shunts and injections. `get_truth` has the positions."""
+        return apply_grid_changes(self._perturbed_grid, self.tables.grid_changes, self._find_row(time_us))
 
     def get_steps(self) -> RecordArray:
         """Return the steps of the measured period (steps.STEP_DTYPE), sorted by time."""
@@ -136,37 +156,48 @@ class Simulation:
             sigmas[active["sensor_index"]] = np.where(bias > 0, bias / sensors["sigma"], 0.0)
         return sigmas
 
-    def get_reference_readings(self, time_us: int) -> Readings:
-        """Return each sensor's newest uncorrupted reading that was offered by `time_us`, if at most 5 s old."""
-        offset_us = time_us - self.start_time_us
-        newest = self.traffic.find_newest_readings(offset_us, offset_us, NOISY_FLAG | CORRUPT_FLAG)
-        has_right_clock = self.clock_offset_us[self.system.sensors.gateway_index] == 0
-        indices = np.flatnonzero((newest["time_us"] != NO_TIME_US) & has_right_clock)
-        return self._convert_readings(indices, newest[indices], 0)
+    def get_delivered_readings(
+        self, as_of_us: int, delivered_by_us: int, gateways: Int64Array | None = None
+    ) -> tuple[Readings, BoolArray, BoolArray]:
+        """Return each sensor's newest reading that the label rules allow, and which are corrupt and which noisy.
+
+        Only the flushes that left their links by `delivered_by_us` count. A clock that is wrong by more than
+        MAX_CLOCK_ERROR_US makes its readings corrupt.
+        """
+        readings, flags = self._find_usable_readings(as_of_us, delivered_by_us, 0, gateways)
+        has_wrong_clock = self.has_wrong_clock[self.system.sensors.gateway_index[readings.sensor_index]]
+        return readings, (flags & CORRUPT_FLAG != 0) | has_wrong_clock, flags & NOISY_FLAG != 0
+
+    def get_reference_readings(self, as_of_us: int, delivered_by_us: int | None = None) -> Readings:
+        """Return each sensor's newest reading that the label rules allow and that is neither corrupt nor noisy."""
+        gateways = np.flatnonzero(~self.has_wrong_clock)
+        return self._find_usable_readings(as_of_us, delivered_by_us or as_of_us, NOISY_FLAG | CORRUPT_FLAG, gateways)[0]
 
     def get_newest_good_times(self, time_us: int, offered_by_us: int) -> Int64Array:
-        """Return the event time of each sensor's newest offered reading with good quality, corrupt or not.
-
-        Only event times in the 5 s up to `time_us` count, as stamped by the gateway's clock; otherwise the result is 0.
-        """
+        """Return the event time of each sensor's reading in `get_delivered_readings`; 0 without one."""
+        readings = self.get_delivered_readings(time_us, offered_by_us)[0]
         times_us = np.zeros(len(self.tables.sensors), np.int64)
-        for clock_offset_us in np.unique(self.clock_offset_us).tolist():
-            epoch_us = self.start_time_us + clock_offset_us
-            gateways = np.flatnonzero(self.clock_offset_us == clock_offset_us)
-            newest = self.traffic.find_newest_readings(
-                time_us - epoch_us, offered_by_us - self.start_time_us, 0, gateways
-            )["time_us"]
-            times_us[newest != NO_TIME_US] = epoch_us + newest[newest != NO_TIME_US]
+        times_us[readings.sensor_index] = readings.event_time_us
         return times_us
 
+    def get_epoch_us(self, gateway_index: int, has_unset_clock: bool = False) -> int:
+        """Return what a gateway's clock, or its unset clock, shows at the start of the run."""
+        gateway = self.tables.gateways[gateway_index]
+        if has_unset_clock:
+            return UNSET_CLOCK_START_US - int(gateway["unset_clock_start_us"])
+        return self.start_time_us + int(gateway["clock_offset_us"])
+
     def get_flush_time_us(self, gateway_index: int, flush_index: int) -> int:
+        """Return when a flush leaves its gateway's link."""
         phase_us = int(self.tables.gateways["phase_us"][gateway_index])
         return self.start_time_us + flush_index * self.scenario.flush_interval_us + phase_us
 
     def generate_flush(self, gateway_index: int, flush_index: int) -> Readings:
         """Return the readings that one flush offers, duplicates of earlier ones included."""
         flushes, readings = self.traffic.generate_flushes(np.array([gateway_index], np.int32), flush_index)
-        return self._convert_gateway_readings(gateway_index, readings[: flushes["end"][0]])
+        return self._convert_gateway_readings(
+            gateway_index, readings[: flushes["end"][0]], flushes["has_unset_clock"][0]
+        )
 
     def generate_backlog_window(self, gateway_index: int, window_index: int) -> Readings:
         readings = self.traffic.generate_backlog_window(gateway_index, window_index)
@@ -182,14 +213,28 @@ class Simulation:
                 converted[name] += self.start_time_us
         return converted
 
-    def _convert_gateway_readings(self, gateway_index: int, readings: RecordArray) -> Readings:
-        indices = self.system.gateway_sensor_start[gateway_index] + readings["sensor"].astype(np.int64)
-        return self._convert_readings(indices, readings, int(self.clock_offset_us[gateway_index]))
-
-    def _convert_readings(self, sensor_index: Int64Array, readings: RecordArray, clock_offset_us: int) -> Readings:
-        return Readings(
-            sensor_index=sensor_index.astype(np.int32),
-            event_time_us=readings["time_us"] + (self.start_time_us + clock_offset_us),
-            value=readings["value"].astype(np.float64),
-            quality=readings["quality"].copy(),
+    def _find_usable_readings(
+        self, as_of_us: int, delivered_by_us: int, excluded_flags: int, gateways: Int64Array | None
+    ) -> tuple[Readings, ByteArray]:
+        gateways = np.arange(len(self.tables.gateways)) if gateways is None else np.asarray(gateways)
+        offsets_us = as_of_us - self.start_time_us, delivered_by_us - self.start_time_us
+        indices, newest = find_usable_readings(
+            self.traffic, self.system, self.tables, *offsets_us, excluded_flags, gateways
         )
+        epoch_us = self.start_time_us + self.clock_offset_us[self.system.sensors.gateway_index[indices]]
+        return _convert_readings(indices, newest, epoch_us), newest["flags"]
+
+    def _convert_gateway_readings(
+        self, gateway_index: int, readings: RecordArray, has_unset_clock: bool = False
+    ) -> Readings:
+        indices = self.system.gateway_sensor_start[gateway_index] + readings["sensor"].astype(np.int64)
+        return _convert_readings(indices, readings, self.get_epoch_us(gateway_index, has_unset_clock))
+
+
+def _convert_readings(sensor_index: Int64Array, readings: RecordArray, epoch_us: Int64Array | int) -> Readings:
+    return Readings(
+        sensor_index=sensor_index.astype(np.int32),
+        event_time_us=readings["time_us"] + epoch_us,
+        value=readings["value"].astype(np.float64),
+        quality=readings["quality"].copy(),
+    )

@@ -7,8 +7,15 @@ import numpy as np
 from gridtwin.arrays import IndexArray, Int64Array, RecordArray
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.system import System
-from gridtwin.simulator.scenario import Scenario
-from gridtwin.simulator.tables import BUS_WIDTH, ISLAND_COLUMN, RunTables, get_injection_sigmas
+from gridtwin.simulator.scenario import MAX_CLOCK_ERROR_US, Scenario
+from gridtwin.simulator.tables import (
+    BUS_WIDTH,
+    ISLAND_COLUMN,
+    RunTables,
+    find_next_flushes,
+    get_flush_times_us,
+    get_injection_sigmas,
+)
 
 MIN_STEP_SIGMAS = 20.0
 MIN_HOLD_US = 2_000_000
@@ -53,7 +60,8 @@ def find_breaker_changes(system: System, tables: RunTables) -> RecordArray:
 def find_steps(scenario: Scenario, system: System, tables: RunTables) -> RecordArray:
     """Return the steps of the measured period (STEP_DTYPE), sorted by time.
 
-    A change is no step if a sensor of the watched value is ever corrupt, is offline or has a wrong clock.
+    A change is no step if a sensor of the watched value is ever corrupt, is offline, has a wrong clock or is
+    only scanned.
     """
     finder = _StepFinder(scenario, system, tables)
     partition, sensor_columns = system.partition, tables.sensors["column"]
@@ -98,8 +106,10 @@ class _StepFinder:
         first, last = np.searchsorted(self._sorted_columns, np.array([column, column + 1], np.int32))
         sensors = self._sensor_order[first:last]
         gateways = np.unique(self._system.sensors.gateway_index[sensors])
-        has_wrong_clock = tables.gateways["clock_offset_us"][gateways].any()
-        if has_wrong_clock or (tables.sensors["corruption_index"][sensors] >= 0).any():
+        senders, own = tables.gateways[self._system.sensors.gateway_index[sensors]], tables.sensors[sensors]
+        has_wrong_clock = np.abs(senders["clock_offset_us"]) > MAX_CLOCK_ERROR_US
+        has_wrong_clock |= senders["unset_clock_end_us"] > 0
+        if (has_wrong_clock | (own["corruption_index"] >= 0) | (own["scan_interval"] > 0)).any():
             return
         offline = tables.offline_periods[np.isin(tables.offline_periods["gateway_index"], gateways)]
         change_times_us = np.r_[-MIN_SETTLE_US, tables.flow_times_us[disturbed_rows], scenario.length_us]
@@ -111,5 +121,7 @@ class _StepFinder:
             is_stable = previous_us <= start_us and end_us <= next_us
             is_online = not ((offline["start_us"] < end_us) & (start_us < offline["end_us"])).any()
             if is_stable and is_online and time_us >= scenario.get_offset_us(0) and abs(after - before) >= min_change:
-                wait_us = ((tables.gateways["phase_us"][gateways] - time_us) % scenario.flush_interval_us).min()
-                self.steps.append((kind, element, area, before, after, time_us, time_us + wait_us, next_us))
+                flushes = find_next_flushes(scenario.flush_interval_us, senders, time_us + own["report_delay_us"])
+                flush_us = get_flush_times_us(scenario.flush_interval_us, senders, flushes).min()
+                if flush_us + MIN_HOLD_US - scenario.flush_interval_us <= next_us:
+                    self.steps.append((kind, element, area, before, after, time_us, flush_us, next_us))

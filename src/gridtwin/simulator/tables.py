@@ -32,8 +32,13 @@ PHASE_SPACING_US = 2000
 
 GATEWAY_DTYPE = np.dtype(
     [
-        ("phase_us", "<i8"),  # In (0, flush_interval_us].
+        ("phase_us", "<i8"),  # In (0, flush_interval_us]: when a flush leaves the link.
+        ("link_delay_us", "<i8"),  # Even.
         ("clock_offset_us", "<i8"),
+        ("unset_clock_start_us", "<i8"),  # The flushes that are scheduled in this half-open range count from 1970.
+        ("unset_clock_end_us", "<i8"),
+        ("flush_period", "<i4"),  # The gateway makes the flushes with index % flush_period == flush_residue.
+        ("flush_residue", "<i4"),
         ("traffic_rank", "<i4"),  # 1 for the busiest gateway.
         ("front_rank", "<i4"),  # The order in which the front reaches the gateways.
         ("ignores_retry_delay", "?"),
@@ -46,10 +51,37 @@ OFFLINE_DTYPE = np.dtype([("gateway_index", "<i4"), ("start_us", "<i8"), ("end_u
 """The gateway omits the flushes that are scheduled in [start_us, end_us); their readings are lost."""
 
 TRIP_DTYPE = np.dtype(
-    [("branch_index", "<i4"), ("is_opened", "?", (2,)), ("start_row", "<i4"), ("end_row", "<i4"), ("is_boundary", "?")]
+    [
+        ("branch_index", "<i4"),
+        ("is_opened", "?", (2,)),
+        ("start_row", "<i4"),
+        ("end_row", "<i4"),
+        ("is_boundary", "?"),
+        ("event_index", "<i4"),  # In `Scenario.grid_events`; -1 for any other trip.
+    ]
 )
 """A boundary trip disconnects an island or a blackout; the others are at random branches."""
 LOAD_CHANGE_DTYPE = np.dtype([("bus_index", "<i4"), ("change_mw", "<f8"), ("start_row", "<i4"), ("end_row", "<i4")])
+
+
+class GridChangeKind(IntEnum):
+    """The lower-case name is the spelling in scenario files."""
+
+    GENERATOR_TRIP = 0
+    """The element is a generator, and the value 0."""
+    TAP_STEP = 1
+    """The element is a branch, and the value its ratio."""
+    CAPACITOR_STEP = 2
+    """The element is a bus, and the value its shunt_susceptance_pu."""
+    UNMODELLED_LOAD = 3
+    """The element is a bus without any injection in the model, and the value its load_p_mw."""
+    WRONG_REACTANCE = 4
+    """The element is a branch, and the value the factor of its reactance."""
+
+
+GRID_CHANGE_DTYPE = np.dtype(
+    [("kind", "u1"), ("element_index", "<i4"), ("value", "<f8"), ("start_row", "<i4"), ("end_row", "<i4")]
+)
 
 
 class CorruptionKind(IntEnum):
@@ -67,6 +99,13 @@ class CorruptionKind(IntEnum):
     BAD_STATUS = 9
     CHATTER = 10
     SEQUENCE_GAP = 11
+    STUCK_STATUS = 12
+    SWAPPED = 13
+    NOISY = 14
+    ZEROS = 15
+    ZEROS_AND_OPEN = 16
+    FROZEN = 17
+    FROZEN_WITH_NOISE = 18
 
 
 CORRUPTION_DTYPE = np.dtype(
@@ -77,9 +116,11 @@ CORRUPTION_DTYPE = np.dtype(
         ("column", "<i4"),  # The sensor reads gain * truth[row, column] + bias.
         ("gain", "<f4"),
         ("bias", "<f4"),
+        ("noise_gain", "<f4"),  # The standard deviation of its noise, in sigmas.
         ("kind", "u1"),
         ("quality", "u1"),
-        ("is_frozen", "?"),  # It repeats the value of start_row, without noise.
+        ("is_frozen", "?"),  # It repeats the value of start_row.
+        ("is_start_reported", "?"),  # Whether the start causes a report even if it does not move the value.
     ],
     align=True,
 )
@@ -93,6 +134,9 @@ SENSOR_DTYPE = np.dtype(
         ("corruption_index", "<i4"),  # -1 without one.
         ("sigma", "<f4"),  # 0 for a breaker.
         ("share", "<f4"),  # Of its gateway's readings above the minimum rate.
+        ("deadband", "<f4"),  # 0 without one.
+        ("report_delay_us", "<i4"),  # From a change to its report; a multiple of 4.
+        ("scan_interval", "<i2"),  # In flush intervals. 0 unless it is scanned, and never reports by exception.
         ("drift_index", "<i2"),  # -1 without one.
         ("kind", "u1"),
         ("is_on_change", "?"),
@@ -107,6 +151,9 @@ READING_DTYPE = np.dtype(
 NOISY_FLAG = 1
 CORRUPT_FLAG = 2
 DUPLICATE_FLAG = 4
+UNSET_CLOCK_FLAG = 8
+UNSET_CLOCK_START_US = 20_000_000
+"""What an unset clock shows when its gateway comes online."""
 
 FLUSH_DTYPE = np.dtype(
     [
@@ -114,7 +161,9 @@ FLUSH_DTYPE = np.dtype(
         ("end", "<i8"),
         ("lost_status_count", "<i4"),  # Change reports that the gateway lost, which make a sequence gap.
         ("is_online", "?"),
+        ("is_due", "?"),  # False between the flushes of a gateway with a longer interval.
         ("is_integrity", "?"),
+        ("has_unset_clock", "?"),
     ],
     align=True,
 )
@@ -128,6 +177,7 @@ class RunTables:
     flow_times_us: Int64Array
     trips: RecordArray
     load_changes: RecordArray
+    grid_changes: RecordArray
     gateways: RecordArray
     offline_periods: RecordArray
     sensors: RecordArray
@@ -145,6 +195,17 @@ def load_run_tables(directory: Path) -> RunTables:
 def find_active(periods: RecordArray, row: int) -> BoolArray:
     """Return which records with `start_row` and `end_row` are in effect in `row`."""
     return np.asarray((periods["start_row"] <= row) & (row < periods["end_row"]))
+
+
+def find_next_flushes(flush_interval_us: int, gateways: RecordArray, time_us: Int64Array | int) -> Int64Array:
+    """Return the index of each gateway's first flush that is scheduled at or after `time_us`."""
+    index = -((gateways["phase_us"] - gateways["link_delay_us"] - time_us) // flush_interval_us)
+    return np.asarray(index + (gateways["flush_residue"] - index) % gateways["flush_period"])
+
+
+def get_flush_times_us(flush_interval_us: int, gateways: RecordArray, flush_index: Int64Array | int) -> Int64Array:
+    """Return when the flushes are scheduled, which is before the delay of their links."""
+    return np.asarray(flush_index * flush_interval_us + gateways["phase_us"] - gateways["link_delay_us"])
 
 
 def get_column_count(grid: Grid) -> int:

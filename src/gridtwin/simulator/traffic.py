@@ -5,11 +5,10 @@ from statistics import NormalDist
 import numpy as np
 
 from gridtwin.arrays import FloatArray, IndexArray, Int64Array, RecordArray
-from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.system import System
 from gridtwin.simulator import kernels
 from gridtwin.simulator.scenario import Scenario
-from gridtwin.simulator.tables import FLUSH_DTYPE, LIVE_START_US, READING_DTYPE, RunTables
+from gridtwin.simulator.tables import FLUSH_DTYPE, LIVE_START_US, READING_DTYPE, RunTables, find_next_flushes
 
 MIN_BURST_INTENSITY = 0.8
 """The share of a burst's readings that is impaired, unless the scenario's overall fraction is higher."""
@@ -18,7 +17,6 @@ MIN_ONLINE_SHARE = 0.8
 BACKLOG_END_US = LIVE_START_US - 1
 BACKLOG_WINDOW_US = 10_000_000
 MIN_MEAN_WINDOW_READING_COUNT = 2000
-NO_TIME_US = np.iinfo(np.int64).min
 
 
 class Traffic:
@@ -26,7 +24,6 @@ class Traffic:
 
     def __init__(self, scenario: Scenario, system: System, tables: RunTables, seed: int) -> None:
         self._sensor_start = np.array(system.gateway_sensor_start, np.int32)
-        self._tables = tables
         self.gateway_count = len(tables.gateways)
         quantile_count = kernels.NORMAL_QUANTILE_COUNT
         inverse_cdf = NormalDist().inv_cdf
@@ -41,14 +38,17 @@ class Traffic:
             drifts=tables.drifts,
             normal_quantiles=np.array([inverse_cdf((index + 0.5) / quantile_count) for index in range(quantile_count)]),
             noise_factor=float(scenario.impairments.noise_factor),
+            max_report_delay_us=int(tables.sensors["report_delay_us"].max(initial=0)),
         )
         self.schedule = schedule = _create_schedule(scenario, system, tables)
         source_count = 3 + schedule.max_delay // schedule.burst_length
-        window_ends = np.searchsorted(tables.flow_times_us, tables.flow_times_us + schedule.flush_interval_us)
+        window_us = schedule.flush_interval_us + self.signals.max_report_delay_us
+        window_ends = np.searchsorted(tables.flow_times_us, tables.flow_times_us + window_us)
         flow_count = 1 + (window_ends - np.arange(len(window_ends))).max()
         sensor_counts = np.diff(self._sensor_start).astype(np.int64)
         periodic_count = schedule.extra_counts.max(axis=0).astype(np.int64) + 2 * sensor_counts + 2
         self._max_flush_sizes = source_count * periodic_count + (flow_count + 2) * sensor_counts
+        self._max_flush_sizes *= schedule.flush_periods
         self._buffer = np.empty(0, READING_DTYPE)
         self.backlog_window_starts_us, self.backlog_counts = _plan_backlog(scenario, tables, sensor_counts)
 
@@ -71,30 +71,12 @@ class Traffic:
             kernels.generate_backlog_readings(self.signals, gateway, start_us, BACKLOG_WINDOW_US, readings)
         return readings
 
-    def find_newest_readings(
-        self, time_us: int, offered_by_us: int, excluded_flags: int, gateways: Int64Array | None = None
-    ) -> RecordArray:
-        """Return each sensor's newest good-quality reading at `time_us`; its time is NO_TIME_US if it has expired."""
-        newest = np.zeros(self._sensor_start[-1], READING_DTYPE)
-        gateways = np.arange(self.gateway_count) if gateways is None else gateways
-        oldest_us = time_us - MAX_READING_AGE_US
-        newest["time_us"] = oldest_us - 1
-        interval_us, phase_us = self.schedule.flush_interval_us, self.schedule.phase_us
-        last_us = min(offered_by_us, time_us + (self.schedule.max_delay + 1) * interval_us)
-        for flush_index in range(max(0, oldest_us // interval_us - 1), last_us // interval_us + 1):
-            due = gateways[flush_index * interval_us + phase_us[gateways] <= last_us].astype(np.int32)
-            for group in np.array_split(due, len(due) // 64 + 1):
-                flushes, readings = self.generate_flushes(group, flush_index)
-                kernels.keep_newest(self._sensor_start[group], flushes, readings, time_us, excluded_flags, newest)
-        newest["time_us"][newest["time_us"] < oldest_us] = NO_TIME_US
-        return newest
-
 
 def _create_schedule(scenario: Scenario, system: System, tables: RunTables) -> kernels.ScheduleTables:
     def count_flushes(duration_s: float) -> int:
         return max(1, round(duration_s * 1e6) // scenario.flush_interval_us)
 
-    traffic, impairments = scenario.traffic, scenario.impairments
+    traffic, impairments, gateways = scenario.traffic, scenario.impairments, tables.gateways
     report_interval = count_flushes(traffic.report_interval_s)
     intensity = max(MIN_BURST_INTENSITY, impairments.fraction)
     return kernels.ScheduleTables(
@@ -102,7 +84,13 @@ def _create_schedule(scenario: Scenario, system: System, tables: RunTables) -> k
         flush_count=scenario.flush_count,
         report_interval=report_interval,
         integrity_interval=count_flushes(traffic.integrity_interval_s),
-        phase_us=np.array(tables.gateways["phase_us"]),
+        poll_interval=count_flushes(scenario.timing.integrity_poll_s),
+        phase_us=gateways["phase_us"] - gateways["link_delay_us"],
+        flush_periods=gateways["flush_period"].astype(np.int64),
+        flush_residues=gateways["flush_residue"].astype(np.int64),
+        unset_clock_flushes=np.column_stack(
+            [_find_first_intervals(scenario, gateways, gateways[f"unset_clock_{side}_us"]) for side in ("start", "end")]
+        ),
         offline_flushes=_list_offline_flushes(scenario, tables),
         extra_counts=_compute_extra_counts(scenario, system, tables, report_interval),
         burst_length=count_flushes(impairments.burst_s),
@@ -119,10 +107,13 @@ def _list_offline_flushes(scenario: Scenario, tables: RunTables) -> Int64Array:
     ordinal = np.arange(len(periods)) - np.searchsorted(gateway, gateway)
     flushes = np.zeros((len(tables.gateways), ordinal.max(initial=0) + 1, 2), np.int64)
     for side, field in enumerate(("start_us", "end_us")):
-        flushes[gateway, ordinal, side] = -(
-            (tables.gateways["phase_us"][gateway] - periods[field]) // scenario.flush_interval_us
-        )
+        flushes[gateway, ordinal, side] = _find_first_intervals(scenario, tables.gateways[gateway], periods[field])
     return flushes
+
+
+def _find_first_intervals(scenario: Scenario, gateways: RecordArray, time_us: Int64Array) -> Int64Array:
+    """Return the index of the first flush interval that belongs to each gateway's next flush from `time_us` on."""
+    return np.asarray(find_next_flushes(scenario.flush_interval_us, gateways, time_us) - gateways["flush_period"] + 1)
 
 
 def _compute_extra_counts(scenario: Scenario, system: System, tables: RunTables, report_interval: int) -> FloatArray:
@@ -132,10 +123,15 @@ def _compute_extra_counts(scenario: Scenario, system: System, tables: RunTables,
     is_online = np.ones((len(seconds), len(gateways)), bool)
     for period in tables.offline_periods:
         is_online[-(-period["start_us"] // 1_000_000) : period["end_us"] // 1_000_000, period["gateway_index"]] = False
-    periodic_counts = np.bincount(system.sensors.gateway_index, ~system.sensors.is_on_change, len(gateways))
+    scan_interval = tables.sensors["scan_interval"]
+    relative_rate = np.where(
+        scan_interval, report_interval / np.maximum(scan_interval, 1), ~system.sensors.is_on_change
+    )
+    periodic_counts = np.bincount(system.sensors.gateway_index, relative_rate, len(gateways))
     front_offset = (gateways["front_rank"] / len(gateways) - seconds / traffic.front_crossing_s) % 1.0
     weight = np.where(front_offset < traffic.front_gateway_fraction, traffic.front_factor, 1.0)
-    weight *= gateways["traffic_rank"] ** -float(traffic.zipf_exponent) * (periodic_counts > 0)
+    has_shares = np.bincount(system.sensors.gateway_index, tables.sensors["share"], len(gateways)) > 0
+    weight *= gateways["traffic_rank"] ** -float(traffic.zipf_exponent) * has_shares
     online_weight = np.maximum((weight * is_online).sum(axis=1), MIN_ONLINE_SHARE * weight.sum(axis=1))
 
     # Duplicates add to the offered rate, and lost readings are never offered.

@@ -14,9 +14,11 @@ from gridtwin.model.power_flow import PowerFlow, solve_power_flow
 from gridtwin.model.sensors import Position
 from gridtwin.model.system import System
 from gridtwin.runtime.process import get_core_count
-from gridtwin.simulator.events import EventPlan, EventPlanner, Region, create_generator, get_closed_ends, get_end_buses
+from gridtwin.simulator.events import EventPlan, EventPlanner, Region, get_closed_ends, get_end_buses
+from gridtwin.simulator.grid_changes import apply_grid_changes, perturb_parameters
+from gridtwin.simulator.sampling import create_generator
 from gridtwin.simulator.scenario import Scenario
-from gridtwin.simulator.tables import LOAD_CHANGE_DTYPE, find_active, get_column_count, split_row
+from gridtwin.simulator.tables import GRID_CHANGE_DTYPE, LOAD_CHANGE_DTYPE, find_active, get_column_count, split_row
 
 MAX_THREAD_COUNT = 8
 """lightsim2grid releases the GIL, and takes about four fifths of the time."""
@@ -25,6 +27,8 @@ MAX_VOLTAGE_DEVIATION_PU = 0.2
 DRIFT_PERIOD_S = 600.0
 DRIFT_WAVE_COUNT = 4
 """The number of periods of the load drift across the grid's extent."""
+FLUCTUATION_PERIODS_S = (30.0, 120.0)
+MIN_THREADED_BUS_COUNT = 1000
 
 
 class TruthSolver:
@@ -32,24 +36,27 @@ class TruthSolver:
 
     def __init__(self, scenario: Scenario, grid: Grid, seed: int) -> None:
         random = create_generator(seed, "truth")
-        branches, substations = grid.branches, grid.substations
-        error = 1.0 + scenario.grid.parameter_error * np.clip(random.standard_normal((2, len(branches))), -3.0, 3.0)
-        resistance_pu, reactance_pu = error * [branches.resistance_pu, branches.reactance_pu]
-        self.grid = replace(grid, branches=replace(branches, resistance_pu=resistance_pu, reactance_pu=reactance_pu))
+        substations = grid.substations
+        self.grid = perturb_parameters(grid, scenario.grid, random)
         self._drift_amplitude = scenario.events.load_drift
         extent_km = max(np.ptp(substations.x_km), np.ptp(substations.y_km), 1.0)
         heading = random.uniform(0.0, 2 * np.pi)
         distance_km = substations.x_km * np.cos(heading) + substations.y_km * np.sin(heading)
         self._drift_phase = (DRIFT_WAVE_COUNT * distance_km / extent_km)[grid.buses.substation_index]
+        self._fluctuation_amplitude = scenario.events.load_fluctuation
+        self._fluctuation_phase = random.random(len(grid.buses))
+        self._fluctuation_period_s = random.uniform(*FLUCTUATION_PERIODS_S, len(grid.buses))
         self._base = solve_power_flow(self.grid)
         if not self._base.is_converged:
             raise InvalidInputError(f"the power flow of grid={scenario.grid} does not converge")
 
     def solve_row(self, plan: EventPlan, row: int) -> PowerFlow | None:
         """Return None if the power flow does not converge or is implausible."""
-        grid = self.grid
+        grid = apply_grid_changes(self.grid, plan.grid_changes, row)
         phase = self._drift_phase + plan.flow_times_us[row] * 1e-6 / DRIFT_PERIOD_S
         load_scale = 1.0 + self._drift_amplitude * np.sin(2 * np.pi * phase)
+        phase = self._fluctuation_phase + plan.flow_times_us[row] * 1e-6 / self._fluctuation_period_s
+        load_scale += self._fluctuation_amplitude * np.sin(2 * np.pi * phase)
         changes = plan.load_changes[find_active(plan.load_changes, row)]
         change_mw = np.bincount(changes["bus_index"], changes["change_mw"], len(grid.buses))
         is_in_service = np.array(grid.generators.is_in_service)
@@ -72,7 +79,7 @@ class TruthSolver:
     def is_region_usable(self, region: Region, trips: RecordArray) -> bool:
         """Return whether the rest of the grid, and most of an island, operate once `trips` have cut the region off."""
         times_us = np.zeros(region.start_row + 1, np.int64)
-        plan = EventPlan(times_us, [region], trips, np.zeros(0, LOAD_CHANGE_DTYPE))
+        plan = EventPlan(times_us, [region], trips, np.zeros(0, LOAD_CHANGE_DTYPE), np.zeros(0, GRID_CHANGE_DTYPE))
         flow = self.solve_row(plan, region.start_row)
         return flow is not None and (
             region.spec.kind != "island" or flow.is_energized[region.contains_bus].mean() > 0.5
@@ -112,7 +119,8 @@ def solve_truth(scenario: Scenario, system: System, seed: int, path: Path) -> Ev
         return flow is not None
 
     rows = np.arange(shape[0])
-    with ThreadPoolExecutor(min(MAX_THREAD_COUNT, get_core_count())) as pool:
+    thread_count = min(MAX_THREAD_COUNT, get_core_count()) if len(system.grid.buses) >= MIN_THREADED_BUS_COUNT else 1
+    with ThreadPoolExecutor(thread_count) as pool:
         while len(rows):
             is_solved = np.array(list(pool.map(fill_row, rows.tolist())))
             plan, rows = _withdraw_changes(plan, rows[~is_solved].tolist())
@@ -121,7 +129,8 @@ def solve_truth(scenario: Scenario, system: System, seed: int, path: Path) -> Ev
 
 def _withdraw_changes(plan: EventPlan, failed_rows: list[int]) -> tuple[EventPlan, Int64Array]:
     """Remove the likeliest cause of each run of failed rows. Return the new plan and the rows to solve again."""
-    trips, changes = plan.trips, plan.load_changes
+    trips, changes, grid_changes = plan.trips, plan.load_changes, plan.grid_changes
+    is_grid_change_withdrawn = np.zeros(len(grid_changes), bool)
     is_random = ~trips["is_boundary"]
     is_trip_withdrawn, is_change_withdrawn = np.zeros(len(trips), bool), np.zeros(len(changes), bool)
     is_outdated = np.zeros(len(plan.flow_times_us), bool)
@@ -129,9 +138,11 @@ def _withdraw_changes(plan: EventPlan, failed_rows: list[int]) -> tuple[EventPla
     for row in [row for row in failed_rows if row == 0 or not is_outdated[row - 1]]:
         for is_withdrawn, is_suspect in (
             (is_trip_withdrawn, is_random & (trips["start_row"] == row)),
+            (is_grid_change_withdrawn, grid_changes["start_row"] == row),
             (is_change_withdrawn, changes["start_row"] == row),
             (is_trip_withdrawn, is_random & find_active(trips, row)),
             (is_change_withdrawn, find_active(changes, row)),
+            (is_grid_change_withdrawn, find_active(grid_changes, row)),
         ):
             if is_suspect.any():
                 is_withdrawn |= is_suspect
@@ -141,7 +152,7 @@ def _withdraw_changes(plan: EventPlan, failed_rows: list[int]) -> tuple[EventPla
                 f"the grid has no plausible power flow {plan.flow_times_us[row] * 1e-6:.1f} s into the run; "
                 "reduce events.load_drift or the region events"
             )
-    for change in (*trips[is_trip_withdrawn], *changes[is_change_withdrawn]):
+    for change in (*trips[is_trip_withdrawn], *changes[is_change_withdrawn], *grid_changes[is_grid_change_withdrawn]):
         is_outdated[change["start_row"] : change["end_row"]] = True
     plan = replace(plan, trips=trips[~is_trip_withdrawn], load_changes=changes[~is_change_withdrawn])
-    return plan, np.flatnonzero(is_outdated)
+    return replace(plan, grid_changes=grid_changes[~is_grid_change_withdrawn]), np.flatnonzero(is_outdated)
