@@ -153,10 +153,19 @@ def test_corruptions_change_only_their_sensors_during_their_period(faulty):
 def test_reference_has_the_newest_offered_reading_that_is_not_corrupt(faulty):
     time_us = faulty.measurement_start_us + 7_234_567
     readings, flush_times_us = collect_offers(faulty)
-    is_usable = (flush_times_us <= time_us) & (readings.event_time_us >= time_us - 5_000_000) & (readings.quality == 0)
+    is_usable = (flush_times_us <= time_us) & (readings.event_time_us >= time_us - 8_100_000)
     expected_us = np.zeros(len(faulty.system.sensors), np.int64)
     np.maximum.at(expected_us, readings.sensor_index[is_usable], readings.event_time_us[is_usable])
-    assert np.array_equal(faulty.get_newest_good_times(time_us, time_us), expected_us)
+    is_bad = is_usable & (readings.quality != 0) & (readings.event_time_us == expected_us[readings.sensor_index])
+    expected_us[readings.sensor_index[is_bad]] = 0
+    expected_us[(expected_us < time_us - 5_000_000) & ~faulty.system.sensors.is_on_change] = 0
+    delivered, is_corrupt, is_noisy = faulty.get_delivered_readings(time_us, time_us)
+    assert np.array_equal(delivered.sensor_index, np.flatnonzero(expected_us))
+    assert np.array_equal(delivered.event_time_us, expected_us[delivered.sensor_index])
+    is_clean = np.isin(faulty.system.sensors.kind[delivered.sensor_index], [2, 3, 4, 5]) & ~is_corrupt & ~is_noisy
+    assert np.abs(compute_errors_in_sigmas(faulty, select_rows(delivered, is_clean))).max() < 4.1
+    assert is_corrupt.any()
+    assert is_noisy.any()
 
     reference = faulty.get_reference_readings(time_us)
     assert np.isin(get_identities(reference), get_identities(select_rows(readings, is_usable))).all()

@@ -126,7 +126,7 @@ def test_island_drifts_and_blackout_is_restored():
     assert (~dark.is_energized).sum() >= 5
     assert not dark.buses[~dark.is_energized][:, [0, 2, 3]].any()
     assert restored.buses == pytest.approx(before.buses, abs=1e-3)
-    assert not len(simulation.get_steps())
+    assert len(simulation.get_steps()) == len(simulation.get_breaker_changes()) > 0
 
 
 def test_impossible_island_is_an_error():

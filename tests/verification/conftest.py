@@ -12,7 +12,6 @@ from gridtwin.verification.check_state import Observable
 from gridtwin.verification.overrides import apply_overrides
 from gridtwin.verification.records import StateSample
 from gridtwin.verification.reference import estimate_reference
-from gridtwin.verification.simulated_field import SimulatedField
 
 SMOKE_PATH = Path(__file__).parents[2] / "scenarios" / "smoke.toml"
 START_TIME_US = 1_800_000_000_000_000
@@ -33,7 +32,7 @@ def create_correct_sample(simulation, offset_s):
     system, as_of_us = simulation.system, simulation.measurement_start_us + round(offset_s * 1e6)
     truth, readings = (
         simulation.get_truth(as_of_us),
-        SimulatedField(simulation).get_reference_readings(as_of_us, as_of_us + 200_000),
+        simulation.get_reference_readings(as_of_us, as_of_us + 200_000),
     )
     reference = estimate_reference(
         system.grid,
@@ -43,7 +42,7 @@ def create_correct_sample(simulation, offset_s):
         readings.value,
         is_energized=truth.is_energized,
     )
-    delivered, _, _ = SimulatedField(simulation).get_delivered_readings(as_of_us, as_of_us + 200_000)
+    delivered, _, _ = simulation.get_delivered_readings(as_of_us, as_of_us + 200_000)
     observable = Observable(system, np.isin(np.arange(len(system.sensors)), delivered.sensor_index))
     state = create_unknown_state(len(system.grid.buses), len(system.grid.branches), len(system.breakers))
     for table, value, sigma, is_observed in (

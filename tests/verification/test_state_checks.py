@@ -8,14 +8,13 @@ from gridtwin.model.state import Label
 from gridtwin.verification.accuracy import SampleEvaluation
 from gridtwin.verification.check_inspector import check_observed_labels
 from gridtwin.verification.false_values import check_past_state
-from gridtwin.verification.simulated_field import SimulatedField
 
 OUTAGE_S = 9.0
 """A quarter of the gateways has been offline for 8 s."""
 
 
 def check_sample(simulation, sample):
-    field = SimulatedField(simulation)
+    field = simulation
     evaluation = SampleEvaluation(field, sample)
     findings = check_observed_labels(simulation, evaluation)
     evaluation.check_inferred_labels(findings)

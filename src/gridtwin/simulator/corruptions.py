@@ -112,7 +112,7 @@ class CorruptionPlanner:
             group = np.arange(len(is_candidate), dtype=np.int32)
         if spec.scope == "critical_sensor":
             is_candidate = find_critical_sensors(system, is_candidate, self._random)
-        groups, first = np.unique(group[is_candidate], return_index=True)
+        groups, first = np.unique(group[is_candidate].astype(np.int64), return_index=True)
         buses = find_home_buses(system.grid, sensors.kind, sensors.element_index, sensors.side)[is_candidate][first]
         chosen = order_candidates(system.grid, groups, buses, spec.location, self._seed, self._random)[: spec.count]
         return np.flatnonzero(is_candidate & np.isin(group, chosen))
@@ -186,7 +186,7 @@ class CorruptionPlanner:
     def _find_peers(self, sensor_index: int) -> Int64Array:
         gateway = self._system.sensors.gateway_index[sensor_index]
         peers = np.arange(*self._system.gateway_sensor_start[gateway : gateway + 2], dtype=np.int64)
-        return peers[self._table["kind"][peers] == self._table["kind"][sensor_index]]
+        return np.asarray(peers[self._table["kind"][peers] == self._table["kind"][sensor_index]])
 
     def _find_other_column(self, sensor_index: int) -> int:
         """Return the next quantity of the sensor's kind in its gateway, cyclically; its own if there is no other."""

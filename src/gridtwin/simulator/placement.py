@@ -87,7 +87,7 @@ def create_sensors(
     gateway_index = _assign_gateways(grid, gateway_count)[home_bus][rows]
     gateway_count = int(gateway_index.max()) + 1
     kind = quantities.kind[rows]
-    accuracy_class = random.choice([1.0, 1.5, 2.0], len(rows), p=[0.6, 0.25, 0.15]) if base_flow is None else 1.0
+    accuracy_class = random.choice([1.0, 1.5, 2.0], len(rows), p=[0.6, 0.25, 0.15] if base_flow is None else [1, 0, 0])
     return Sensors(
         id=join_text(quantity_id[rows], copy_suffix[copy_index]),
         gateway_index=gateway_index,

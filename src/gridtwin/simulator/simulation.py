@@ -173,13 +173,6 @@ class Simulation:
         gateways = np.flatnonzero(~self.has_wrong_clock)
         return self._find_usable_readings(as_of_us, delivered_by_us or as_of_us, NOISY_FLAG | CORRUPT_FLAG, gateways)[0]
 
-    def get_newest_good_times(self, time_us: int, offered_by_us: int) -> Int64Array:
-        """Return the event time of each sensor's reading in `get_delivered_readings`; 0 without one."""
-        readings = self.get_delivered_readings(time_us, offered_by_us)[0]
-        times_us = np.zeros(len(self.tables.sensors), np.int64)
-        times_us[readings.sensor_index] = readings.event_time_us
-        return times_us
-
     def get_epoch_us(self, gateway_index: int, has_unset_clock: bool = False) -> int:
         """Return what a gateway's clock, or its unset clock, shows at the start of the run."""
         gateway = self.tables.gateways[gateway_index]

@@ -65,8 +65,7 @@ def find_steps(scenario: Scenario, system: System, tables: RunTables) -> RecordA
     """
     finder = _StepFinder(scenario, system, tables)
     partition, sensor_columns = system.partition, tables.sensors["column"]
-    random_branches = tables.trips["branch_index"][~tables.trips["is_boundary"]]
-    for breaker in np.flatnonzero(np.isin(system.breakers.branch_index, random_branches)):
+    for breaker in np.flatnonzero(np.isin(system.breakers.branch_index, tables.trips["branch_index"])):
         column = int(sensor_columns[system.breakers.sensor_index[breaker]])
         rows = np.flatnonzero(np.diff(tables.truth[:, column])) + 1
         finder.add_steps(StepKind.BREAKER, int(breaker), partition.breaker_start, column, rows, rows, 1.0)

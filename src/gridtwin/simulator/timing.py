@@ -28,7 +28,8 @@ def declare_timing(sensors: Sensors, spec: TimingSpec, flush_interval_ms: int, s
     deadband = random.uniform(*spec.deadband_sigmas, gateway_count)[sensors.gateway_index] * sensors.sigma
     flush_interval_s = np.full(gateway_count, np.nan)
     if spec.flush_interval_s is not None:
-        flush_interval_s = round_to_intervals(np.exp(random.uniform(*np.log(spec.flush_interval_s), gateway_count)))
+        low, high = np.log(spec.flush_interval_s)
+        flush_interval_s = round_to_intervals(np.exp(random.uniform(low, high, gateway_count)))
     return replace(
         sensors,
         is_on_change=sensors.is_on_change | has_deadband,

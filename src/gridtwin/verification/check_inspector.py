@@ -16,7 +16,6 @@ from gridtwin.verification.check_subscribers import check_subscriber, measure_ma
 from gridtwin.verification.exemptions import CONTRADICTION_SIGMAS
 from gridtwin.verification.false_values import check_versions
 from gridtwin.verification.records import InspectorRecord, StateSample
-from gridtwin.verification.simulated_field import SimulatedField
 from gridtwin.verification.summary import Findings
 
 COVERAGE_TARGET = 0.99
@@ -121,14 +120,14 @@ def check_inspector(simulation: Simulation, record: InspectorRecord, findings: F
     check_subscriber(simulation, record.subscriber, findings)
     measure_covered_gap(simulation, record, findings)
     measure_false_flags(simulation, record, findings)
-    check_versions(SimulatedField(simulation), record.errors, findings)
+    check_versions(simulation, record.errors, findings)
     if skips_accuracy or not record.samples:
         return
 
     def evaluate_sample(sample: StateSample) -> SampleEvaluation:
         # A Simulation generates readings in buffers of its own, so threads cannot share one.
         own = Simulation(simulation.scenario, simulation.seed, simulation.start_time_us)
-        return SampleEvaluation(SimulatedField(own), sample)
+        return SampleEvaluation(own, sample)
 
     with ThreadPoolExecutor(get_core_count()) as executor:
         evaluations = list(executor.map(evaluate_sample, record.samples))

@@ -8,7 +8,6 @@ from gridtwin.arrays import Int64Array, RecordArray
 from gridtwin.simulator.simulation import Simulation
 from gridtwin.verification.clock import format_offset
 from gridtwin.verification.records import SubscriberRecord
-from gridtwin.verification.simulated_field import SimulatedField
 from gridtwin.verification.summary import Findings
 
 STALE_AFTER_US = 5_000_000
@@ -76,7 +75,7 @@ def check_wrong_breakers(simulation: Simulation, record: SubscriberRecord, findi
         # Only then does a client pay for importing SciPy and the reference estimator.
         from gridtwin.verification.exemptions import measure_non_exempt_durations
 
-        durations_s[is_long] = measure_non_exempt_durations(SimulatedField(simulation), periods[is_long]) / 1e6
+        durations_s[is_long] = measure_non_exempt_durations(simulation, periods[is_long]) / 1e6
     findings.add_maximum("wrong_breaker_max_s", durations_s.max(initial=0.0))
     system = simulation.system
     for period, duration_s in zip(periods, durations_s, strict=True):

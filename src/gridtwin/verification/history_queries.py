@@ -19,7 +19,6 @@ from gridtwin.verification.check_state import Observable, StateChecker
 from gridtwin.verification.clock import format_offset, get_request_times_us, sleep_until
 from gridtwin.verification.false_values import check_past_state
 from gridtwin.verification.histogram import NEVER_MS, build_histogram
-from gridtwin.verification.simulated_field import SimulatedField
 from gridtwin.verification.subscriber import compute_area_digests
 from gridtwin.verification.summary import Findings
 
@@ -129,7 +128,7 @@ class HistoryLoad:
                     for area in range(partition.area_count)
                 ]
             )
-            check_past_state(SimulatedField(self._simulation), state, query.time_us, query.known_at_us, self._findings)
+            check_past_state(self._simulation, state, query.time_us, query.known_at_us, self._findings)
 
     async def _check_answer(self, query: _Query) -> None:
         findings, system, answer = self._findings, self._simulation.system, query.answer

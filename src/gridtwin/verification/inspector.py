@@ -16,7 +16,6 @@ from gridtwin.verification.check_subscribers import CERTAINLY_CURRENT_US, STALE_
 from gridtwin.verification.clock import format_offset
 from gridtwin.verification.false_values import ErrorMonitor
 from gridtwin.verification.records import InspectorRecord, StateSample
-from gridtwin.verification.simulated_field import SimulatedField
 from gridtwin.verification.subscriber import SubscriberRecorder
 from gridtwin.verification.summary import MAX_EXAMPLE_COUNT, Findings
 
@@ -45,7 +44,7 @@ class Inspector:
         self._recorder = SubscriberRecorder("the inspector", simulation, np.arange(area_count, dtype=np.int32))
         self._findings = Findings()
         self._checker = StateChecker(self._system, self._findings)
-        self._error_monitor = ErrorMonitor(SimulatedField(simulation))
+        self._error_monitor = ErrorMonitor(simulation)
         self._offline_periods = simulation.get_offline_periods()
         self._silent_gateways = np.zeros(0, np.int32)
         self._max_age_us = np.zeros(len(self._system.sensors.gateway_id), np.int64)
