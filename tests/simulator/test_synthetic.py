@@ -52,7 +52,7 @@ def test_sensor_and_gateway_counts_are_exact():
     sensors = create_sensors(grid, 37_000, 158, 1)
     validate_sensors(grid, sensors)
     assert (len(sensors), len(set(sensors.gateway_index)), len(sensors.gateway_id)) == (37_000, 158, 158)
-    assert set(sensors.kind) == set(SensorKind)
+    assert set(sensors.kind) == set(range(SensorKind.BREAKER + 1))
     assert np.sum(sensors.kind == SensorKind.BREAKER) == 2 * len(grid.branches)
     assert 0 < sensors.is_on_change.sum() < 2 * len(grid.branches)
     assert len(set(sensors.element_index[sensors.kind == SensorKind.VOLTAGE_PU])) < len(grid.buses)

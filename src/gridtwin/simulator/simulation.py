@@ -13,6 +13,7 @@ from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64A
 from gridtwin.model.grid import Grid
 from gridtwin.model.sensors import Position, Readings, SensorKind
 from gridtwin.model.system import System
+from gridtwin.model.tables import select_rows
 from gridtwin.simulator import kernels
 from gridtwin.simulator.compilation import warm_up_traffic
 from gridtwin.simulator.delivery import find_usable_readings
@@ -171,7 +172,15 @@ class Simulation:
     def get_reference_readings(self, as_of_us: int, delivered_by_us: int | None = None) -> Readings:
         """Return each sensor's newest reading that the label rules allow and that is neither corrupt nor noisy."""
         gateways = np.flatnonzero(~self.has_wrong_clock)
-        return self._find_usable_readings(as_of_us, delivered_by_us or as_of_us, NOISY_FLAG | CORRUPT_FLAG, gateways)[0]
+        readings, _ = self._find_usable_readings(
+            as_of_us, delivered_by_us or as_of_us, NOISY_FLAG | CORRUPT_FLAG, gateways
+        )
+        # A corrupt on-change sensor does not confirm its last correct report.
+        corruptions = self.tables.corruptions
+        corrupt = corruptions["sensor_index"][find_active(corruptions, self._find_row(as_of_us))]
+        return select_rows(
+            readings, ~np.isin(readings.sensor_index, corrupt[self.system.sensors.is_on_change[corrupt]])
+        )
 
     def get_epoch_us(self, gateway_index: int, has_unset_clock: bool = False) -> int:
         """Return what a gateway's clock, or its unset clock, shows at the start of the run."""
