@@ -19,3 +19,8 @@ def compile_leaf_kernel(function: Function) -> Function:
     It omits reference counting, which otherwise costs two atomic operations per array in each call of a helper.
     """
     return cast(Function, numba.njit(cache=True, nogil=True, error_model="numpy", _nrt=False)(function))
+
+
+def compile_inline_kernel(function: Function) -> Function:
+    """Like `compile_leaf_kernel`, for a short function that kernels call in an inner loop."""
+    return cast(Function, numba.njit(nogil=True, error_model="numpy", _nrt=False, forceinline=True)(function))

@@ -26,9 +26,9 @@ from gridtwin.log.entries import Entry
 from gridtwin.log.segment import SegmentFormat
 from gridtwin.log.store import SegmentStore
 from gridtwin.protocol.packing import unpack_payload
+from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
 from gridtwin.telemetry.overrides import Override, encode_override
 from gridtwin.telemetry.scan import rebuild_table
-from gridtwin.telemetry.table import LOOKBACK_US
 from tests.telemetry.support import (
     CLOSED,
     OPEN,
@@ -43,9 +43,9 @@ from tests.telemetry.support import (
 
 STREAM_IDS = (4, 8, 13)
 GATEWAY_SENSORS = {
-    "gw-a": ("p1", "p2", "p3", "v", "cb-change"),
+    "gw-a": ("p1", "p2", "p3", "v", "cb-change", "q-change"),
     "gw-b": ("p5", "cb-second"),
-    "gw-far": ("v-far", "cb-periodic"),
+    "gw-far": ("v-far", "cb-periodic", "q-scanned"),
 }
 
 
@@ -135,7 +135,7 @@ def list_expected_changes(log, area_counts, start_us, end_us):
     for stream_id, entries in log.streams.items():
         for index, readings in enumerate(entries):
             for name, time_s, value, _ in readings:
-                is_in_range = start_us - LOOKBACK_US <= get_time_us(time_s) <= end_us
+                is_in_range = start_us - STATUS_LOOKBACK_US <= get_time_us(time_s) <= end_us
                 if "cb" in name and is_in_range and index < area_counts[get_area(name)][stream_id]:
                     positions[get_sensor(name), get_time_us(time_s)].add(int(value))
     sensor_changes, previous = [], {}
@@ -185,6 +185,26 @@ def test_thinned_entries_give_the_frames_of_all_entries(log, seed, storage):
             expected = rebuild_table(get_layout(), scan_entries, [area], time_us).build_frames([area], time_us)
             assert FrameView(table.build_frames([area], time_us)).encode() == FrameView(expected).encode()
     assert bool(log.summaries._summaries) == (storage == "summarized")
+
+
+@pytest.mark.usefixtures("small_blocks")
+@pytest.mark.parametrize("storage", ["raw", "summarized", "compacted"])
+def test_a_deadband_report_is_found_until_the_next_integrity_poll(log, storage):
+    for time_s in range(-31, 2):
+        readings = [("v", time_s + 1, 1.0), *([("q-change", -30, 7.0)] if time_s == -31 else [])]
+        payload = create_payload("gw-a", readings, (time_s, time_s + 1))
+        log.append_entry(STREAM_IDS[0], payload, (time_s, time_s + 1), starts_segment=time_s % 8 == 0)
+    if storage == "summarized":
+        log.index_segments()
+    elif storage == "compacted":
+        log.compact_segments()
+    counts, time_us = {STREAM_IDS[0]: 33}, get_time_us(0)
+    for table in (
+        read_past_table(get_layout(), log.view, log.summaries, log.get_cuts(), time_us),
+        rebuild_table(get_layout(), lambda *span: log.store.scan_entries(*span[:2], counts, span[2]), [0, 1], time_us),
+    ):
+        quantity = FrameView(table.build_frames([0, 1], time_us)).get_quantity("q-change")
+        assert (quantity["value"], quantity["newest_age_us"]) == (7, 0)
 
 
 @pytest.mark.usefixtures("small_blocks")

@@ -44,6 +44,8 @@ def create_system():
         ("cb-second", 1, breaker, 0, np.nan, False),
         ("cb-periodic", 2, breaker, far_branch, np.nan, False),
         ("v-far", 2, voltage, far_bus, 0.01, False),
+        ("q-change", 0, SensorKind.Q_FLOW_MVAR, 0, 1.0, True),
+        ("q-scanned", 2, SensorKind.Q_FLOW_MVAR, far_branch, 1.0, False),
     ]
     system = build_system(grid, _create_sensors(rows), 2)
     assert sorted(np.diff(system.partition.gateway_start)) == [1, 2]
@@ -61,6 +63,8 @@ def _create_sensors(rows):
         np.array(sigmas),
         np.array(is_on_change),
         np.array(GATEWAY_IDS[: max(gateways) + 1], np.bytes_),
+        scan_period_s=np.where(np.array(ids) == "q-scanned", 10.0, np.nan),
+        deadband=np.where(np.array(ids) == "q-change", 3.0, np.nan),
     )
 
 

@@ -24,9 +24,8 @@ from gridtwin.jit import compile_kernel, compile_leaf_kernel
 from gridtwin.log.segment import Segment
 from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_OFFSET_US, MAX_READING_COUNT, READING_DTYPE
 from gridtwin.protocol.packing import count_readings, decode_newest_readings
-from gridtwin.telemetry.layout import TableLayout
+from gridtwin.telemetry.layout import STATUS_LOOKBACK_US, TableLayout
 from gridtwin.telemetry.overrides import is_override
-from gridtwin.telemetry.table import LOOKBACK_US
 
 RUN_DTYPE = np.dtype([("first_us", "<i8"), ("last_us", "<i8"), ("sensor_index", "<i4"), ("position", "u1")])
 MAX_CACHE_BYTES = 192 << 20
@@ -74,7 +73,7 @@ class BreakerIndex:
         layout, system = self._layout, self._layout.system
         self._deadline_s = deadline_s
         counts = self._view.resolve_cuts(cuts, system.partition.area_count)
-        first_us = start_us - LOOKBACK_US
+        first_us = start_us - STATUS_LOOKBACK_US
         blocks, size_bytes = [], 0
         for block in self._find_blocks(first_us, end_us, counts):
             blocks.append(block)

@@ -23,12 +23,10 @@ from gridtwin.history.claims import merge_claims
 from gridtwin.history.log_view import LogView
 from gridtwin.log.entries import Entry, StreamKind, get_stream_kind
 from gridtwin.log.segment import HEADER_BYTES, Segment, SegmentFormat
-from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_CLOCK_LEAD_US
 from gridtwin.telemetry.columns import get_array_bytes
 from gridtwin.telemetry.layout import BUCKET_SHIFT, TableLayout
 from gridtwin.telemetry.overrides import is_override
-from gridtwin.telemetry.table import LOOKBACK_US
 
 MAX_CACHE_BYTES = 8 << 30
 MAX_FREE_SPACE_FRACTION = 0.1
@@ -151,7 +149,7 @@ class SummaryCache:
     def _read_summary(self, segment: Segment, summary: Summary, time_us: int, indexes: list[int]) -> Iterator[bytes]:
         period, analog_period, status_period = (
             ((time_us - age_us) >> BUCKET_SHIFT) - summary.first_period
-            for age_us in (0, MAX_READING_AGE_US, LOOKBACK_US)
+            for age_us in (0, self._layout.analog_lookback_us, self._layout.lookback_us)
         )
         spans = np.frombuffer(summary.read_section("spans"), kernels.SPAN_DTYPE)
         is_needed = spans["periods"] == kernels.NOT_SUMMARIZED

@@ -35,7 +35,7 @@ from gridtwin.protocol.packing import count_readings, decode_newest_readings, de
 from gridtwin.runtime.process import get_core_count
 from gridtwin.telemetry.layout import BUCKET_SHIFT, TableLayout
 from gridtwin.telemetry.overrides import decode_override, is_override
-from gridtwin.telemetry.table import LOOKBACK_US, TelemetryTable
+from gridtwin.telemetry.table import TelemetryTable
 
 MAX_DECODING_THREAD_COUNT = 4
 """Each holds one decoded segment in memory."""
@@ -53,7 +53,7 @@ def read_past_table(
     """Return a table that can build the frames of the areas in `cuts` at `time_us`."""
     areas = sorted(cuts)
     counts = view.resolve_cuts(cuts, layout.system.partition.area_count)
-    start_us, end_us = time_us - LOOKBACK_US, time_us + MAX_CLOCK_LEAD_US
+    start_us, end_us = time_us - layout.lookback_us, time_us + MAX_CLOCK_LEAD_US
     raw: list[Iterator[Entry]] = []
     compacted: list[Iterator[Entry]] = []
     for stream_id, first_index, _ in view.find_segment_keys(start_us, end_us, counts):
@@ -61,7 +61,7 @@ def read_past_table(
         cut_ends = set(counts[stream_id].tolist())
         indexes = segment.find_overlapping_indexes(start_us, end_us, max(cut_ends))
         if segment.format == SegmentFormat.COMPACTED:
-            compacted.append(_read_compacted_segment(view, segment, indexes, cut_ends, areas, time_us))
+            compacted.append(_read_compacted_segment(layout, view, segment, indexes, cut_ends, areas, time_us))
             continue
         while indexes:
             block = get_block(segment, indexes[-1])
@@ -79,7 +79,13 @@ def _is_divided(indexes: range, cut_ends: set[int]) -> bool:
 
 
 def _read_compacted_segment(
-    view: LogView, segment: Segment, indexes: list[int], cut_ends: set[int], areas: list[int], time_us: int
+    layout: TableLayout,
+    view: LogView,
+    segment: Segment,
+    indexes: list[int],
+    cut_ends: set[int],
+    areas: list[int],
+    time_us: int,
 ) -> Iterator[Entry]:
     if not indexes:
         return
@@ -87,12 +93,12 @@ def _read_compacted_segment(
     is_whole = not _is_divided(range(indexes[0], segment.end_index), cut_ends)
 
     def is_needed(group: RowGroup) -> bool:
-        max_age_us = LOOKBACK_US if group.has_breakers else MAX_READING_AGE_US
+        max_age_us = layout.lookback_us if group.has_breakers else layout.analog_lookback_us
         is_replaced = is_whole and group.replaced_at_us <= time_us
         is_current = group.min_time_us <= time_us <= group.max_time_us + max_age_us
         return group.has_future_readings or (is_current and not is_replaced)
 
-    selection = RowSelection(is_needed, (time_us - MAX_READING_AGE_US, time_us, is_whole))
+    selection = RowSelection(is_needed, (time_us - layout.analog_lookback_us, time_us, is_whole))
     entries = list(view.read_selection(segment, indexes, areas, selection))[::-1]
     if is_whole:
         yield from (entry for entry in entries if is_override(entry.payload))
@@ -121,7 +127,7 @@ def build_past_table(
     min_time_us = np.empty(len(layout.is_breaker), np.int64)
     for area in areas:
         sensors = slice(*layout.sensor_start[area : area + 2])
-        min_time_us[sensors] = np.where(layout.is_breaker[sensors], time_us - LOOKBACK_US, time_us - MAX_READING_AGE_US)
+        min_time_us[sensors] = time_us - layout.get_lookback_us(sensors)
     buffer = np.empty(0, np.uint8)
     for entry in entries:
         area_counts = counts[entry.stream_id]
@@ -141,6 +147,7 @@ def build_past_table(
             layout.gateway_sensor_start,
             layout.is_breaker,
             time_us,
+            layout.lookback_us,
             min_time_us,
             table.arrays.batch_readings,
             buffer,
@@ -173,6 +180,7 @@ def _thin_payload(
     gateway_sensor_start: IndexArray,
     is_breaker: BoolArray,
     as_of_us: int,
+    lookback_us: int,
     min_time_us: Int64Array,
     scratch: RecordArray,
     output: ByteArray,
@@ -221,7 +229,7 @@ def _thin_payload(
             kept[count] = reading
             count += 1
         has_claim = (
-            header["reported_until_us"] >= max(as_of_us - LOOKBACK_US, 1) and header["reported_from_us"] <= as_of_us
+            header["reported_until_us"] >= max(as_of_us - lookback_us, 1) and header["reported_from_us"] <= as_of_us
         )
         if count or has_claim:
             headers = output[size : size + HEADER_SIZE].view(HEADER_DTYPE)

@@ -14,16 +14,23 @@ NO_AGE_US = np.iinfo(np.int32).max
 class QuantityFlag(IntFlag):
     DISPUTED = 1
     """Usable readings disagree and have no majority; `value` is NaN, and each is listed in `Frame.excluded`."""
+    ZERO = 2
+    """Every fused reading is exactly 0."""
+    ON_CHANGE = 4
+    """A fused reading is from a sensor that reports on change. Its age counts from its gateway's confirmation."""
+    SCANNED = 8
+    """A fused reading is from a sensor with a declared scan period, which does not report a change at once."""
 
 
 QUANTITY_DTYPE = np.dtype(
     [
         ("value", "<f8"),  # The fused value in the sensor's unit; NaN without a usable reading.
-        ("variance", "<f4"),
+        ("variance", "<f4"),  # With the deadbands, and the noise that redundant sensors show.
         ("newest_age_us", "<i4"),  # Of the fused readings.
         ("oldest_age_us", "<i4"),
         ("sensor_count", "u1"),  # The number of fused readings.
         ("flags", "u1"),
+        ("fingerprint", "<u2"),  # A hash of the fused readings' values, which reveals exact repeats.
     ],
     align=True,
 )

@@ -130,7 +130,7 @@ def _apply_batch(table: TableArrays, payload: ByteArray, offset: int, after_us: 
     first_sensor = table.gateway_sensor_start[header["gateway_index"]]
     slots = table.slots
     readings, due, is_breaker = table.batch_readings, table.due_readings, table.is_breaker[first_sensor:]
-    # The as-of time never decreases, so an analog reading that has expired can never be used.
+    # The as-of time never decreases, so a reading that has expired can never be used.
     is_recent = base_us + header["newest_offset_us"] >= until_us - MAX_READING_AGE_US
     low_us, width_us = after_us + 1 - base_us, np.uint64(until_us - after_us - 1)
     for index in range(np.uint64(decode_newest_readings(payload, offset, until_us - base_us, is_breaker, readings))):
@@ -143,7 +143,7 @@ def _apply_batch(table: TableArrays, payload: ByteArray, offset: int, after_us: 
         )
         is_due = (np.uint64((stamp >> 8) - low_us) <= width_us) & (stamp & _FUTURE == 0)
         if not is_recent:
-            is_due &= is_breaker[wire_index]
+            is_due &= table.is_long_lived[first_sensor + wire_index]
         prefetch_item(slots, np.uint64(first_sensor + wire_index * is_due))
         count += is_due  # Without a branch, because the condition is unpredictable.
     if count < DUE_READING_COUNT:

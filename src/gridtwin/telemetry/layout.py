@@ -6,9 +6,10 @@ from typing import NamedTuple
 import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array, RecordArray
-from gridtwin.model.sensors import Quality, SensorKind
+from gridtwin.model.frame import QuantityFlag
+from gridtwin.model.sensors import MAX_READING_AGE_US, Quality, SensorKind, Sensors, compute_max_reading_age_us
 from gridtwin.model.system import System, get_gateway_areas
-from gridtwin.protocol.batch import MAX_READING_COUNT
+from gridtwin.protocol.batch import INTEGRITY_INTERVAL_US, MAX_CLOCK_LEAD_US, MAX_READING_COUNT
 from gridtwin.protocol.packing import create_scratch
 from gridtwin.telemetry.marks import create_marks
 
@@ -33,7 +34,15 @@ DUE_READING_COUNT = 1024
 """Readings are collected until there are this many, and then stored in their slots."""
 
 MEMBER_DTYPE = np.dtype([("sensor_index", "<u4"), ("weight", "<f4")])
-"""`weight` is 1 / sigma^2."""
+"""`weight` is 1 / (sigma^2 + deadband^2 / 3): an unreported change is uniform within the deadband."""
+
+TIMING_DTYPE = np.dtype([("max_age_ms", "<u2"), ("flags", "u1")], align=True)
+"""A sensor's limit of age, and its QuantityFlag.ON_CHANGE or SCANNED."""
+
+ANALOG_INTEGRITY_INTERVAL_US = 30_000_000
+"""The longest time between two reports of an analog sensor that reports on change."""
+STATUS_LOOKBACK_US = INTEGRITY_INTERVAL_US + MAX_READING_AGE_US + MAX_CLOCK_LEAD_US
+"""This much event time before an as-of time contains every usable breaker report."""
 
 
 class TableArrays(NamedTuple):
@@ -49,6 +58,8 @@ class TableArrays(NamedTuple):
     status_index: IndexArray
     """For each sensor, its row in `buckets`, or -1."""
     is_breaker: BoolArray
+    is_long_lived: BoolArray
+    """Whether a sensor's reading can count for longer than MAX_READING_AGE_US."""
     gateway_sensor_start: IndexArray
     selected_rows: RecordArray
     """Scratch space for the row numbers in `due_readings`."""
@@ -72,7 +83,12 @@ class TableLayout:
         sensors, partition = system.sensors, system.partition
         self.system = system
         self.is_breaker: BoolArray = np.array(sensors.kind == SensorKind.BREAKER)
-        self.is_on_change: BoolArray = np.logical_and(sensors.is_on_change, self.is_breaker)
+        self.is_on_change: BoolArray = np.array(sensors.is_on_change, np.bool_)
+        self.timing = _create_timing(sensors)
+        self.is_long_lived: BoolArray = self.is_breaker | (self.get_lookback_us(slice(None)) > MAX_READING_AGE_US)
+        self.analog_lookback_us = int(self.get_lookback_us(~self.is_breaker).max(initial=MAX_READING_AGE_US))
+        self.lookback_us = max(self.analog_lookback_us, STATUS_LOOKBACK_US)
+        """The entries that overlap this much event time before an as-of time contain all of its usable readings."""
         self.is_angle: BoolArray = np.array(system.quantities.kind == SensorKind.ANGLE_DEG)
         self.status_index = np.where(self.is_breaker, np.cumsum(self.is_breaker) - 1, -1).astype(np.int32)
         self.sensor_gateway = np.array(sensors.gateway_index, np.int32)
@@ -89,6 +105,13 @@ class TableLayout:
         """The gateway of each quantity's first sensor."""
         self.max_group_size = int(np.diff(self.quantity_groups.start).max(initial=1))
 
+    def get_lookback_us(self, sensors: BoolArray | slice) -> Int64Array:
+        """Return, for each of `sensors`, the age of the oldest reading that a frame needs."""
+        on_change_us = ANALOG_INTEGRITY_INTERVAL_US + MAX_READING_AGE_US + MAX_CLOCK_LEAD_US
+        periodic_us = 1000 * self.timing["max_age_ms"][sensors].astype(np.int64)
+        analog_us = np.where(self.is_on_change[sensors], on_change_us, periodic_us)
+        return np.where(self.is_breaker[sensors], STATUS_LOOKBACK_US, analog_us)
+
     def create_arrays(self) -> TableArrays:
         """Return empty arrays, whose pages use memory only once an area's readings are written to them."""
         sensor_count, breaker_sensor_count = len(self.is_breaker), len(self.breaker_groups.members)
@@ -99,6 +122,7 @@ class TableLayout:
             np.zeros(breaker_sensor_count, np.uint8),
             self.status_index,
             self.is_breaker,
+            self.is_long_lived,
             self.gateway_sensor_start,
             np.zeros(DUE_READING_COUNT + MAX_READING_COUNT, np.uint32),
             create_scratch(),
@@ -106,12 +130,22 @@ class TableLayout:
         )
 
 
+def _create_timing(sensors: Sensors) -> RecordArray:
+    timing = np.zeros(len(sensors), TIMING_DTYPE)
+    timing["max_age_ms"] = compute_max_reading_age_us(sensors) // 1000
+    is_analog = sensors.kind != SensorKind.BREAKER
+    timing["flags"][is_analog & (sensors.scan_period_s > 0)] = QuantityFlag.SCANNED
+    timing["flags"][is_analog & (sensors.is_on_change != 0)] = QuantityFlag.ON_CHANGE
+    return timing
+
+
 def _group_sensors(system: System, is_member: BoolArray, group_count: int) -> Groups:
     sensor_index = np.flatnonzero(is_member)
     group_index = system.sensor_target_index[sensor_index]
     members = np.empty(len(sensor_index), MEMBER_DTYPE)
     members["sensor_index"] = sensor_index[np.argsort(group_index, kind="stable")]
-    members["weight"] = np.clip(system.sensors.sigma[members["sensor_index"]], 1e-18, 1e18) ** -2.0
+    sigma, deadband = (column[members["sensor_index"]] for column in (system.sensors.sigma, system.sensors.deadband))
+    members["weight"] = np.clip(np.hypot(sigma, np.nan_to_num(deadband) / np.sqrt(3)), 1e-18, 1e18) ** -2.0
     start = np.zeros(group_count + 1, np.int32)
     np.cumsum(np.bincount(group_index, minlength=group_count), out=start[1:])
     return Groups(start, members)

@@ -27,7 +27,7 @@ from gridtwin.telemetry.messages import (
 )
 from gridtwin.telemetry.overrides import is_override
 from gridtwin.telemetry.pages import truncate_page
-from gridtwin.telemetry.table import LOOKBACK_US, TelemetryTable
+from gridtwin.telemetry.table import TelemetryTable
 
 EntryScan = Callable[[int, int, Sequence[int]], Iterable[Entry]]
 """Returns the entries of one cut that overlap an inclusive range of event time, for at least the given areas."""
@@ -46,7 +46,8 @@ def rebuild_table(
     """Return a table that can build the frames of `areas` from `as_of_us` on, with the entries up to `until_us`."""
     table = TelemetryTable(layout, areas, as_of_us)
     # A batch that ends just after the as-of time can be the one that claims it.
-    for entry in scan(as_of_us - LOOKBACK_US, as_of_us + MAX_CLOCK_LEAD_US if until_us is None else until_us, areas):
+    end_us = as_of_us + MAX_CLOCK_LEAD_US if until_us is None else until_us
+    for entry in scan(as_of_us - layout.lookback_us, end_us, areas):
         table.add_entry(entry.payload)
     return table
 

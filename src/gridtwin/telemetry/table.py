@@ -8,15 +8,12 @@ from gridtwin.arrays import IndexArray, Int64Array, RecordArray
 from gridtwin.errors import UnavailableError
 from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, NO_AGE_US, QUANTITY_DTYPE, Evidence, Frame
 from gridtwin.model.sensors import Position, Readings
-from gridtwin.protocol.batch import HEADER_SIZE, INTEGRITY_INTERVAL_US
-from gridtwin.telemetry import apply, voting
+from gridtwin.protocol.batch import HEADER_SIZE
+from gridtwin.telemetry import apply, noise, voting
 from gridtwin.telemetry.columns import FrameColumns, split_frames
 from gridtwin.telemetry.evidence import collect_evidence
 from gridtwin.telemetry.layout import INTERVAL_COUNT, TableLayout
 from gridtwin.telemetry.overrides import Override, OverrideIndex, decode_override, is_override
-
-LOOKBACK_US = INTEGRITY_INTERVAL_US + 6_000_000
-"""The entries that overlap this much event time before an as-of time contain all of its usable readings."""
 
 
 class TelemetryTable:
@@ -47,7 +44,9 @@ class TelemetryTable:
         self._reported_from_us = np.zeros(gateway_count, np.int64)
         self._reported_until_us = np.zeros(gateway_count, np.int64)
         self._excluded = np.zeros(len(layout.is_breaker), EXCLUDED_DTYPE)
-        self._voting = voting.create_voting_arrays(layout, self.arrays.slots)
+        self._voting = voting.create_voting_arrays(
+            layout, self.arrays.slots, self._reported_from_us, self._reported_until_us
+        )
 
     def add_entry(self, payload: bytes) -> None:
         """Add the payload of a LIVE or REPLAY entry, which a log node has validated."""
@@ -136,23 +135,22 @@ class TelemetryTable:
         layout = self.layout
         suppressed = np.array([item.sensor_index for item in overrides if item.kind == "suppression"], np.int32)
         excluded_count = voting.exclude_unusable_readings(
-            self.arrays.slots,
+            self._voting,
             self.arrays.marks,
             self._area_has_future,
             suppressed,
             layout.sensor_start,
             areas,
             as_of_us,
-            self._voting.is_excluded,
             self._excluded,
         )
         quantities = np.zeros(_count_rows(layout.quantity_start, areas), QUANTITY_DTYPE)
         review_count = voting.fuse_quantities(
             self._voting, layout.gateway_start, layout.quantity_start, areas, as_of_us, quantities
         )
-        voting.estimate_noise(self._voting, review_count, as_of_us, quantities)
+        noise.estimate_noise(self._voting, review_count, as_of_us, quantities)
         excluded_count = voting.vote_quantities(
-            self._voting, review_count, self._reported_until_us, as_of_us, quantities, self._excluded, excluded_count
+            self._voting, review_count, as_of_us, quantities, self._excluded, excluded_count
         )
         excluded = np.zeros(excluded_count, EXCLUDED_DTYPE)  # Zeroed, so that padding bytes are reproducible.
         np.take(self._excluded, np.argsort(self._excluded["sensor_index"][:excluded_count]), out=excluded, mode="clip")

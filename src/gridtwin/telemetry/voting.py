@@ -4,16 +4,15 @@ Reading i has the weight w_i = a_i / (f_i * sigma_i^2). The age factor a_i falls
 newest fused reading. The noise factor f_i is 1 unless its gateway's redundant sensors scatter significantly more than
 their sigmas state, at that event time. The fused value is sum(w_i * z_i) / sum(w_i), with the variance 1 / sum(w_i).
 
-The kernels run in the order `exclude_unusable_readings`, `fuse_quantities`, `estimate_noise`, `vote_quantities`.
-They share one file because Numba's cache notices no change to a callee in another file.
+The kernels run in the order `exclude_unusable_readings`, `fuse_quantities`, `noise.estimate_noise`, `vote_quantities`.
 """
 
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, IndexArray, Int64Array, RecordArray
-from gridtwin.jit import compile_leaf_kernel
+from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array, RecordArray
+from gridtwin.jit import compile_inline_kernel, compile_leaf_kernel
 from gridtwin.model.frame import NO_AGE_US, QuantityFlag, RejectionReason
 from gridtwin.model.sensors import MAX_READING_AGE_US, Quality
 from gridtwin.telemetry.layout import CONFLICT_BIT, TableLayout
@@ -22,6 +21,7 @@ from gridtwin.telemetry.marks import is_distrusted
 AGREEMENT_SIGMAS = 6.0
 """Two estimates of one value agree within this many standard deviations of their difference."""
 ZERO_WEIGHT_AGE_US = 2 * MAX_READING_AGE_US
+MIN_AGE_FACTOR = 0.25
 VOTE_WINDOW_US = 2_500_000
 """Readings that are more than this older than a contradicting reading have no vote against it."""
 
@@ -32,16 +32,24 @@ MAX_NOISE_SIGMAS = 12.0
 """A quantity with a larger residual has a faulty sensor or has changed, and says nothing about noise."""
 MAX_NOISE_SQUARE = 32.0
 """The most that one residual adds to a scatter."""
-MIN_NOISE_SAMPLE_COUNT = 8
 
 CANDIDATE_DTYPE = np.dtype(
-    [("time_us", "<i8"), ("value", "<f8"), ("variance", "<f8"), ("sensor_index", "<i4"), ("cluster", "<i4")]
+    [
+        ("time_us", "<i8"),
+        ("value", "<f8"),
+        ("variance", "<f8"),
+        ("sensor_index", "<i4"),
+        ("cluster", "<i2"),
+        ("period", "<i2"),
+    ]
 )
 SCATTER_DTYPE = np.dtype([("square_sum", "<f4"), ("count", "<f4")])
 """A sum of squared normalized residuals, and its expected value."""
 
 _CLOCK_UNSYNCHRONIZED = int(Quality.CLOCK_UNSYNCHRONIZED)
 _DISPUTED_FLAG = int(QuantityFlag.DISPUTED)
+_ZERO_FLAG = int(QuantityFlag.ZERO)
+_ON_CHANGE_FLAG = int(QuantityFlag.ON_CHANGE)
 _NO_CLUSTER = -1
 
 
@@ -49,6 +57,10 @@ class VotingArrays(NamedTuple):
     """The inputs of the kernels, and their scratch space."""
 
     slots: RecordArray
+    timing: RecordArray
+    reported_from_us: Int64Array
+    reported_until_us: Int64Array
+    """For each gateway, the newest interval without a gap, as seen from the as-of time."""
     is_excluded: BoolArray
     member_start: RecordArray
     members: RecordArray
@@ -59,14 +71,21 @@ class VotingArrays(NamedTuple):
     gateway_scatter: RecordArray
     is_gateway_suspect: BoolArray
     period_scatter: RecordArray
+    noise_factor: FloatArray
+    """For each gateway and period, in float32."""
     reviews: IndexArray
     """The quantities that need more than `fuse_quantities`, each with its row in the frame."""
 
 
-def create_voting_arrays(layout: TableLayout, slots: RecordArray) -> VotingArrays:
+def create_voting_arrays(
+    layout: TableLayout, slots: RecordArray, reported_from_us: Int64Array, reported_until_us: Int64Array
+) -> VotingArrays:
     groups, gateway_count = layout.quantity_groups, len(layout.gateway_area)
     return VotingArrays(
         slots,
+        layout.timing,
+        reported_from_us,
+        reported_until_us,
         np.zeros(len(slots), np.bool_),
         groups.start.astype(np.uint32),
         groups.members,
@@ -77,8 +96,34 @@ def create_voting_arrays(layout: TableLayout, slots: RecordArray) -> VotingArray
         np.zeros(gateway_count, SCATTER_DTYPE),
         np.zeros(gateway_count, np.bool_),
         np.zeros((gateway_count, NOISE_PERIOD_COUNT), SCATTER_DTYPE),
+        np.ones((gateway_count, NOISE_PERIOD_COUNT), np.float32),
         np.zeros((len(layout.is_angle), 2), np.int32),
     )
+
+
+@compile_leaf_kernel
+def _get_confirmed_time_us(
+    time_us: int, gateway: int, reported_from_us: Int64Array, reported_until_us: Int64Array
+) -> int:
+    """Return the time up to which an on-change sensor's report at `time_us` is known to be its newest."""
+    is_confirmed = time_us >= max(reported_from_us[gateway], 1)
+    return int(max(time_us, reported_until_us[gateway])) if is_confirmed else time_us
+
+
+@compile_inline_kernel
+def _get_evidence_age_us(arrays: VotingArrays, sensor: int, as_of_us: int) -> int:
+    """Return the age of the sensor's newest reading under the label rules, or -1 if it has none or it has expired."""
+    time_us, timing = arrays.slots[sensor]["stamp"] >> 8, arrays.timing[sensor]
+    if timing["flags"] & _ON_CHANGE_FLAG:
+        gateway = arrays.sensor_gateway[sensor]
+        time_us = _get_confirmed_time_us(time_us, gateway, arrays.reported_from_us, arrays.reported_until_us)
+    return int(as_of_us - time_us) if (time_us != 0) & (as_of_us - time_us <= 1000 * timing["max_age_ms"]) else -1
+
+
+@compile_inline_kernel
+def _hash_value(value: float) -> int:
+    bits = np.int64(np.float32(value).view(np.uint32))
+    return int(bits + (bits >> 16))
 
 
 @compile_leaf_kernel
@@ -95,18 +140,17 @@ def _exclude_reading(
 
 @compile_leaf_kernel
 def exclude_unusable_readings(
-    slots: RecordArray,
+    arrays: VotingArrays,
     marks: Int64Array,
     area_has_future: BoolArray,
     suppressed_sensors: IndexArray,
     sensor_start: IndexArray,
     areas: IndexArray,
     as_of_us: int,
-    is_excluded: BoolArray,
     excluded: RecordArray,
 ) -> int:
     """List the unexpired readings that are unusable by themselves, set `is_excluded`, and return their count."""
-    excluded_count = 0
+    slots, is_excluded, excluded_count = arrays.slots, arrays.is_excluded, 0
     min_stamp = max(as_of_us - MAX_READING_AGE_US, 1) << 8
     for area in areas:
         start, end = sensor_start[area], sensor_start[area + 1]
@@ -120,10 +164,10 @@ def exclude_unusable_readings(
             stamp = slots[sensor]["stamp"]
             if not (stamp & 0xFF or has_future or is_excluded[sensor]):
                 continue
-            value, age_us = slots[sensor]["value"], as_of_us - (stamp >> 8)
+            value, age_us = slots[sensor]["value"], _get_evidence_age_us(arrays, sensor, as_of_us)
             marked_time_us = marks[sensor, 0, 1] if has_future else 0
             may_be_marked = marked_time_us != 0 and is_distrusted(marks[sensor], stamp >> 8, as_of_us)
-            if stamp < min_stamp:
+            if age_us < 0:
                 if marked_time_us << 8 >= min_stamp:
                     excluded_count = _exclude_reading(
                         excluded, excluded_count, sensor, np.nan, 0, RejectionReason.CLOCK_ERROR
@@ -147,14 +191,7 @@ def exclude_unusable_readings(
 
 @compile_leaf_kernel
 def _get_age_factor(age_us: int) -> float:
-    return 1.0 - age_us * (1.0 / ZERO_WEIGHT_AGE_US)
-
-
-@compile_leaf_kernel
-def _is_noisy(scatter: Any) -> bool:
-    """Whether a chi-square sum exceeds its mean by eight standard deviations, plus a margin for its skew."""
-    count = scatter["count"]
-    return bool(count >= MIN_NOISE_SAMPLE_COUNT and scatter["square_sum"] > count + 8.0 * (2.0 * count) ** 0.5 + 15.0)
+    return max(1.0 - age_us * (1.0 / ZERO_WEIGHT_AGE_US), MIN_AGE_FACTOR)
 
 
 @compile_leaf_kernel
@@ -185,15 +222,17 @@ def fuse_quantities(
             arrays.gateway_scatter[gateway]["square_sum"] = arrays.gateway_scatter[gateway]["count"] = 0.0
         first_row_index = row_index
         for quantity in range(quantity_start[area], quantity_start[area + 1]):
-            count = oldest_age_us = 0
-            newest_age_us = MAX_READING_AGE_US
+            count = oldest_age_us = flags = fingerprint = 0
+            newest_age_us = NO_AGE_US
             origin = weight_sum = weighted_sum = square_sum = 0.0
             for member_index in range(member_start[quantity], member_start[quantity + 1]):
                 member = members[member_index]
-                slot = slots[member["sensor_index"]]
-                age_us = as_of_us - (slot["stamp"] >> 8)
-                if (age_us > MAX_READING_AGE_US) | (slot["stamp"] == 0) | is_excluded[member["sensor_index"]]:
+                sensor = member["sensor_index"]
+                slot, age_us = slots[sensor], _get_evidence_age_us(arrays, sensor, as_of_us)
+                if (age_us < 0) | is_excluded[sensor]:
                     continue
+                flags |= arrays.timing[sensor]["flags"]
+                fingerprint += _hash_value(slot["value"])
                 origin = origin if count else slot["value"]
                 difference, weight = slot["value"] - origin, member["weight"] * _get_age_factor(age_us)
                 count += 1
@@ -204,9 +243,11 @@ def fuse_quantities(
             row, shift = quantities[row_index], weighted_sum / weight_sum
             row_index += 1
             _write_quantity(row, count, origin + shift, weight_sum, newest_age_us, oldest_age_us)
-            # The chi-square bounds every pair's statistic. The flag marks the row until `vote_quantities` sets it.
+            # The chi-square bounds every pair's statistic. The row is disputed until `vote_quantities` decides.
             chi_square = (square_sum - weighted_sum * shift) / _get_age_factor(oldest_age_us) if count > 1 else 0.0
-            row["flags"] = not chi_square <= AGREEMENT_SIGMAS**2
+            flags |= _DISPUTED_FLAG * (not chi_square <= AGREEMENT_SIGMAS**2)
+            row["flags"] = flags | _ZERO_FLAG * ((count > 0) & (origin == 0) & (square_sum == 0))
+            row["fingerprint"] = fingerprint & 0xFFFF
             if (count > 1) & (chi_square < MAX_NOISE_SIGMAS**2):
                 scatter = arrays.gateway_scatter[arrays.quantity_gateway[quantity]]
                 scatter["square_sum"] += min(square_sum - weighted_sum * shift, MAX_NOISE_SQUARE + count)
@@ -218,60 +259,34 @@ def fuse_quantities(
             for period in range(NOISE_PERIOD_COUNT):
                 scatter = arrays.period_scatter[gateway, period]
                 scatter["square_sum"] = scatter["count"] = 0.0
+                arrays.noise_factor[gateway, period] = 1.0
         for index in range(row_index - first_row_index):
             quantity = quantity_start[area] + index
             is_suspect = arrays.is_gateway_suspect[arrays.quantity_gateway[quantity]]
             arrays.reviews[review_count, 0], arrays.reviews[review_count, 1] = quantity, first_row_index + index
-            review_count += is_suspect | (quantities[first_row_index + index]["flags"] != 0)
+            review_count += is_suspect | (quantities[first_row_index + index]["flags"] & _DISPUTED_FLAG != 0)
     return review_count
 
 
 @compile_leaf_kernel
-def _collect_candidates(arrays: VotingArrays, quantity: int, as_of_us: int) -> int:
+def collect_candidates(arrays: VotingArrays, quantity: int, as_of_us: int) -> int:
+    """Write the quantity's usable readings to `candidates`, and return their count."""
     count = 0
     for member_index in range(arrays.member_start[quantity], arrays.member_start[quantity + 1]):
         sensor = arrays.members[member_index]["sensor_index"]
-        time_us, value = arrays.slots[sensor]["stamp"] >> 8, arrays.slots[sensor]["value"]
-        if time_us < max(as_of_us - MAX_READING_AGE_US, 1) or arrays.is_excluded[sensor]:
+        age_us, value = _get_evidence_age_us(arrays, sensor, as_of_us), arrays.slots[sensor]["value"]
+        if age_us < 0 or arrays.is_excluded[sensor]:
             continue
         if count and arrays.is_angle[quantity]:
             value -= 360.0 * np.rint((value - arrays.candidates[0]["value"]) / 360.0)
         candidate = arrays.candidates[count]
-        candidate["time_us"] = time_us
+        candidate["time_us"] = as_of_us - age_us
+        candidate["period"] = (arrays.slots[sensor]["stamp"] >> (8 + NOISE_PERIOD_SHIFT)) & (NOISE_PERIOD_COUNT - 1)
         candidate["value"] = value
         candidate["variance"] = 1.0 / arrays.members[member_index]["weight"]
         candidate["sensor_index"] = sensor
         count += 1
     return count
-
-
-@compile_leaf_kernel
-def _get_period_scatter(period_scatter: RecordArray, sensor_gateway: IndexArray, candidate: Any) -> Any:
-    period = (candidate["time_us"] >> NOISE_PERIOD_SHIFT) & (NOISE_PERIOD_COUNT - 1)
-    return period_scatter[sensor_gateway[candidate["sensor_index"]], period]
-
-
-@compile_leaf_kernel
-def estimate_noise(arrays: VotingArrays, review_count: int, as_of_us: int, quantities: RecordArray) -> None:
-    """Add each reading's squared normalized residual to the scatter of its gateway and period."""
-    candidates = arrays.candidates
-    for review in range(review_count):
-        quantity, row = arrays.reviews[review, 0], quantities[arrays.reviews[review, 1]]
-        if row["sensor_count"] < 2 or not arrays.is_gateway_suspect[arrays.quantity_gateway[quantity]]:
-            continue
-        count = _collect_candidates(arrays, quantity, as_of_us)
-        weight_sum = max_square = 0.0
-        for index in range(count):
-            weight_sum += 1.0 / candidates[index]["variance"]
-        for index in range(count):
-            candidate = candidates[index]
-            variance = max(candidate["variance"] - 1.0 / weight_sum, 0.25 * candidate["variance"])
-            candidate["value"] = (candidate["value"] - row["value"]) ** 2 / variance
-            max_square = max(max_square, candidate["value"])
-        for index in range(count if max_square < MAX_NOISE_SIGMAS**2 else 0):
-            scatter = _get_period_scatter(arrays.period_scatter, arrays.sensor_gateway, candidates[index])
-            scatter["square_sum"] += min(candidates[index]["value"], MAX_NOISE_SQUARE)
-            scatter["count"] += 1.0
 
 
 @compile_leaf_kernel
@@ -393,7 +408,6 @@ def _vote(
 def vote_quantities(
     arrays: VotingArrays,
     review_count: int,
-    reported_until_us: Int64Array,
     as_of_us: int,
     quantities: RecordArray,
     excluded: RecordArray,
@@ -403,17 +417,18 @@ def vote_quantities(
     candidates = arrays.candidates
     for review in range(review_count):
         row = quantities[arrays.reviews[review, 1]]
-        count = _collect_candidates(arrays, arrays.reviews[review, 0], as_of_us)
+        count = collect_candidates(arrays, arrays.reviews[review, 0], as_of_us)
         for index in range(count):
-            scatter = _get_period_scatter(arrays.period_scatter, arrays.sensor_gateway, candidates[index])
-            if _is_noisy(scatter):
-                candidates[index]["variance"] *= scatter["square_sum"] / scatter["count"]
-        if row["flags"]:
+            candidate = candidates[index]
+            candidate["variance"] *= arrays.noise_factor[
+                arrays.sensor_gateway[candidate["sensor_index"]], candidate["period"]
+            ]
+        if row["flags"] & _DISPUTED_FLAG:
             count, excluded_count = _vote(
-                candidates, count, arrays.sensor_gateway, reported_until_us, as_of_us, excluded, excluded_count
+                candidates, count, arrays.sensor_gateway, arrays.reported_until_us, as_of_us, excluded, excluded_count
             )
-            row["flags"] = 0 if count else _DISPUTED_FLAG
-        newest_age_us, oldest_age_us = MAX_READING_AGE_US, 0
+            row["flags"] &= ~_DISPUTED_FLAG if count else _DISPUTED_FLAG
+        newest_age_us, oldest_age_us = NO_AGE_US, 0
         weight_sum = weighted_sum = 0.0
         for index in range(count):
             age_us = as_of_us - candidates[index]["time_us"]
@@ -423,4 +438,5 @@ def vote_quantities(
             newest_age_us, oldest_age_us = min(newest_age_us, age_us), max(oldest_age_us, age_us)
         value = candidates[0]["value"] + weighted_sum / weight_sum
         _write_quantity(row, count, value, weight_sum, newest_age_us, oldest_age_us)
+        row["flags"] |= _ZERO_FLAG * (value == 0 and candidates[0]["value"] == 0)
     return excluded_count

@@ -1,0 +1,117 @@
+"""Estimates each gateway's noise from the scatter of its redundant sensors, for each period of event time.
+
+A first pass detects bursts. In a strong burst it is biased twice: residuals are capped, and a clean reading shares the
+residual of a noisy one. Variance-component estimation then refines the factors. See journal/measurement-model.md.
+"""
+
+from typing import Any
+
+from gridtwin.arrays import RecordArray
+from gridtwin.jit import compile_inline_kernel, compile_leaf_kernel
+from gridtwin.telemetry.voting import (
+    MAX_NOISE_SIGMAS,
+    MAX_NOISE_SQUARE,
+    NOISE_PERIOD_COUNT,
+    VotingArrays,
+    collect_candidates,
+)
+
+MIN_SAMPLE_COUNT = 8
+"""Fitted: with fewer residuals, one faulty sensor looks like a burst."""
+MIN_REFINED_FACTOR = 12.0
+"""Fitted: up to three times the stated sigma, the first pass is accurate enough."""
+REFINEMENT_COUNT = 3
+MAX_REFINED_SIGMAS = 60.0
+"""Derived: five sigmas of the strongest burst of the field conditions. A larger residual is a fault or a change."""
+MAX_REFINED_SQUARE = 16.0
+"""Derived: a cap at four sigmas of the previous pass biases a Gaussian variance by 0.01%."""
+
+
+@compile_inline_kernel
+def _is_noisy(scatter: Any) -> bool:
+    """Whether a chi-square sum exceeds its mean by eight standard deviations, plus a margin for its skew."""
+    count = scatter["count"]
+    return bool(count >= MIN_SAMPLE_COUNT and scatter["square_sum"] > count + 8.0 * (2.0 * count) ** 0.5 + 15.0)
+
+
+@compile_leaf_kernel
+def _add_residuals(arrays: VotingArrays, count: int, mean: float) -> None:
+    """Add each candidate's squared normalized residual to the scatter of its gateway and period."""
+    candidates = arrays.candidates
+    weight_sum = max_square = 0.0
+    for index in range(count):
+        weight_sum += 1.0 / candidates[index]["variance"]
+    for index in range(count):
+        candidate = candidates[index]
+        variance = max(candidate["variance"] - 1.0 / weight_sum, 0.25 * candidate["variance"])
+        candidate["value"] = (candidate["value"] - mean) ** 2 / variance
+        max_square = max(max_square, candidate["value"])
+    for index in range(count if max_square < MAX_NOISE_SIGMAS**2 else 0):
+        candidate = candidates[index]
+        scatter = arrays.period_scatter[arrays.sensor_gateway[candidate["sensor_index"]], candidate["period"]]
+        scatter["square_sum"] += min(candidate["value"], MAX_NOISE_SQUARE)
+        scatter["count"] += 1.0
+
+
+@compile_leaf_kernel
+def _add_factor_estimates(arrays: VotingArrays, count: int) -> None:
+    """Add (r^2 - v) / sigma^2 for each candidate, where r is its distance from the mean of the others, of variance v.
+
+    Its weight is the square of the share that the candidate has in the variance of r (Fisher scoring).
+    """
+    candidates, origin = arrays.candidates, arrays.candidates[0]["value"]
+    weight_sum = weighted_sum = 0.0
+    for index in range(count):
+        candidate = candidates[index]
+        factor = arrays.noise_factor[arrays.sensor_gateway[candidate["sensor_index"]], candidate["period"]]
+        weight_sum += 1.0 / (factor * candidate["variance"])
+        weighted_sum += (candidate["value"] - origin) / (factor * candidate["variance"])
+        if (candidate["value"] - origin) ** 2 > MAX_REFINED_SIGMAS**2 * (
+            candidate["variance"] + candidates[0]["variance"]
+        ):
+            return
+    for index in range(count):
+        candidate = candidates[index]
+        gateway, value = arrays.sensor_gateway[candidate["sensor_index"]], candidate["value"] - origin
+        variance = arrays.noise_factor[gateway, candidate["period"]] * candidate["variance"]
+        other_variance = 1.0 / max(weight_sum - 1.0 / variance, 1e-6 * weight_sum)
+        residual = value - (weighted_sum - value / variance) * other_variance
+        square = min(residual**2, MAX_REFINED_SQUARE * (variance + other_variance))
+        weight = (variance / (variance + other_variance)) ** 2
+        scatter = arrays.period_scatter[gateway, candidate["period"]]
+        scatter["square_sum"] += weight * (square - other_variance) / candidate["variance"]
+        scatter["count"] += weight
+
+
+@compile_leaf_kernel
+def _update_factors(arrays: VotingArrays, gateway: int, is_refinement: bool) -> bool:
+    """Derive the gateway's noise factors from its scatters, and clear those. Return whether a factor is large."""
+    max_factor = 1.0
+    for period in range(NOISE_PERIOD_COUNT):
+        scatter = arrays.period_scatter[gateway, period]
+        if scatter["count"] > 0 and (is_refinement or _is_noisy(scatter)):
+            arrays.noise_factor[gateway, period] = max(scatter["square_sum"] / scatter["count"], 1.0)
+        max_factor = max(max_factor, arrays.noise_factor[gateway, period])
+        scatter["square_sum"] = scatter["count"] = 0.0
+    return max_factor >= MIN_REFINED_FACTOR
+
+
+@compile_leaf_kernel
+def estimate_noise(arrays: VotingArrays, review_count: int, as_of_us: int, quantities: RecordArray) -> None:
+    """Set `noise_factor` for the suspect gateways, from the quantities in `reviews`."""
+    is_selected, gateway_count = arrays.is_gateway_suspect, len(arrays.is_gateway_suspect)
+    for pass_index in range(1 + REFINEMENT_COUNT):
+        first_gateway, last_gateway = gateway_count, -1
+        for review in range(review_count):
+            quantity, row = arrays.reviews[review, 0], quantities[arrays.reviews[review, 1]]
+            gateway = arrays.quantity_gateway[quantity]
+            if is_selected[gateway]:
+                first_gateway, last_gateway = min(first_gateway, gateway), max(last_gateway, gateway)
+                count = collect_candidates(arrays, quantity, as_of_us)
+                if count > 1 and pass_index == 0:
+                    _add_residuals(arrays, count, row["value"])
+                elif count > 1:
+                    _add_factor_estimates(arrays, count)
+        for gateway in range(first_gateway, last_gateway + 1):
+            if is_selected[gateway]:
+                is_selected[gateway] = _update_factors(arrays, gateway, pass_index > 0) or pass_index > 0
