@@ -1,9 +1,12 @@
+import itertools
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gridtwin.model.frame import NO_AGE_US, Evidence, RejectionReason
 from gridtwin.model.sensors import Quality
-from gridtwin.telemetry.overrides import Override, encode_override
+from gridtwin.telemetry.overrides import Override, decode_override, encode_override
 from tests.telemetry.support import CLOSED, OPEN, build_view, create_payload, get_sensor, get_time_us
 
 OLD_REPORT = ("gw-a", [("cb-change", -60, CLOSED)], (-61, -50))
@@ -99,13 +102,29 @@ def test_redundant_sensors_conflict_unless_one_changed_after_the_other_reported(
         assert expected == Evidence.CONFLICT or breaker["position"] == OPEN
 
 
-def test_a_crew_report_holds_from_its_creation_until_it_expires_or_a_newer_reading_arrives():
+def test_a_crew_report_holds_from_its_creation_until_it_expires():
     payloads = (create_payload(*OLD_REPORT), create_override("cb-change", -10, 10, "open"))
     breaker = build_view(*payloads).get_breaker("cb-change")
     assert (breaker["evidence"], breaker["position"]) == (Evidence.OVERRIDE, OPEN)
     assert get_evidence(*payloads, as_of_s=-11) == get_evidence(*payloads, as_of_s=10) == Evidence.EXPIRED
-    assert get_evidence(*payloads, create_payload("gw-a", [("cb-change", -1, CLOSED)])) == Evidence.FRESH
+    assert breaker["sensor_position"] == CLOSED
     assert get_evidence(create_override("cb-change", -5, -5, "open"), *payloads) == Evidence.EXPIRED
+
+
+@pytest.mark.parametrize("report_time_s", [-3, -1])
+@pytest.mark.parametrize(("position", "expected"), [(OPEN, Evidence.FRESH), (CLOSED, Evidence.CONFLICT)])
+def test_a_fresh_status_confirms_or_disputes_a_crew_report(report_time_s, position, expected):
+    status = create_payload("gw-a", [("cb-change", report_time_s, position)])
+    assert get_evidence(create_override("cb-change", -2, 10, "open"), status) == expected
+
+
+def test_an_overruled_report_applies_only_before_its_first_overruling_in_any_order_of_arrival():
+    report = create_override("cb-change", -10, 10, "open")
+    copies = [encode_override(replace(decode_override(report), overruled_at_us=get_time_us(at))) for at in (-5, 2)]
+    for payloads in itertools.permutations([report, *copies]):
+        assert get_evidence(*payloads, as_of_s=-6) == Evidence.OVERRIDE
+        assert get_evidence(*payloads) == Evidence.NONE
+        assert get_evidence(*payloads, create_override("cb-change", -4, 10, "open")) == Evidence.OVERRIDE
 
 
 def test_a_suppressed_sensor_is_not_used():

@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 
+from gridtwin.model.assembly import build_system
 from gridtwin.model.frame import QuantityFlag, RejectionReason
-from gridtwin.model.sensors import Quality, Readings, SensorKind
+from gridtwin.model.sensors import Quality, Readings, SensorKind, Sensors
 from gridtwin.telemetry.offline import build_frames
 from tests.telemetry.support import build_view, create_payload
 
@@ -68,3 +69,13 @@ def test_a_strong_burst_is_calibrated_and_spares_the_readings_before_it(small_sy
     assert sum(len(frame.excluded) for frame in frames) < 0.005 * len(analog)
     clean_variance = sensors.sigma[analog[~is_noisy]] ** 2
     assert np.nanmean(quantities["value"][target[~is_noisy]] ** 2 / clean_variance) < 1.2
+
+
+def test_a_voltage_in_kilovolts_is_fused_with_one_in_per_unit(small_system):
+    grid, base_kv = small_system.grid, small_system.grid.buses.base_kv[0]
+    kind, zeros = np.array([SensorKind.VOLTAGE_PU, SensorKind.VOLTAGE_KV], np.uint8), np.zeros(2, np.int32)
+    ids, sigma = np.array([b"pu", b"kv"]), np.array([0.01, 0.01 * base_kv])
+    system = build_system(grid, Sensors(ids, zeros, kind, zeros, zeros.astype(np.uint8), sigma, zeros > 0, ids[:1]), 1)
+    readings = Readings(np.arange(2), np.zeros(2, np.int64), np.array([1.0, 1.02 * base_kv]), np.zeros(2, np.uint8))
+    (quantity,) = build_frames(system, readings, 0)[0].quantities
+    assert (quantity["value"], quantity["variance"]) == pytest.approx((1.01, 0.5e-4))

@@ -6,6 +6,7 @@ import random
 import selectors
 from collections import defaultdict
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import numpy as np
@@ -243,7 +244,7 @@ class World:
             if name in SEQUENCERS:
                 home_worker = np.repeat(range(len(WORKERS)), AREA_COUNT // len(WORKERS)).tolist()
                 await Sequencer(context, process, home_worker, self.generator).run()
-            worker = Worker(context, TracingEstimator(self, name), process, process)
+            worker = Worker(context, TracingEstimator(self, name), process, process, Mock())
             await asyncio.gather(
                 *(
                     send_heartbeats(Link(process, to), worker.create_heartbeat, HEARTBEAT_INTERVAL_S)

@@ -24,7 +24,7 @@ class QuantityFlag(IntFlag):
 
 QUANTITY_DTYPE = np.dtype(
     [
-        ("value", "<f8"),  # The fused value in the sensor's unit; NaN without a usable reading.
+        ("value", "<f8"),  # The fused value in the unit of the quantity's kind; NaN without a usable reading.
         ("variance", "<f4"),  # With the deadbands, and the noise that redundant sensors show.
         ("newest_age_us", "<i4"),  # Of the fused readings.
         ("oldest_age_us", "<i4"),
@@ -48,7 +48,7 @@ class Evidence(IntEnum):
     CONFLICT = 6
     CHATTER = 7
     OVERRIDE = 8
-    """An unexpired crew report, and no fresh reading that is newer than it."""
+    """An unexpired crew report, which no flow has contradicted, and with which no fresh status disagrees."""
 
 
 BREAKER_EVIDENCE_DTYPE = np.dtype(
@@ -56,8 +56,10 @@ BREAKER_EVIDENCE_DTYPE = np.dtype(
         ("last_report_time_us", "<i8"),  # The event time of the newest reading; 0 without one.
         ("evidence_age_us", "<i4"),  # Since the position was last confirmed, by a reading or by gateway liveness.
         ("change_age_us", "<i4"),  # Since the first report of the present position after the other, if at most 5 s.
-        ("position", "u1"),  # The newest reported Position, also where it is not usable.
+        ("position", "u1"),  # The newest reported Position, also where it is not usable; with OVERRIDE, the crew's.
         ("evidence", "u1"),
+        ("sensor_position", "u1"),  # That of the newest reading.
+        ("override_position", "u1"),  # Of a crew report that is in force and not overruled; otherwise 0.
     ],
     align=True,
 )

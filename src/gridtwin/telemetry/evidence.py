@@ -115,5 +115,5 @@ def collect_evidence(
             row["last_report_time_us"] = newest_us
             row["evidence_age_us"] = min(as_of_us - newest_confirmed_us, NO_AGE_US) if newest_us else NO_AGE_US
             row["change_age_us"] = as_of_us - newest_change_us if newest_change_us else NO_AGE_US
-            row["position"] = newest_position
+            row["position"] = row["sensor_position"] = newest_position
             row["evidence"] = newest_evidence.value

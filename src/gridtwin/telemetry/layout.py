@@ -9,6 +9,7 @@ from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array, Record
 from gridtwin.model.frame import QuantityFlag
 from gridtwin.model.sensors import MAX_READING_AGE_US, Quality, SensorKind, Sensors, compute_max_reading_age_us
 from gridtwin.model.system import System, get_gateway_areas
+from gridtwin.model.validation import compute_unit_scales
 from gridtwin.protocol.batch import INTEGRITY_INTERVAL_US, MAX_CLOCK_LEAD_US, MAX_READING_COUNT
 from gridtwin.protocol.packing import create_scratch
 from gridtwin.telemetry.marks import create_marks
@@ -33,8 +34,9 @@ DUE_DTYPE = np.dtype([("stamp", "<i8"), ("sensor_index", "<u4"), ("value", "<f4"
 DUE_READING_COUNT = 1024
 """Readings are collected until there are this many, and then stored in their slots."""
 
-MEMBER_DTYPE = np.dtype([("sensor_index", "<u4"), ("weight", "<f4")])
-"""`weight` is 1 / (sigma^2 + deadband^2 / 3): an unreported change is uniform within the deadband."""
+MEMBER_DTYPE = np.dtype([("sensor_index", "<u4"), ("weight", "<f4"), ("scale", "<f4")])
+"""`scale` converts a reading to its quantity's unit, in which `weight` is 1 / (sigma^2 + deadband^2 / 3): an
+unreported change is uniform within the deadband."""
 
 TIMING_DTYPE = np.dtype([("max_age_ms", "<u2"), ("flags", "u1")], align=True)
 """A sensor's limit of age, and its QuantityFlag.ON_CHANGE or SCANNED."""
@@ -145,7 +147,10 @@ def _group_sensors(system: System, is_member: BoolArray, group_count: int) -> Gr
     members = np.empty(len(sensor_index), MEMBER_DTYPE)
     members["sensor_index"] = sensor_index[np.argsort(group_index, kind="stable")]
     sigma, deadband = (column[members["sensor_index"]] for column in (system.sensors.sigma, system.sensors.deadband))
-    members["weight"] = np.clip(np.hypot(sigma, np.nan_to_num(deadband) / np.sqrt(3)), 1e-18, 1e18) ** -2.0
+    members["scale"] = compute_unit_scales(system.grid, system.sensors)[members["sensor_index"]] if len(members) else 1
+    members["weight"] = (
+        np.clip(members["scale"] * np.hypot(sigma, np.nan_to_num(deadband) / np.sqrt(3)), 1e-18, 1e18) ** -2.0
+    )
     start = np.zeros(group_count + 1, np.int32)
     np.cumsum(np.bincount(group_index, minlength=group_count), out=start[1:])
     return Groups(start, members)

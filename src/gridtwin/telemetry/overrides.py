@@ -37,6 +37,8 @@ class Override(msgspec.Struct, frozen=True):
     created_at_us: int
     expires_at_us: int
     position: Literal["open", "closed"] | None = None
+    overruled_at_us: int = 0
+    """Set in a copy of a crew report that newer flow readings have contradicted: it applies only before this time."""
 
 
 def validate_override(system: System, override: Override) -> None:
@@ -77,10 +79,16 @@ def decode_override(payload: bytes) -> Override:
     return msgspec.json.decode(payload[PREFIX.size :], type=Override)
 
 
+def _get_original(override: Override) -> Override:
+    return msgspec.structs.replace(override, overruled_at_us=0)
+
+
 def _is_newer(override: Override, other: Override | None) -> bool:
     """A total order, so that the order of arrival does not matter."""
     if other is None or override.created_at_us != other.created_at_us:
         return other is None or override.created_at_us > other.created_at_us
+    if override.overruled_at_us != other.overruled_at_us and _get_original(override) == _get_original(other):
+        return not other.overruled_at_us or 0 < override.overruled_at_us < other.overruled_at_us
     return msgspec.json.encode(override) > msgspec.json.encode(other)
 
 

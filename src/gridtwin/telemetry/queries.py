@@ -123,6 +123,12 @@ class TelemetryQueries:
         shard = int(self._gateway_shard[self._system.sensors.gateway_index[override.sensor_index]])
         await self._shards.call(shard, OverrideRequest(override), types.NoneType, OVERRIDE_TIMEOUT_S)
 
+    async def list_sensor_overrides(self, sensor_index: int, as_of_us: int) -> list[Override]:
+        shard = int(self._gateway_shard[self._system.sensors.gateway_index[sensor_index]])
+        request = messages.OverridesRequest(as_of_us)
+        overrides = await self._shards.call(shard, request, list[Override], OVERRIDE_TIMEOUT_S)
+        return [override for override in overrides if override.sensor_index == sensor_index]
+
     async def list_overrides(self, as_of_us: int) -> list[Override]:
         """Return the overrides that are in force at `as_of_us`, oldest first."""
         request = messages.OverridesRequest(as_of_us)

@@ -175,13 +175,14 @@ class TelemetryTable:
         )
         for override in overrides:
             area = layout.gateway_area[layout.sensor_gateway[override.sensor_index]]
-            if override.position is None or area not in areas:
+            if override.position is None or area not in areas or 0 < override.overruled_at_us <= as_of_us:
                 continue
             index_in_area = layout.system.sensor_target_index[override.sensor_index] - layout.breaker_start[area]
             row = breakers[_count_rows(layout.breaker_start, areas[areas < area]) + index_in_area]
-            if row["evidence"] == Evidence.FRESH and row["last_report_time_us"] > override.created_at_us:
+            position = row["override_position"] = Position[override.position.upper()]
+            if row["evidence"] == Evidence.FRESH:
+                row["evidence"] = Evidence.FRESH if row["position"] == position else Evidence.CONFLICT
                 continue
-            position = Position[override.position.upper()]
             if row["position"] != position:
                 row["change_age_us"] = NO_AGE_US
             row["position"] = position

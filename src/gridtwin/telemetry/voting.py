@@ -233,8 +233,9 @@ def fuse_quantities(
                     continue
                 flags |= arrays.timing[sensor]["flags"]
                 fingerprint += _hash_value(slot["value"])
-                origin = origin if count else slot["value"]
-                difference, weight = slot["value"] - origin, member["weight"] * _get_age_factor(age_us)
+                value = slot["value"] * member["scale"]
+                origin = origin if count else value
+                difference, weight = value - origin, member["weight"] * _get_age_factor(age_us)
                 count += 1
                 weight_sum += weight
                 weighted_sum += weight * difference
@@ -274,7 +275,8 @@ def collect_candidates(arrays: VotingArrays, quantity: int, as_of_us: int) -> in
     count = 0
     for member_index in range(arrays.member_start[quantity], arrays.member_start[quantity + 1]):
         sensor = arrays.members[member_index]["sensor_index"]
-        age_us, value = _get_evidence_age_us(arrays, sensor, as_of_us), arrays.slots[sensor]["value"]
+        age_us = _get_evidence_age_us(arrays, sensor, as_of_us)
+        value = arrays.slots[sensor]["value"] * arrays.members[member_index]["scale"]
         if age_us < 0 or arrays.is_excluded[sensor]:
             continue
         if count and arrays.is_angle[quantity]:
@@ -366,15 +368,14 @@ def _choose_cluster(
 
 @compile_leaf_kernel
 def _vote(
-    candidates: RecordArray,
+    arrays: VotingArrays,
     count: int,
-    sensor_gateway: IndexArray,
-    reported_until_us: Int64Array,
     as_of_us: int,
     excluded: RecordArray,
     excluded_count: int,
 ) -> tuple[int, int]:
     """Keep the winners at the front of `candidates`, exclude the others, and return both new counts."""
+    candidates, sensor_gateway, reported_until_us = arrays.candidates, arrays.sensor_gateway, arrays.reported_until_us
     cluster_count = _assign_clusters(candidates, count)
     winner = _choose_cluster(candidates, count, cluster_count, sensor_gateway, reported_until_us)
     winner_count = 0
@@ -399,7 +400,7 @@ def _vote(
         else:
             reason = RejectionReason.SUPERSEDED
         excluded_count = _exclude_reading(
-            excluded, excluded_count, sensor, candidate["value"], as_of_us - candidate["time_us"], reason
+            excluded, excluded_count, sensor, arrays.slots[sensor]["value"], as_of_us - candidate["time_us"], reason
         )
     return kept_count, excluded_count
 
@@ -424,9 +425,7 @@ def vote_quantities(
                 arrays.sensor_gateway[candidate["sensor_index"]], candidate["period"]
             ]
         if row["flags"] & _DISPUTED_FLAG:
-            count, excluded_count = _vote(
-                candidates, count, arrays.sensor_gateway, arrays.reported_until_us, as_of_us, excluded, excluded_count
-            )
+            count, excluded_count = _vote(arrays, count, as_of_us, excluded, excluded_count)
             row["flags"] &= ~_DISPUTED_FLAG if count else _DISPUTED_FLAG
         newest_age_us, oldest_age_us = NO_AGE_US, 0
         weight_sum = weighted_sum = 0.0

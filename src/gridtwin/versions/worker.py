@@ -18,6 +18,7 @@ from gridtwin.log.client import ShardClient
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.process import retain_freed_memory
 from gridtwin.telemetry.client import FrameClient
+from gridtwin.telemetry.queries import TelemetryQueries
 from gridtwin.versions.exchange import MessageRouter, SocketExchange
 from gridtwin.versions.frames import FrameFetcher
 from gridtwin.versions.heartbeat import start_heartbeat_thread
@@ -34,6 +35,7 @@ from gridtwin.versions.messages import (
     RunAttempt,
     WorkerHeartbeat,
 )
+from gridtwin.versions.overruling import Overruler
 from gridtwin.versions.parts import PartWriter
 from gridtwin.versions.reader import VersionReader, decode_area
 from gridtwin.versions.warmup import warm_up_kernels
@@ -61,11 +63,17 @@ class _Generation:
 
 class Worker:
     def __init__(
-        self, context: NodeContext, estimator: Estimator, frame_client: FrameClient, blob_store: BlobStore
+        self,
+        context: NodeContext,
+        estimator: Estimator,
+        frame_client: FrameClient,
+        blob_store: BlobStore,
+        overruler: Overruler,
     ) -> None:
         self._context = context
         self._estimator = estimator
         self._blob_store = blob_store
+        self._overruler = overruler
         self._fetcher = FrameFetcher(frame_client, context.config.shard_count)
         self._reader = VersionReader(context, blob_store)
         self._router = MessageRouter()
@@ -147,6 +155,7 @@ class Worker:
         except TimeoutError as error:
             raise UnavailableError(f"{request.attempt} took over {MAX_ATTEMPT_TIMEOUT_S} s") from error
         self._recent_blobs.append(part.blob)
+        self._overruler.review_states(self._estimator.system, request.as_of_us, frames, states)
         durations_s = {
             "frames": fetched_at_s - started_at_s,
             "solve": solved_at_s - fetched_at_s,
@@ -181,7 +190,8 @@ async def run_node(context: NodeContext) -> None:
     warm_up_kernels()
     estimator.prepare(range(system.partition.area_count))
     shard_client = ShardClient(context)
-    worker = Worker(context, estimator, FrameClient(shard_client), BlobStore(shard_client))
+    overruler = Overruler(partial(TelemetryQueries, shard_client=shard_client))
+    worker = Worker(context, estimator, FrameClient(shard_client), BlobStore(shard_client), overruler)
     start_heartbeat_thread(context, worker.create_heartbeat)
     context.set_ready()
     workers = context.config.get_nodes("worker")

@@ -264,7 +264,7 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
         if end.breaker < 0:
             continue
         target, report = breakers[end.breaker], evidence[end.breaker]
-        target.last_report_time_us, target.last_report_position = report.last_report_time_us, report.position
+        target.last_report_time_us, target.last_report_position = report.last_report_time_us, report.sensor_position
         target.evidence, target.evidence_age_us = report.evidence, NO_AGE_US
         closed_here = TO_CLOSED if index % 2 else FROM_CLOSED
         may_be_closed, may_be_open = published & closed_here != 0, published & ~closed_here != 0
