@@ -195,13 +195,16 @@ class GatewayChecksums(msgspec.Struct):
 
 
 GatewayStatus = Literal["unknown", "silent", "replaying", "reporting"]
+GatewayTimeliness = Literal["current", "late", "silent", "expired"]
 
 
 class GatewayInfo(msgspec.Struct, kw_only=True):
     gateway_id: str
     area: int
     status: GatewayStatus
-    """`silent`: it has not reported up to the last 5 s. `unknown`: no replica of its shard answered."""
+    """`silent`: its `timeliness` is `silent` or `expired`. `unknown`: no replica of its shard answered."""
+    timeliness: GatewayTimeliness | None = None
+    """`late`: a flush is overdue. `silent`: by over 1 s. `expired`: it has not reported up to the last 5 s."""
     is_connected: bool
     reported_until: str | None
     gaps: list[tuple[str, str]]

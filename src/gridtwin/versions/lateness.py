@@ -1,7 +1,7 @@
 """Moves the as-of time back while many gateways report late, so that frames stay snapshots of one moment.
 
-A frame that mixes late and punctual gateways describes no grid that ever existed. A gateway is *late* if it keeps
-reporting but has not reached the as-of time. A silent one is not, so an outage delays nothing.
+A frame that mixes late and punctual gateways describes no grid that ever existed. A gateway's *lateness* is the
+age of a flush that has just arrived, so neither an outage nor the wait for a slow gateway's next flush delays anything.
 See journal/as-of-lag.md.
 """
 
