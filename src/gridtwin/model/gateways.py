@@ -6,7 +6,6 @@ The estimator, the sequencer and the API all use this definition. See journal/me
 from enum import IntEnum
 
 import numpy as np
-from numba.extending import register_jitable
 
 from gridtwin.arrays import ByteArray, FloatArray, Int64Array, RecordArray
 from gridtwin.jit import compile_leaf_kernel
@@ -45,7 +44,7 @@ _CADENCE_DTYPE = np.dtype(
 )
 
 
-@register_jitable
+@compile_leaf_kernel
 def classify_gateway(age_us: int, interval_us: int) -> int:
     """Return the GatewayStatus of a gateway that has reported up to `age_us` ago and flushes every `interval_us`."""
     if age_us > MAX_READING_AGE_US:

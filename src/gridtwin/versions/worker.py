@@ -155,7 +155,7 @@ class Worker:
         except TimeoutError as error:
             raise UnavailableError(f"{request.attempt} took over {MAX_ATTEMPT_TIMEOUT_S} s") from error
         self._recent_blobs.append(part.blob)
-        self._overruler.review_states(self._estimator.system, request.as_of_us, frames, states)
+        self._overruler.review_states(self._context.system, request.as_of_us, frames, states)
         durations_s = {
             "frames": fetched_at_s - started_at_s,
             "solve": solved_at_s - fetched_at_s,
