@@ -44,7 +44,6 @@ _CADENCE_DTYPE = np.dtype(
 )
 
 
-@compile_leaf_kernel
 def classify_gateway(age_us: int, interval_us: int) -> int:
     """Return the GatewayStatus of a gateway that has reported up to `age_us` ago and flushes every `interval_us`."""
     if age_us > MAX_READING_AGE_US:
@@ -52,6 +51,9 @@ def classify_gateway(age_us: int, interval_us: int) -> int:
     if age_us > interval_us + MAX_LATENESS_US:
         return GatewayStatus.SILENT.value
     return GatewayStatus.LATE.value if age_us > interval_us + DELIVERY_ALLOWANCE_US else GatewayStatus.CURRENT.value
+
+
+_classify_gateway = compile_leaf_kernel(classify_gateway)
 
 
 @compile_leaf_kernel
@@ -69,7 +71,7 @@ def _update_cadences(
                 cadence["max_advance_us"] = cadence["window_us"] = 0
         observed_us = max(cadence["max_advance_us"], cadence["previous_max_advance_us"])
         interval_us[index] = cadence["declared_interval_us"] or min(observed_us, MAX_UNDECLARED_INTERVAL_US)
-        status[index] = classify_gateway(age_us[index], interval_us[index])
+        status[index] = _classify_gateway(age_us[index], interval_us[index])
 
 
 class GatewayMonitor:
