@@ -1,14 +1,11 @@
 import shutil
 
-import msgspec
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
-from gridtwin.cluster.layout import choose_layout
-from gridtwin.cluster.supervisor import Supervisor
-from gridtwin.runtime.config import EstimationConfig
+from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.runtime.profile import load_profile
+from tests.console.cluster import run_cluster
 from tests.console.field import Field, create_system
 from tests.polling import TIMEOUT_S
 
@@ -22,13 +19,8 @@ def system():
 
 @pytest.fixture(scope="module")
 def supervisor(system, tmp_path_factory):
-    directory = tmp_path_factory.mktemp("console")
-    layout = msgspec.structs.replace(choose_layout(len(system.grid.buses), core_count=2), api_count=2)
-    config_path = initialize_cluster(directory, system, layout, estimation=EstimationConfig(version_interval_ms=200.0))
-    with Supervisor(config_path) as supervisor:
-        supervisor.wait_until_ready()
+    with run_cluster(tmp_path_factory.mktemp("console"), system) as supervisor:
         yield supervisor
-    shutil.rmtree(directory / "data", ignore_errors=True)
 
 
 @pytest.fixture(scope="module")

@@ -25,6 +25,10 @@ TRIGGER_NAME = "Trigger line"
 WEAK_NAME = "Weak line"
 
 
+def find_branch(system, name):
+    return system.grid.branches.name.tolist().index(name.encode())
+
+
 def compute_apparent_power(flow):
     return np.maximum(np.abs(flow.from_power_mva), np.abs(flow.to_power_mva))
 

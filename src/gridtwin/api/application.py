@@ -27,6 +27,7 @@ ROUTE_MODULES = (
     "gridtwin.api.routes.model",
     "gridtwin.api.routes.telemetry",
     "gridtwin.api.routes.overrides",
+    "gridtwin.api.routes.alarms",
     "gridtwin.api.routes.history",
     "gridtwin.api.routes.what_if",
     "gridtwin.api.routes.session",

@@ -69,6 +69,7 @@ async def run_node(context: NodeContext) -> None:
     async with serve_http(services), asyncio.TaskGroup() as group:
         group.create_task(services.run())
         group.create_task(export_silence_metrics(services.heads, services.reader))
+        group.create_task(services.alarms.run())
         context.set_ready()
         # This also starts the first render process, so that no client waits for its imports.
         with contextlib.suppress(UnavailableError):

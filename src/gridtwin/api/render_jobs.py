@@ -4,6 +4,7 @@ import struct
 
 import msgspec
 
+from gridtwin.protocol.alarms import Condition
 from gridtwin.protocol.operator import ExportFormat
 
 REPLY_HEADER = struct.Struct("<?Q")
@@ -39,4 +40,14 @@ class RenderModel(msgspec.Struct, frozen=True, tag=True):
     """The output is gzip-compressed JSON."""
 
 
-RenderJob = RenderState | RenderViolations | RenderRejections | RenderModel
+class EvaluateAlarms(msgspec.Struct, frozen=True, tag=True):
+    """The output is the changed conditions in MessagePack, or nil if the process needs `active` to start from."""
+
+    source: EncodedVersion
+    areas: tuple[tuple[bool, tuple[int, ...]], ...]
+    """Whether each area had a frame, and its silent gateways."""
+    active: tuple[Condition, ...] | None = None
+    """None continues from the process's previous evaluation."""
+
+
+RenderJob = RenderState | RenderViolations | RenderRejections | RenderModel | EvaluateAlarms

@@ -10,10 +10,14 @@ from typing import IO
 
 import msgspec
 
+from gridtwin.alarms.elements import describe_elements
+from gridtwin.alarms.rules import AreaTelemetry
+from gridtwin.alarms.tracker import ConditionTracker
 from gridtwin.api import reports
 from gridtwin.api.render_jobs import (
     REPLY_HEADER,
     EncodedVersion,
+    EvaluateAlarms,
     RenderJob,
     RenderModel,
     RenderRejections,
@@ -25,6 +29,7 @@ from gridtwin.model.export.json_state import JsonEncoder
 from gridtwin.model.state import State, concatenate_states
 from gridtwin.model.storage import load_system
 from gridtwin.model.system import System
+from gridtwin.protocol.alarms import Condition
 from gridtwin.protocol.operator import ErrorDetail
 from gridtwin.runtime.pipes import open_reply_stream, read_message
 from gridtwin.versions.codec import decode_keyframe, decode_state
@@ -40,6 +45,7 @@ def decode_version(source: EncodedVersion) -> State:
 class JobRunner:
     def __init__(self, system: System) -> None:
         self._system = system
+        self._tracker: ConditionTracker | None = None
 
     @cached_property
     def _json_encoder(self) -> JsonEncoder:
@@ -50,6 +56,8 @@ class JobRunner:
         if isinstance(job, RenderModel):
             return gzip.compress(msgspec.json.encode(reports.describe_model(system)), 4, mtime=0)
         state, version, as_of_us = decode_version(job.source), job.source.version, job.source.as_of_us
+        if isinstance(job, EvaluateAlarms):
+            return msgspec.msgpack.encode(self._evaluate_alarms(system, state, job))
         if isinstance(job, RenderViolations):
             report = reports.rank_violations(system, state, job.source.areas, version, as_of_us, job.limit)
             return msgspec.json.encode(report)
@@ -59,6 +67,15 @@ class JobRunner:
         if job.format == "json":
             return self._json_encoder.encode(state, areas, create_header(version, as_of_us))
         return export_state(system, state, areas, version, as_of_us, job.format)
+
+    def _evaluate_alarms(self, system: System, state: State, job: EvaluateAlarms) -> list[Condition] | None:
+        if job.active is not None:
+            elements = describe_elements(system, reports.describe_model(system))
+            self._tracker = ConditionTracker(system, elements, job.active)
+        if self._tracker is None or self._tracker.system.content_hash != system.content_hash:
+            return None
+        areas = [AreaTelemetry(*area) for area in job.areas]
+        return self._tracker.evaluate_version(state, areas, job.source.version, job.source.as_of_us)
 
 
 def serve_jobs(runner: JobRunner, requests: IO[bytes], replies: IO[bytes]) -> None:

@@ -6,6 +6,7 @@ from typing import Any, Literal, cast
 import numpy as np
 from scipy.special import ndtr
 
+from gridtwin.alarms.rules import LOADING_LIMIT_PERCENT, find_dead_buses
 from gridtwin.arrays import TextArray
 from gridtwin.model.frame import RejectionReason
 from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, State
@@ -15,7 +16,6 @@ from gridtwin.protocol import operator as wire
 from gridtwin.protocol.sensor_info import describe_sensor
 
 MIN_VIOLATION_PROBABILITY = 0.05
-LOADING_LIMIT_PERCENT = 100.0
 SEVERITY_SCALES = {"overload": 20.0, "undervoltage": 0.05, "overvoltage": 0.05}
 """The excess of each kind that ranks equally, in percentage points or per unit."""
 
@@ -53,7 +53,7 @@ def rank_violations(
 ) -> wire.ViolationReport:
     """Rank by the excess that is certain (the estimate's minus two sigma), so that noise cannot head the list."""
     buses, branches, partition = system.grid.buses, system.grid.branches, system.partition
-    is_dead = (state.energized["value"] == 0) & (state.energized["label"] != Label.UNKNOWN)
+    is_dead = find_dead_buses(state)
     bus_rows = list_area_rows(partition.bus_start, areas)[~is_dead]
     voltages = state.buses[~is_dead, BUS_COLUMNS.index("voltage_pu")]
     branch_rows = list_area_rows(partition.branch_start, areas)

@@ -15,6 +15,7 @@ import msgspec
 from aiohttp import web
 
 from gridtwin.api.limits import INTERACTIVE, MAX_BODY_BYTES, RateLimit
+from gridtwin.api.validation import describe_validation_error
 from gridtwin.errors import AuthenticationError, InvalidInputError
 from gridtwin.runtime.credentials import PersonRole, Principal
 
@@ -77,7 +78,8 @@ class Route:
             try:
                 arguments["body"] = msgspec.json.decode(data, type=self.annotations["body"])
             except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
-                raise InvalidInputError(f"the request body is invalid: {error}") from error
+                path, problem = describe_validation_error(error)
+                raise InvalidInputError(f"{path or 'the request body'} is invalid: {problem}") from error
         return arguments
 
     def _parse_parameters(self, request: web.Request) -> Any:
@@ -89,9 +91,10 @@ class Route:
         try:
             return msgspec.convert(values, self.annotations["parameters"], strict=False)
         except (msgspec.ValidationError, UnicodeEncodeError) as error:
-            name = str(error).rpartition("`$.")[2].split("[")[0].rstrip("`")
+            path, problem = describe_validation_error(error)
+            name = path.split("[")[0]
             subject = f"{name}={str(values[name])[:80]}" if name in values else "a parameter"
-            raise InvalidInputError(f"{subject} is invalid: {error}") from error
+            raise InvalidInputError(f"{subject} is invalid: {problem.removesuffix(' or null')}") from error
 
 
 class RouteTable:

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 from functools import cached_property
 
 from gridtwin.api.access import AccessControl
+from gridtwin.api.alarms import AlarmService
 from gridtwin.api.audit import AuditLog
 from gridtwin.api.currency import CurrencyMonitor, SharedHeadReader
 from gridtwin.api.feed import VersionFeed
@@ -43,6 +44,7 @@ class Services:
         self.elements = ElementIndex(context.system)
         self.gateways = GatewaySurveyor(lambda: self.telemetry.list_gateway_health(), context.clock.get_time_us)
         self.what_ifs = WhatIfDispatcher(context, AnswerStore(context.metadata, blobs))
+        self.alarms = AlarmService(self, Renderer(context.config.model_path))
         self.sockets: dict[asyncio.Event, Principal] = {}
         """The holder of each open socket, by the event that is set on revocation."""
         self._compressed_model: Chunks | None = None

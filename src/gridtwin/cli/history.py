@@ -4,7 +4,7 @@ import re
 import sys
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 import msgspec
 import typer
@@ -13,6 +13,7 @@ from gridtwin.cli.client_options import AreasOption, ProfileOption, parse_areas
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.times import format_time, parse_time
 from gridtwin.protocol import history as wire
+from gridtwin.protocol.names import find_element_id
 from gridtwin.protocol.operator import ClusterTime, ReadingPage
 
 if TYPE_CHECKING:
@@ -24,7 +25,7 @@ TIME_HELP = "In RFC 3339, or as an age such as 30s, 10m or 4h."
 TimeOption = Annotated[str, typer.Option(help=TIME_HELP)]
 OptionalTimeOption = Annotated[str | None, typer.Option(help=f"{TIME_HELP} By default the version's as-of time.")]
 KnownAtOption = Annotated[int | None, typer.Option(help="The version whose readings count; by default the latest.")]
-BusOption = Annotated[int | None, typer.Option(metavar="ID")]
+ElementOption = Annotated[str | None, typer.Option(metavar="ID", help="An ID, or a name as the console prints it.")]
 NameOption = Annotated[str | None, typer.Option(metavar="ID")]
 LimitOption = Annotated[int, typer.Option(help="The most items to list.")]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the whole answer as JSON.")]
@@ -35,8 +36,10 @@ _UNIT_US = {"s": 10**6, "m": 60 * 10**6, "h": 3600 * 10**6, "d": 86_400 * 10**6}
 
 
 class _Session:
-    def __init__(self, client: "OperatorClient", now_us: int) -> None:
+    def __init__(self, client: "OperatorClient", now_us: int, element_ids: dict[str, Any]) -> None:
         self.client = client
+        self.element_ids = element_ids
+        """The parameters bus_id, branch_id and breaker_id, for the elements that the options name."""
         self._now_us = now_us
 
     def parse_time(self, text: str, option: str) -> int:
@@ -48,7 +51,7 @@ class _Session:
         return None if text is None else self.parse_time(text, option)
 
 
-def _run_query(profile: Path, query: Callable[[_Session], Awaitable[Result]]) -> Result:
+def _run_query(profile: Path, query: Callable[[_Session], Awaitable[Result]], **elements: str | None) -> Result:
     import asyncio
 
     from gridtwin.client.operator import OperatorClient
@@ -57,7 +60,12 @@ def _run_query(profile: Path, query: Callable[[_Session], Awaitable[Result]]) ->
         async with OperatorClient(profile) as client:
             now_us = parse_time((await client.get_typed("/v1/time", {}, ClusterTime)).time)
             client.timeout_s = QUERY_TIMEOUT_S
-            return await query(_Session(client, now_us))
+            element_ids = {
+                f"{kind}_id": find_element_id(await client.get_model(), kind, text)
+                for kind, text in elements.items()
+                if text is not None
+            }
+            return await query(_Session(client, now_us, element_ids))
 
     return asyncio.run(run_with_client())
 
@@ -119,9 +127,9 @@ def show_series(
     quantity: Annotated[str, typer.Argument(help="Such as voltage_pu, p_from_mw or position.")],
     start: TimeOption,
     end: OptionalTimeOption = None,
-    bus: BusOption = None,
-    branch: BusOption = None,
-    breaker: NameOption = None,
+    bus: ElementOption = None,
+    branch: ElementOption = None,
+    breaker: ElementOption = None,
     known_at: KnownAtOption = None,
     point_count: Annotated[int, typer.Option(help="The number of evenly spaced times.")] = 10,
     published: Annotated[bool, typer.Option("--published", help="Show what operators saw, without revision.")] = False,
@@ -134,13 +142,14 @@ def show_series(
             quantity,
             session.parse_time(start, "--start"),
             session.parse_optional_time(end, "--end"),
-            bus_id=bus,
-            branch_id=branch,
-            breaker_id=breaker,
+            **session.element_ids,
             known_at=known_at,
             point_count=point_count,
             revised=not published,
         ),
+        bus=bus,
+        branch=branch,
+        breaker=breaker,
     )
     title = f"{quantity} of {series.element_kind} {series.element_id}, up to {_format_heading(series)}"
     rows = (f"{point.as_of:27}  version {point.version}  {_format_value(point)}" for point in series.points)
@@ -153,7 +162,7 @@ def show_events(
     end: OptionalTimeOption = None,
     known_at: KnownAtOption = None,
     areas: AreasOption = None,
-    breaker: NameOption = None,
+    breaker: ElementOption = None,
     limit: LimitOption = 100,
     as_json: JsonOption = False,
 ) -> None:
@@ -166,18 +175,19 @@ def show_events(
             session.parse_optional_time(end, "--end"),
             known_at=known_at,
             areas=area_list,
-            breaker_id=breaker,
+            **session.element_ids,
             limit=limit,
         ),
+        breaker=breaker,
     )
     _print_answer(report, _format_events(report), as_json)
 
 
 def show_provenance(
     profile: ProfileOption,
-    bus: BusOption = None,
-    branch: BusOption = None,
-    breaker: NameOption = None,
+    bus: ElementOption = None,
+    branch: ElementOption = None,
+    breaker: ElementOption = None,
     known_at: KnownAtOption = None,
     time: OptionalTimeOption = None,
     as_json: JsonOption = False,
@@ -186,12 +196,13 @@ def show_provenance(
     provenance = _run_query(
         profile,
         lambda session: session.client.get_provenance(
-            bus_id=bus,
-            branch_id=branch,
-            breaker_id=breaker,
+            **session.element_ids,
             version=known_at,
             time_us=session.parse_optional_time(time, "--time"),
         ),
+        bus=bus,
+        branch=branch,
+        breaker=breaker,
     )
     _print_answer(provenance, _format_provenance(provenance), as_json)
 

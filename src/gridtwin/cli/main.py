@@ -18,6 +18,7 @@ COMMAND_MODULES = (
     "metadata",
     "estimate",
     "watch",
+    "alarms",
     "export",
     "history",
     "whatif",

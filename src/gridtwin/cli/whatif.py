@@ -1,16 +1,18 @@
 """`gridtwin what-if`: run, show and cancel failure-spread simulations."""
 
 from collections.abc import Iterator
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 import typer
 
 from gridtwin.cli.client_options import ProfileOption
+from gridtwin.protocol.names import find_element_id
+from gridtwin.protocol.operator import GridModel
 from gridtwin.protocol.what_if import Action, WhatIfJob
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the whole job as JSON.")]
-IdsOption = Annotated[list[str] | None, typer.Option(metavar="ID", help="Can be repeated.")]
+IdsOption = Annotated[list[str] | None, typer.Option(metavar="ID", help="An ID or a name. Can be repeated.")]
 MAX_PRINTED_COUNT = 10
 
 
@@ -30,22 +32,29 @@ def run_what_if(
 
     from gridtwin.client.operator import OperatorClient
 
-    actions = [
-        *(Action("open_breaker", item) for item in open_breaker or ()),
-        *(Action("close_breaker", item) for item in close_breaker or ()),
-        *(Action("lose_branch", item) for item in lose_branch or ()),
-        *(Action("lose_generator", item) for item in lose_generator or ()),
-        *(Action("lose_substation", item) for item in lose_substation or ()),
-    ]
+    texts = {
+        "open_breaker": open_breaker,
+        "close_breaker": close_breaker,
+        "lose_branch": lose_branch,
+        "lose_generator": lose_generator,
+        "lose_substation": lose_substation,
+    }
 
     async def run_job() -> WhatIfJob:
         async with OperatorClient(profile) as client:
+            model = await client.get_model()
+            actions = [_create_action(model, name, text) for name, items in texts.items() for text in items or ()]
             job = await client.submit_what_if(actions, version=version, mode="dc" if dc else "ac")
             return await client.wait_for_what_if(
                 job, lambda job: typer.echo(f"{job.id}: {job.status}, {job.step_count} steps", err=True)
             )
 
     _print_job(asyncio.run(run_job()), as_json, "done")
+
+
+def _create_action(model: GridModel, action_type: Any, text: str) -> Action:
+    kind = action_type.partition("_")[2]
+    return Action(action_type, text if kind == "generator" else find_element_id(model, kind, text))
 
 
 def show_what_if(job_id: str, profile: ProfileOption, as_json: JsonOption = False) -> None:

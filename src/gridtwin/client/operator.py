@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from typing import Any
 
+from gridtwin.client.operator_alarms import AlarmClient
 from gridtwin.client.operator_history import HistoryClient
 from gridtwin.client.operator_subscription import Subscription
 from gridtwin.client.operator_telemetry import TelemetryClient
@@ -13,7 +14,7 @@ from gridtwin.protocol import operator as wire
 from gridtwin.protocol.subscription import STALE_AFTER_S, decode_update
 
 
-class OperatorClient(HistoryClient, TelemetryClient, WhatIfClient):
+class OperatorClient(AlarmClient, HistoryClient, TelemetryClient, WhatIfClient):
     """Reads versions from whichever API node answers, and never returns a lower one as the latest.
 
     async with OperatorClient("clients/viewer.toml") as client, client.subscribe(areas=[0, 1]) as updates:

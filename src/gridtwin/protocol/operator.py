@@ -235,6 +235,8 @@ class OverrideRequest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     position: Literal["open", "closed"] | None = None
     created_at: str | None = None
     """A recent time from /v1/time. With it, a copy of this request that is delayed cannot undo a later one."""
+    replaces: str | msgspec.UnsetType | None = msgspec.UNSET
+    """The `created_at` of the override that the author saw, or null for none. Another in force causes a refusal."""
 
 
 class OverrideInfo(msgspec.Struct, kw_only=True):
@@ -245,6 +247,8 @@ class OverrideInfo(msgspec.Struct, kw_only=True):
     reason: str
     created_at: str
     expires_at: str
+    overruled_at: str | None = None
+    """When flow readings refuted the crew's report, which from then on never applies."""
 
 
 class AuditRecord(msgspec.Struct, kw_only=True):

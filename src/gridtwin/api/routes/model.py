@@ -22,6 +22,7 @@ class SensorParameters(Parameters):
     bus_id: int | None = None
     branch_id: int | None = None
     sensor_id: str | None = None
+    gateway_id: str | None = None
     indices: Annotated[list[int], msgspec.Meta(max_length=MAX_SENSOR_KEYS)] | None = None
 
 
@@ -47,19 +48,22 @@ async def get_model(call: Call) -> web.StreamResponse:
 
 @routes.add("GET", "/v1/sensors")
 async def list_sensors(call: Call, parameters: SensorParameters) -> list[SensorInfo]:
-    """Describe the sensors on a bus or a branch, one sensor, or the sensors at some indices.
+    """Describe the sensors on a bus, a branch or a gateway, one sensor, or the sensors at some indices.
 
     Give exactly one parameter. `indices` are the sensor indices of an update's rejections.
     """
     system, elements = call.services.context.system, call.services.elements
     if sum(value is not None for value in msgspec.structs.astuple(parameters)) != 1:
-        raise InvalidInputError("expected exactly one of bus_id, branch_id, sensor_id and indices")
+        raise InvalidInputError("expected exactly one of bus_id, branch_id, sensor_id, gateway_id and indices")
     if parameters.bus_id is not None:
         indices = elements.find_element_sensors(elements.buses.find_row(parameters.bus_id), is_branch=False)
     elif parameters.branch_id is not None:
         indices = elements.find_element_sensors(elements.branches.find_row(parameters.branch_id), is_branch=True)
     elif parameters.sensor_id is not None:
         indices = [elements.sensors.find_row(parameters.sensor_id)]
+    elif parameters.gateway_id is not None:
+        gateway = elements.gateways.find_row(parameters.gateway_id)
+        indices = list(range(*system.gateway_sensor_start[gateway : gateway + 2]))
     else:
         indices = parameters.indices or []
     for index in indices:

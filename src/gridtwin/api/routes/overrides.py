@@ -1,5 +1,7 @@
 """Crew reports of breaker positions, and suppressed sensors."""
 
+import msgspec
+
 from gridtwin.api.limits import WRITE
 from gridtwin.api.routing import Call, RouteTable
 from gridtwin.errors import InvalidInputError
@@ -25,6 +27,17 @@ def _describe_override(system: System, override: Override) -> OverrideInfo:
         created_at=format_time(override.created_at_us),
         expires_at=format_time(override.expires_at_us),
     )
+
+
+def _check_replacement(override: Override, seen_us: int | None, in_force: list[Override]) -> None:
+    """Refuse to replace an override that its author has not seen. A repeated request finds itself in force."""
+    for other in in_force:
+        is_same_target = (other.kind, other.sensor_index) == (override.kind, override.sensor_index)
+        if is_same_target and other.created_at_us not in (seen_us, override.created_at_us):
+            raise InvalidInputError(
+                f"{other.author} entered a newer override at {format_time(other.created_at_us)} "
+                f"({other.position or 'suppressed'}: {other.reason}), so nothing was changed"
+            )
 
 
 @routes.add("GET", "/v1/overrides")
@@ -59,5 +72,8 @@ async def create_override(call: Call, body: OverrideRequest) -> OverrideInfo:
         expires_at_us=created_at_us + round(body.duration_s * 1e6),
         position=body.position,
     )
+    if body.replaces is not msgspec.UNSET:
+        seen_us = None if body.replaces is None else parse_time(body.replaces, "replaces")
+        _check_replacement(override, seen_us, await services.telemetry.list_overrides(now_us + MAX_REQUEST_LEAD_US))
     await services.telemetry.append_override(override)
     return _describe_override(services.context.system, override)

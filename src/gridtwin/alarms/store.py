@@ -1,0 +1,165 @@
+"""Replicates the alarm table. A change is a blob in the log, and exists once a compare-and-swap on the head names it.
+
+Any API node may commit. One that loses the swap plans its change again on the winner's table.
+"""
+
+import asyncio
+from collections.abc import Callable
+from typing import TypeVar
+
+import msgspec
+import zstandard
+from msgspec.structs import replace
+
+from gridtwin.alarms.table import PAGE_ALARM_COUNT, AlarmTable, Change, Checkpoint
+from gridtwin.errors import NotFoundError
+from gridtwin.log.blobs import BlobRef, BlobStore
+from gridtwin.metadata.store import MetadataStore
+from gridtwin.protocol.alarms import Alarm, AlarmHistory
+from gridtwin.versions.answers import AnswerStore
+from gridtwin.versions.manifest import decode_record, encode_record
+
+HEAD_KEY = "alarms/head"
+MAX_CHANGE_COUNT = 64
+"""A checkpoint replaces this many changes, which bounds the head's size and a restarted node's reads."""
+
+Record = TypeVar("Record", Change, Checkpoint)
+
+
+class Progress(msgspec.Struct, frozen=True):
+    """The newest version that has been evaluated."""
+
+    version: int
+    as_of_us: int
+
+
+class _Head(msgspec.Struct, frozen=True):
+    checkpoint: BlobRef
+    checkpoint_revision: int
+    changes: tuple[BlobRef, ...] = ()
+    progress: Progress | None = None
+
+
+class EvaluationLostError(Exception):
+    """Another node has committed an evaluation since the one that this evaluation continues."""
+
+
+class AlarmStore:
+    """Each method raises UnavailableError if the log or the metadata store is unreachable."""
+
+    def __init__(self, metadata: MetadataStore, blob_store: BlobStore, read_time_us: Callable[[], int]) -> None:
+        self.table = AlarmTable(Checkpoint(revision=0))
+        self._metadata = metadata
+        self._blob_store = blob_store
+        self._answers = AnswerStore(metadata, blob_store)
+        self._read_time_us = read_time_us
+        self._head: _Head | None = None
+        self._head_revision = 0
+        self._lock = asyncio.Lock()
+
+    @property
+    def progress(self) -> Progress | None:
+        return self._head.progress if self._head else None
+
+    async def refresh_table(self) -> AlarmTable:
+        """Return the table with every change that was committed before this call."""
+        async with self._lock:
+            await self._read_head()
+            return self.table
+
+    async def commit_alarms(
+        self, plan: Callable[[AlarmTable], list[Alarm]], evaluation: tuple[Progress | None, Progress] | None = None
+    ) -> list[Alarm]:
+        """Store and return the result of `plan`. `evaluation` is the expected progress and the new one."""
+        async with self._lock:
+            while True:
+                await self._read_head()
+                if evaluation is not None and self.progress != evaluation[0]:
+                    raise EvaluationLostError
+                change = Change(plan(self.table))
+                if not change.alarms and evaluation is None:
+                    return []
+                if await self._commit_change(change, evaluation[1] if evaluation else self.progress):
+                    return change.alarms
+
+    async def archive_page(self) -> None:
+        """Move the oldest closed alarms to the history, if there are enough. Every node would write the same page."""
+        table = self.table
+        if len(table.closed) < 2 * PAGE_ALARM_COUNT:
+            return
+        page = table.page_count
+        await self._answers.put_answer(_get_page_key(page), await _encode(Change(table.closed[:PAGE_ALARM_COUNT])))
+        async with self._lock:
+            await self._read_head()
+            if self.table.page_count == page:
+                await self._commit_change(Change(is_page_archived=True), self.progress)
+
+    async def read_history(self, page: int | None) -> AlarmHistory:
+        """Return one archived page, or for None the alarms that have closed since the last."""
+        if page is None:
+            alarms, page = self.table.closed, self.table.page_count
+        elif (data := await self._answers.get_answer(_get_page_key(page))) is not None:
+            alarms = _decode(data, Change).alarms
+        else:
+            raise NotFoundError(f"page={page} does not exist; expected the next_page of an earlier response")
+        return AlarmHistory(alarms[::-1], page - 1 if page else None)
+
+    async def _read_head(self) -> None:
+        stored = await self._metadata.get(HEAD_KEY)
+        if stored is None:
+            self.table, self._head, self._head_revision = AlarmTable(Checkpoint(revision=0)), None, 0
+            return
+        head, table = decode_record(stored.value, _Head), self.table
+        if not 0 <= table.revision - head.checkpoint_revision <= len(head.changes):
+            table = AlarmTable(_decode(await self._blob_store.get(head.checkpoint), Checkpoint))
+        missing = head.changes[table.revision - head.checkpoint_revision :]
+        for data in await asyncio.gather(*map(self._blob_store.get, missing)):
+            table.apply_change(_decode(data, Change))
+        self.table, self._head, self._head_revision = table, head, stored.revision
+
+    async def _commit_change(self, change: Change, progress: Progress | None) -> bool:
+        """Return False if `change` must be planned again."""
+        head = self._head
+        if head is None:
+            await self._create_head()
+            return False
+        has_effect = bool(change.alarms or change.is_page_archived)
+        if has_effect:
+            if len(head.changes) >= MAX_CHANGE_COUNT:
+                head = await self._store_checkpoint(self.table.create_checkpoint())
+            head = replace(head, changes=(*head.changes, await self._blob_store.put(await _encode(change))))
+        head = replace(head, progress=progress)
+        revision = await self._metadata.compare_and_swap(HEAD_KEY, self._head_revision, encode_record(head))
+        if revision is None:
+            return False
+        if has_effect:
+            self.table.apply_change(change)
+        self._head, self._head_revision = head, revision
+        return True
+
+    async def _create_head(self) -> None:
+        """Start a list. After a loss of the metadata store, it continues the history and reuses no revision."""
+        page_count, step = 0, 1
+        while step:
+            is_stored = await self._answers.get_answer(_get_page_key(page_count + step - 1)) is not None
+            page_count, step = (page_count + step, 2 * step) if is_stored else (page_count, step // 2)
+        revision = self._read_time_us() // 1000
+        head = await self._store_checkpoint(
+            Checkpoint(revision=revision, page_count=page_count, archived_revision=revision)
+        )
+        await self._metadata.compare_and_swap(HEAD_KEY, 0, encode_record(head))
+
+    async def _store_checkpoint(self, checkpoint: Checkpoint) -> _Head:
+        return _Head(await self._blob_store.put(await _encode(checkpoint)), checkpoint.revision)
+
+
+def _get_page_key(page: int) -> str:
+    return f"alarms/history/{page}"
+
+
+async def _encode(record: Change | Checkpoint) -> bytes:
+    return await asyncio.to_thread(zstandard.compress, encode_record(record), 1)
+
+
+def _decode(data: bytes, record_type: type[Record]) -> Record:
+    return decode_record(zstandard.decompress(data), record_type)

@@ -1,0 +1,168 @@
+"""The alarm list and its state transitions, without I/O.
+
+A `plan_*` method returns the alarms that a change would replace. They take effect in `apply_change`, once stored.
+"""
+
+import itertools
+from collections.abc import Iterable, Iterator
+from typing import Any, get_args
+
+import msgspec
+from msgspec.structs import asdict, replace
+
+from gridtwin.model.times import format_time, parse_time
+from gridtwin.protocol.alarms import Alarm, AlarmCommand, AlarmState, Condition, Priority, ShelveCommand
+
+PAGE_ALARM_COUNT = 500
+PRIORITY_RANKS = {priority: rank for rank, priority in enumerate(get_args(Priority))}
+
+
+class Change(msgspec.Struct):
+    alarms: list[Alarm] = []
+    is_page_archived: bool = False
+    """The oldest PAGE_ALARM_COUNT closed alarms have been stored as the next page of the history."""
+
+
+class Checkpoint(msgspec.Struct, kw_only=True):
+    revision: int
+    last_id: int = 0
+    page_count: int = 0
+    archived_revision: int = 0
+    """The changes up to this revision can no longer be listed."""
+    open: list[Alarm] = []
+    closed: list[Alarm] = []
+
+
+class AlarmTable:
+    """Holds at most one open alarm for each key. `open` and `closed` are in the order of their revisions."""
+
+    def __init__(self, checkpoint: Checkpoint) -> None:
+        self.revision = checkpoint.revision
+        self.page_count = checkpoint.page_count
+        self.open = {alarm.id: alarm for alarm in checkpoint.open}
+        self.closed = list(checkpoint.closed)
+        self._last_id = checkpoint.last_id
+        self._archived_revision = checkpoint.archived_revision
+        self._ids = {alarm.key: alarm.id for alarm in checkpoint.open}
+        self._shelf_ends_us: dict[int, int] = {}
+        for alarm in checkpoint.open:
+            self._record_shelf(alarm)
+
+    def create_checkpoint(self) -> Checkpoint:
+        return Checkpoint(
+            revision=self.revision,
+            last_id=self._last_id,
+            page_count=self.page_count,
+            archived_revision=self._archived_revision,
+            open=list(self.open.values()),
+            closed=list(self.closed),
+        )
+
+    def apply_change(self, change: Change) -> None:
+        self.revision += 1
+        if change.is_page_archived:
+            self._archived_revision = self.closed[PAGE_ALARM_COUNT - 1].revision
+            self.page_count += 1
+            del self.closed[:PAGE_ALARM_COUNT]
+        for alarm in change.alarms:
+            self._last_id = max(self._last_id, alarm.id)
+            self.open.pop(alarm.id, None)
+            self._record_shelf(alarm)
+            if alarm.state == "closed":
+                del self._ids[alarm.key]
+                self.closed.append(alarm)
+            else:
+                self.open[alarm.id], self._ids[alarm.key] = alarm, alarm.id
+
+    def list_changed(self, after_revision: int) -> list[Alarm] | None:
+        """Return the alarms that changed after `after_revision`, or None if they are not known."""
+        if not self._archived_revision <= after_revision <= self.revision:
+            return None
+        return [
+            alarm
+            for alarms in (reversed(self.closed), reversed(self.open.values()))
+            for alarm in itertools.takewhile(lambda alarm: alarm.revision > after_revision, alarms)
+        ]
+
+    def plan_conditions(self, conditions: Iterable[Condition]) -> list[Alarm]:
+        """`conditions` have distinct keys."""
+        alarms, revision, ids = [], self.revision + 1, itertools.count(self._last_id + 1)
+        for condition in conditions:
+            previous, fields = self.open.get(self._ids.get(condition.key, 0)), asdict(condition)
+            if previous is not None and previous.ended_at is None:
+                if PRIORITY_RANKS[condition.priority] < PRIORITY_RANKS[previous.priority]:
+                    fields |= self._get_annunciation()
+                alarms.append(self._revise(previous, **fields))
+            elif condition.ended_at is None:
+                alarm = Alarm(**fields, id=next(ids), state="unacknowledged", revision=0, annunciated_revision=revision)
+                if previous is not None:
+                    alarms.append(replace(previous, state="closed", revision=revision))
+                    shelf = {name: getattr(previous, name) for name in _NO_SHELF}
+                    if previous.state == "shelved" and self._is_within_shelved_priority(previous, condition):
+                        alarm = replace(alarm, **shelf)
+                    alarm = replace(alarm, occurrence_count=previous.occurrence_count + 1)
+                alarms.append(self._revise(alarm))
+        return alarms
+
+    def plan_acknowledgement(self, command: AlarmCommand, name: str, now_us: int) -> list[Alarm]:
+        time = format_time(now_us)
+        return [
+            self._revise(alarm, acknowledged_by=name, acknowledged_at=time)
+            for alarm in self._select_seen(command)
+            if alarm.state in ("unacknowledged", "returned")
+        ]
+
+    def plan_shelving(self, command: ShelveCommand, name: str, now_us: int) -> list[Alarm]:
+        alarms = self._select_seen(command)
+        if not command.duration_s:
+            return [self._unshelve(alarm) for alarm in alarms if alarm.state == "shelved"]
+        until = format_time(now_us + round(command.duration_s * 1e6))
+        return [
+            self._revise(alarm, shelved_by=name, shelved_until=until, shelf_reason=command.reason) for alarm in alarms
+        ]
+
+    def plan_expiry(self, now_us: int) -> list[Alarm]:
+        return [self._unshelve(self.open[key]) for key, end_us in self._shelf_ends_us.items() if end_us <= now_us]
+
+    @staticmethod
+    def _is_within_shelved_priority(shelved: Alarm, condition: Condition) -> bool:
+        return PRIORITY_RANKS[condition.priority] >= PRIORITY_RANKS[shelved.priority]
+
+    def _select_seen(self, command: AlarmCommand) -> Iterator[Alarm]:
+        alarms = filter(None, map(self.open.get, dict.fromkeys(command.ids)))
+        return (alarm for alarm in alarms if alarm.annunciated_revision <= command.revision)
+
+    def _unshelve(self, alarm: Alarm) -> Alarm:
+        if alarm.ended_at is not None:
+            return replace(alarm, state="closed", revision=self.revision + 1)
+        return self._revise(alarm, **self._get_annunciation())
+
+    def _get_annunciation(self) -> dict[str, Any]:
+        """Return the fields that make an alarm new to every operator."""
+        return {
+            **_NO_SHELF,
+            "acknowledged_by": None,
+            "acknowledged_at": None,
+            "annunciated_revision": self.revision + 1,
+        }
+
+    def _revise(self, alarm: Alarm, **fields: Any) -> Alarm:
+        alarm = replace(alarm, **fields)
+        return replace(alarm, state=_get_state(alarm), revision=self.revision + 1)
+
+    def _record_shelf(self, alarm: Alarm) -> None:
+        if alarm.state == "shelved" and alarm.shelved_until is not None:
+            self._shelf_ends_us[alarm.id] = parse_time(alarm.shelved_until)
+        else:
+            self._shelf_ends_us.pop(alarm.id, None)
+
+
+_NO_SHELF = dict.fromkeys(("shelved_by", "shelved_until", "shelf_reason"))
+
+
+def _get_state(alarm: Alarm) -> AlarmState:
+    if alarm.shelved_until is not None:
+        return "shelved"
+    if alarm.acknowledged_by is None:
+        return "unacknowledged" if alarm.ended_at is None else "returned"
+    return "acknowledged" if alarm.ended_at is None else "closed"

@@ -1,0 +1,99 @@
+"""Alarms, as the API spells them. The log stores `Alarm` too, so a new field needs a default."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from gridtwin.protocol.operator import LabelName
+
+MAX_COMMAND_ALARM_COUNT = 2000
+MAX_SHELF_DURATION_S = 86_400
+MAX_REASON_LENGTH = 500
+
+AlarmKind = Literal[
+    "overload", "undervoltage", "overvoltage", "breaker_conflict", "loss_of_supply", "silent_gateway", "unknown_region"
+]
+Priority = Literal["high", "medium", "low"]
+AlarmState = Literal["unacknowledged", "acknowledged", "returned", "shelved", "closed"]
+"""`returned` has ended and awaits its acknowledgement. `closed` has left the list."""
+
+
+class AlarmValue(msgspec.Struct, frozen=True, gc=False):
+    """A loading in percent or a voltage in per unit."""
+
+    value: float
+    sigma: float
+    label: LabelName
+    version: int
+    as_of: str
+    limit: float
+
+
+class Condition(msgspec.Struct, frozen=True, kw_only=True, gc=False):
+    """What the estimate says about an alarm."""
+
+    key: str
+    """The kind and the element's permanent identity. Every occurrence has the same key."""
+    kind: AlarmKind
+    priority: Priority
+    element_kind: Literal["bus", "branch", "breaker", "gateway", "area"]
+    element_id: int | str
+    name: str
+    area: int
+    group: str
+    """Equal for the alarms that have one probable cause."""
+    cause: str
+    started_at: str
+    ended_at: str | None = None
+    is_unknown: bool = False
+    """The value has turned unknown, so the alarm can be neither confirmed nor cleared."""
+    worst: AlarmValue | None = None
+
+
+class Alarm(Condition, frozen=True, kw_only=True, gc=False):
+    """One occurrence of a condition, and what operators have done about it."""
+
+    id: int
+    state: AlarmState
+    revision: int
+    """The list's revision at the last change."""
+    annunciated_revision: int
+    """The list's revision when the alarm was last raised, escalated or returned from the shelf."""
+    occurrence_count: int = 1
+    """Including earlier occurrences that this one replaced in the list."""
+    acknowledged_by: str | None = None
+    acknowledged_at: str | None = None
+    shelved_by: str | None = None
+    shelved_until: str | None = None
+    shelf_reason: str | None = None
+
+
+class AlarmList(msgspec.Struct, kw_only=True):
+    revision: int
+    version: int | None
+    """The newest version that has been evaluated."""
+    as_of: str | None
+    age_s: float | None
+    stale: bool
+    """No version of the last 5 s has been evaluated, so alarms may be missing."""
+    is_complete: bool
+    """If false, `alarms` has only those that changed after the request's `after`, closed ones included."""
+    alarms: list[Alarm]
+
+
+class AlarmHistory(msgspec.Struct):
+    alarms: list[Alarm]
+    """The most recently closed first."""
+    next_page: int | None
+
+
+class AlarmCommand(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    ids: Annotated[list[int], msgspec.Meta(min_length=1, max_length=MAX_COMMAND_ALARM_COUNT)]
+    revision: int
+    """Of the list that the operator saw. An alarm that was annunciated later is left as it is."""
+
+
+class ShelveCommand(AlarmCommand, kw_only=True):
+    reason: Annotated[str, msgspec.Meta(max_length=MAX_REASON_LENGTH)]
+    duration_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_SHELF_DURATION_S)]
+    """0 takes the alarms off the shelf."""
