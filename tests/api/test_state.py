@@ -74,7 +74,7 @@ async def test_exports_carry_version_and_labels_and_a_formula_stays_text(cluster
         ("/v1/state?areas=4", 400, "area=4 does not exist; expected 0 to 3"),
         ("/v1/state?areas=x", 400, "areas="),
         ("/v1/state?areas=", 400, "areas="),
-        ("/v1/state?area=1", 400, "unknown field `area`"),
+        ("/v1/state?area=1", 400, "area is unknown"),
         ("/v1/state?format=xml", 400, "format=xml"),
         ("/v1/state?version=1&version=1", 400, "more than once"),
         ("/v1/state?version=2", 404, "version=2 is not published; expected 1 to 1"),

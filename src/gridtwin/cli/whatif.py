@@ -54,7 +54,8 @@ def run_what_if(
 
 def _create_action(model: GridModel, action_type: Any, text: str) -> Action:
     kind = action_type.partition("_")[2]
-    return Action(action_type, text if kind == "generator" else find_element_id(model, kind, text))
+    is_api_id = kind == "generator" or (kind == "substation" and model.substations.name.count(text) == 1)
+    return Action(action_type, text if is_api_id else find_element_id(model, kind, text))
 
 
 def show_what_if(job_id: str, profile: ProfileOption, as_json: JsonOption = False) -> None:
