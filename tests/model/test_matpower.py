@@ -55,21 +55,52 @@ def test_public_cases_have_their_published_losses(name, loss_mw):
     ("old", "new", "message"),
     [
         ("20 35 0 ", "20 36 0 ", "mpc.branch row 3: T_BUS=36"),
-        ("20 35 0 ", "20 20 0 ", "branch 3: to_bus=20"),
         (" 35 1 20", " 20 1 20", "bus 20 is defined more than once"),
         ("0    0.2", "0 0", "branch 3: impedance_pu=0"),
         ("0    0.2", "0 NaN", "branch 3: reactance_pu=nan"),
-        ("0    0.2", "0", "mpc.branch row 3: it has 10 columns"),
-        ("0    0.2", "0 high", "mpc.branch row 3: cannot evaluate 'high'"),
-        ("150 1;\n];", "150", "line 12: 'mpc.branch' is incomplete"),
+        ("0    0.2", "0", "line 12: .*row 3 has 10 columns; expected 11"),
+        ("0    0.2", "0 high", "line 12: .*high is neither a variable"),
+        ("150 1;\n];", "150", "to close the bracket of line 12"),
         ("= 100;", "= 0;", "baseMVA"),
         ("mpc.gen =", "mpc.other =", "mpc.gen is missing"),
-        ("mpc.version = '2';", "mpc = scale_load(2, mpc);", "line 2: .* is not a statement"),
-        ("mpc.version = '2';", "x = __import__('os');", "line 2: cannot evaluate"),
-        ("mpc.version = '2';", "x = " + "(" * 10_000, "longer than the limit"),
+        ("mpc.version = '2';", "mpc = scale_load(2, mpc);", "line 2: .*scale_load is neither"),
+        ("mpc.version = '2';", "x = exec('os');", "line 2: cannot evaluate"),
+        ("mpc.version = '2';", "x = " + "(" * 10_000, "at most 32 levels"),
+        ("mpc.version = '2';", "x = zeros(1e5, 1e5);", "exceed the limit"),
+        ("mpc.version = '2';", "x = ones(5000); for i = 1:1e6, x = x'; end", "more than the limit"),
+        ("mpc.version = '2';", "mpc.note = evalc('mpc.baseMVA = 1');", "evalc is neither"),
+        ("mpc.version = '2';", "while 1, end", "line 2: found 'while"),
+        ("mpc.version = '2';", "mpc.bus3p = [1 3 12];", "mpc.bus3p cannot be modelled"),
+        ("mpc.version = '2';", "mpc.bus_name = {'a'};", "mpc.bus_name has 1 items"),
+        ("= 100;", "= (-8)^(1/3);", "line 3: .*complex"),
+        ("= 100;", "= 100i;", "expected a real number"),
+        ("= 100;", "= 1 / [1; 2];", "/ on a matrix"),
     ],
     ids=lambda value: value[:30],
 )
 def test_errors_name_the_cause(tmp_path, old, new, message):
     with pytest.raises(InvalidInputError, match=message):
         load_text(tmp_path, THREE_BUS_CASE.replace(old, new))
+
+
+def test_a_dc_line_regulates_both_terminals_and_has_losses(tmp_path):
+    line = "mpc.dcline = [20 35 1 10 0 0 0 1.01 0.99 0 20 -50 50 -50 50 1 0.05]; mpc = toggle_dcline(mpc, 'on');"
+    flow = solve_power_flow(load_text(tmp_path, THREE_BUS_CASE + line), distribute_slack=False)
+    np.testing.assert_allclose(np.abs(flow.voltage_pu), [1.02, 1.01, 0.99])
+    assert flow.injection_mva.real[1:] == pytest.approx([-50, 8.5 - 20])
+
+
+@pytest.mark.parametrize(
+    "names",
+    ['{"A"; \'B\'; "C ""x"""}', '["A"; "B"; "C ""x"""]', """{'A', 'y', 'C "x"'}'; mpc.bus_name{2} = ['' 'B']"""],
+)
+def test_bus_names_in_any_quotes(tmp_path, names):
+    grid = load_text(tmp_path, THREE_BUS_CASE + f"mpc.bus_name = {names};")
+    assert grid.buses.name.tolist() == [b"A", b"B", b'C "x"']
+
+
+def test_format_version_1_and_another_output_name(tmp_path):
+    expected = load_text(tmp_path, THREE_BUS_CASE).branches.reactance_pu
+    version_1 = THREE_BUS_CASE.replace("function mpc", "function [baseMVA, bus, gen, branch]").replace("mpc.", "")
+    for text in (version_1, THREE_BUS_CASE.replace("mpc", "s") + "mpc.branch = 1;"):
+        np.testing.assert_array_equal(load_text(tmp_path, text).branches.reactance_pu, expected)

@@ -1,16 +1,21 @@
-"""Conversion of a MATPOWER case (format version 2) to a `Grid`."""
+"""Conversion of a MATPOWER case to a `Grid`."""
 
+from collections.abc import Sequence
 from enum import IntEnum
 
 import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array
 from gridtwin.errors import InvalidInputError
-from gridtwin.model.grid import Branches, BranchKind, Buses, Generators, Grid
+from gridtwin.model.grid import Branches, BranchKind, Buses, Generators, Grid, ShuntSteps, Taps
 from gridtwin.model.importers.matlab import CaseFile, parse_case_file
 from gridtwin.model.layout import derive_substations
+from gridtwin.model.settings import MAX_POSITION_COUNT, create_uniform_shunt_steps, create_uniform_taps
 from gridtwin.model.tables import concatenate_tables, encode_names, find_rows, join_text
 from gridtwin.model.validation import require_rows, require_unique
+
+_UNSUPPORTED_FIELDS = ("bus3p", "buslink", "line3p", "xfmr3p", "busdc", "convdc", "branchdc", "userfcn")
+"""Three-phase and DC networks, and callbacks that change the case."""
 
 
 class BusType(IntEnum):
@@ -22,6 +27,9 @@ class BusType(IntEnum):
 
 def parse_matpower(text: str) -> Grid:
     case = parse_case_file(text)
+    for name in _UNSUPPORTED_FIELDS:
+        if name in case.members and np.size(case.members[name]) > 0:
+            raise InvalidInputError(f"mpc.{name} cannot be modelled; expected a case without it")
     base_mva = case.get_matrix("baseMVA", 1)
     if base_mva.size != 1 or not base_mva.item() > 0:
         raise InvalidInputError(f"mpc.baseMVA={base_mva.ravel()[:3].tolist()}; expected one positive number")
@@ -36,7 +44,10 @@ def parse_matpower(text: str) -> Grid:
     branches = _convert_branches(case.get_matrix("branch", 11), bus_id, base_kv, bus_type != BusType.ISOLATED)
     generators = _convert_generators(case, bus_id, bus_type)
     has_generator = np.bincount(generators.bus_index[generators.is_in_service], minlength=len(bus)) > 0
-    bus_name = encode_names(case.bus_names) if len(case.bus_names) == len(bus) else join_text(b"Bus ", bus_id)
+    names = case.get_names("bus_name", len(bus))
+    bus_name = join_text(b"Bus ", bus_id) if names is None else encode_names(names)
+    taps = _convert_taps(case, branches)
+    branches.kind[taps.branch_index] = BranchKind.TRANSFORMER
     substation_index, substations = derive_substations(bus_name, branches)
     buses = Buses(
         id=bus_id,
@@ -54,7 +65,51 @@ def parse_matpower(text: str) -> Grid:
         min_voltage_pu=low,
         max_voltage_pu=high,
     )
-    return Grid(base_mva.item(), buses, branches, generators, substations)
+    steps = _convert_shunt_steps(case, bus_id, base_mva.item())
+    return Grid(base_mva.item(), buses, branches, generators, substations, taps, steps)
+
+
+def _read_positions(case: CaseFile, name: str, fields: Sequence[str], integer_count: int) -> list[FloatArray]:
+    """Return the columns of `mpc.<name>`, whose first `integer_count` fields are integers."""
+    matrix = case.get_matrix(name, len(fields)) if name in case.members else np.zeros((0, len(fields)))
+    for index, (field, column) in enumerate(zip(fields, matrix.T, strict=True)):
+        is_valid = (np.abs(column) < 2**53) & ((column == np.floor(column)) | (index >= integer_count))
+        expected = "an integer" if index < integer_count else "a finite number"
+        require_rows(is_valid, f"mpc.{name} row", np.arange(len(matrix)) + 1, field, column, expected)
+    return list(matrix.T)
+
+
+def _require_position_range(name: str, lowest: FloatArray, highest: FloatArray, position: FloatArray) -> None:
+    is_valid = (lowest <= position) & (position <= highest) & (highest - lowest < MAX_POSITION_COUNT)
+    expected = f"a position within the row's range, of at most {MAX_POSITION_COUNT} positions"
+    require_rows(is_valid, f"mpc.{name} row", np.arange(len(position)) + 1, "POSITION", position, expected)
+
+
+def _convert_taps(case: CaseFile, branches: Branches) -> Taps:
+    fields = ("BRANCH", "LOWEST", "HIGHEST", "POSITION", "RATIO_STEP", "SHIFT_STEP")
+    row, lowest, highest, position, ratio_step, shift_step = _read_positions(case, "tap_changer", fields, 4)
+    is_found = (row >= 1) & (row <= len(branches))
+    require_rows(is_found, "mpc.tap_changer row", np.arange(len(row)) + 1, "BRANCH", row, "a row of mpc.branch")
+    _require_position_range("tap_changer", lowest, highest, position)
+    return create_uniform_taps(
+        branches,
+        row.astype(np.int32) - 1,
+        lowest=lowest,
+        highest=highest,
+        initial=position,
+        ratio_step=ratio_step,
+        shift_step_deg=shift_step,
+    )
+
+
+def _convert_shunt_steps(case: CaseFile, bus_id: Int64Array, base_mva: float) -> ShuntSteps:
+    fields = ("ID", "BUS", "HIGHEST", "POSITION", "STEP_MVAR")
+    shunt_id, number, highest, step, step_mvar = _read_positions(case, "switched_shunt", fields, 4)
+    _require_position_range("switched_shunt", 0 * step, highest, step)
+    bus = _find_buses(bus_id, "switched_shunt", "BUS", number)
+    return create_uniform_shunt_steps(
+        shunt_id.astype(np.int64), bus, highest=highest, initial=step, step_pu=1j * step_mvar / base_mva
+    )
 
 
 def _find_buses(bus_id: Int64Array, table: str, field: str, numbers: FloatArray) -> IndexArray:
@@ -98,9 +153,12 @@ def _convert_generators(case: CaseFile, bus_id: Int64Array, bus_type: FloatArray
     """Convert `mpc.gen`, followed by one generator for each terminal of `mpc.dcline`."""
     number, p_mw, q_mvar, max_q, min_q, setpoint, _, status, max_p, min_p = case.get_matrix("gen", 10).T
     tables = [("gen", "GEN_BUS", number, p_mw, q_mvar, min_p, max_p, min_q, max_q, setpoint, status)]
-    if "dcline" in case.matrices:
-        line = case.get_matrix("dcline", 15).T
-        for end, field, power in ((0, "F_BUS", -line[3]), (1, "T_BUS", line[4])):
+    is_regulated = bus_type != BusType.PQ
+    if "dcline" in case.members:
+        # As toggle_dcline does, derive the received power from the losses, and make every terminal's bus a PV bus.
+        line = case.get_matrix("dcline", 17).T
+        is_regulated |= np.isin(bus_id, line[:2, line[2] > 0])
+        for end, field, power in ((0, "F_BUS", -line[3]), (1, "T_BUS", line[3] - line[15] - line[16] * line[3])):
             limits = (power, power, line[11 + 2 * end], line[12 + 2 * end])
             tables.append(("dcline", field, line[end], power, line[5 + end], *limits, line[7 + end], line[2]))
     parts: list[Generators] = []
@@ -108,7 +166,7 @@ def _convert_generators(case: CaseFile, bus_id: Int64Array, bus_type: FloatArray
         require_rows(~np.isnan(status), f"mpc.{table} row", np.arange(len(status)) + 1, "status", status, "a number")
         bus = _find_buses(bus_id, table, field, number)
         ids = np.arange(len(bus)) + 1 + sum(map(len, parts))
-        setpoint = np.where(bus_type[bus] == BusType.PQ, np.nan, setpoint)
+        setpoint = np.where(is_regulated[bus], setpoint, np.nan)
         is_in_service = (status > 0) & (bus_type[bus] != BusType.ISOLATED)
         parts.append(Generators(ids, bus, p_mw, q_mvar, min_p, max_p, min_q, max_q, setpoint, is_in_service))
     return concatenate_tables(parts)
