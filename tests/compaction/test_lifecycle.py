@@ -16,6 +16,7 @@ from gridtwin.log.archive import open_object_store
 from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.log.entries import StreamKind
 from gridtwin.log.maintenance import Maintenance
+from gridtwin.log.replica import Replica
 from gridtwin.log.segment import RECORD_VERSION
 from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.config import LogConfig
@@ -214,9 +215,15 @@ async def test_reads_go_through_an_s3_archive(small_system, codec, tmp_path, s3_
     )
 
 
-@pytest.mark.parametrize(("record_version", "search_count"), [(1, 0), (RECORD_VERSION, 1)])
-async def test_compaction_waits_for_an_older_peer_but_not_for_a_silent_one(record_version, search_count):
-    replica = Mock()
+@pytest.mark.parametrize(
+    ("record_version", "stored_version", "search_count"),
+    [(1, RECORD_VERSION, 0), (RECORD_VERSION, 0, 0), (RECORD_VERSION, RECORD_VERSION, 1)],
+)
+async def test_compaction_waits_for_an_older_peer_and_for_one_that_was_never_heard(
+    record_version, stored_version, search_count
+):
+    replica = Mock(stored_record_version=stored_version)
+    replica.get_common_record_version = lambda: Replica.get_common_record_version(replica)
     replica.core.streams = {}
     replica.core.peers = {"silent": Mock(status=None), "other": Mock(status=Mock(record_version=record_version))}
     replica.store.catalog.find_local_segments.return_value = []

@@ -8,7 +8,7 @@ import time
 from types import SimpleNamespace
 
 from gridtwin.errors import UnavailableError
-from gridtwin.log.blobs import BlobStore
+from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.log.client import ShardClient
 from gridtwin.log.entries import StreamKind
@@ -17,6 +17,7 @@ from gridtwin.metadata.memory import MemoryStore
 from gridtwin.protocol.rpc import RpcPool, RpcServer
 from gridtwin.runtime.clock import ClusterClock
 from gridtwin.runtime.config import Address, ClusterConfig, LogConfig, NodeConfig
+from gridtwin.versions.manifest import HEAD_KEY, Head, Manifest, PartRef, encode_record
 
 TIMEOUT_S = 90.0
 SECURITY = SimpleNamespace(
@@ -119,6 +120,12 @@ class LogCluster:
                 await task
             self._pools[name].close()
             del self.services[name]
+
+    async def publish_cut(self, cut):
+        """Store a head whose only area has `cut`, and whose parts are on no shard of this cluster."""
+        blob = BlobRef(-1, 2, 0, 0)
+        manifest = Manifest(1, 0, 0, "", (PartRef((0,), blob, blob, (cut,), (0,)),), ())
+        await self.metadata.compare_and_swap(HEAD_KEY, 0, encode_record(Head(1, manifest)))
 
     def wipe(self, name):
         shutil.rmtree(self.directory / name)

@@ -1,10 +1,10 @@
 """A seeded, deterministic simulation of one shard that runs the real protocol code on simulated disks and networks.
 
 Time is counted in heartbeat intervals. Invariants are checked on every acknowledgement, publication and claim of
-completeness. A failure names its seed: `run_schedule(seed)` repeats it exactly.
+completeness. An entry that a disk lost without a trace, and that no version had named, may be missing from a complete
+replica only until its other holder is back. A failure names its seed: `run_schedule(seed)` repeats it exactly.
 """
 
-import copy
 import heapq
 import random
 from collections import Counter
@@ -42,6 +42,7 @@ LIMITS = ProtocolLimits(
     min_rotation_interval_s=1.0,
     max_rotation_interval_s=4.0,
 )
+DISK_FAULTS = ("empty_disk", "old_disk", "truncation", "flipped_record", "flipped_catalog", "flipped_identity")
 NODES = {name: NodeConfig(name, "log", 0, shard=0 if name in "ABC" else None) for name in "ABCDE"}
 INITIAL_MEMBERSHIP = Membership(0, 0, tuple(NODES[name] for name in "ABC"))
 
@@ -51,6 +52,16 @@ class Disk:
     identity: Identity
     streams: dict = field(default_factory=dict)
     committed_counts: dict = field(default_factory=dict)
+    salvaged: dict = field(default_factory=dict)
+    """The intact records that followed a damaged one, by (stream_id, index)."""
+
+    def list_keys(self):
+        return {(stream_id, index) for stream_id, items in self.streams.items() for index in range(len(items))}
+
+
+def copy_disk(disk):
+    streams = {stream_id: list(entries) for stream_id, entries in disk.streams.items()}
+    return Disk(disk.identity, streams, dict(disk.committed_counts), dict(disk.salvaged))
 
 
 @dataclass
@@ -67,7 +78,8 @@ class Node:
     disk: Disk
     process: Process | None = None
     disk_images: list = field(default_factory=list)
-    has_lost_entries: bool = False
+    lost_keys: set = field(default_factory=set)
+    """What the disk has lost since the node last regained its standing from all peers."""
     paused_until_s: float = 0.0
     disk_stalled_until_s: float = 0.0
     fails_next_write: bool = False
@@ -89,6 +101,10 @@ class Simulation:
         self.acknowledged = {}
         """The time of each entry's acknowledgement."""
         self.published = set()
+        self.head_counts = {}
+        """The cut of the newest version."""
+        self.excused = set()
+        """Lost without a trace before any version named them, and the other holder was out of contact."""
         self.event_counts = Counter()
         self._events = []
         self._event_number = 0
@@ -129,12 +145,14 @@ class Simulation:
         if node.process is not None:
             self._close_replica(node)
             node.process = None
-            node.disk_images.append(copy.deepcopy(node.disk))
+            node.disk_images.append(copy_disk(node.disk))
 
     def replace_disk(self, name, disk=None):
         self.crash(name)
         node = self.nodes[name]
-        node.disk, node.has_lost_entries = disk or Disk(Identity(name)), True
+        disk = disk or Disk(Identity(name))
+        node.lost_keys |= node.disk.list_keys() - disk.list_keys()
+        node.disk = disk
 
     def isolate(self, name):
         self.blocked_links |= {link for other in self.nodes for link in ((name, other), (other, name))}
@@ -221,11 +239,39 @@ class Simulation:
             self._coordinate(node)
         if (core := node.process.core) is not None:
             core.handle_tick(self.now_s)
+            self._salvage_entries(node)
             self._execute_actions(node)
+            self._publish_version(core)
+        elif self.is_metadata_available:
+            self._donate_entries(node)
+
+    def _publish_version(self, core):
+        counts = {stream_id: stream.visible_count for stream_id, stream in core.streams.items()}
+        is_complete = self.now_s - core.live_completeness.complete_s < 2
+        if is_complete and self.is_metadata_available and self.random.random() < 0.5:
+            if all(counts.get(stream_id, 0) >= count for stream_id, count in self.head_counts.items()):
+                self.head_counts = counts
+
+    def _salvage_entries(self, node):
+        for (stream_id, index), entry in node.disk.salvaged.items():
+            if node.process.core.find_missing_entries({stream_id: index + 1}, self.now_s).get(stream_id) == index:
+                node.process.core.handle_message(LogEntries(node.name, stream_id, [entry], True), self.now_s)
+                self.event_counts["salvage"] += 1
+
+    def _donate_entries(self, node):
+        counts = {stream_id: len(entries) for stream_id, entries in node.disk.streams.items()}
+        for name in self.membership.names:
+            if (core := self.get_core(name)) and (name, node.name) not in self.blocked_links:
+                for stream_id, index in core.find_missing_entries(counts, self.now_s).items():
+                    entries = node.disk.streams[stream_id][index:][:4]
+                    self._send(node.name, name, LogEntries(node.name, stream_id, entries, True))
+                    self.event_counts["donation"] += 1
 
     def _coordinate(self, node):
         """The steps of `Coordinator`, with the same decision functions."""
         name, disk = node.name, node.disk
+        if self.random.random() < 0.1:
+            node.disk_images.append(copy_disk(disk))
         if not node.process.is_registered or self.random.random() < 0.1:
             token = self.random.getrandbits(53)
             disk.identity = propose_token(disk.identity, self.records.get(name), token)
@@ -237,8 +283,11 @@ class Simulation:
         if (core := node.process.core) is None:
             return
         core.is_epoch_confirmed = True
-        core.is_in_standing |= disk.identity.is_in_standing
-        disk.identity = replace(disk.identity, is_in_standing=core.is_in_standing)
+        if core.is_in_standing:
+            disk.identity = replace(disk.identity, is_in_standing=True)
+        if not core.is_disk_confirmed or core.has_silent_peer(self.now_s):
+            core.require_entries(self.head_counts)
+            core.is_disk_confirmed = disk.identity.is_in_standing
         disk.committed_counts = {stream_id: stream.visible_count for stream_id, stream in core.streams.items()}
         removable_name = find_removable_member(core, self.now_s)
         spares = [
@@ -322,7 +371,11 @@ class Simulation:
                 self.published.update(self._check_two_disks(*action))
             else:
                 self.schedule(0.05, self._apply_notice, node, process, action.membership)
-        node.has_lost_entries &= not core.is_in_standing
+        if core.is_in_standing and node.lost_keys:
+            if core.is_disk_confirmed and core.has_silent_peer(self.now_s):
+                self.excused |= {key for key in node.lost_keys if key[1] >= self.head_counts.get(key[0], 0)}
+                self.event_counts["unnoticed_loss"] += 1
+            node.lost_keys = set()
         self._check_completeness(node, core.live_completeness, [StreamKind.LIVE])
         self._check_completeness(node, core.history_completeness, list(StreamKind))
 
@@ -351,19 +404,53 @@ class Simulation:
         for key, time_s in reversed(self.acknowledged.items()):
             if time_s < previous_s:
                 break
-            if time_s < tracker.complete_s and get_stream_kind(key[0]) in kinds:
+            if time_s < tracker.complete_s and get_stream_kind(key[0]) in kinds and key not in self.excused:
                 assert self.is_visible(node.name, key), f"{node.name} claims to be complete but lacks entry {key}"
 
 
-def can_lose_disk(simulation, name):
-    """The fault model: one disk at a time, and not while an unreachable member is being replaced."""
-    cores = [core for member in simulation.membership.names if (core := simulation.get_core(member))]
-    return (
-        name in simulation.records
-        and len(simulation.membership.members) == 3
-        and not any(simulation.nodes[member].has_lost_entries for member in simulation.membership.names)
-        and not any(set(core.get_suspects(simulation.now_s + 5)) - {name} for core in cores)
-    )
+def damage_disk(simulation, name, fault):
+    """Return the disk of node `name` after `fault`."""
+    choose, node = simulation.random, simulation.nodes[name]
+    if fault == "empty_disk":
+        return Disk(Identity(name))
+    if fault == "old_disk":
+        return copy_disk(choose.choice(node.disk_images[-choose.choice([1, 2, 100]) :]))
+    disk = copy_disk(node.disk)
+    for stream_id, entries in disk.streams.items():
+        count = choose.randint(0, len(entries)) if choose.random() < 0.5 else len(entries)
+        # A flip in the last record looks like a torn write, as a truncation does.
+        has_later_record = fault == "flipped_record" and count + 1 < len(entries)
+        if has_later_record:
+            disk.salvaged |= {(stream_id, entry.index): entry for entry in entries[count + 1 :]}
+        del entries[count:]
+        if has_later_record or disk.committed_counts.get(stream_id, 0) > count:
+            disk.identity = replace(disk.identity, is_in_standing=False)
+    if fault == "flipped_catalog":
+        disk.identity, disk.committed_counts = replace(disk.identity, is_in_standing=False), {}
+    elif fault == "flipped_identity":
+        disk = Disk(Identity(name, is_in_standing=False), node.disk.streams, node.disk.committed_counts, disk.salvaged)
+    return disk
+
+
+def can_replace_disk(simulation, name, disk):
+    """The fault model: every entry that was on two disks keeps an intact copy on another member, running or not."""
+    lost_keys = simulation.nodes[name].disk.list_keys() - disk.list_keys()
+    other_names = set(simulation.membership.names) - {name}
+    kept_keys = set(disk.salvaged).union(*(simulation.nodes[other].disk.list_keys() for other in other_names))
+    lost_keys |= simulation.nodes[name].disk.salvaged.keys() - disk.list_keys()
+    return name in simulation.records and all(len(simulation.synced_by[key]) < 2 for key in lost_keys - kept_keys)
+
+
+def crash_holders(simulation, lagging_name, holder_names):
+    for name in holder_names:
+        simulation.crash(name)
+        simulation.schedule(simulation.random.uniform(0, 25), simulation.start, name)
+    name = holder_names[0]
+    disk = damage_disk(simulation, name, simulation.random.choice(DISK_FAULTS))
+    if can_replace_disk(simulation, name, disk):
+        simulation.replace_disk(name, disk)
+    simulation.start(name)
+    simulation.start(lagging_name)
 
 
 def inject_fault(simulation):
@@ -373,11 +460,17 @@ def inject_fault(simulation):
     fault = choose.choice(
         [
             *("crash", "crash", "power_loss", "pause", "slow_disk", "write_failure", "metadata_outage"),
-            *("isolation", "one_way_link", "heal", "heal", "empty_disk", "old_disk", "corruption", "drain"),
+            *("isolation", "one_way_link", "heal", "heal", "drain", "long_crash", "double_crash"),
+            *DISK_FAULTS,
         ]
     )
-    if fault in ("empty_disk", "old_disk", "corruption") and not can_lose_disk(simulation, name):
-        return
+    if fault in DISK_FAULTS:
+        simulation.crash(name)
+        disk = damage_disk(simulation, name, fault)
+        if can_replace_disk(simulation, name, disk):
+            simulation.replace_disk(name, disk)
+        else:
+            fault = "crash"
     simulation.event_counts[fault] += 1
     match fault:
         case "crash":
@@ -401,21 +494,16 @@ def inject_fault(simulation):
         case "heal":
             simulation.blocked_links.clear()
             simulation.is_metadata_available = True
-        case "empty_disk":
-            simulation.replace_disk(name)
-        case "old_disk":
-            token = simulation.records[name].disk_token
-            images = [
-                image
-                for image in node.disk_images
-                if token not in (image.identity.registered_token, image.identity.proposed_token)
-            ]
-            simulation.replace_disk(name, copy.deepcopy(choose.choice(images)) if images else None)
-        case "corruption":
-            simulation.replace_disk(name, node.disk)
-            for entries in node.disk.streams.values():
-                del entries[choose.randint(0, len(entries)) :]
-            node.disk.identity = replace(node.disk.identity, is_in_standing=False)
+        case "long_crash":
+            simulation.crash(name)
+            simulation.schedule(choose.uniform(8, 25), simulation.start, name)
+            return
+        case "double_crash":
+            # The third member lags, and then one holder of the newest entries returns without them.
+            lagging_name, *holder_names = choose.sample(simulation.membership.names, len(simulation.membership.names))
+            simulation.crash(lagging_name)
+            simulation.schedule(choose.uniform(1, 5), crash_holders, simulation, lagging_name, holder_names)
+            return
         case "drain":
             simulation.request_drain(name)
     if node.process is None:
@@ -437,6 +525,7 @@ def run_schedule(seed, core_type=ReplicationCore, duration_s=24):
             if choose.random() < fault_probability:
                 inject_fault(simulation)
             simulation.advance(choose.random() * 0.6)
+        simulation.advance(choose.choice([5, 20]))
         simulation.heal()
         simulation.advance_until(simulation.is_converged)
         keys = []

@@ -120,7 +120,7 @@ async def test_a_lagging_replica_delays_bulk_fetches_but_serves_them(cluster, mo
         patch.setattr(source, "_start_fetch", served.append)
         requests = [LogFetch("c0", entry_ids[0].stream_id, 0, count) for count in (len(payloads), 1)]
         for request in requests:
-            source._handle_message(request)
+            source.handle_message(request)
         assert served == requests[1:]
     monkeypatch.setattr("gridtwin.log.replica.BULK_FETCH_DELAY_S", 0.05)
     await cluster.start("c0")

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from gridtwin.log.core import ReplicationCore
-from tests.log.simulation import Simulation, run_schedule
+from tests.log.simulation import DISK_FAULTS, Simulation, run_schedule
 
 SCHEDULES_PER_CASE = 500
 
@@ -18,8 +18,10 @@ def test_random_schedules_keep_every_invariant_and_converge(first_seed):
         event_counts += simulation.event_counts
         acknowledged_count += len(simulation.acknowledged)
     assert acknowledged_count > 5 * SCHEDULES_PER_CASE
-    for event in ("fetch", "epoch", "power_loss", "empty_disk", "old_disk", "corruption", "write_failure", "drain"):
+    for event in ("fetch", "epoch", "power_loss", "write_failure", "drain", *DISK_FAULTS):
         assert event_counts[event] > 20
+    for event in ("unnoticed_loss", "donation", "salvage"):
+        assert event_counts[event] > 0
 
 
 def test_a_seed_repeats_its_schedule():
@@ -50,8 +52,34 @@ class ReusesIndexesAfterWriteFailure(ReplicationCore):
         self._own_streams = own_streams
 
 
+class IgnoresTheNewestVersion(ReplicationCore):
+    def require_entries(self, counts):
+        pass
+
+
+class TrustsItsDiskWhileAllPeersAnswer(ReplicationCore):
+    def handle_tick(self, now_s):
+        self.is_in_standing |= self.is_disk_confirmed
+        super().handle_tick(now_s)
+
+
+class RefusesFormerMembers(ReplicationCore):
+    def handle_message(self, message, now_s):
+        if getattr(message, "sender", self.name) in (self.name, *self.peers):
+            super().handle_message(message, now_s)
+
+
 @pytest.mark.parametrize(
-    "core_type", [CommitsOnOneDisk, TrustsAnyDisk, SkipsRedundancyCheck, ReusesIndexesAfterWriteFailure]
+    "core_type",
+    [
+        CommitsOnOneDisk,
+        TrustsAnyDisk,
+        SkipsRedundancyCheck,
+        ReusesIndexesAfterWriteFailure,
+        IgnoresTheNewestVersion,
+        TrustsItsDiskWhileAllPeersAnswer,
+        RefusesFormerMembers,
+    ],
 )
 def test_the_simulation_finds_a_planted_bug(core_type):
     with pytest.raises(AssertionError, match="seed="):

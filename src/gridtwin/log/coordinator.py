@@ -26,6 +26,7 @@ from gridtwin.log.membership import (
     store_membership,
     update_node_record,
 )
+from gridtwin.log.published import fetch_published_entries
 from gridtwin.log.reconfiguration import can_add_member, find_removable_member, rank_spares, should_drain
 from gridtwin.log.replica import Replica
 from gridtwin.log.status import GetLogStatus, LogNodeStatus
@@ -59,12 +60,17 @@ class Coordinator:
         self._poll_interval_s = get_poll_interval_s(get_poll_factor(context.config, context.node))
         self._adoption_lock = asyncio.Lock()
 
-    async def wait_for_membership(self) -> Membership:
-        """Return the membership of the node's shard as soon as the node is in it, as far as it knows."""
+    def get_own_membership(self) -> Membership | None:
+        """Return the membership of the node's shard if the node is in it, as far as it knows."""
         membership, shard = self._identity.value.membership, self._context.node.shard
         if membership is None and shard is not None:
             membership = get_initial_membership(self._context.config, shard)
-        while membership is None or self._name not in membership.names:
+        return membership if membership is not None and self._name in membership.names else None
+
+    async def wait_for_membership(self) -> Membership:
+        """Return the membership that adds this spare to a shard."""
+        membership = self._identity.value.membership
+        while True:
             try:
                 await self._register_disk()
                 for candidate in await fetch_changed_memberships(self._context.metadata):
@@ -75,10 +81,10 @@ class Coordinator:
                 logger.debug("log_coordination_failed", error=str(error))
             self._context.set_ready()
             await asyncio.sleep(self._poll_interval_s / 2)
-        return membership
 
     async def run(self, replica: Replica) -> None:
         """Keep `replica` in step with the metadata store. Returns when the node is no longer a member."""
+        replica.stored_record_version = self._identity.value.common_record_version
         poll_task = asyncio.create_task(self._poll_metadata(replica))
         notice_task = asyncio.create_task(self._follow_notices(replica))
         try:
@@ -119,10 +125,17 @@ class Coordinator:
             return
         core.is_epoch_confirmed = True
         record = await self._register_disk()
-        if self._identity.value.is_in_standing:
-            core.is_in_standing = True
-        elif core.is_in_standing:
+        if core.is_in_standing and not self._identity.value.is_in_standing:
             await asyncio.to_thread(self._identity.update, is_in_standing=True)
+        if (record_version := replica.get_common_record_version()) != replica.stored_record_version:
+            await asyncio.to_thread(self._identity.update, common_record_version=record_version)
+            replica.stored_record_version = record_version
+        # A disk can lose its newest entries without a trace. While all members are in contact, they show each other.
+        if not core.is_disk_confirmed or core.has_silent_peer(time.monotonic()):
+            published = await fetch_published_entries(context.metadata, replica.shard, context.config.shard_count)
+            if not replica.require_entries(published):
+                return
+            core.is_disk_confirmed = self._identity.value.is_in_standing
         if core.membership.epoch == membership.epoch:
             await self._reconfigure(replica, record, revision)
 

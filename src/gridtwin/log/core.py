@@ -5,8 +5,9 @@ Rules (docs/log.md gives the reasons):
 1. A stream has one writer, ever. A replica stores a prefix of each stream and never truncates it.
 2. An entry is committed once two members have reported it synced, and visible where it is committed and synced.
 3. A peer's reports count only while it is a member and until another incarnation of it is accepted.
-4. A replica is in good standing if every acknowledged entry that it lacks is on both other members. It is so if its
-   disk is known to be intact, or once every member has found its own entries on two members after seeing it restart.
+4. A replica is in good standing if every acknowledged entry that it lacks is on both other members. It is so once every
+   member has found its own entries on two members after seeing it restart. Only while a member is out of contact does
+   it rely on its own disk, and then it also requires the entries that the newest version names.
 5. A replica stores nothing until it has confirmed its epoch, with the metadata store or with every peer.
 
 The caller passes monotonic times, calls `handle_tick` after the delay that it last returned, and executes
@@ -64,7 +65,9 @@ class ReplicationCore:
         self.live_completeness = CompletenessTracker([StreamKind.LIVE])
         self.history_completeness = CompletenessTracker(list(StreamKind))
         self.is_in_standing = False
-        """The caller sets this too, if the metadata store confirms that the disk is intact."""
+        self.is_disk_confirmed = False
+        """The caller sets this once the disk's token is current and `require_entries` has had the newest version."""
+        self.has_damaged_segments = False
         self.is_epoch_confirmed = False
         """The caller sets this too, after it has read the membership from the metadata store and applied it."""
         self.is_draining = False
@@ -121,6 +124,24 @@ class ReplicationCore:
             and peer.status.epoch == self.membership.epoch
             and now_s - peer.contact_s < self.limits.contact_timeout_s
         ]
+
+    def has_silent_peer(self, now_s: float) -> bool:
+        return any(peer.get_silence_s(now_s) > self.limits.contact_timeout_s for peer in self.peers.values())
+
+    def require_entries(self, counts: Mapping[int, int]) -> None:
+        """Note that the entries below `counts` are committed. The replica is not complete until it shows them."""
+        for stream_id, count in counts.items():
+            self._update_stream(self._get_stream(stream_id), count)
+
+    def find_missing_entries(self, counts: Mapping[int, int], now_s: float) -> dict[int, int]:
+        """Return the next index of each stream of which no member in contact has all entries below `counts`."""
+        names = [status.sender for status in self.get_current_statuses(now_s)]
+        missing = {}
+        for stream_id, count in counts.items():
+            stream = self.streams.get(stream_id) or StreamState(stream_id, get_stream_kind(stream_id))
+            if count > max([stream.received_count, *(stream.peer_counts.get(name, 0) for name in names)]):
+                missing[stream_id] = stream.received_count
+        return missing
 
     def check_writable(self, kind: StreamKind, now_s: float) -> None:
         """Raise UnavailableError, naming the cause, if an entry of `kind` would not be acknowledged soon."""
@@ -187,7 +208,7 @@ class ReplicationCore:
         if isinstance(message, LogEpochNotice):
             if message.membership.shard == self.membership.shard and message.membership.epoch > self.membership.epoch:
                 self._actions.append(AdoptMembership(message.membership))
-        elif message.sender not in self.peers:
+        elif message.sender not in self.peers and not (isinstance(message, LogEntries) and message.is_response):
             return
         elif isinstance(message, LogStatus):
             self._handle_status(self.peers[message.sender], message, now_s)
@@ -383,6 +404,7 @@ class ReplicationCore:
             disk_state=self.disk_state,
             suspects=self.get_suspects(now_s),
             record_version=RECORD_VERSION,
+            has_damaged_segments=self.has_damaged_segments,
         )
         peer.sent_s, peer.is_status_due = now_s, False
         self._actions.append(SendMessage(peer.name, status))
@@ -432,6 +454,7 @@ class ReplicationCore:
     def _update_standing(self, now_s: float) -> None:
         statuses = self.get_current_statuses(now_s)
         if len(statuses) < len(self.peers):
+            self.is_in_standing |= self.is_disk_confirmed and self.has_silent_peer(now_s)
             return
         self.is_epoch_confirmed = True
         if self.is_redundant and all(

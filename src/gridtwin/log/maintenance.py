@@ -110,8 +110,7 @@ class Maintenance:
             index = 0
             while index < row.sealed_count:
                 segment = await asyncio.to_thread(catalog.find_segment, row.stream_id, index)
-                if segment is None:
-                    raise catalog.report_corruption(f"entry {index} of stream {row.stream_id:016x} has no segment")
+                assert segment is not None
                 if not segment.is_archived:
                     with contextlib.suppress(CorruptSegmentError):
                         await asyncio.to_thread(self._store.verify_file, segment)
@@ -130,8 +129,7 @@ class Maintenance:
     async def compact_segments(self) -> None:
         """Compact the segments for which this replica is responsible, and copy the others from its peers."""
         # During an upgrade, an older peer would copy files that it cannot read.
-        statuses = (peer.status for peer in self._replica.core.peers.values())
-        is_readable = all(status is None or status.record_version >= RECORD_VERSION for status in statuses)
+        is_readable = self._replica.get_common_record_version() >= RECORD_VERSION
         has_progressed = self._store.codec is not None and is_readable
         while has_progressed:
             has_progressed = False

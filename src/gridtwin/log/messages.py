@@ -41,12 +41,17 @@ class LogStatus(msgspec.Struct, frozen=True, array_like=True, gc=False):
     disk_state: DiskState
     suspects: list[str]
     """The members that the sender has not reached for the replacement timeout."""
-    record_version: int = 1
-    """The newest RECORD_VERSION that the sender understands. Release 0.1.0 omits the field, and ignores it."""
+    record_version: int
+    """The newest RECORD_VERSION that the sender understands."""
+    has_damaged_segments: bool = False
+    """Release 0.2.0 omits the field, and ignores it."""
 
 
 class LogEntries(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Consecutive entries: pushed by their writer, or in response to LogFetch (none if the read failed)."""
+    """Consecutive entries: pushed by their writer, or in response to LogFetch (none if the read failed).
+
+    A response is also accepted from a node that is not a member.
+    """
 
     sender: str
     stream_id: int

@@ -1,6 +1,7 @@
 """When a shard's membership may change. These rules read no clock and do no I/O.
 
-A member is replaced in two epochs. The first removes it, which fences it: the two survivors durably stop counting it.
+A member is replaced in two epochs. The first removes it, once both survivors hold every entry that is known to be
+committed. That fences it: the two survivors durably stop counting it.
 The second adds a spare once both survivors hold every committed entry, so the spare is in good standing at once and
 copies the history in the background.
 """
@@ -9,6 +10,7 @@ from collections.abc import Iterable
 
 from gridtwin.log.core import ReplicationCore
 from gridtwin.log.membership import Membership, NodeRecord
+from gridtwin.log.messages import LogStatus
 from gridtwin.runtime.config import REPLICA_COUNT
 
 
@@ -19,12 +21,20 @@ def find_removable_member(core: ReplicationCore, now_s: float) -> str | None:
     statuses = core.get_current_statuses(now_s)
     drained_names = [status.sender for status in statuses if status.is_drained]
     for survivor in statuses:
-        if survivor.is_in_standing and survivor.is_storing:
+        if survivor.is_in_standing and survivor.is_storing and _hold_committed_entries(core, survivor):
             suspects = [name for name in core.get_suspects(now_s) if name in survivor.suspects]
             for name in drained_names + suspects:
                 if name != survivor.sender:
                     return name
     return None
+
+
+def _hold_committed_entries(core: ReplicationCore, survivor: LogStatus) -> bool:
+    """Whether this replica and `survivor` both have a readable copy of every entry that is known to be committed."""
+    return not (core.has_damaged_segments or survivor.has_damaged_segments) and all(
+        min(stream.durable_count, stream.peer_counts.get(survivor.sender, 0)) >= stream.committed_count
+        for stream in core.streams.values()
+    )
 
 
 def should_drain(core: ReplicationCore, record: NodeRecord, now_s: float) -> bool:

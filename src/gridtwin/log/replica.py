@@ -14,10 +14,11 @@ from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log import metrics
 from gridtwin.log.completeness import CompletenessTracker
 from gridtwin.log.core import ReplicationCore
-from gridtwin.log.cuts import CutTracker
+from gridtwin.log.cuts import CutTracker, decode_cut
 from gridtwin.log.entries import MAX_PAYLOAD_BYTES, READING_KINDS, Entry, EntryId, StreamKind, get_stream_kind
 from gridtwin.log.membership import Membership
 from gridtwin.log.messages import LogEntries, LogEpochNotice, LogFetch, LogSegmentOffer, LogStatus, PeerMessage
+from gridtwin.log.published import PublishedEntries
 from gridtwin.log.publisher import Publisher
 from gridtwin.log.segment import RECORD_VERSION, SegmentFormat
 from gridtwin.log.state import (
@@ -74,6 +75,8 @@ class Replica:
         self.writer = DiskWriter(store, self._handle_synced, self._handle_write_failure)
         self.membership_notices: asyncio.Queue[Membership] = asyncio.Queue(1)
         """Newer memberships that peers have reported; they apply only once they are durable."""
+        self.stored_record_version = 0
+        """What earlier runs have learnt about the members; it applies to a peer that this run has not heard."""
         self._pool = peers
         self._loop = asyncio.get_running_loop()
         self._read_executor = ThreadPoolExecutor(4, "log-reader")
@@ -91,10 +94,10 @@ class Replica:
         self._execute_actions()
 
     def register_handlers(self, server: RpcServer) -> None:
-        server.register(LogStatus, self._handle_message)
-        server.register(LogEntries, self._handle_message)
-        server.register(LogFetch, self._handle_message)
-        server.register(LogEpochNotice, self._handle_message)
+        server.register(LogStatus, self.handle_message)
+        server.register(LogEntries, self.handle_message)
+        server.register(LogFetch, self.handle_message)
+        server.register(LogEpochNotice, self.handle_message)
 
     async def run(self) -> None:
         self._handle_tick()
@@ -115,8 +118,9 @@ class Replica:
 
     def get_common_record_version(self) -> int:
         """Return the newest RECORD_VERSION that every member is known to understand."""
-        versions = (1 if peer.status is None else peer.status.record_version for peer in self.core.peers.values())
-        return min(versions, default=RECORD_VERSION)
+        statuses = (peer.status for peer in self.core.peers.values())
+        versions = (self.stored_record_version if status is None else status.record_version for status in statuses)
+        return min([RECORD_VERSION, *versions])
 
     def get_peer_client(self, name: str, channel: str) -> RpcClient:
         for member in self.core.membership.members:
@@ -127,6 +131,22 @@ class Replica:
     def set_membership(self, membership: Membership) -> None:
         self.core.set_membership(membership, time.monotonic())
         self._execute_actions()
+
+    def require_entries(self, published: PublishedEntries) -> bool:
+        """Count the `published` entries as committed. Returns False if a cut's checkpoint has yet to be fetched."""
+        is_resolved, entry_ids = True, list(published.blob_ids)
+        for cut in published.cuts:
+            checkpoint_id, counts = decode_cut(cut)
+            entry_ids += [checkpoint_id] if checkpoint_id else []
+            try:
+                counts = self._cuts.resolve_cut(cut)
+            except UnavailableError:
+                is_resolved = False
+            self.core.require_entries(counts)
+        for entry_id in entry_ids:
+            self.core.require_entries({entry_id.stream_id: entry_id.index + 1})
+        self._execute_actions()
+        return is_resolved
 
     def check_writable(self, kind: StreamKind) -> None:
         """Raise UnavailableError, naming the cause, if `append` would refuse an entry of `kind`."""
@@ -259,12 +279,13 @@ class Replica:
 
     def _handle_tick(self) -> None:
         now_s = time.monotonic()
+        self.core.has_damaged_segments = bool(self.store.damaged_segments)
         self._tick_timer = self._loop.call_later(self.core.handle_tick(now_s), self._handle_tick)
         self._execute_actions()
         self._publisher.retry_blocked_streams(now_s)
         self._expire_appends(now_s - APPEND_TIMEOUT_S)
 
-    def _handle_message(self, message: PeerMessage) -> None:
+    def handle_message(self, message: PeerMessage) -> None:
         if not self._is_closed:
             self.core.handle_message(message, time.monotonic())
             self._execute_actions()

@@ -7,6 +7,7 @@ No block is ever written twice, so a torn write cannot damage an entry that was 
 import errno
 import mmap
 import os
+import re
 import struct
 import threading
 from collections.abc import Sequence
@@ -31,6 +32,7 @@ BLOCK_BYTES = 4096
 REUSED_BUFFER_BYTES = 4 * 2**20
 
 _ZEROS = memoryview(bytes(BLOCK_BYTES))
+_SEGMENT_NAME = re.compile(r"([0-7][0-9a-f]{15})-(\d{10})[-.]")
 _thread_state = threading.local()
 
 
@@ -99,6 +101,12 @@ class Segment(msgspec.Struct, array_like=True):
 
     def __str__(self) -> str:
         return f"{self.stream_id:016x}-{self.first_index:010d}"
+
+
+def parse_segment_name(file_name: str) -> tuple[int, int] | None:
+    """Return the stream and the first index with which `file_name` starts."""
+    match = _SEGMENT_NAME.match(file_name)
+    return (int(match[1], 16), int(match[2])) if match else None
 
 
 def get_record_bytes(payload_bytes: int) -> int:
@@ -189,6 +197,18 @@ def recover_segment(path: Path, stream_id: int, first_index: int) -> tuple[Segme
             if header is not None and header.synced_count > segment.end_index:
                 return segment, True
     return segment, False
+
+
+def find_record_offsets(path: Path, stream_id: int) -> dict[int, int]:
+    """Return the offset of each intact record by its index, also of those that follow a damaged one."""
+    offsets, offset = {}, 0
+    with path.open("rb", buffering=0) as file:
+        while data := os.pread(file.fileno(), HEADER_BYTES, offset):
+            header = decode_header(data, stream_id)
+            if header is not None and read_record(file.fileno(), offset, stream_id, header.entry_index) is not None:
+                offsets[header.entry_index] = offset
+            offset += BLOCK_BYTES if header is None else get_record_bytes(header.payload_bytes)
+    return offsets
 
 
 def _get_aligned_buffer(size: int) -> memoryview:

@@ -1,9 +1,7 @@
 """Runs the log in a node: as a spare until the node is a member of a shard, then as a replica until it is removed."""
 
 import asyncio
-import time
 from collections.abc import Callable, Coroutine
-from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import msgspec
@@ -12,14 +10,16 @@ import structlog
 from gridtwin.errors import UnavailableError
 from gridtwin.log.archive import Archive, open_object_store
 from gridtwin.log.blobs import BlobRef, GetBlob, GetShardSummary, PutBlob, ShardSummary
-from gridtwin.log.catalog import CorruptCatalogError
 from gridtwin.log.client import LogPing
 from gridtwin.log.coordinator import Coordinator
+from gridtwin.log.donation import donate_entries
 from gridtwin.log.entries import EntryId, StreamKind
 from gridtwin.log.identity import IdentityFile
 from gridtwin.log.maintenance import Maintenance
 from gridtwin.log.membership import Membership
+from gridtwin.log.recovery import has_catalog, open_store
 from gridtwin.log.replica import Replica
+from gridtwin.log.salvage import salvage_damaged_files
 from gridtwin.log.state import ProtocolLimits
 from gridtwin.log.status import CompactLog, GetLogStatus, LogNodeStatus, describe_replica
 from gridtwin.log.store import SegmentCodec, SegmentStore
@@ -29,7 +29,6 @@ from gridtwin.log.transfer import SegmentTransfer
 if TYPE_CHECKING:
     from gridtwin.runtime.context import NodeContext
 
-CORRUPTION_MARKER_NAME = "catalog.corrupt"
 COMPLETENESS_TIMEOUT_S = 2.0
 
 logger = structlog.get_logger()
@@ -66,7 +65,7 @@ class LogService:
         context.add_status("log", lambda: msgspec.to_builtins(self.get_status()))
         coordinator = Coordinator(context, self._identity)
         while True:
-            membership = await coordinator.wait_for_membership()
+            membership = coordinator.get_own_membership() or await self._run_spare(coordinator)
             self._is_spare = False
             await self._run_replica(coordinator, membership)
             self._is_spare = True
@@ -76,6 +75,23 @@ class LogService:
             return LogNodeStatus("spare" if self._is_spare else "starting")
         return describe_replica(self.replica)
 
+    async def _run_spare(self, coordinator: Coordinator) -> Membership:
+        """Return when the node joins a shard. Meanwhile it offers the entries of a shard that it has left."""
+        shards = range(self._context.config.total_shard_count)
+        shard = next((shard for shard in shards if (self._context.data_directory / f"shard-{shard}").exists()), None)
+        if shard is None:
+            return await coordinator.wait_for_membership()
+        store, stored_counts = await asyncio.to_thread(self._open_store, shard)
+        counts = {stream_id: durable_count for stream_id, (durable_count, _) in stored_counts.items()}
+        try:
+            async with asyncio.TaskGroup() as group:
+                donation = group.create_task(donate_entries(self._context, shard, store, counts))
+                membership = await coordinator.wait_for_membership()
+                donation.cancel()
+        finally:
+            store.close()
+        return membership
+
     async def _run_replica(self, coordinator: Coordinator, membership: Membership) -> None:
         context = self._context
         store, stored_counts = await asyncio.to_thread(self._open_store, membership.shard)
@@ -83,12 +99,13 @@ class LogService:
             context.node.name, membership, store, stored_counts, context.peers, self.limits
         )
         try:
-            transfer = SegmentTransfer(replica, context.clock.get_time_us)
+            transfer = SegmentTransfer(replica, context.peers, context.clock.get_time_us)
             self.maintenance = Maintenance(replica, transfer, context.config.log)
             await self.maintenance.check_disk()
             async with asyncio.TaskGroup() as group:
                 coroutines = (self._run_application(replica), replica.run(), transfer.run(), self.maintenance.run())
                 tasks = [group.create_task(coroutine) for coroutine in coroutines]
+                tasks.append(group.create_task(salvage_damaged_files(replica)))
                 replica.register_handlers(context.server)
                 transfer.register_handlers(context.server)
                 await coordinator.run(replica)
@@ -99,41 +116,18 @@ class LogService:
             self.replica = self.maintenance = None
             replica.close()
             store.close()
-            if store.catalog.is_corrupt:
-                (store.directory / CORRUPTION_MARKER_NAME).touch()
 
     def _open_store(self, shard: int) -> tuple[SegmentStore, dict[int, tuple[int, int]]]:
         if shard < self._context.config.shard_count:
             self._identity.confirm_shard_count(self._context.config.shard_count)
         directory = self._context.data_directory / f"shard-{shard}"
-        catalog_path = directory / "catalog.sqlite"
-        has_catalog = catalog_path.exists() and catalog_path.stat().st_size > 0
-        if not has_catalog and self._identity.value.has_store:
+        if self._identity.value.has_store and not has_catalog(directory):
             self._report_damage()
-        if (directory / CORRUPTION_MARKER_NAME).exists() or (not has_catalog and (directory / "sealed").exists()):
-            self._set_aside(directory)
-        try:
-            return self._recover_store(directory, shard)
-        except CorruptCatalogError:
-            self._set_aside(directory)
-            return self._recover_store(directory, shard)
-
-    def _recover_store(self, directory: Path, shard: int) -> tuple[SegmentStore, dict[int, tuple[int, int]]]:
         archive = None if self._objects is None else Archive(self._objects, shard, directory / "archive-cache")
-        store = SegmentStore(directory, self._codec, archive)
-        try:
-            if not self._identity.value.has_store:
-                self._identity.update(has_store=True)
-            return store, store.recover(self._report_damage)
-        except BaseException:
-            store.close()
-            raise
-
-    def _set_aside(self, directory: Path) -> None:
-        """Keep a directory whose catalog is unusable for the administrator; the replica copies everything again."""
-        self._report_damage()
-        target = directory.rename(directory.with_name(f"{directory.name}.damaged-{time.time_ns()}"))
-        logger.error("log_catalog_unusable", moved_to=str(target))
+        opened = open_store(directory, self._codec, archive, self._report_damage)
+        if not self._identity.value.has_store:
+            self._identity.update(has_store=True)
+        return opened
 
     def _report_damage(self) -> None:
         self._identity.update(is_in_standing=False)

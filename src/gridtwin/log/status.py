@@ -31,7 +31,8 @@ class PeerStatus(msgspec.Struct):
 
 class LogNodeStatus(msgspec.Struct):
     state: str
-    """spare, starting, recovering (not in good standing), catching_up, serving or draining."""
+    """spare, starting, incomplete (no member in contact has some committed entry), recovering (not in good
+    standing), catching_up, serving or draining."""
     shard: int | None = None
     epoch: int = 0
     peers: list[PeerStatus] = []
@@ -61,10 +62,18 @@ def count_missing_entries(replica: Replica) -> int:
     )
 
 
+def _is_any_entry_unavailable(replica: Replica) -> bool:
+    core = replica.core
+    counts = {stream_id: stream.committed_count for stream_id, stream in core.unsettled_streams.items()}
+    return bool(core.find_missing_entries(counts, time.monotonic()))
+
+
 def describe_replica(replica: Replica) -> LogNodeStatus:
     core = replica.core
     if core.is_draining:
         state = "draining"
+    elif not replica.is_complete(core.limits.contact_timeout_s) and _is_any_entry_unavailable(replica):
+        state = "incomplete"
     elif not core.is_in_standing:
         state = "recovering"
     else:

@@ -7,7 +7,6 @@ damaged/                                  copies of files that recovery could no
 """
 
 import os
-import re
 import shutil
 import threading
 import time
@@ -28,13 +27,25 @@ from gridtwin.log.segment import (
     SegmentFormat,
     SegmentWriter,
     compute_file_checksum,
+    parse_segment_name,
     read_record,
     recover_segment,
 )
 from gridtwin.runtime.files import sync_directory
 
+CATALOG_NAME = "catalog.sqlite"
+DAMAGED_DIRECTORY_NAME = "damaged"
+
 logger = structlog.get_logger()
-_OPEN_NAME = re.compile(r"([0-7][0-9a-f]{15})-(\d{10})\.seg")
+
+
+def set_file_aside(directory: Path, path: Path) -> None:
+    """Link the segment file at `path` into `damaged/` of the replica's `directory`."""
+    damaged_directory = directory / DAMAGED_DIRECTORY_NAME
+    damaged_directory.mkdir(exist_ok=True)
+    os.link(path, damaged_directory / f"{path.stem}-{time.time_ns()}{path.suffix}")
+    for parent in (damaged_directory, directory):
+        sync_directory(parent)
 
 
 class SegmentCodec(Protocol):
@@ -65,7 +76,7 @@ class SegmentStore:
         shutil.rmtree(self.temporary_directory, ignore_errors=True)
         for path in (directory / "open", self.temporary_directory):
             path.mkdir(parents=True, exist_ok=True)
-        self.catalog = Catalog(directory / "catalog.sqlite")
+        self.catalog = Catalog(directory / CATALOG_NAME)
         for path in (directory, directory.parent):
             sync_directory(path)
         self._lock = threading.Lock()
@@ -82,8 +93,7 @@ class SegmentStore:
         rows = self.catalog.list_streams()
         self._sealed_bytes = sum(row.local_bytes for row in rows)
         counts = {row.stream_id: row.sealed_count for row in rows}
-        matches = map(_OPEN_NAME.fullmatch, os.listdir(self.directory / "open"))
-        keys = sorted((int(match[1], 16), int(match[2])) for match in matches if match)
+        keys = sorted(filter(None, (parse_segment_name(path.name) for path in self.directory.glob("open/*.seg"))))
         for position, (stream_id, first_index) in enumerate(keys):
             path = self._get_open_path(Segment(stream_id, first_index, []))
             count = counts.get(stream_id, 0)
@@ -97,8 +107,7 @@ class SegmentStore:
             if is_damaged or first_index > count:
                 logger.error("log_segment_damaged", segment=str(segment), intact_count=len(segment.locations))
                 report_damage()
-                (self.directory / "damaged").mkdir(exist_ok=True)
-                os.link(path, self.directory / "damaged" / f"{segment}-{time.time_ns()}.seg")
+                set_file_aside(self.directory, path)
             if first_index > count or not segment.locations:
                 path.unlink()
                 continue
@@ -106,7 +115,12 @@ class SegmentStore:
             counts[stream_id] = segment.end_index
         sync_directory(self.directory / "open")
         committed_counts = {row.stream_id: row.committed_count for row in rows}
-        return {stream_id: (count, committed_counts.get(stream_id, 0)) for stream_id, count in counts.items()}
+        if truncated := {key: counts[key] for key, count in committed_counts.items() if count > counts[key]}:
+            logger.error("log_streams_truncated", streams=[f"{stream_id:016x}" for stream_id in truncated])
+            report_damage()
+            self.catalog.store_committed_counts(truncated, may_decrease=True)
+            committed_counts |= truncated
+        return {stream_id: (count, committed_counts.get(stream_id, 0)) for stream_id, count in counts.items() if count}
 
     def close(self) -> None:
         for stream_id in list(self._writers):

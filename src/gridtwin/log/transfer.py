@@ -18,7 +18,9 @@ from gridtwin.log.entries import Entry
 from gridtwin.log.messages import LogSegmentOffer
 from gridtwin.log.replica import Replica
 from gridtwin.log.segment import Segment, SegmentFormat, SegmentWriter, compute_file_checksum
-from gridtwin.protocol.rpc import RpcServer
+from gridtwin.log.store import SegmentStore
+from gridtwin.protocol.rpc import RpcPool, RpcServer
+from gridtwin.runtime.config import NodeConfig
 
 CHANNEL = "log-transfer"
 CHUNK_BYTES = 2**20
@@ -28,6 +30,8 @@ MATCH_TIMEOUT_S = 5.0
 PAUSE_FRACTION = 1.0
 """A copy pauses for this fraction of each chunk's duration, leaving bandwidth for appends."""
 MAX_INSTALLATION_COUNT = 2
+DONOR_TIMEOUT_S = 10.0
+"""A former member counts as a source for repairs for this long after its last offer."""
 LISTENER_HORIZON_US = 60_000_000
 """Listeners keep no older readings, so those are not expanded for them when a compacted segment is copied."""
 
@@ -57,24 +61,37 @@ class ReadSegmentEntries(msgspec.Struct, array_like=True):
     end_index: int
 
 
+class OfferEntries(msgspec.Struct, array_like=True):
+    """From a former member. Answered with the first index of each stream that the receiver needs from it."""
+
+    donor: NodeConfig
+    durable_counts: dict[int, int]
+
+
+def register_entry_reader(server: RpcServer, store: SegmentStore) -> None:
+    server.register(
+        ReadSegmentEntries,
+        lambda item: asyncio.to_thread(
+            store.read_entries, item.stream_id, item.start_index, item.end_index, REPAIR_BYTES
+        ),
+    )
+
+
 class SegmentTransfer:
-    def __init__(self, replica: Replica, get_time_us: Callable[[], int]) -> None:
+    def __init__(self, replica: Replica, peers: RpcPool, get_time_us: Callable[[], int]) -> None:
+        self._peers = peers
+        self._donor_times_s: dict[NodeConfig, float] = {}
         self._get_time_us = get_time_us
         self._replica = replica
         self._store = replica.store
         self._offers: asyncio.Queue[LogSegmentOffer] = asyncio.Queue(4 * MAX_INSTALLATION_COUNT)
 
     def register_handlers(self, server: RpcServer) -> None:
-        store = self._store
         server.register(LogSegmentOffer, self._handle_offer)
         server.register(MatchSegment, lambda request: asyncio.to_thread(self._match_segment, request))
         server.register(ReadSegmentFile, lambda request: asyncio.to_thread(self._read_chunk, request))
-        server.register(
-            ReadSegmentEntries,
-            lambda item: asyncio.to_thread(
-                store.read_entries, item.stream_id, item.start_index, item.end_index, REPAIR_BYTES
-            ),
-        )
+        server.register(OfferEntries, self._handle_donor_offer)
+        register_entry_reader(server, self._store)
 
     async def run(self) -> None:
         await asyncio.gather(*(self._install_offers() for _ in range(MAX_INSTALLATION_COUNT)))
@@ -136,14 +153,23 @@ class SegmentTransfer:
         # If a range fails everywhere, each of its entries can still be intact on some replica, this one included.
         for end_index in (segment.end_index, start_index + 1):
             request = ReadSegmentEntries(segment.stream_id, start_index, end_index)
-            for status in self._replica.core.get_current_statuses(time.monotonic()):
+            for node in self._list_sources():
                 try:
-                    return await self._replica.get_peer_client(status.sender, CHANNEL).call(
-                        request, list[Entry], TIMEOUT_S
-                    )
+                    return await self._peers.get(node.rpc_address, CHANNEL).call(request, list[Entry], TIMEOUT_S)
                 except UnavailableError as error:
-                    logger.debug("log_repair_read_failed", segment=str(segment), peer=status.sender, error=str(error))
+                    logger.debug("log_repair_read_failed", segment=str(segment), peer=node.name, error=str(error))
         return [await asyncio.to_thread(self._store.read_entry, segment.stream_id, start_index)]
+
+    def _list_sources(self) -> list[NodeConfig]:
+        """Return the peers that are in contact, and then the former members."""
+        now_s = time.monotonic()
+        names = [status.sender for status in self._replica.core.get_current_statuses(now_s)]
+        donors = [node for node, time_s in self._donor_times_s.items() if now_s - time_s < DONOR_TIMEOUT_S]
+        return [member for member in self._replica.get_members() if member.name in names] + donors
+
+    def _handle_donor_offer(self, offer: OfferEntries) -> dict[int, int]:
+        now_s = self._donor_times_s[offer.donor] = time.monotonic()
+        return self._replica.core.find_missing_entries(offer.durable_counts, now_s)
 
     def _handle_offer(self, offer: LogSegmentOffer) -> None:
         segment = offer.segment

@@ -1,0 +1,51 @@
+"""Recovers intact records from the files in `damaged/`, and deletes each file once the replica has its entries again.
+
+A replica holds only a prefix of a stream, so the records that follow a damaged one are set aside. If the other holder's
+file is damaged at a later record, they are the only copy.
+"""
+
+import asyncio
+import time
+from pathlib import Path
+
+from gridtwin.log.entries import Entry
+from gridtwin.log.messages import LogEntries
+from gridtwin.log.replica import FETCH_BYTES, Replica
+from gridtwin.log.segment import find_record_offsets, parse_segment_name, read_record
+from gridtwin.log.store import DAMAGED_DIRECTORY_NAME
+
+IDLE_INTERVAL_S = 0.5
+ACTIVE_INTERVAL_S = 0.02
+
+
+async def salvage_damaged_files(replica: Replica) -> None:
+    """Return when no damaged file is left."""
+    core = replica.core
+    files: dict[Path, tuple[int, int, dict[int, int]]] = {}
+    for path in (replica.store.directory / DAMAGED_DIRECTORY_NAME).glob("*"):
+        if (key := parse_segment_name(path.name)) is not None:
+            offsets = await asyncio.to_thread(find_record_offsets, path, key[0]) if path.suffix == ".seg" else {}
+            files[path] = (key[0], max(offsets, default=key[1]) + 1, offsets)
+    while files:
+        interval_s = IDLE_INTERVAL_S
+        for path, (stream_id, end_index, offsets) in list(files.items()):
+            start_index = core.find_missing_entries({stream_id: end_index}, time.monotonic()).get(stream_id)
+            if stream_id in core.streams and core.streams[stream_id].durable_count >= end_index:
+                path.unlink(missing_ok=True)
+                del files[path]
+            elif start_index in offsets and (
+                entries := await asyncio.to_thread(_read_entries, path, stream_id, start_index, offsets)
+            ):
+                replica.handle_message(LogEntries(core.name, stream_id, entries, True))
+                interval_s = ACTIVE_INTERVAL_S
+        await asyncio.sleep(interval_s)
+
+
+def _read_entries(path: Path, stream_id: int, start_index: int, offsets: dict[int, int]) -> list[Entry]:
+    entries: list[Entry] = []
+    with path.open("rb", buffering=0) as file:
+        while (index := start_index + len(entries)) in offsets and offsets[index] - offsets[start_index] < FETCH_BYTES:
+            if (entry := read_record(file.fileno(), offsets[index], stream_id, index)) is None:
+                break
+            entries.append(entry)
+    return entries
