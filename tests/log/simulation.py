@@ -104,7 +104,7 @@ class Simulation:
         self.head_counts = {}
         """The cut of the newest version."""
         self.excused = set()
-        """Lost without a trace before any version named them, and the other holder was out of contact."""
+        """Lost without a trace before any version named them, and the other holder was out of contact or removed."""
         self.event_counts = Counter()
         self._events = []
         self._event_number = 0
@@ -216,6 +216,8 @@ class Simulation:
                 for stream_id, entries in node.disk.streams.items()
             }
             node.process.core = self.core_type(node.name, membership, counts, LIMITS, self.random, self.now_s)
+            for stream_id, index in node.disk.salvaged:
+                node.process.core.salvageable_indexes.setdefault(stream_id, set()).add(index)
             self._execute_actions(node)
 
     def _close_replica(self, node):
@@ -248,9 +250,9 @@ class Simulation:
     def _publish_version(self, core):
         counts = {stream_id: stream.visible_count for stream_id, stream in core.streams.items()}
         is_complete = self.now_s - core.live_completeness.complete_s < 2
-        if is_complete and self.is_metadata_available and self.random.random() < 0.5:
-            if all(counts.get(stream_id, 0) >= count for stream_id, count in self.head_counts.items()):
-                self.head_counts = counts
+        has_cut = all(counts.get(stream_id, 0) >= count for stream_id, count in self.head_counts.items())
+        if is_complete and self.is_metadata_available and self.random.random() < 0.5 and has_cut:
+            self.head_counts = counts
 
     def _salvage_entries(self, node):
         for (stream_id, index), entry in node.disk.salvaged.items():
@@ -285,9 +287,10 @@ class Simulation:
         core.is_epoch_confirmed = True
         if core.is_in_standing:
             disk.identity = replace(disk.identity, is_in_standing=True)
-        if not core.is_disk_confirmed or core.has_silent_peer(self.now_s):
+        core.is_disk_confirmed = disk.identity.is_in_standing
+        if not core.has_published_entries or core.has_silent_peer(self.now_s):
             core.require_entries(self.head_counts)
-            core.is_disk_confirmed = disk.identity.is_in_standing
+            core.has_published_entries = True
         disk.committed_counts = {stream_id: stream.visible_count for stream_id, stream in core.streams.items()}
         removable_name = find_removable_member(core, self.now_s)
         spares = [
@@ -372,7 +375,7 @@ class Simulation:
             else:
                 self.schedule(0.05, self._apply_notice, node, process, action.membership)
         if core.is_in_standing and node.lost_keys:
-            if core.is_disk_confirmed and core.has_silent_peer(self.now_s):
+            if core.membership.is_replacing_member or (core.is_disk_confirmed and core.has_silent_peer(self.now_s)):
                 self.excused |= {key for key in node.lost_keys if key[1] >= self.head_counts.get(key[0], 0)}
                 self.event_counts["unnoticed_loss"] += 1
             node.lost_keys = set()

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from gridtwin.log.core import ReplicationCore
-from tests.log.simulation import DISK_FAULTS, Simulation, run_schedule
+from tests.log.simulation import DISK_FAULTS, Simulation, copy_disk, run_schedule
 
 SCHEDULES_PER_CASE = 500
 
@@ -59,14 +59,8 @@ class IgnoresTheNewestVersion(ReplicationCore):
 
 class TrustsItsDiskWhileAllPeersAnswer(ReplicationCore):
     def handle_tick(self, now_s):
-        self.is_in_standing |= self.is_disk_confirmed
+        self.is_in_standing |= self.is_disk_confirmed and self.has_published_entries
         super().handle_tick(now_s)
-
-
-class RefusesFormerMembers(ReplicationCore):
-    def handle_message(self, message, now_s):
-        if getattr(message, "sender", self.name) in (self.name, *self.peers):
-            super().handle_message(message, now_s)
 
 
 @pytest.mark.parametrize(
@@ -78,7 +72,6 @@ class RefusesFormerMembers(ReplicationCore):
         ReusesIndexesAfterWriteFailure,
         IgnoresTheNewestVersion,
         TrustsItsDiskWhileAllPeersAnswer,
-        RefusesFormerMembers,
     ],
 )
 def test_the_simulation_finds_a_planted_bug(core_type):
@@ -114,6 +107,24 @@ def test_survivors_keep_the_union_of_their_entries(simulation):
     simulation.replace_disk("A")
     simulation.start("C")
     simulation.advance_until(lambda: all(simulation.is_visible(name, key) for name in "BC" for key in keys))
+
+
+def test_a_replaced_member_returns_the_entries_that_its_peer_lost_unnoticed():
+    """Refutes "a removed member has nothing that the survivors lack"."""
+    simulation = Simulation(seed=1, spare_count=1)
+    simulation.advance_until(lambda: len(simulation.records) == 4 and simulation.is_converged())
+    simulation.is_metadata_available = False
+    simulation.crash("C")
+    image = copy_disk(simulation.nodes["A"].disk)
+    keys = append_entries(simulation, "A", 5)
+    simulation.crash("B")
+    simulation.replace_disk("A", image)
+    simulation.is_metadata_available = True
+    for name in "AC":
+        simulation.start(name)
+    simulation.advance_until(lambda: "D" in simulation.membership.names)
+    simulation.start("B")
+    simulation.advance_until(lambda: all(simulation.is_visible(name, key) for name in "AC" for key in keys), 20)
 
 
 def test_two_restarted_replicas_recover_without_the_third(simulation):

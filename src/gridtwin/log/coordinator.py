@@ -31,7 +31,7 @@ from gridtwin.log.reconfiguration import can_add_member, find_removable_member, 
 from gridtwin.log.replica import Replica
 from gridtwin.log.status import GetLogStatus, LogNodeStatus
 from gridtwin.metadata.polling import get_poll_factor
-from gridtwin.runtime.config import REPLICA_COUNT, NodeConfig
+from gridtwin.runtime.config import NodeConfig
 
 if TYPE_CHECKING:
     from gridtwin.runtime.context import NodeContext
@@ -110,7 +110,7 @@ class Coordinator:
         while self._is_member():
             try:
                 await self._synchronize(replica)
-                is_urgent = core.is_draining or (core.membership.epoch > 0 and len(core.peers) < REPLICA_COUNT - 1)
+                is_urgent = core.is_draining or core.membership.is_replacing_member
             except (OSError, UnavailableError) as error:
                 logger.debug("log_coordination_failed", error=str(error))
                 is_urgent = not core.is_in_standing
@@ -131,11 +131,12 @@ class Coordinator:
             await asyncio.to_thread(self._identity.update, common_record_version=record_version)
             replica.stored_record_version = record_version
         # A disk can lose its newest entries without a trace. While all members are in contact, they show each other.
-        if not core.is_disk_confirmed or core.has_silent_peer(time.monotonic()):
+        core.is_disk_confirmed = self._identity.value.is_in_standing
+        if not core.has_published_entries or core.has_silent_peer(time.monotonic()):
             published = await fetch_published_entries(context.metadata, replica.shard, context.config.shard_count)
             if not replica.require_entries(published):
                 return
-            core.is_disk_confirmed = self._identity.value.is_in_standing
+            core.has_published_entries = True
         if core.membership.epoch == membership.epoch:
             await self._reconfigure(replica, record, revision)
 

@@ -16,7 +16,7 @@ The caller passes monotonic times, calls `handle_tick` after the delay that it l
 
 import math
 import random
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from gridtwin.errors import UnavailableError
 from gridtwin.log.catch_up import CatchUpPlanner
@@ -66,7 +66,11 @@ class ReplicationCore:
         self.history_completeness = CompletenessTracker(list(StreamKind))
         self.is_in_standing = False
         self.is_disk_confirmed = False
-        """The caller sets this once the disk's token is current and `require_entries` has had the newest version."""
+        """The caller sets this if the metadata store has the disk's token and the disk shows no damage."""
+        self.has_published_entries = False
+        """The caller sets this once it has passed all that the newest version names to `require_entries`."""
+        self.salvageable_indexes: dict[int, Collection[int]] = {}
+        """For each stream, the entries that the caller can supply from damaged files."""
         self.has_damaged_segments = False
         self.is_epoch_confirmed = False
         """The caller sets this too, after it has read the membership from the metadata store and applied it."""
@@ -93,7 +97,7 @@ class ReplicationCore:
 
     @property
     def is_redundant(self) -> bool:
-        return not self._redundancy_counts
+        return not self._redundancy_counts and not any(map(self._is_salvage_pending, self.salvageable_indexes))
 
     def is_storing(self, now_s: float) -> bool:
         return (
@@ -297,6 +301,13 @@ class ReplicationCore:
             stream = self.streams[stream_id] = StreamState(stream_id, get_stream_kind(stream_id))
         return stream
 
+    def _is_salvage_pending(self, stream_id: int) -> bool:
+        """Whether a damaged file may still yield an entry of the stream that is not on two members."""
+        stream, indexes = self._get_stream(stream_id), self.salvageable_indexes[stream_id]
+        *_, two_disk_count, highest_count = sorted((0, stream.durable_count, *stream.peer_counts.values()))
+        is_unknown = any(peer.status is None for peer in self.peers.values())
+        return is_unknown or highest_count in indexes or two_disk_count < min(highest_count, max(indexes) + 1)
+
     def _is_own_stream(self, stream: StreamState) -> bool:
         own = self._own_streams.get(stream.kind)
         return own is not None and own.state is stream
@@ -454,9 +465,12 @@ class ReplicationCore:
     def _update_standing(self, now_s: float) -> None:
         statuses = self.get_current_statuses(now_s)
         if len(statuses) < len(self.peers):
-            self.is_in_standing |= self.is_disk_confirmed and self.has_silent_peer(now_s)
+            self.is_in_standing |= self.is_disk_confirmed and self.has_published_entries and self.has_silent_peer(now_s)
             return
         self.is_epoch_confirmed = True
+        if self.membership.is_replacing_member and not self.has_published_entries:
+            # The removed member may have acknowledged entries until the moment of its removal.
+            return
         if self.is_redundant and all(
             status.is_redundant and status.accepted_incarnation == self._incarnation for status in statuses
         ):

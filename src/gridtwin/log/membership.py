@@ -23,6 +23,10 @@ class Membership(msgspec.Struct, frozen=True):
     def names(self) -> list[str]:
         return [member.name for member in self.members]
 
+    @property
+    def is_replacing_member(self) -> bool:
+        return self.epoch > 0 and len(self.members) < REPLICA_COUNT
+
     def remove_member(self, name: str) -> "Membership":
         return Membership(self.shard, self.epoch + 1, tuple(node for node in self.members if node.name != name))
 

@@ -6,7 +6,9 @@ file is damaged at a later record, they are the only copy.
 
 import asyncio
 import time
+from collections.abc import Collection
 from pathlib import Path
+from typing import NamedTuple
 
 from gridtwin.log.entries import Entry
 from gridtwin.log.messages import LogEntries
@@ -18,21 +20,43 @@ IDLE_INTERVAL_S = 0.5
 ACTIVE_INTERVAL_S = 0.02
 
 
-async def salvage_damaged_files(replica: Replica) -> None:
-    """Return when no damaged file is left."""
-    core = replica.core
-    files: dict[Path, tuple[int, int, dict[int, int]]] = {}
-    for path in (replica.store.directory / DAMAGED_DIRECTORY_NAME).glob("*"):
+class DamagedFile(NamedTuple):
+    path: Path
+    stream_id: int
+    end_index: int
+    offsets: dict[int, int]
+    """Of the intact records, by index."""
+
+
+def index_damaged_files(directory: Path) -> list[DamagedFile]:
+    files = []
+    for path in (directory / DAMAGED_DIRECTORY_NAME).glob("*"):
         if (key := parse_segment_name(path.name)) is not None:
-            offsets = await asyncio.to_thread(find_record_offsets, path, key[0]) if path.suffix == ".seg" else {}
-            files[path] = (key[0], max(offsets, default=key[1]) + 1, offsets)
+            offsets = find_record_offsets(path, key[0]) if path.suffix == ".seg" else {}
+            files.append(DamagedFile(path, key[0], max(offsets, default=key[1]) + 1, offsets))
+    return files
+
+
+def list_salvageable_indexes(files: list[DamagedFile]) -> dict[int, Collection[int]]:
+    indexes: dict[int, Collection[int]] = {}
+    for file in files:
+        if file.offsets:
+            indexes[file.stream_id] = {*indexes.get(file.stream_id, ()), *file.offsets}
+    return indexes
+
+
+async def salvage_damaged_files(replica: Replica, files: list[DamagedFile]) -> None:
+    """Return when none of `files` is left."""
+    core = replica.core
     while files:
         interval_s = IDLE_INTERVAL_S
-        for path, (stream_id, end_index, offsets) in list(files.items()):
+        for file in list(files):
+            path, stream_id, end_index, offsets = file
             start_index = core.find_missing_entries({stream_id: end_index}, time.monotonic()).get(stream_id)
-            if stream_id in core.streams and core.streams[stream_id].durable_count >= end_index:
+            if stream_id in core.streams and core.streams[stream_id].visible_count >= end_index:
                 path.unlink(missing_ok=True)
-                del files[path]
+                files.remove(file)
+                core.salvageable_indexes = list_salvageable_indexes(files)
             elif start_index in offsets and (
                 entries := await asyncio.to_thread(_read_entries, path, stream_id, start_index, offsets)
             ):

@@ -19,7 +19,7 @@ from gridtwin.log.maintenance import Maintenance
 from gridtwin.log.membership import Membership
 from gridtwin.log.recovery import has_catalog, open_store
 from gridtwin.log.replica import Replica
-from gridtwin.log.salvage import salvage_damaged_files
+from gridtwin.log.salvage import index_damaged_files, list_salvageable_indexes, salvage_damaged_files
 from gridtwin.log.state import ProtocolLimits
 from gridtwin.log.status import CompactLog, GetLogStatus, LogNodeStatus, describe_replica
 from gridtwin.log.store import SegmentCodec, SegmentStore
@@ -95,9 +95,11 @@ class LogService:
     async def _run_replica(self, coordinator: Coordinator, membership: Membership) -> None:
         context = self._context
         store, stored_counts = await asyncio.to_thread(self._open_store, membership.shard)
+        damaged_files = await asyncio.to_thread(index_damaged_files, store.directory)
         replica = self.replica = Replica(
             context.node.name, membership, store, stored_counts, context.peers, self.limits
         )
+        replica.core.salvageable_indexes = list_salvageable_indexes(damaged_files)
         try:
             transfer = SegmentTransfer(replica, context.peers, context.clock.get_time_us)
             self.maintenance = Maintenance(replica, transfer, context.config.log)
@@ -105,7 +107,7 @@ class LogService:
             async with asyncio.TaskGroup() as group:
                 coroutines = (self._run_application(replica), replica.run(), transfer.run(), self.maintenance.run())
                 tasks = [group.create_task(coroutine) for coroutine in coroutines]
-                tasks.append(group.create_task(salvage_damaged_files(replica)))
+                tasks.append(group.create_task(salvage_damaged_files(replica, damaged_files)))
                 replica.register_handlers(context.server)
                 transfer.register_handlers(context.server)
                 await coordinator.run(replica)
