@@ -32,6 +32,8 @@ class Estimate:
     as_of_us: int
     expired_sensor_count: int
     """Sensors that have readings, but none in the 5 s up to the as-of time. On-change sensors do not count."""
+    notes: list[str]
+    """For the user: what was skipped or assumed."""
 
 
 def estimate_files(
@@ -41,14 +43,18 @@ def estimate_files(
     as_of_us: int | None = None,
     area_count: int | None = None,
     rejects_bad_data: bool = True,
+    frequency_hz: float | None = None,
 ) -> Estimate:
-    model = read_model_with_sensors(model_path, sensors_path)
+    model = read_model_with_sensors(model_path, sensors_path, frequency_hz)
+    notes = list(model.notes)
+    if model.is_frequency_assumed:
+        notes.append("The model states no frequency, so its lines have their charging at 50 Hz (see --frequency-hz)")
     assert model.sensors is not None
     system = build_system(model.grid, model.sensors, area_count or choose_area_count(model.grid))
     if readings_path is not None:
         from gridtwin.model.importers.telemetry_csv import read_readings  # Imports pyarrow.
 
-        readings = read_readings(readings_path, system.sensors)
+        readings = read_readings(readings_path, system.sensors, notes)
     elif model.readings is not None:
         readings = _adopt_readings(model.readings, model.sensors, system.sensors, as_of_us)
     else:
@@ -60,7 +66,7 @@ def estimate_files(
         state = _estimate_with_current_phasors(estimator, readings, as_of_us, model.current_phasors)
     else:
         state = estimate_readings(estimator, readings, as_of_us)
-    return Estimate(system, state, as_of_us, _count_expired_sensors(system.sensors, readings, as_of_us))
+    return Estimate(system, state, as_of_us, _count_expired_sensors(system.sensors, readings, as_of_us), notes)
 
 
 def estimate_readings(estimator: Estimator, readings: Readings, as_of_us: int) -> State:

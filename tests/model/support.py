@@ -8,7 +8,7 @@ import numpy as np
 
 from gridtwin.model.importers import load_model
 from gridtwin.model.sensors import FIRST_BRANCH_KIND, Position, SensorKind, Side
-from gridtwin.model.state import Label, create_unknown_state
+from gridtwin.model.state import SETTING_DTYPE, Label, create_unknown_state
 from gridtwin.model.validation import find_home_buses
 
 EVENT_TIME = "2027-01-08T12:00:00.250Z"
@@ -110,3 +110,11 @@ def create_true_state(system, flow):
     state.energized["value"] = flow.is_energized
     state.energized["label"] = state.breakers["label"] = Label.OBSERVED
     return state
+
+
+def create_settings(*rows):
+    settings = np.zeros(len(rows), SETTING_DTYPE)
+    for setting, (kind, element_index, value) in zip(settings, rows, strict=True):
+        setting["kind"], setting["element_index"], setting["label"] = kind, element_index, Label.OBSERVED
+        setting["value"] = setting["reported_value"] = value
+    return settings

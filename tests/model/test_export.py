@@ -22,7 +22,7 @@ from gridtwin.simulator.synthetic import create_synthetic_grid
 from tests.model.support import EVENT_TIME, create_true_state, load_text
 
 AS_OF_US = parse_time(EVENT_TIME)
-NAME = "=1+1\"'];\nsystem('x'),é"
+NAME = "=1+1\"'];\nsystem('x'),é;=1+1;b"
 
 
 @pytest.fixture(scope="module")
@@ -55,7 +55,7 @@ def export_values(system, state, file_format, areas=None):
     if file_format == "csv":
         rows = list(csv.DictReader(io.StringIO(content.decode())))
         assert {(row["version"], row["as_of"]) for row in rows} == {("7", EVENT_TIME)}
-        assert rows[0]["element_name"] == "'" + NAME
+        assert rows[0]["element_name"] == "'" + NAME.replace(";=", ";'=")
         rows = [row | {name: float(row[name]) if row[name] else None for name in ("value", "sigma")} for row in rows]
     else:
         buffer = pyarrow.BufferReader(content)

@@ -5,7 +5,9 @@ from gridtwin.errors import InvalidInputError
 from gridtwin.model.grid import BranchKind
 from gridtwin.model.importers import load_model
 from gridtwin.model.power_flow import solve_power_flow
-from tests.model.support import THREE_BUS_CASE, get_case_path, load_text
+from gridtwin.model.settings import apply_settings
+from gridtwin.model.state import SettingKind
+from tests.model.support import THREE_BUS_CASE, create_settings, get_case_path, load_text
 
 
 def test_ids_statuses_and_kinds(tmp_path):
@@ -104,3 +106,20 @@ def test_format_version_1_and_another_output_name(tmp_path):
     version_1 = THREE_BUS_CASE.replace("function mpc", "function [baseMVA, bus, gen, branch]").replace("mpc.", "")
     for text in (version_1, THREE_BUS_CASE.replace("mpc", "s") + "mpc.branch = 1;"):
         np.testing.assert_array_equal(load_text(tmp_path, text).branches.reactance_pu, expected)
+
+
+def test_a_name_in_another_encoding_is_refused_instead_of_changed(tmp_path):
+    path = tmp_path / "case.m"
+    path.write_bytes(f"{THREE_BUS_CASE}% Zürich\n".encode("cp1252"))
+    assert len(load_model(path)[0].buses) == 3
+    path.write_bytes(f"{THREE_BUS_CASE}mpc.bus_name = {{'a'; 'b'; 'Zürich'}};".encode("cp1252"))
+    with pytest.raises(InvalidInputError, match=r"name='Z.rich' is not valid UTF-8"):
+        load_model(path)
+
+
+def test_tap_changers_and_switched_shunts(tmp_path):
+    tables = "mpc.tap_changer = [3 -2 2 1 0.01 0.5]; mpc.switched_shunt = [7 20 3 1 4];"
+    grid = load_text(tmp_path, THREE_BUS_CASE + tables)
+    moved = apply_settings(grid, create_settings((SettingKind.TAP_POSITION, 2, -2), (SettingKind.SHUNT_STEP, 0, 3)))
+    assert (moved.branches.ratio[2], moved.branches.shift_deg[2]) == pytest.approx((0.95, 148.5))
+    assert moved.buses.shunt_susceptance_pu * grid.base_mva == pytest.approx([0, 5 + 8, 0])

@@ -8,11 +8,14 @@ import pandapower
 import pandapower.networks
 import pandas
 import pytest
+from pandapower.control import Characteristic, SplineCharacteristic
 
 from gridtwin.errors import InvalidInputError
-from gridtwin.model.importers import load_model
+from gridtwin.model.importers import load_model, read_model
 from gridtwin.model.power_flow import solve_power_flow
-from tests.model.support import compute_true_values
+from gridtwin.model.settings import apply_settings
+from gridtwin.model.state import SettingKind
+from tests.model.support import compute_true_values, create_settings
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -33,6 +36,8 @@ def create_network(**tap):
         "tap_side": "hv",
         "tap_neutral": 1,
         "tap_pos": 4,
+        "tap_min": -2,
+        "tap_max": 5,
         "tap_step_percent": 1.5,
         "tap_step_degree": 0,
         "tap_changer_type": "Ratio",
@@ -83,13 +88,17 @@ def import_network(net, directory):
 
 
 def check_power_flow(net, directory):
-    pandapower.runpp(net, numba=False, calculate_voltage_angles=True, tolerance_mva=1e-10)
     grid, sensors, readings = import_network(net, directory)
+    return grid, sensors, readings, compare_voltages(net, grid)
+
+
+def compare_voltages(net, grid):
+    pandapower.runpp(net, numba=False, tolerance_mva=1e-10)
     flow = solve_power_flow(grid, distribute_slack=False)
     expected = np.nan_to_num(net.res_bus.vm_pu * np.exp(1j * np.deg2rad(net.res_bus.va_degree)))
     assert grid.buses.id[: len(expected)].tolist() == net.bus.index.tolist()
     np.testing.assert_allclose(flow.voltage_pu[: len(expected)], expected, atol=1e-6)
-    return grid, sensors, readings, flow
+    return flow
 
 
 @pytest.mark.parametrize(
@@ -107,7 +116,12 @@ def check_power_flow(net, directory):
     ids=str,
 )
 def test_tap_changers(tmp_path, tap):
-    check_power_flow(create_network(**tap), tmp_path)
+    net = create_network(**tap)
+    grid = check_power_flow(net, tmp_path)[0]
+    net.trafo["tap_pos"], net.trafo3w["tap_pos"], net.shunt["step"] = -2, 5, 1
+    tapped = np.unique(grid.taps.branch_index)
+    positions = [(SettingKind.TAP_POSITION, *pair) for pair in zip(tapped, (-2, 5), strict=False)]
+    compare_voltages(net, apply_settings(grid, create_settings(*positions, (SettingKind.SHUNT_STEP, 0, 1))))
 
 
 def test_tabulated_tap_changer(tmp_path):
@@ -176,3 +190,108 @@ def test_modules_that_the_file_names_are_not_imported(tmp_path):
     (tmp_path / "net.json").write_text(json.dumps(document))
     assert len(load_model(tmp_path / "net.json")[0].buses) == 9
     assert "this" not in sys.modules
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"switch_rx_ratio": 0.1},
+        {"trafo_model": "pi"},
+        {"trafo3w_losses": "star"},
+        {"trafo3w_losses": "lv"},
+        {"consider_line_temperature": True},
+        {"neglect_open_switch_branches": True},
+        {"calculate_voltage_angles": False},
+        {"max_iteration": 50, "init": "dc"},
+    ],
+    ids=str,
+)
+def test_power_flow_options(tmp_path, options):
+    net = create_network()
+    net.ext_grid["va_degree"], net.switch["z_ohm"], net.line["temperature_degree_celsius"] = 0, 0.5, 70
+    net.trafo["i0_percent"] = net.trafo3w["i0_percent"] = 3
+    pandapower.set_user_pf_options(net, **options)
+    check_power_flow(net, tmp_path)
+
+
+@pytest.mark.parametrize("option", ["tdpf", "option_of_a_later_release"])
+def test_other_options_are_named(tmp_path, option):
+    net = create_network()
+    pandapower.set_user_pf_options(net, **{option: True})
+    with pytest.raises(InvalidInputError, match=option):
+        import_network(net, tmp_path)
+
+
+@pytest.mark.parametrize("loss_side", ["mv", "star"])
+def test_loss_sides(tmp_path, loss_side):
+    net = create_network()
+    net.trafo3w["loss_side"] = loss_side
+    check_power_flow(net, tmp_path)
+
+
+@pytest.mark.parametrize("is_in_service", [False, True])
+def test_a_line_from_a_bus_to_itself(tmp_path, is_in_service):
+    net = create_network()
+    pandapower.create_line_from_parameters(net, 8, 8, 20, 0.2, 0.3, 400, 0.4, index=50, in_service=is_in_service)
+    pandapower.create_switch(net, 20, 20, "b")
+    grid, _, _, flow = check_power_flow(net, tmp_path)
+    assert flow.to_power_mva[grid.branches.id == 50].imag == pytest.approx(net.res_line.q_to_mvar[50], abs=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("spline_type", "arguments"),
+    [(Characteristic, {}), (SplineCharacteristic, {}), (SplineCharacteristic, {"interpolator_kind": "Pchip"})],
+)
+def test_tap_dependent_impedance(tmp_path, spline_type, arguments):
+    net = create_network()
+    spline = spline_type(net, np.array([-2, 1, 5]), [11, 12, 16], **arguments)
+    net.trafo = net.trafo.drop(columns="tap_dependency_table", errors="ignore")
+    net.trafo["tap_dependent_impedance"], net.trafo["vk_percent_characteristic"] = True, spline.index
+    check_power_flow(net, tmp_path)
+
+
+def read_edited(net, directory, frequency_hz=None, **members):
+    document = json.loads(pandapower.to_json(net))
+    # Release 2.0 wrote the members as a string.
+    document["_object"] = json.dumps(document["_object"] | members)
+    (directory / "net.json").write_text(json.dumps(document))
+    return read_model(directory / "net.json", frequency_hz)
+
+
+@pytest.mark.parametrize(
+    ("format_version", "version", "injection_mw"),
+    [(None, "2.0.1", 4), (None, "2.3.1", 4), ("2.4.0", "2.4.0", -4), (None, "2.10.1", -4), ("3.0.0", "2.2.2", 4)],
+)
+def test_the_sign_of_a_bus_measurement_follows_the_format(tmp_path, format_version, version, injection_mw):
+    net = create_network()
+    pandapower.create_measurement(net, "p", "bus", 4, 0.1, 12)
+    model = read_edited(net, tmp_path, format_version=format_version, version=version)
+    assert model.readings.value.tolist() == [injection_mw]
+
+
+def test_current_angles_and_invalid_values_are_skipped_and_reported(tmp_path):
+    net = create_network()
+    pandapower.create_measurement(net, "v", "bus", 1.02, 0.1, 3)
+    pandapower.create_measurement(net, "v", "bus", np.inf, 0.1, 5)
+    pandapower.create_measurement(net, "ia", "line", 10, 0.1, 7, "from")
+    model = read_edited(net, tmp_path)
+    assert model.readings.value.tolist() == [1.02]
+    assert [note.partition("that ")[2] for note in model.notes] == [
+        "are current angles: 2",
+        "have no finite value: '1'",
+    ]
+
+
+def test_what_the_file_does_not_determine_is_refused(tmp_path):
+    net = create_network()
+    expected = read_edited(net, tmp_path).grid.branches.to_susceptance_pu
+    np.testing.assert_array_equal(read_edited(net, tmp_path, 60, f_hz=None).grid.branches.to_susceptance_pu, expected)
+    load = json.loads(pandapower.to_json(net))["_object"]["load"]
+    for arguments, message in (
+        ({"f_hz": None}, "pass --frequency-hz"),
+        ({"frequency_hz": 50}, "f_hz=60 contradicts"),
+        ({"version": 1.6}, "format_version=1.6"),
+        ({"heat_pump": load}, "the table heat_pump cannot be modelled"),
+    ):
+        with pytest.raises(InvalidInputError, match=message):
+            read_edited(net, tmp_path, **arguments)

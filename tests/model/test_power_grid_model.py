@@ -8,9 +8,12 @@ from power_grid_model import PowerGridModel
 from power_grid_model.utils import json_deserialize, json_serialize
 
 from gridtwin.errors import InvalidInputError
-from gridtwin.model.importers import load_model
+from gridtwin.model.importers import load_model, read_model
+from gridtwin.model.importers.system import import_system
 from gridtwin.model.power_flow import solve_power_flow
-from tests.model.support import compute_true_values
+from gridtwin.model.settings import apply_settings
+from gridtwin.model.state import SettingKind
+from tests.model.support import compute_true_values, create_settings
 
 
 def create_document(tap_side=0, tap_pos=3):
@@ -142,3 +145,44 @@ def test_errors_name_the_element(tmp_path, table, rows, message):
 def test_deep_nesting_is_refused(tmp_path):
     with pytest.raises(InvalidInputError, match="invalid JSON"):
         import_document('{"data":' + "[" * 200_000, tmp_path)
+
+
+@pytest.mark.parametrize("tap_side", [0, 1])
+def test_frequency_taps_and_shunt_steps(tmp_path, tap_side):
+    document = create_document(tap_side)
+    data = document["data"]
+    del data["three_winding_transformer"][0]["uk_12_max"]
+    import_document(document, tmp_path)
+    grid = read_model(tmp_path / "input.json", 60).grid
+    data["transformer"][0]["tap_pos"] = data["three_winding_transformer"][0]["tap_pos"] = -4
+    data["shunt"][0]["status"] = 0
+    expected = PowerGridModel(json_deserialize(json.dumps(document)), 60).calculate_power_flow()["node"]
+    positions = [(SettingKind.TAP_POSITION, branch, -4) for branch in np.unique(grid.taps.branch_index)]
+    flow = solve_power_flow(apply_settings(grid, create_settings(*positions, (SettingKind.SHUNT_STEP, 0, 0))))
+    np.testing.assert_allclose(flow.voltage_pu[:6], expected["u_pu"] * np.exp(1j * expected["u_angle"]), atol=1e-6)
+
+
+def test_a_cluster_never_assumes_the_frequency(tmp_path):
+    document = create_document()
+    document["data"]["sym_voltage_sensor"] = [{"id": 78, "measured_object": 1, "u_sigma": 1, "u_measured": 1e5}]
+    import_document(document, tmp_path)
+    with pytest.raises(InvalidInputError, match="pass --frequency-hz"):
+        import_system(tmp_path / "input.json", None, None)
+    assert len(import_system(tmp_path / "input.json", None, None, 50).sensors) == 1
+
+
+@pytest.mark.parametrize(
+    ("sigmas", "expected_mw"),
+    [
+        ({"p_sigma": 1e3, "q_sigma": "inf"}, []),
+        ({"p_sigma": "inf", "q_sigma": 1e3, "power_sigma": 1e3}, []),
+        ({"p_sigma": 1e3, "q_sigma": 2e3, "power_sigma": "inf"}, [1e-3, 2e-3]),
+        ({"q_sigma": 5e3, "power_sigma": 2**0.5 * 1e3}, [1e-3, 1e-3]),
+    ],
+)
+def test_power_sigmas(tmp_path, sigmas, expected_mw):
+    document = create_document()
+    sensor = {"id": 78, "measured_object": 10, "measured_terminal_type": 0, "p_measured": 0, "q_measured": 0}
+    document["data"]["sym_power_sensor"] = [sensor | sigmas]
+    sensors = import_document(document, tmp_path)[1]
+    assert ([] if sensors is None else sensors.sigma.tolist()) == pytest.approx(expected_mw)

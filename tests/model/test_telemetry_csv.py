@@ -38,6 +38,10 @@ SPELLINGS = {
     "title, blank and comment rows": lambda text: "Export of 8 January\n" + text.replace("\n", "\n\n# note\n"),
     "extra column": lambda text: text.replace("\n", ",note\n"),
     "upper case": lambda text: text.replace("closed", "CLOSED").replace("sensor_id", "Sensor ID"),
+    "commented row": lambda text: text + "#v-20,gw-1,voltage_pu,20,,0.004,\n",
+    "stray quotes": lambda text: text.replace("\n", ',"5 inch\n').replace('"5 inch', "note", 1),
+    "note of two lines": lambda text: text.replace("\n", ',"one,\ntwo"\n').replace('"one,\ntwo"', "note", 1),
+    "other quality header": lambda text: text.replace("quality", "Quality Flag"),
     "short rows": lambda text: text.replace(",\n", "\n"),
     "time with an offset": lambda text: text.replace(EVENT_TIME, "2027-01-08 13:00:00.250000000+01:00"),
 }
@@ -78,17 +82,15 @@ def test_files_may_have_only_a_header(tmp_path):
         ("p-3ü,gw", "v-35,gw", "sensor 'v-35' is defined more than once"),
         ("gw-2", "g" * 1000, "at most 256 bytes"),
         (",sigma,", ",deviation,", "the header lacks sigma"),
-        ("v-35,2027", "v-99,2027", "row 3.*'v-99'"),
-        ("1.013", "nan", "row 3, sensor_id 'v-35': value='nan'"),
-        ("closed", "1", "value='1'; expected one of intermediate, open"),
-        (",good", ",fine", "quality='fine'"),
-        ("Z,1.013", ",1.013", "row 3.*event_time=.* has no UTC offset"),
+        ("Z,", ",", "row 2.*event_time=.*expected a time after 1970 with a UTC offset.*3 of 3 rows"),
+        (",reporting", ",report_mode", "column 'report_mode' is unknown; rename it to reporting"),
+        (",quality", ",state", "state='substituted'; expected quality flags in one column"),
     ],
     ids=lambda value: value[:20],
 )
 def test_errors_name_the_row_and_the_value(tmp_path, old, new, message):
     with pytest.raises(InvalidInputError, match=message):
-        read_files(tmp_path, SENSORS.replace(old, new), READINGS.replace(old, new))
+        read_files(tmp_path, SENSORS.replace(old, new), READINGS.replace(old, new).replace("|test", ""))
 
 
 @pytest.mark.parametrize(("delimiter", "separator"), [(";", "."), ("\t", ",")])
@@ -107,3 +109,49 @@ def test_possible_thousands_separator_is_refused_unless_another_row_decides(tmp_
 def test_id_in_another_encoding_is_refused_instead_of_changed(tmp_path):
     with pytest.raises(InvalidInputError, match=r"row 3: sensor_id=.*save the file as UTF-8"):
         read_files(tmp_path, SENSORS, READINGS, "cp1252")
+
+
+def read_rows(directory, header, *rows):
+    """Return the readings and the notes of a file whose rows lack the event time after the sensor ID."""
+    sensors, _ = read_files(directory, SENSORS, READINGS)
+    lines = [row.replace(",", f",{EVENT_TIME},", 1) for row in rows]
+    (directory / "r.csv").write_text("\n".join([f"sensor_id,event_time,{header}", *lines]))
+    notes = []
+    return read_readings(directory / "r.csv", sensors, notes), notes
+
+
+@pytest.mark.parametrize("row", ["v-35,NaN,", "v-35,,", "v-35,1e99,", "v-35,high,", "v-35,1.0,fine", "v-99,1.0,"])
+def test_one_invalid_reading_is_skipped_and_reported(tmp_path, row):
+    readings, notes = read_rows(tmp_path, "value,quality", "v-35,1.01,", row, "p-3ü,7,")
+    assert (readings.value.tolist(), readings.quality.tolist()) == ([1.01, 7], [0, 0])
+    assert len(notes) == 1
+    assert "skipped 1 invalid readings, first row 3" in notes[0]
+
+
+def test_an_invalid_position_hides_the_earlier_one(tmp_path):
+    readings, _ = read_rows(tmp_path, "value", "cb-1f,closed", "cb-1f,ajar", "v-35,nan")
+    assert readings.quality.tolist() == [0, Quality.INVALID, Quality.INVALID]
+
+
+@pytest.mark.parametrize(
+    ("header", "rows"),
+    [
+        ("value,note", ["p-3ü,1,062,", "v-35,1.01,"]),
+        ("value,note", ["p-3ü,1,062.5", "v-35,1.01"]),
+        ("value,quality", ["p-3ü,1,062,", "v-35,1.01,"]),
+        ("value,", ["p-3ü,1,062", "v-35,1.01,"]),
+    ],
+)
+def test_a_number_that_a_comma_splits_is_refused(tmp_path, header, rows):
+    with pytest.raises(InvalidInputError, match=r"row 2.*value='1'; expected a number without a comma"):
+        read_rows(tmp_path, header, *rows)
+
+
+def test_unambiguous_numbers_are_read(tmp_path):
+    readings, notes = read_rows(tmp_path, "value,sequence", 'p-3ü,"-1,062.5",1', "p-3ü,7,2", "p-3ü,\u22121 200.5,3")
+    assert (readings.value.tolist(), notes) == ([-1062.5, 7, -1200.5], [])
+
+
+def test_two_stray_quotes_do_not_swallow_the_rows_between(tmp_path):
+    readings, _ = read_rows(tmp_path, "value,note,quality", 'v-35,1.5,"a,bad', "v-35,2.5,,", 'v-35,3.5,b",')
+    assert (readings.value.tolist(), readings.quality.tolist()) == ([1.5, 2.5, 3.5], [Quality.INVALID, 0, 0])

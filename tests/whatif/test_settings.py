@@ -2,12 +2,11 @@
 
 from dataclasses import replace
 
-import numpy as np
 import pytest
 
 from gridtwin.model.settings import apply_settings
-from gridtwin.model.state import SETTING_DTYPE, Label, SettingKind
-from tests.model.support import load_text
+from gridtwin.model.state import SettingKind
+from tests.model.support import create_settings, load_text
 from tests.whatif.cases import create_exact_state, create_system, run_actions
 
 RESERVE_CASE = """function mpc = reserve
@@ -17,14 +16,6 @@ mpc.bus = [1 3 0 0 0 0 1 1 0 110 1 1.1 0.9; 2 1 150 0 0 0 1 1 0 110 1 1.1 0.9
 mpc.gen = [1 50 0 900 -900 1 100 1 110 0; 3 60 0 900 -900 1 100 1 100 0; 4 40 0 900 -900 1 100 1 100 0];
 mpc.branch = [1 2 0 0.01 0 0 0 0 0 0 1; 3 2 0 0.01 0 0 0 0 0 0 1; 4 2 0 0.01 0 0 0 0 0 0 1];
 """
-
-
-def create_settings(*rows):
-    settings = np.zeros(len(rows), SETTING_DTYPE)
-    for setting, (kind, element_index, value) in zip(settings, rows, strict=True):
-        setting["kind"], setting["element_index"], setting["label"] = kind, element_index, Label.OBSERVED
-        setting["value"] = setting["reported_value"] = value
-    return settings
 
 
 @pytest.mark.parametrize("has_status", [False, True])

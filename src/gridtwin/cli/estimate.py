@@ -15,6 +15,9 @@ ModelArgument = Annotated[
     ),
 ]
 SensorsOption = Annotated[Path | None, typer.Option(help="The sensor CSV. It replaces the model's own measurements.")]
+FrequencyOption = Annotated[
+    float | None, typer.Option(help="The grid's frequency, for a model file that does not state it.")
+]
 AreasOption = Annotated[
     int | None, typer.Option(min=1, show_default="one per 128 buses", help="The largest number of areas.")
 ]
@@ -35,6 +38,7 @@ def estimate_state(
         str | None, typer.Option(show_default="the newest valid event time", help="An RFC 3339 time.")
     ] = None,
     areas: AreasOption = None,
+    frequency_hz: FrequencyOption = None,
     keep_bad_data: Annotated[
         bool,
         typer.Option("--keep-bad-data", help="Average contradictory quantities (plain WLS) instead of rejecting any."),
@@ -57,7 +61,7 @@ def estimate_state(
     from gridtwin.offline import estimate_files
 
     with report_compilation(partial(typer.echo, err=True), ("estimation", "telemetry")):
-        result = estimate_files(model, sensors, readings, as_of_us, areas, not keep_bad_data)
+        result = estimate_files(model, sensors, readings, as_of_us, areas, not keep_bad_data, frequency_hz)
     state = result.state
     content = export_state(result.system, state, None, 1, result.as_of_us, file_format)
     if str(output) == "-":
@@ -72,7 +76,7 @@ def estimate_state(
     summary = f"As of {format_time(result.as_of_us)}: {counts} values; {len(state.rejections)} rejected sensors"
     if result.expired_sensor_count:
         summary += f"; {result.expired_sensor_count} sensors have no reading in the 5 s up to this time (see --as-of)"
-    typer.echo(summary, err=True)
+    typer.echo("\n".join([*result.notes, summary]), err=True)
 
 
 @suspend_garbage_collection()
@@ -81,12 +85,13 @@ def import_model(
     output: Annotated[Path, typer.Option("--output", "-o", help="The system directory to write.")],
     sensors: SensorsOption = None,
     areas: AreasOption = None,
+    frequency_hz: FrequencyOption = None,
 ) -> None:
     """Validate and partition a model with its sensors, and write a system directory for a cluster."""
     from gridtwin.model.importers.system import import_system
     from gridtwin.model.storage import save_system
 
-    system = import_system(model, sensors, areas)
+    system = import_system(model, sensors, areas, frequency_hz)
     save_system(system, output)
     typer.echo(
         f"Wrote {output}: {len(system.grid.buses)} buses, {len(system.grid.branches)} branches, "

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridtwin.arrays import BoolArray, IndexArray, TextArray
+from gridtwin.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from _typeshed import DataclassInstance
@@ -47,7 +48,10 @@ def encode_text(values: Iterable[str]) -> TextArray:
 
 def encode_names(names: Iterable[str]) -> TextArray:
     """Encode display names, truncated because the longest one sets the width of every row."""
-    return encode_text(name[:MAX_NAME_LENGTH] for name in names)
+    truncated = [name[:MAX_NAME_LENGTH] for name in names]
+    if mangled := next((name for name in truncated if "\ufffd" in name), None):
+        raise InvalidInputError(f"name={mangled!r} is not valid UTF-8; save the file in the UTF-8 encoding")
+    return encode_text(truncated)
 
 
 def join_text(*parts: bytes | NDArray[Any]) -> TextArray:

@@ -215,4 +215,4 @@ def _validate_declarations(sensors: Sensors) -> None:
             raise InvalidInputError(f"{element} column {field} has shape {values.shape}; expected {ids.shape}")
         require_rows(~((values < 0) | (values > limit)), element, ids, field, values, f"0 to {limit:g}, or no value")
     is_valid = ~IS_DISCRETE[sensors.kind] | ~(sensors.deadband > 0)
-    require_rows(is_valid, "sensor", sensors.id, "deadband", sensors.deadband, "no value for a position or status")
+    require_rows(is_valid, "sensor", sensors.id, "deadband", sensors.deadband, "no value for a breaker or a setting")

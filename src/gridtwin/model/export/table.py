@@ -108,7 +108,8 @@ def _format_csv_column(column: pa.ChunkedArray) -> Any:
         return pa.array(map(format_time, times.dictionary.to_pylist()), pa.string()).take(times.indices)
     if pa.types.is_string(column.type):
         # A spreadsheet evaluates a cell that starts with one of these characters; the apostrophe prevents that.
-        return pc.replace_substring_regex(column, r"^(\s*[=+\-@]|[\t\r\n])", r"'\1", max_replacements=1)
+        # One that expects another separator ignores the quotes, and starts a cell after each such separator.
+        return pc.replace_substring_regex(column, r"""(^|[;|\t\r\n])([ "]*[=+\-@])""", r"\1'\2")
     return column
 
 

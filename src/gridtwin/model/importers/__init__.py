@@ -3,20 +3,22 @@
 import json
 import math
 import os
-from dataclasses import replace
+from dataclasses import fields, replace
 from pathlib import Path
 
 import numpy as np
 
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.files import decode_text, read_file
-from gridtwin.model.grid import Grid
+from gridtwin.model.grid import Branches, BranchKind, Grid
 from gridtwin.model.importers.matpower import parse_matpower
 from gridtwin.model.importers.measurements import Model
 from gridtwin.model.importers.pandapower import parse_pandapower
 from gridtwin.model.importers.power_grid_model import parse_power_grid_model
 from gridtwin.model.sensors import Readings, Sensors
+from gridtwin.model.settings import TAP_PARAMETERS
 from gridtwin.model.storage import MANIFEST_NAME, load_system
+from gridtwin.model.tables import Table, concatenate_tables, join_text, select_rows
 from gridtwin.model.validation import validate_grid, validate_sensors
 
 _MAX_BASE_MVA = 100.0
@@ -29,8 +31,10 @@ def load_model(path: str | os.PathLike[str]) -> tuple[Grid, Sensors | None, Read
     return model.grid, model.sensors, model.readings
 
 
-def read_model(path: Path) -> Model:
-    """Read and validate a model in any supported format."""
+def read_model(path: Path, frequency_hz: float | None = None) -> Model:
+    """Read and validate a model in any supported format. `frequency_hz` is for a file that does not state it."""
+    if frequency_hz is not None and not 0 < frequency_hz < math.inf:
+        raise InvalidInputError(f"--frequency-hz={frequency_hz}; expected a positive number")
     if path.is_dir() or path.name == MANIFEST_NAME:
         system = load_system(path if path.is_dir() else path.parent)
         return Model(system.grid, system.sensors)
@@ -40,7 +44,8 @@ def read_model(path: Path) -> Model:
         with np.errstate(all="ignore"):
             text = decode_text(content)
             is_json = path.suffix.lower() == ".json" or text.lstrip().startswith("{")
-            model = _parse_json(text) if is_json else Model(parse_matpower(text))
+            model = _parse_json(text, frequency_hz) if is_json else Model(parse_matpower(text))
+        model = replace(model, grid=_open_self_loops(model.grid))
         validate_grid(model.grid)
         if model.sensors is not None:
             validate_sensors(model.grid, model.sensors)
@@ -49,7 +54,7 @@ def read_model(path: Path) -> Model:
     return replace(model, grid=_normalize_base(model.grid))
 
 
-def _parse_json(text: str) -> Model:
+def _parse_json(text: str, frequency_hz: float | None) -> Model:
     try:
         document = json.loads(text)
     except (ValueError, RecursionError) as error:
@@ -57,36 +62,50 @@ def _parse_json(text: str) -> Model:
     if not isinstance(document, dict):
         raise InvalidInputError(f"the JSON document is a {type(document).__name__}; expected an object")
     if document.get("_class") == "pandapowerNet" or "bus" in document:
-        return parse_pandapower(document)
+        return parse_pandapower(document, frequency_hz)
     if "data" in document or "node" in document:
-        return parse_power_grid_model(document)
+        return parse_power_grid_model(document, frequency_hz)
     raise InvalidInputError("the JSON object is neither a pandapower network nor a power-grid-model input")
+
+
+def _open_self_loops(grid: Grid) -> Grid:
+    """End each branch from a bus to itself at a new bus, which a coupler joins to the first. The flows are the same."""
+    buses, branches = grid.buses, grid.branches
+    loops = np.flatnonzero(branches.from_bus_index == branches.to_bus_index)
+    if len(loops) == 0:
+        return grid
+    largest_id = np.abs(np.concatenate([buses.id, branches.id])).max()
+    ids, names = branches.id[loops] + 10 ** max(7, len(str(largest_id))), join_text(branches.name[loops], b" end")
+    bus, new_bus = branches.from_bus_index[loops], np.arange(len(loops), dtype=np.int32) + len(buses)
+    zero, is_true = np.zeros(len(loops)), np.ones(len(loops), np.bool_)
+    unloaded = dict.fromkeys(("shunt_conductance_pu", "shunt_susceptance_pu", "load_p_mw", "load_q_mvar"), zero)
+    ends = select_rows(buses, bus, id=ids, name=names, is_zero_injection=is_true, is_slack=~is_true, **unloaded)
+    ideal = dict.fromkeys(TAP_PARAMETERS, zero) | {"ratio": zero + 1, "rating_mva": zero + np.nan}
+    kind = np.full(len(loops), BranchKind.COUPLER, np.uint8)
+    couplers = Branches(ids, names, kind, bus, new_bus, is_from_closed=is_true, is_to_closed=is_true, **ideal)
+    to_bus_index = branches.to_bus_index.copy()
+    to_bus_index[loops] = new_bus
+    branches = concatenate_tables([replace(branches, to_bus_index=to_bus_index), couplers])
+    return replace(grid, buses=concatenate_tables([buses, ends]), branches=branches)
 
 
 def _normalize_base(grid: Grid) -> Grid:
     """Convert to a power of ten as the MVA base, so that per-unit thresholds do not depend on the file's base."""
-    buses, branches = grid.buses, grid.branches
+    branches = grid.branches
     impedance = np.hypot(branches.resistance_pu, branches.reactance_pu)
     base_mva = _MAX_BASE_MVA
     if impedance.any():
         limit_mva = grid.base_mva * _MAX_MEDIAN_IMPEDANCE_PU / np.median(impedance[impedance > 0])
         base_mva = 10.0 ** math.floor(math.log10(np.clip(limit_mva, 1e-6, _MAX_BASE_MVA)))
     scale = base_mva / grid.base_mva
-    return replace(
-        grid,
-        base_mva=base_mva,
-        buses=replace(
-            buses,
-            shunt_conductance_pu=buses.shunt_conductance_pu / scale,
-            shunt_susceptance_pu=buses.shunt_susceptance_pu / scale,
-        ),
-        branches=replace(
-            branches,
-            resistance_pu=branches.resistance_pu * scale,
-            reactance_pu=branches.reactance_pu * scale,
-            from_conductance_pu=branches.from_conductance_pu / scale,
-            from_susceptance_pu=branches.from_susceptance_pu / scale,
-            to_conductance_pu=branches.to_conductance_pu / scale,
-            to_susceptance_pu=branches.to_susceptance_pu / scale,
-        ),
-    )
+
+    def convert_table(table: Table) -> Table:
+        names = [field.name for field in fields(table)]
+        impedances = {name: getattr(table, name) * scale for name in names if name in ("resistance_pu", "reactance_pu")}
+        is_admittance = {name: name.endswith(("conductance_pu", "susceptance_pu")) for name in names}
+        return replace(
+            table, **impedances, **{name: getattr(table, name) / scale for name in names if is_admittance[name]}
+        )
+
+    tables = {name: convert_table(getattr(grid, name)) for name in ("buses", "branches", "taps", "shunt_steps")}
+    return replace(grid, base_mva=base_mva, **tables)

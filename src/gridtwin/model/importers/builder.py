@@ -1,6 +1,6 @@
 """Accumulation of a `Grid` from the element tables of a JSON model, per unit on 1 MVA."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -8,14 +8,25 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int64Array
-from gridtwin.model.grid import Branches, BranchKind, Buses, Generators, Grid
+from gridtwin.model.grid import (
+    Branches,
+    BranchKind,
+    Buses,
+    Generators,
+    Grid,
+    ShuntSteps,
+    Taps,
+    create_empty_shunt_steps,
+    create_empty_taps,
+)
 from gridtwin.model.layout import derive_substations
-from gridtwin.model.tables import concatenate_tables, encode_names
+from gridtwin.model.settings import MAX_POSITION_COUNT, TAP_PARAMETERS, expand_positions
+from gridtwin.model.tables import concatenate_tables, encode_names, find_rows
 
 _Column = NDArray[Any] | complex
 """One value for each row, or one for all."""
 
-_UNLIMITED_MW = 1e9
+UNLIMITED_MW = 1e9
 
 
 class GridBuilder:
@@ -40,6 +51,8 @@ class GridBuilder:
         )
         self._branches: list[Branches] = []
         self._generators: list[Generators] = []
+        self._taps = [create_empty_taps()]
+        self.shunt_steps: ShuntSteps = create_empty_shunt_steps()
 
     def add_branches(
         self,
@@ -77,11 +90,44 @@ class GridBuilder:
                 to_susceptance_pu=expand_column(np.imag(shunts[1])),
                 ratio=expand_column(ratio),
                 shift_deg=expand_column(shift_deg),
-                rating_mva=np.where((rating == 0) | (rating >= _UNLIMITED_MW), np.nan, rating),
+                rating_mva=np.where((rating == 0) | (rating >= UNLIMITED_MW), np.nan, rating),
                 is_from_closed=is_closed[0],
                 is_to_closed=is_closed[1],
             )
         )
+
+    def add_transformers(
+        self,
+        add_branches: Callable[[IndexArray, FloatArray], None],
+        initial: FloatArray,
+        owner: IndexArray,
+        position: Int64Array,
+    ) -> None:
+        """Add transformers at their `initial` tap positions, with tap tables that hold `position` of row `owner`.
+
+        `add_branches(rows, positions)` calls `self.add_branches` once for each winding. A tap changer that changes
+        the parameters of several windings, or of none, gets no table.
+        """
+        first = len(self._branches)
+        add_branches(np.arange(len(initial), dtype=np.int32), initial)
+        stop = len(self._branches)
+        add_branches(owner, position.astype(np.float64))
+        windings, self._branches = self._branches[stop:], self._branches[:stop]
+        is_varying = []
+        for model, tapped in zip(self._branches[first:], windings, strict=True):
+            is_equal = [
+                np.isclose(getattr(model, name)[owner], getattr(tapped, name), 1e-12, 0) for name in TAP_PARAMETERS
+            ]
+            is_varying.append(np.bincount(owner, ~np.all(is_equal, axis=0), len(initial)) > 0)
+        branch_id = np.concatenate([branches.id for branches in self._branches])
+        for tapped, is_winding_varying in zip(windings, is_varying, strict=True):
+            is_kept = (is_winding_varying & (np.sum(is_varying, axis=0) == 1))[owner]
+            is_kept &= (tapped.kind == BranchKind.TRANSFORMER) & (np.bincount(owner, ~(tapped.ratio > 0))[owner] == 0)
+            parameters = {name: getattr(tapped, name)[is_kept] for name in TAP_PARAMETERS}
+            branch_index = find_rows(branch_id, tapped.id[is_kept])[0]
+            self._taps.append(
+                Taps(branch_index, position[is_kept], (position == initial[owner])[is_kept], **parameters)
+            )
 
     def add_shunts(self, bus: IndexArray, is_in_service: BoolArray, admittance: ComplexArray) -> None:
         np.add.at(self.buses.shunt_conductance_pu, bus[is_in_service], admittance.real[is_in_service])
@@ -99,6 +145,7 @@ class GridBuilder:
         power_mva: NDArray[Any],
         setpoint_pu: _Column = np.nan,
         max_p_mw: _Column = np.nan,
+        q_limits_mvar: tuple[_Column, _Column] = (-UNLIMITED_MW, UNLIMITED_MW),
     ) -> None:
         """Add generators. The capacity of one without `max_p_mw` is its output."""
         count, p_mw = len(bus), power_mva.real.astype(np.float64)
@@ -110,8 +157,8 @@ class GridBuilder:
                 q_mvar=power_mva.imag.astype(np.float64),
                 min_p_mw=np.minimum(p_mw, 0),
                 max_p_mw=np.where(np.isnan(max_p_mw), np.maximum(p_mw, 0), max_p_mw),
-                min_q_mvar=np.full(count, -_UNLIMITED_MW),
-                max_q_mvar=np.full(count, _UNLIMITED_MW),
+                min_q_mvar=np.full(count, q_limits_mvar[0], np.float64),
+                max_q_mvar=np.full(count, q_limits_mvar[1], np.float64),
                 voltage_setpoint_pu=np.full(count, setpoint_pu, np.float64),
                 is_in_service=is_in_service,
             )
@@ -122,7 +169,7 @@ class GridBuilder:
         self, bus: IndexArray, is_in_service: BoolArray, voltage_pu: FloatArray, angle_deg: FloatArray
     ) -> None:
         """Add connections to an external grid, whose buses are slack buses."""
-        self.add_generators(bus, is_in_service, np.zeros(len(bus)), voltage_pu, _UNLIMITED_MW)
+        self.add_generators(bus, is_in_service, np.zeros(len(bus)), voltage_pu, UNLIMITED_MW)
         self.buses.is_slack[bus[is_in_service]] = True
         self.buses.angle_deg[bus[is_in_service]] = angle_deg[is_in_service]
 
@@ -130,7 +177,18 @@ class GridBuilder:
         branches = concatenate_tables(self._branches)
         substation_index, substations = derive_substations(self.buses.name, branches, bus_position_km)
         buses = replace(self.buses, substation_index=substation_index)
-        return Grid(1.0, buses, branches, concatenate_tables(self._generators), substations)
+        generators, taps = concatenate_tables(self._generators), concatenate_tables(self._taps)
+        return Grid(1.0, buses, branches, generators, substations, taps, self.shunt_steps)
+
+
+def list_positions(first: FloatArray, last: FloatArray, initial: FloatArray) -> tuple[IndexArray, Int64Array]:
+    """Return the row and the position for each integer between `first`, `last` and `initial`, in any order.
+
+    A row with a missing or fractional limit or initial position, or over MAX_POSITION_COUNT positions, has none.
+    """
+    limits = np.stack([first, last, initial])
+    is_valid = ((limits % 1 == 0) & (np.abs(limits) < 1e6)).all(axis=0) & (np.ptp(limits, axis=0) < MAX_POSITION_COUNT)
+    return expand_positions(np.where(is_valid, limits.min(axis=0), 1), np.where(is_valid, limits.max(axis=0), 0))
 
 
 def convert_to_star(between: Sequence[NDArray[Any]]) -> list[NDArray[Any]]:

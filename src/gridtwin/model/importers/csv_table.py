@@ -1,45 +1,55 @@
 """Typed access to the columns of a CSV file. Errors name the row, the column and the value."""
 
-import csv
-import io
+import itertools
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-import pyarrow.csv
 from numpy.typing import NDArray
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array, TextArray
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.files import decode_text
+from gridtwin.model.importers.csv_rows import find_header, read_columns, remove_comments
 from gridtwin.model.times import MAX_TIME_US, parse_time
 from gridtwin.model.validation import MAX_TEXT_BYTES, format_value
 
-MAX_COLUMN_COUNT = 200
-_HEADER_SEARCH_LENGTH = 65536
+_INTEGER = r"^[+-]?\d+$"
+_GROUPED_NUMBER = r"^[+-]?[1-9]\d{{0,2}}(({0}\d{{3}})+{1}\d+|({0}\d{{3}}){{2,}})$"
+"""With the group separator and the decimal separator as arguments. One group alone could be a fraction."""
 
 
 class CsvTable:
     """The named columns of a file, as trimmed text. Empty rows and `#` comment rows are dropped."""
 
-    def __init__(self, content: bytes, required: Sequence[str], optional: Sequence[str] = ()) -> None:
+    def __init__(
+        self, content: bytes, required: Sequence[str], optional: Sequence[str] = (), aliases: Mapping[str, str] = {}
+    ) -> None:
+        """`aliases` has a regular expression for the other headers of an optional column."""
         text = decode_text(content)
-        header_start, header_end, self._delimiter, names = _find_header(text, required)
-        self._header_row_number = 1 + text.count("\n", 0, header_start)
+        header_start, header_end, self._delimiter, names = find_header(text, required)
+        for name, pattern in aliases.items():
+            names = names if name in names else [name if re.fullmatch(pattern, other) else other for other in names]
+        self._names, self._header_row_number = names, 1 + text.count("\n", 0, header_start)
         selected = [name for name in (*required, *optional) if name in names]
+        self.ignored_names = [name for name in names if name not in selected]
         for name in selected:
             if names.count(name) > 1:
                 raise InvalidInputError(f"the header has column {name} more than once")
-        self._columns = _read_columns(text[header_end:], self._delimiter, names, selected, self._header_row_number)
-        lengths = [_to_numpy(pc.binary_length(column), np.int32) for column in self._columns.values()]
-        is_comment = _to_mask(pc.starts_with(self._columns[selected[0]], "#"))
-        is_comment = is_comment & ~np.any(lengths[1:], axis=0)
-        self._rows = np.flatnonzero(np.any(lengths, axis=0) & ~is_comment)
-        if len(self._rows) < len(is_comment):
-            self._columns = {name: column.take(self._rows) for name, column in self._columns.items()}
+        for name, other in itertools.product(optional, self.ignored_names):
+            if name not in names and other.startswith(name[:4]) and other.split("_")[0] in name:
+                raise InvalidInputError(f"column {format_value(other)} is unknown; rename it to {name} or remove it")
+        body, self.commented_row_count = remove_comments(text[header_end:], self._delimiter, len(required))
+        columns, long_rows = read_columns(body, self._delimiter, len(names), self._header_row_number + 1)
+        lengths = [_to_numpy(pc.binary_length(columns[names.index(name)]), np.int32) for name in selected]
+        self._rows = np.flatnonzero(np.any(lengths, axis=0))
+        if len(self._rows) < len(lengths[0]):
+            columns = [column.take(self._rows) for column in columns]
+        self._all_columns, self._is_long = columns, np.isin(self._rows, long_rows)
+        self._columns = {name: columns[names.index(name)] for name in (*selected, *self.ignored_names)}
         for name, length in zip(selected, lengths, strict=True):
             self.require(length[self._rows] <= MAX_TEXT_BYTES, name, f"at most {MAX_TEXT_BYTES} bytes")
 
@@ -48,11 +58,18 @@ class CsvTable:
 
     def require(self, is_valid: BoolArray, name: str, expected: str) -> None:
         if not is_valid.all():
-            index = int(np.argmin(is_valid))
-            value = self._columns[name][index].as_py() if name in self._columns else ""
-            raise InvalidInputError(
-                f"{self._describe_row(index, name)}: {name}={format_value(value)}; expected {expected}"
-            )
+            raise InvalidInputError(self.describe_cell(int(np.argmin(is_valid)), name, expected))
+
+    def describe_cell(self, index: int, name: str, expected: str) -> str:
+        value = self._columns[name][index].as_py() if name in self._columns else ""
+        key_name, keys = next(iter(self._columns.items()))
+        key = "" if name == key_name else f", {key_name} {format_value(keys[index].as_py())}"
+        row_number = self._header_row_number + 1 + self._rows[index]
+        return f"row {row_number}{key}: {name}={format_value(value)}; expected {expected}"
+
+    def find_matches(self, name: str, pattern: str) -> BoolArray:
+        """Return where the whole cell matches `pattern`, ignoring case."""
+        return _to_mask(pc.match_substring_regex(self._columns[name], f"^({pattern})$", ignore_case=True))
 
     def get_texts(self, name: str) -> TextArray:
         self._require_values(name)
@@ -79,13 +96,17 @@ class CsvTable:
         rows = pc.index_in(self._columns[name], value_set=pc.ascii_rtrim(key_bytes.cast(pa.string()), "\0"))
         return np.where(_to_mask(rows.is_valid()), _to_numpy(rows, np.int32), -1).astype(np.int64)
 
-    def get_numbers(self, name: str, is_small: BoolArray | bool = False) -> FloatArray:
+    def get_numbers(self, name: str, is_small: BoolArray | bool = False, is_integer: bool = False) -> FloatArray:
         """Return NaN for a value that is not a decimal number. The rows with `is_small` cannot reach 1000."""
-        column = self._columns[name]
         self._reject_digit_groups(name, is_small)
-        if self._delimiter != "," and pc.any(pc.match_substring(column, ",")).as_py():
+        if not is_integer:
+            self._reject_split_numbers(name)
+        column = self._columns[name]
+        if not pc.all(pc.match_substring_regex(column, r"^[\w.+-]*$")).as_py():
+            column = _remove_digit_groups(pc.replace_substring(column, "\N{MINUS SIGN}", "-"))
+        if pc.any(pc.match_substring_regex(column, r"^[+-]?\d*,\d+([eE][+-]?\d+)?$")).as_py():
             # With a decimal comma, a point would be a thousands separator; "1.234" is then ambiguous.
-            has_point = _to_mask(pc.match_substring(column, "."))
+            has_point = _to_mask(pc.match_substring_regex(column, r"^[+-]?\d*\.\d+([eE][+-]?\d+)?$"))
             self.require(~has_point, name, "a number without a point, because the column has decimal commas")
             column = pc.replace_substring(column, ",", ".")
         is_number = pc.match_substring_regex(column, r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$")
@@ -110,29 +131,32 @@ class CsvTable:
         return index
 
     def get_times(self, name: str) -> Int64Array:
+        """Return 0 for a value that is not a time with a UTC offset, from 1970 to 9999."""
         try:
             time_us = _to_numpy(self._columns[name].cast(pa.timestamp("us", "UTC")), np.int64)
-        except pa.ArrowInvalid:  # parse_time accepts more spellings, and names the invalid value.
-            encoded = self._columns[name].dictionary_encode()
-            index = _to_numpy(encoded.indices, np.int32)
-            first_rows = np.unique(index, return_index=True)[1].tolist()
-            texts = zip(encoded.dictionary.to_pylist(), first_rows, strict=True)
-            time_us = np.array([self._parse_time(text, name, row) for text, row in texts])[index]
-        self.require((time_us > 0) & (time_us <= MAX_TIME_US), name, "a time after 1970-01-01T00:00:00Z")
-        return time_us
+        except pa.ArrowInvalid:  # parse_time accepts more spellings.
+            time_us = self.get_choices(name, _parse_optional_time)
+        return np.where((time_us > 0) & (time_us <= MAX_TIME_US), time_us, 0)
 
-    def _parse_time(self, text: str, name: str, index: int) -> int:
-        try:
-            return parse_time(text, name)
-        except InvalidInputError as error:
-            raise InvalidInputError(f"{self._describe_row(index, name)}: {error}") from error
+    def _reject_split_numbers(self, name: str) -> None:
+        """Refuse an integer before a cell of digits, where an unquoted comma may have split one number in two."""
+        following = self._names.index(name) + 1
+        if self._delimiter != "," or following == len(self._names):
+            return
+        has_digits = _to_mask(pc.match_substring_regex(self._all_columns[following], r"^\d+(\.\d+)?([eE][+-]?\d+)?$"))
+        if has_digits.any():
+            is_integer = _to_mask(pc.match_substring_regex(self._columns[name], _INTEGER))
+            is_read = self._names[following] not in self.ignored_names
+            is_numeric = is_read or (has_digits & ~is_integer).any()
+            expected = "a number without a comma; the digits in the next cell may belong to it"
+            self.require(~(is_integer & has_digits & (self._is_long | (not is_numeric))), name, expected)
 
     def _reject_digit_groups(self, name: str, is_small: BoolArray | bool) -> None:
         """Refuse a column in which every separator, as in 1.234, could also be a spreadsheet's thousands separator."""
-        if self._delimiter == ",":
-            return
         column, separator = self._columns[name], "." if self._delimiter == ";" else ","
         has_separator = _to_mask(pc.match_substring(column, separator))
+        if not has_separator.any():
+            return
         is_grouped = _to_mask(pc.match_substring_regex(column, rf"^[+-]?[1-9]\d{{0,2}}[{separator}]\d{{3}}$"))
         if not (has_separator & (~is_grouped | is_small)).any():
             expected = f"no thousands separator, or one more decimal digit if {separator!r} is the decimal separator"
@@ -144,67 +168,21 @@ class CsvTable:
         self.require(_to_mask(is_printable), name, "a non-empty value without control characters")
         self.require(~_to_mask(pc.match_substring(column, "\ufffd")), name, "valid UTF-8; save the file as UTF-8")
 
-    def _describe_row(self, index: int, name: str) -> str:
-        key_name, keys = next(iter(self._columns.items()))
-        key = "" if name == key_name else f", {key_name} {format_value(keys[index].as_py())}"
-        return f"row {self._header_row_number + 1 + self._rows[index]}{key}"
 
-
-def _find_header(text: str, required: Sequence[str]) -> tuple[int, int, str, list[str]]:
-    """Return the offsets, the delimiter and the normalized names of the first line that names `required[0]`."""
-    for line in re.finditer(r"[^\n]+\n?", text[:_HEADER_SEARCH_LENGTH]):
-        delimiter = max(",;\t|", key=line[0].count)
-        cells = next(csv.reader([line[0].replace("\0", "")], delimiter=delimiter, skipinitialspace=True), [])
-        names = [re.sub(r"[\s-]+", "_", cell.strip().lower()) for cell in cells]
-        if required[0] in names:
-            if missing := [name for name in required if name not in names]:
-                raise InvalidInputError(f"the header lacks {', '.join(missing)}; expected {','.join(required)}")
-            if len(names) > MAX_COLUMN_COUNT:
-                raise InvalidInputError(f"the header has {len(names)} columns; expected at most {MAX_COLUMN_COUNT}")
-            return line.start(), line.end(), delimiter, names
-    raise InvalidInputError(f"there is no header row; expected {','.join(required)}")
-
-
-def _read_columns(
-    body: str, delimiter: str, names: list[str], selected: list[str], header_row_number: int
-) -> dict[str, Any]:
-    """Parse the rows after the header. Row i of the result is row `header_row_number + 1 + i` of the file."""
-    labels = {name: str(names.index(name)) for name in selected}
-
-    def parse_body(content: bytes) -> Any:
-        return pyarrow.csv.read_csv(
-            pa.BufferReader(content or b"\n"),
-            pyarrow.csv.ReadOptions(
-                column_names=list(map(str, range(len(names)))), use_threads=False, block_size=1 << 24
-            ),
-            pyarrow.csv.ParseOptions(delimiter=delimiter, newlines_in_values=True, ignore_empty_lines=False),
-            pyarrow.csv.ConvertOptions(
-                column_types=dict.fromkeys(labels.values(), pa.string()), include_columns=list(labels.values())
-            ),
-        )
-
+def _parse_optional_time(text: str) -> int | None:
     try:
-        try:
-            table = parse_body(body.encode())
-        except pa.ArrowInvalid:
-            table = parse_body(_pad_rows(body, delimiter, len(names), header_row_number).encode())
-    except (pa.ArrowInvalid, csv.Error) as error:
-        raise InvalidInputError(f"invalid CSV: {str(error)[:200]}") from error
-    return {name: pc.utf8_trim_whitespace(table[label].combine_chunks()) for name, label in labels.items()}
+        return parse_time(text)
+    except InvalidInputError:
+        return None
 
 
-def _pad_rows(body: str, delimiter: str, column_count: int, header_row_number: int) -> str:
-    """Rewrite rows with exactly `column_count` cells, which pyarrow requires; editors omit trailing empty cells."""
-    output = io.StringIO()
-    writer = csv.writer(output, delimiter=delimiter, lineterminator="\n")
-    reader = csv.reader(io.StringIO(body), delimiter=delimiter, skipinitialspace=True)
-    for row_number, cells in enumerate(reader, header_row_number + 1):
-        if any(map(str.strip, cells[column_count:])):
-            raise InvalidInputError(
-                f"row {row_number} has {len(cells)} cells; expected {column_count}, as in the header"
-            )
-        writer.writerow((cells + [""] * column_count)[:column_count])
-    return output.getvalue()
+def _remove_digit_groups(column: Any) -> Any:
+    """Remove the thousands separators of each value in which they cannot be a decimal separator."""
+    column = pc.replace_substring_regex(column, r"(\d)[ '\x{a0}\x{202f}\x{2019}](\d{3})", r"\1\2")
+    for group, decimal in ((",", "."), (".", ",")):
+        is_grouped = pc.match_substring_regex(column, _GROUPED_NUMBER.format(f"[{group}]", f"[{decimal}]"))
+        column = pc.if_else(is_grouped, pc.replace_substring(column, group, ""), column)
+    return column
 
 
 def _to_numpy(array: Any, dtype: Any) -> NDArray[Any]:

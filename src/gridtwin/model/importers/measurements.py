@@ -11,7 +11,7 @@ from gridtwin.arrays import BoolArray, ByteArray, ComplexArray, FloatArray, Inde
 from gridtwin.model.grid import Grid
 from gridtwin.model.sensors import Readings, SensorKind, Sensors
 from gridtwin.model.tables import concatenate_tables, join_text, select_rows
-from gridtwin.model.validation import SIGMA_RANGE, find_home_buses, require_rows
+from gridtwin.model.validation import MAX_MAGNITUDE, SIGMA_RANGE, find_home_buses, format_value
 
 EMBEDDED_TIME_US = 946_684_800_000_000
 """2000-01-01T00:00:00Z, the event time of measurements in a model file, which have none of their own."""
@@ -36,6 +36,10 @@ class Model:
     sensors: Sensors | None = None
     readings: Readings | None = None
     current_phasors: CurrentPhasors | None = None
+    notes: tuple[str, ...] = ()
+    """For the user: measurements in the file that are not used."""
+    is_frequency_assumed: bool = False
+    """Whether line charging depends on a frequency that neither the file nor the user gave."""
 
 
 @dataclass(frozen=True)
@@ -46,6 +50,12 @@ class _Measurements:
     side: ByteArray
     value: FloatArray
     sigma: FloatArray
+
+
+def describe_skipped(ids: NDArray[Any], cause: str) -> tuple[str, ...]:
+    """Return a note that names the first of `ids`, or no note if there are none."""
+    examples = ", ".join(map(format_value, ids[:5]))
+    return (f"Skipped {len(ids)} measurements that {cause}: {examples}",) if len(ids) else ()
 
 
 class MeasurementBuilder:
@@ -86,7 +96,7 @@ class MeasurementBuilder:
         sigma: FloatArray,
     ) -> None:
         """Add every measurement of `kind` on one table of appliances; `appliance` indexes `bus`."""
-        is_used = is_in_service[appliance] & ~np.isnan(injection) & (sigma <= SIGMA_RANGE[1])
+        is_used = is_in_service[appliance] & (np.abs(injection) < MAX_MAGNITUDE) & (sigma <= SIGMA_RANGE[1])
         weight = np.bincount(appliance[is_used], sigma[is_used] ** -2, len(bus))
         weighted_sum = np.bincount(appliance[is_used], injection[is_used] / sigma[is_used] ** 2, len(bus))
         measured = np.flatnonzero(weight)
@@ -116,10 +126,10 @@ class MeasurementBuilder:
             is_on_change=np.zeros(len(rows.id), np.bool_),
             gateway_id=join_text(b"gw-", self._bus_id[home_bus[first_row]]),
         )
-        require_rows(~np.isinf(rows.value), "sensor", rows.id, "value", rows.value, "a finite number")
-        index = np.flatnonzero(~np.isnan(rows.value)).astype(np.int32)
+        is_valid = np.abs(rows.value) < MAX_MAGNITUDE
+        index = np.flatnonzero(is_valid).astype(np.int32)
         readings = Readings(
             index, np.full(len(index), EMBEDDED_TIME_US), rows.value[index], np.zeros(len(index), np.uint8)
         )
-        model = Model(grid, sensors, readings)
+        model = Model(grid, sensors, readings, notes=describe_skipped(rows.id[~is_valid], "have no finite value"))
         return replace(model, current_phasors=concatenate_tables(current_phasors)) if current_phasors else model

@@ -4,32 +4,25 @@ The file is read as data. pandapower's own loader imports the modules that the f
 """
 
 import json
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array
+from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
 from gridtwin.errors import InvalidInputError
-from gridtwin.model.grid import BranchKind, Grid
-from gridtwin.model.importers.builder import GridBuilder
-from gridtwin.model.importers.measurements import MeasurementBuilder, Model
-from gridtwin.model.importers.pandapower_transformers import (
-    WINDINGS,
-    Terminals,
-    add_three_winding_transformers,
-    add_transformers,
-    merge_characteristics,
-)
-from gridtwin.model.importers.records import MAX_FIELD_COUNT, Records, compute_id_stride, create_records
+from gridtwin.model.grid import BranchKind, Grid, ShuntSteps
+from gridtwin.model.importers.builder import UNLIMITED_MW, GridBuilder, list_positions
+from gridtwin.model.importers.measurements import MeasurementBuilder, Model, describe_skipped
+from gridtwin.model.importers.pandapower_characteristics import find_characteristic_rows, merge_characteristics
+from gridtwin.model.importers.pandapower_network import SIDES, SWITCH_TYPES, WINDINGS, Network, unwrap_value
+from gridtwin.model.importers.pandapower_transformers import Terminals, add_transformers
+from gridtwin.model.importers.records import Records, create_records
 from gridtwin.model.sensors import SensorKind
-from gridtwin.model.tables import find_rows, join_text
+from gridtwin.model.tables import find_rows, join_text, select_rows
 
-_ID_BLOCKS = {"line": 0, "trafo": 1, "trafo3w": 2, "impedance": 5, "switch": 6}
-"""A branch's ID is its index plus this many strides. A three-winding transformer takes one block for each winding."""
-_SIDES = {"line": ("from", "to"), "trafo": ("hv", "lv"), "trafo3w": WINDINGS, "impedance": ("from", "to")}
-_SWITCH_TYPES = {"line": "l", "trafo": "t", "trafo3w": "t3"}
-_SWITCH_IMPEDANCE_PHASOR = (2 + 1j) / 5**0.5
-"""pandapower's default ratio of resistance to reactance for a switch is 2."""
+_DEFAULT_TEMPERATURE_COEFFICIENT = 4e-3
+"""Per kelvin above 20 degrees Celsius, for a line table without the column alpha."""
 _LOAD_TABLES = ("load", "storage", "motor", "asymmetric_load", "ward", "xward")
 _CONVERTER_TABLES = ("svc", "ssc", "vsc", "vsc_stacked", "vsc_bipolar", "b2b_vsc", "bi_vsc")
 _GENERATOR_TABLES = ("sgen", "asymmetric_sgen", "gen", "ext_grid")
@@ -42,56 +35,11 @@ _BUS_KINDS = {
 _BRANCH_KINDS = {"p": SensorKind.P_FLOW_MW, "q": SensorKind.Q_FLOW_MVAR, "i": SensorKind.CURRENT_KA}
 
 
-class _Network(dict[str, Records]):
-    """The tables of a network, each decoded on first use."""
-
-    def __init__(self, members: dict[str, Any]) -> None:
-        self._members = members
-        self.stride = compute_id_stride(self["bus"], *(self[name] for name in _ID_BLOCKS))
-
-    def __missing__(self, name: str) -> Records:
-        table = self._members.get(name, {"_object": {"columns": [], "index": [], "data": []}})
-        try:
-            content = json.loads(table["_object"]) if isinstance(table["_object"], str) else table["_object"]
-            fields, index, rows = content["columns"], content["index"], content["data"]
-            if len(rows) != len(index) or len(fields) > MAX_FIELD_COUNT or not isinstance(index, list):
-                raise ValueError(f"index and data differ in length, or there are over {MAX_FIELD_COUNT} columns")
-            columns = dict(zip(fields, zip(*rows, strict=True), strict=True)) if rows else {}
-        except (KeyError, TypeError, ValueError, RecursionError) as error:
-            raise InvalidInputError(f"table {name} is not a DataFrame in the split orientation: {error}") from error
-        self[name] = create_records(name, index, columns)
-        return self[name]
-
-    def locate_buses(self, name: str, field: str = "bus") -> tuple[IndexArray, BoolArray]:
-        """Return each element's bus index, and whether both the element and the bus are in service."""
-        bus = self[name].find_references(field, "bus", self["bus"].id)
-        return bus, self[name].get_flags("in_service", True) & self["bus"].get_flags("in_service", True)[bus]
-
-    def locate_ends(self, name: str) -> tuple[list[IndexArray], list[BoolArray]]:
-        """Return, for each side of a branch table, the bus index and whether the end is connected."""
-        buses, is_connected = zip(*(self.locate_buses(name, f"{side}_bus") for side in _SIDES[name]), strict=True)
-        switches = self["switch"]
-        opened = switches.select((switches.get_texts("et") == _SWITCH_TYPES.get(name)) & ~switches.get_flags("closed"))
-        element = opened.find_references("element", name, self[name].id)
-        is_at_side = np.array(buses)[:, element] == opened.find_references("bus", "bus", self["bus"].id)
-        opened.require(is_at_side.any(axis=0), "bus", f"a bus of the {name}")
-        for is_side_connected, is_switch_here in zip(is_connected, is_at_side, strict=True):
-            is_side_connected[element[is_switch_here]] = False
-        return list(buses), list(is_connected)
-
-    def get_branch_ids(self, name: str, winding: int = 0) -> Int64Array:
-        return self[name].id + (_ID_BLOCKS[name] + winding) * self.stride
-
-
-def parse_pandapower(document: dict[str, Any]) -> Model:
-    members = document.get("_object", document)
-    if not isinstance(members, dict):
-        raise InvalidInputError("_object is not an object; expected the output of to_json of pandapower 2.0 or later")
-    network = _Network(members)
+def parse_pandapower(document: dict[str, Any], frequency_hz: float | None = None) -> Model:
+    network = Network(document)
     buses, three_winding = network["bus"], network["trafo3w"]
-    network["tcsc"].require(
-        ~network["tcsc"].get_flags("in_service", True), "in_service", "false; a TCSC cannot be modelled"
-    )
+    is_absent = ~network["tcsc"].get_flags("in_service", True)
+    network["tcsc"].require(is_absent, "in_service", "false; a TCSC cannot be modelled")
     bus_row = np.concatenate([np.arange(len(buses)), network.locate_buses("trafo3w", "hv_bus")[0]])
     builder = GridBuilder(
         np.concatenate([buses.id, network.get_branch_ids("trafo3w")]),
@@ -100,15 +48,24 @@ def parse_pandapower(document: dict[str, Any]) -> Model:
     )
     builder.buses.min_voltage_pu[:] = buses.get_numbers("min_vm_pu", 0.9)[bus_row]
     builder.buses.max_voltage_pu[:] = buses.get_numbers("max_vm_pu", 1.1)[bus_row]
-    frequency = members.get("f_hz", 50)
-    frequency = frequency.get("_object") if isinstance(frequency, dict) else frequency
-    _add_lines(builder, network, create_records("network", [0], {"f_hz": [frequency]}).get_positive_numbers("f_hz")[0])
+    _add_lines(builder, network, _get_frequency(network, frequency_hz))
     _add_transformers(builder, network)
     _add_impedances_and_switches(builder, network)
     _add_appliances(builder, network)
+    network.refuse_unread_elements()
     position = _get_positions(buses)
     grid = builder.build_grid(None if position is None else position[bus_row])
     return _convert_measurements(grid, network)
+
+
+def _get_frequency(network: Network, given_hz: float | None) -> float:
+    stated = create_records("network", [0], {"f_hz": [unwrap_value(network.members.get("f_hz"))]})
+    frequency_hz = float(stated.get_positive_numbers("f_hz", given_hz or np.nan)[0])
+    if given_hz not in (None, frequency_hz):
+        raise InvalidInputError(f"f_hz={frequency_hz:g} contradicts --frequency-hz {given_hz:g}")
+    if np.isnan(frequency_hz) and network["line"].get_numbers("c_nf_per_km").any():
+        raise InvalidInputError("f_hz is missing and lines have capacitance; pass --frequency-hz")
+    return float(np.nan_to_num(frequency_hz))
 
 
 def _get_positions(buses: Records) -> FloatArray | None:
@@ -124,12 +81,15 @@ def _get_positions(buses: Records) -> FloatArray | None:
     return np.asarray(((points - points.min(axis=0)) * scale).round(4))
 
 
-def _add_lines(builder: GridBuilder, network: _Network, frequency_hz: float) -> None:
+def _add_lines(builder: GridBuilder, network: Network, frequency_hz: float) -> None:
     rows, (ends, is_closed) = network["line"], network.locate_ends("line")
     base_kv, length_km = builder.buses.base_kv[ends[0]], rows.get_numbers("length_km")
     parallel = rows.get_positive_numbers("parallel", 1)
     rows.require(length_km >= 0, "length_km", "a non-negative number")
     ohm_per_km = rows.get_complex_numbers("r_ohm_per_km", "x_ohm_per_km")
+    if network.options.consider_line_temperature:
+        alpha = rows.get_numbers("alpha", 0 if "alpha" in rows.columns else _DEFAULT_TEMPERATURE_COEFFICIENT)
+        ohm_per_km.real[:] *= 1 + alpha * (rows.get_numbers("temperature_degree_celsius") - 20)
     siemens_per_km = (
         rows.get_numbers("g_us_per_km", 0) / 1e6 + 2j * np.pi * frequency_hz * rows.get_numbers("c_nf_per_km") / 1e9
     )
@@ -146,10 +106,10 @@ def _add_lines(builder: GridBuilder, network: _Network, frequency_hz: float) -> 
     )
 
 
-def _add_transformers(builder: GridBuilder, network: _Network) -> None:
-    characteristics, rows = network["trafo_characteristic_table"], network["trafo"]
+def _add_transformers(builder: GridBuilder, network: Network) -> None:
+    rows = network["trafo"]
     terminals = Terminals(network.get_branch_ids("trafo"), rows.get_names(), *network.locate_ends("trafo"))
-    add_transformers(builder, rows, characteristics, terminals)
+    add_transformers(builder, network, "trafo", [terminals])
     rows = network["trafo3w"]
     star, is_star_closed = np.arange(len(rows), dtype=np.int32) + len(network["bus"]), np.ones(len(rows), np.bool_)
     windings = [
@@ -161,10 +121,10 @@ def _add_transformers(builder: GridBuilder, network: _Network) -> None:
         )
         for index, (bus, is_closed) in enumerate(zip(*network.locate_ends("trafo3w"), strict=True))
     ]
-    add_three_winding_transformers(builder, rows, characteristics, windings)
+    add_transformers(builder, network, "trafo3w", windings)
 
 
-def _add_impedances_and_switches(builder: GridBuilder, network: _Network) -> None:
+def _add_impedances_and_switches(builder: GridBuilder, network: Network) -> None:
     rows, (ends, is_closed) = network["impedance"], network.locate_ends("impedance")
     for forward, reverse in (("rft_pu", "rtf_pu"), ("xft_pu", "xtf_pu")):
         is_symmetric = np.isclose(rows.get_numbers(forward), rows.get_numbers(reverse), rtol=1e-9, atol=0)
@@ -183,7 +143,7 @@ def _add_impedances_and_switches(builder: GridBuilder, network: _Network) -> Non
     )
     switches, buses = network["switch"], network["bus"]
     element_type = switches.get_texts("et")
-    switches.require(np.isin(element_type, ("b", *_SWITCH_TYPES.values())), "et", "b, l, t or t3")
+    switches.require(np.isin(element_type, ("b", *SWITCH_TYPES.values())), "et", "b, l, t or t3")
     rows = switches.select(element_type == "b")
     ends = [rows.find_references(field, "bus", buses.id) for field in ("bus", "element")]
     base_kv = builder.buses.base_kv[ends[0]]
@@ -193,7 +153,9 @@ def _add_impedances_and_switches(builder: GridBuilder, network: _Network) -> Non
         rows.get_names(),
         ends,
         [rows.get_flags("closed") & buses.get_flags("in_service", True)[bus] for bus in ends],
-        impedance=rows.get_numbers("z_ohm", 0) * _SWITCH_IMPEDANCE_PHASOR / base_kv**2,
+        impedance=rows.get_numbers("z_ohm", 0)
+        * np.exp(1j * np.arctan2(1, network.options.switch_rx_ratio))
+        / base_kv**2,
         rating_mva=3**0.5 * base_kv * rows.get_numbers("in_ka", np.nan),
     )
 
@@ -211,14 +173,21 @@ def _get_scheduled_power(rows: Records) -> Any:
     return power * rows.get_numbers("scaling", 1)
 
 
-def _add_appliances(builder: GridBuilder, network: _Network) -> None:
+def _get_reactive_limits(network: Network, rows: Records, stem: str) -> tuple[FloatArray | float, FloatArray | float]:
+    if not network.options.enforce_q_lims:
+        return -UNLIMITED_MW, UNLIMITED_MW
+    return rows.get_numbers(f"min_{stem}_mvar", -UNLIMITED_MW), rows.get_numbers(f"max_{stem}_mvar", UNLIMITED_MW)
+
+
+def _add_appliances(builder: GridBuilder, network: Network) -> None:
     for name in (*_LOAD_TABLES, *_CONVERTER_TABLES):
         builder.add_loads(*network.locate_buses(name), _get_scheduled_power(network[name]))
     for name in ("sgen", "asymmetric_sgen"):
         builder.add_generators(*network.locate_buses(name), _get_scheduled_power(network[name]))
     rows, (bus, is_in_service) = network["gen"], network.locate_buses("gen")
     setpoint, max_p_mw = rows.get_positive_numbers("vm_pu", 1), rows.get_numbers("max_p_mw", np.nan)
-    builder.add_generators(bus, is_in_service, _get_scheduled_power(rows), setpoint, max_p_mw)
+    q_limits = _get_reactive_limits(network, rows, "q")
+    builder.add_generators(bus, is_in_service, _get_scheduled_power(rows), setpoint, max_p_mw, q_limits)
     builder.buses.is_slack[bus[is_in_service & rows.get_flags("slack", False)]] = True
     rows = network["ext_grid"]
     builder.add_sources(
@@ -228,31 +197,53 @@ def _add_appliances(builder: GridBuilder, network: _Network) -> None:
     sent_mw = rows.get_numbers("p_mw", 0)
     loss_mw = np.abs(sent_mw) * rows.get_numbers("loss_percent", 0) / 100 + rows.get_numbers("loss_mw", 0)
     for side, p_mw in (("from", -sent_mw - loss_mw * (sent_mw < 0)), ("to", sent_mw - loss_mw * (sent_mw >= 0))):
-        builder.add_generators(
-            *network.locate_buses("dcline", f"{side}_bus"), p_mw, rows.get_positive_numbers(f"vm_{side}_pu", 1), 0
+        setpoint, q_limits = (
+            rows.get_positive_numbers(f"vm_{side}_pu", 1),
+            _get_reactive_limits(network, rows, f"q_{side}"),
         )
+        builder.add_generators(*network.locate_buses("dcline", f"{side}_bus"), p_mw, setpoint, 0, q_limits)
 
     rows = network["ward"]
     builder.add_shunts(*network.locate_buses("ward"), rows.get_complex_numbers("pz_mw", "qz_mvar", 0).conj())
-    rows = merge_characteristics(
-        network["shunt"], network["shunt_characteristic_table"], "step_dependency_table", "step"
-    )
+    _add_shunts(builder, network)
+
+
+def _add_shunts(builder: GridBuilder, network: Network) -> None:
+    table, characteristics = network["shunt"], network["shunt_characteristic_table"]
     bus, is_in_service = network.locate_buses("shunt")
-    base_kv = builder.buses.base_kv[bus]
-    scale = (base_kv / rows.get_positive_numbers("vn_kv", base_kv)) ** 2
-    scale *= np.where(rows.get_flags("step_dependency_table", False), 1, rows.get_numbers("step", 1))
-    builder.add_shunts(bus, is_in_service, rows.get_complex_numbers("p_mw", "q_mvar", 0).conj() * scale)
+
+    def compute_admittances(rows: Records, base_kv: FloatArray) -> ComplexArray:
+        rows = merge_characteristics(rows, characteristics, "step_dependency_table", "step")
+        scale = (base_kv / rows.get_positive_numbers("vn_kv", base_kv)) ** 2
+        scale *= np.where(rows.get_flags("step_dependency_table", False), 1, rows.get_numbers("step", 1))
+        return np.asarray(rows.get_complex_numbers("p_mw", "q_mvar", 0).conj() * scale)
+
+    builder.add_shunts(bus, is_in_service, compute_admittances(table, builder.buses.base_kv[bus]))
+    # A shunt that is out of service is at step 0.
+    initial = table.get_numbers("step", 1) * is_in_service
+    owner, step = list_positions(np.zeros(len(table)), table.get_numbers("max_step", 1), initial)
+    rows = table.select(owner).with_numbers("step", step)
+    is_defined = find_characteristic_rows(rows, characteristics, "step_dependency_table", "step")[1]
+    is_defined &= (step != 0) | is_in_service[owner]
+    admittance = np.zeros(len(owner), np.complex128)
+    admittance[is_defined] = compute_admittances(rows.select(is_defined), builder.buses.base_kv[bus[owner[is_defined]]])
+    steps = ShuntSteps(rows.id, bus[owner], step, step == initial[owner], admittance.real, admittance.imag)
+    builder.shunt_steps = select_rows(steps, is_defined | (step == 0))
 
 
-def _convert_measurements(grid: Grid, network: _Network) -> Model:
+def _convert_measurements(grid: Grid, network: Network) -> Model:
     table, builder = network["measurement"], MeasurementBuilder(grid.buses.id)
+    # pandapower's estimator has no equation for current angles either.
+    is_current_angle = table.get_texts("measurement_type") == "ia"
+    notes = describe_skipped(table.id[is_current_angle], "are current angles")
+    table = table.select(~is_current_angle)
     element_type, quantity = table.get_texts("element_type"), table.get_texts("measurement_type")
     appliance_tables = (*_LOAD_TABLES, *_GENERATOR_TABLES)
     for name in (*appliance_tables, *_CONVERTER_TABLES):
         builder.add_appliances(*network.locate_buses(name))
     for field in ("from_bus", "to_bus"):
         builder.add_appliances(*network.locate_buses("dcline", field))
-    supported: dict[str, dict[str, SensorKind]] = {"bus": _BUS_KINDS, **dict.fromkeys(_SIDES, _BRANCH_KINDS)}
+    supported: dict[str, dict[str, SensorKind]] = {"bus": _BUS_KINDS, **dict.fromkeys(SIDES, _BRANCH_KINDS)}
     supported |= {name: {part: _BUS_KINDS[part] for part in "pq"} for name in appliance_tables if name != "ward"}
     table.require(np.isin(element_type, list(supported)), "element_type", f"one of {', '.join(supported)}")
     for name, kinds in supported.items():
@@ -264,29 +255,38 @@ def _convert_measurements(grid: Grid, network: _Network) -> Model:
             rows = table.select(is_on_table & (quantity == measurement_type))
             element = rows.find_references("element", name, network[name].id)
             value, sigma = rows.get_numbers("value", np.nan), rows.get_positive_numbers("std_dev")
-            # pandapower counts consumption as positive at buses and loads.
-            is_consumption = measurement_type in ("p", "q") and (name == "bus" or name in _LOAD_TABLES)
+            is_consumption = measurement_type in ("p", "q") and _is_consumption_positive(network, name, rows)
             value = 0.0 - value if is_consumption else value
             if name == "bus":
                 builder.add_measurements(join_text(rows.id), kind, element, value, sigma)
-            elif name in _SIDES:
+            elif name in SIDES:
                 branch, side = _locate_measured_ends(grid, network, name, rows, element)
                 builder.add_measurements(join_text(rows.id), kind, branch, value, sigma, side)
             else:
                 builder.add_appliance_measurements(kind, *network.locate_buses(name), element, value, sigma)
-    return builder.build_model(grid)
+    model = builder.build_model(grid)
+    return replace(model, notes=notes + model.notes)
+
+
+def _is_consumption_positive(network: Network, name: str, rows: Records) -> bool:
+    """A power at a bus counts generation as positive below format 2.4, and consumption from then on."""
+    if name != "bus" or len(rows) == 0:
+        return name in _LOAD_TABLES
+    if network.format_version is None:
+        raise InvalidInputError(f"version is missing, and the sign of measurement {rows.id[0]} at a bus depends on it")
+    return network.format_version >= (2, 4)
 
 
 def _locate_measured_ends(
-    grid: Grid, network: _Network, name: str, rows: Records, element: IndexArray
+    grid: Grid, network: Network, name: str, rows: Records, element: IndexArray
 ) -> tuple[IndexArray, BoolArray]:
     """Return each measurement's branch index and whether it is at the to end. Its side is a name or a bus index."""
     text = rows.get_texts("side")
     is_at_side = []
-    for side in _SIDES[name]:
+    for side in SIDES[name]:
         bus_text = network[name].get_numbers(f"{side}_bus")[element].astype(np.int64).astype(str).astype(object)
         is_at_side.append((text == side) | (text == bus_text) | (text == bus_text + ".0"))
-    rows.require(np.any(is_at_side, axis=0), "side", f"{', '.join(_SIDES[name])} or the index of a bus of the {name}")
+    rows.require(np.any(is_at_side, axis=0), "side", f"{', '.join(SIDES[name])} or the index of a bus of the {name}")
     side_index = np.argmax(is_at_side, axis=0)
     branch_id = network.get_branch_ids(name)[element] + (name == "trafo3w") * side_index * network.stride
     return find_rows(grid.branches.id, branch_id)[0], side_index > 0

@@ -1,7 +1,7 @@
 """pandapower's two- and three-winding transformers as pi-model branches."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -9,11 +9,20 @@ from numpy.typing import NDArray
 
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int64Array
 from gridtwin.model.grid import BranchKind
-from gridtwin.model.importers.builder import GridBuilder, avoid_zero_impedance, complete_complex, convert_to_star
+from gridtwin.model.importers.builder import (
+    GridBuilder,
+    avoid_zero_impedance,
+    complete_complex,
+    convert_to_star,
+    list_positions,
+)
+from gridtwin.model.importers.pandapower_characteristics import (
+    apply_splines,
+    find_characteristic_rows,
+    merge_characteristics,
+)
+from gridtwin.model.importers.pandapower_network import WINDINGS, Network, Options
 from gridtwin.model.importers.records import Records
-from gridtwin.model.tables import find_rows
-
-WINDINGS = ("hv", "mv", "lv")
 
 
 @dataclass(frozen=True)
@@ -25,9 +34,36 @@ class Terminals:
     ends: Sequence[IndexArray]
     is_closed: Sequence[BoolArray]
 
+    def select(self, rows: IndexArray) -> "Terminals":
+        ends, is_closed = [bus[rows] for bus in self.ends], [flags[rows] for flags in self.is_closed]
+        return Terminals(self.id[rows], [self.names[row] for row in rows], ends, is_closed)
 
-def add_transformers(builder: GridBuilder, rows: Records, characteristics: Records, terminals: Terminals) -> None:
-    rows = _apply_characteristics(rows, characteristics)
+
+def add_transformers(builder: GridBuilder, network: Network, name: str, windings: Sequence[Terminals]) -> None:
+    """Add the table `name`, trafo or trafo3w, which has one or three `windings`."""
+    table, characteristics = network[name], network["trafo_characteristic_table"]
+    initial = table.get_numbers("tap_pos", np.nan)
+    owner, position = list_positions(
+        table.get_numbers("tap_min", np.nan), table.get_numbers("tap_max", np.nan), initial
+    )
+    tapped = table.select(owner).with_numbers("tap_pos", position)
+    is_defined = find_characteristic_rows(tapped, characteristics, "tap_dependency_table", "tap_pos")[1]
+
+    def add_branches(index: IndexArray, tap_position: FloatArray) -> None:
+        rows = table.select(index).with_numbers("tap_pos", tap_position)
+        rows = merge_characteristics(apply_splines(rows, network), characteristics, "tap_dependency_table", "tap_pos")
+        add = _add_two_windings if name == "trafo" else _add_three_windings
+        add(builder, rows, network.options, [winding.select(index) for winding in windings])
+
+    builder.add_transformers(add_branches, initial, owner[is_defined], position[is_defined])
+    if name == "trafo3w" and network.options.trafo3w_losses == "star":
+        star = windings[0].ends[1]
+        scale = (builder.buses.base_kv[star] / table.get_positive_numbers("vn_hv_kv")) ** 2
+        admittance = _get_magnetizing_admittance(table, table.get_positive_numbers("sn_hv_mva")) * scale
+        builder.add_shunts(star, table.get_flags("in_service", True), admittance)
+
+
+def _add_two_windings(builder: GridBuilder, rows: Records, options: Options, windings: Sequence[Terminals]) -> None:
     voltage_kv = [rows.get_positive_numbers(f"vn_{side}_kv") + 0j for side in ("hv", "lv")]
     for prefix in ("tap", "tap2"):
         factor, tap_side = _get_tap_factors(rows, prefix), rows.get_texts(f"{prefix}_side")
@@ -38,9 +74,10 @@ def add_transformers(builder: GridBuilder, rows: Records, characteristics: Recor
     impedance = _get_impedance(rows, "vk_percent", "vkr_percent") / rating / parallel
     from_impedance = impedance.real * rows.get_numbers("leakage_resistance_ratio_hv", 0.5)
     from_impedance = from_impedance + 1j * impedance.imag * rows.get_numbers("leakage_reactance_ratio_hv", 0.5)
-    _add_t_models(
+    _add_windings(
         builder,
-        terminals,
+        options,
+        windings[0],
         voltage_kv,
         (from_impedance, impedance - from_impedance),
         _get_magnetizing_admittance(rows, rating) * parallel,
@@ -49,11 +86,8 @@ def add_transformers(builder: GridBuilder, rows: Records, characteristics: Recor
     )
 
 
-def add_three_winding_transformers(
-    builder: GridBuilder, rows: Records, characteristics: Records, windings: Sequence[Terminals]
-) -> None:
+def _add_three_windings(builder: GridBuilder, rows: Records, options: Options, windings: Sequence[Terminals]) -> None:
     """Add the branches from the high-voltage bus to the star point, and from there to the other two buses."""
-    rows = _apply_characteristics(rows, characteristics)
     rating = [rows.get_positive_numbers(f"sn_{side}_mva") for side in WINDINGS]
     # The suffixes hv, lv and mv name the winding pairs hv-mv, hv-lv and mv-lv.
     impedances = convert_to_star(
@@ -63,16 +97,19 @@ def add_three_winding_transformers(
         ]
     )
     loss_side = rows.get_texts("loss_side")
-    loss_side[loss_side == ""] = "hv"
-    rows.require(np.isin(loss_side, WINDINGS), "loss_side", "hv, mv or lv")
+    if "loss_side" not in rows.columns:
+        loss_side[:] = options.trafo3w_losses
+    # pandapower puts losses at the star point only for the option trafo3w_losses; the column's "star" omits them.
+    rows.require(np.isin(loss_side, (*WINDINGS, "star", "")), "loss_side", "hv, mv, lv or star")
     factor, is_at_star_point = _get_tap_factors(rows, "tap"), rows.get_flags("tap_at_star_point", False)
     for index, side in enumerate(WINDINGS):
         tap = np.where(rows.get_texts("tap_side") == side, factor, 1)
         terminal_kv = rows.get_positive_numbers(f"vn_{side}_kv") * np.where(is_at_star_point, 1, tap)
         star_kv = rows.get_positive_numbers("vn_hv_kv") / np.where(is_at_star_point, tap, 1)
         impedance = avoid_zero_impedance(impedances[index], impedances)
-        _add_t_models(
+        _add_windings(
             builder,
+            options,
             windings[index],
             [star_kv, terminal_kv] if index else [terminal_kv, star_kv],
             (impedance / 2, impedance / 2),
@@ -82,8 +119,9 @@ def add_three_winding_transformers(
         )
 
 
-def _add_t_models(
+def _add_windings(
     builder: GridBuilder,
+    options: Options,
     terminals: Terminals,
     voltage_kv: Sequence[NDArray[Any]],
     leakage: Sequence[NDArray[Any]],
@@ -91,11 +129,14 @@ def _add_t_models(
     shift_deg: FloatArray,
     rating_mva: FloatArray,
 ) -> None:
-    """Add the pi equivalents of T models, given per unit on 1 MVA and the windings' tapped voltages."""
+    """Add pi models or the pi equivalents of T models, given per unit on 1 MVA and the windings' tapped voltages."""
     from_kv, to_kv = (builder.buses.base_kv[bus] for bus in terminals.ends)
     turns, scale = voltage_kv[0] / voltage_kv[1], np.abs(voltage_kv[1] / to_kv) ** 2
     impedance = leakage[0] + leakage[1] + leakage[0] * leakage[1] * magnetizing
     shunt_per_leakage = magnetizing / np.where(impedance == 0, 1, impedance) / scale
+    shunts = (leakage[1] * shunt_per_leakage, leakage[0] * shunt_per_leakage)
+    if options.trafo_model == "pi":
+        impedance, shunts = leakage[0] + leakage[1], (magnetizing / scale / 2, magnetizing / scale / 2)
     builder.add_branches(
         BranchKind.TRANSFORMER,
         terminals.id,
@@ -103,9 +144,9 @@ def _add_t_models(
         terminals.ends,
         terminals.is_closed,
         impedance=impedance * scale,
-        shunts=(leakage[1] * shunt_per_leakage, leakage[0] * shunt_per_leakage),
+        shunts=shunts,
         ratio=np.abs(turns) * to_kv / from_kv,
-        shift_deg=shift_deg + np.angle(turns, deg=True),
+        shift_deg=shift_deg * options.calculate_voltage_angles + np.angle(turns, deg=True),
         rating_mva=rating_mva,
     )
 
@@ -130,6 +171,8 @@ def _get_tap_factors(rows: Records, prefix: str) -> ComplexArray:
     if f"{prefix}_changer_type" in rows.columns:
         changer_type = rows.get_texts(f"{prefix}_changer_type")
         is_ideal, is_ratio = changer_type == "Ideal", np.isin(changer_type, ("Ratio", "Symmetrical"))
+        is_understood = is_ideal | is_ratio | np.isin(changer_type, ("", "None", "nan", "Tabular"))
+        rows.require(is_understood, f"{prefix}_changer_type", "Ratio, Symmetrical, Ideal, Tabular or none")
     else:  # Before pandapower 3.0.
         is_ideal = rows.get_flags(f"{prefix}_phase_shifter", False)
         is_ratio = ~is_ideal
@@ -139,28 +182,3 @@ def _get_tap_factors(rows: Records, prefix: str) -> ComplexArray:
         tabulated = rows.get_numbers("voltage_ratio", 1) * np.exp(1j * np.deg2rad(rows.get_numbers("angle_deg", 0)))
         factor = np.where(rows.get_flags("tap_dependency_table", False), tabulated, factor)
     return np.asarray(factor)
-
-
-def _apply_characteristics(rows: Records, characteristics: Records) -> Records:
-    rows.require(
-        ~rows.get_flags("tap_dependent_impedance", False), "tap_dependent_impedance", "false; splines are not supported"
-    )
-    return merge_characteristics(rows, characteristics, "tap_dependency_table", "tap_pos")
-
-
-def merge_characteristics(rows: Records, characteristics: Records, flag_field: str, step_field: str) -> Records:
-    """Where `flag_field` is set, overwrite fields with those of the characteristic's row for the present step."""
-    selected = np.flatnonzero(rows.get_flags(flag_field, False))
-    if len(selected) == 0:
-        return rows
-    users = rows.select(selected)
-    keys = characteristics.get_numbers("id_characteristic") + 1j * characteristics.get_numbers("step")
-    source, is_found = find_rows(
-        keys, users.get_numbers("id_characteristic_table") + 1j * users.get_numbers(step_field)
-    )
-    users.require(is_found, step_field, f"a step in {characteristics.name}")
-    columns = dict(rows.columns)
-    for field, values in characteristics.columns.items():
-        columns[field] = rows.get_objects(field).copy()
-        columns[field][selected] = values[source]
-    return replace(rows, columns=columns)

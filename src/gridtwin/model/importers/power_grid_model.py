@@ -1,6 +1,7 @@
-"""Conversion of a power-grid-model JSON input dataset (SI units, 50 Hz) to a `Model`."""
+"""Conversion of a power-grid-model JSON input dataset (SI units) to a `Model`."""
 
 from collections import defaultdict
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -8,17 +9,25 @@ import numpy as np
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.grid import BranchKind, Grid
-from gridtwin.model.importers.builder import GridBuilder, avoid_zero_impedance, complete_complex, convert_to_star
+from gridtwin.model.importers.builder import (
+    GridBuilder,
+    avoid_zero_impedance,
+    complete_complex,
+    convert_to_star,
+    list_positions,
+)
 from gridtwin.model.importers.measurements import CurrentPhasors, MeasurementBuilder, Model
 from gridtwin.model.importers.records import MAX_FIELD_COUNT, Records, compute_id_stride, create_records
 from gridtwin.model.sensors import SensorKind
+from gridtwin.model.settings import create_uniform_shunt_steps
 from gridtwin.model.tables import find_rows, join_text
 from gridtwin.model.validation import format_value, require_unique
 
-_FREQUENCY_HZ = 50
+DEFAULT_FREQUENCY_HZ = 50.0
+"""The default of power-grid-model itself. Its files do not state a frequency."""
 _BRANCH_TABLES = ("line", "link", "generic_branch", "transformer")
 _SENSOR_TABLES = ("sym_voltage_sensor", "sym_power_sensor", "sym_current_sensor")
-_IGNORED_TABLES = ("fault", "transformer_tap_regulator", "voltage_regulator")
+_IGNORED_TABLES = ("fault", "transformer_tap_regulator")
 _THREE_WINDING = "three_winding_transformer"
 
 # The values of measured_terminal_type.
@@ -28,7 +37,7 @@ _APPLIANCE_TERMINALS = {"source": 2, "sym_load": 4, "asym_load": 4, "sym_gen": 5
 _Tables = dict[str, Records]
 
 
-def parse_power_grid_model(document: dict[str, Any]) -> Model:
+def parse_power_grid_model(document: dict[str, Any], frequency_hz: float | None = None) -> Model:
     tables = _read_tables(document)
     nodes, three_winding = tables["node"], tables[_THREE_WINDING]
     base_kv = nodes.get_positive_numbers("u_rated") / 1e3
@@ -37,14 +46,19 @@ def parse_power_grid_model(document: dict[str, Any]) -> Model:
         [*nodes.get_names(), *(f"{name} star point" for name in three_winding.get_names())],
         np.concatenate([base_kv, base_kv[three_winding.find_references("node_1", "node", nodes.id)]]),
     )
-    _add_branches(builder, tables)
-    _add_three_winding_transformers(builder, tables)
+    _add_branches(builder, tables, frequency_hz or DEFAULT_FREQUENCY_HZ)
+    for name in ("transformer", _THREE_WINDING):
+        _add_transformers(builder, tables, name)
     shunt_bus, is_shunt_connected = _locate_appliances(tables, "shunt")
     builder.add_shunts(shunt_bus, is_shunt_connected, _get_shunt_admittances(tables))
+    builder.shunt_steps = create_uniform_shunt_steps(
+        tables["shunt"].id, shunt_bus, highest=1, initial=is_shunt_connected, step_pu=_get_shunt_admittances(tables)
+    )
     for name in ("sym_load", "asym_load"):
         builder.add_loads(*_locate_appliances(tables, name), _get_specified_power(tables[name]))
     for name in ("sym_gen", "asym_gen"):
-        builder.add_generators(*_locate_appliances(tables, name), _get_specified_power(tables[name]))
+        power_mva, setpoint_pu = _get_specified_power(tables[name]), _get_setpoints(tables, name)
+        builder.add_generators(*_locate_appliances(tables, name), power_mva, setpoint_pu)
     sources = tables["source"]
     source_angle = np.rad2deg(sources.get_numbers("u_ref_angle", 0))
     builder.add_sources(*_locate_appliances(tables, "source"), sources.get_positive_numbers("u_ref", 1), source_angle)
@@ -53,7 +67,8 @@ def parse_power_grid_model(document: dict[str, Any]) -> Model:
     measurements = MeasurementBuilder(grid.buses.id)
     _add_voltage_sensors(measurements, tables)
     _add_power_sensors(measurements, grid, tables)
-    return measurements.build_model(grid, _add_current_sensors(measurements, grid, tables))
+    model = measurements.build_model(grid, _add_current_sensors(measurements, grid, tables))
+    return replace(model, is_frequency_assumed=frequency_hz is None and bool(tables["line"].get_numbers("c1").any()))
 
 
 def _read_tables(document: dict[str, Any]) -> _Tables:
@@ -64,7 +79,15 @@ def _read_tables(document: dict[str, Any]) -> _Tables:
     data, attributes = document.get("data", document), document.get("attributes") or {}
     if not isinstance(data, dict) or not isinstance(attributes, dict):
         raise InvalidInputError("data or attributes is not an object; expected one key for each component type")
-    supported = ("node", "shunt", _THREE_WINDING, *_BRANCH_TABLES, *_APPLIANCE_TERMINALS, *_SENSOR_TABLES)
+    supported = (
+        "node",
+        "shunt",
+        "voltage_regulator",
+        _THREE_WINDING,
+        *_BRANCH_TABLES,
+        *_APPLIANCE_TERMINALS,
+        *_SENSOR_TABLES,
+    )
     tables = {name: create_records(name, [], {}) for name in supported}
     for name, rows in data.items():
         if name in _IGNORED_TABLES or rows == []:
@@ -102,6 +125,15 @@ def _locate_appliances(tables: _Tables, name: str) -> tuple[IndexArray, BoolArra
     return tables[name].find_references("node", "node", tables["node"].id), tables[name].get_flags("status")
 
 
+def _get_setpoints(tables: _Tables, name: str) -> FloatArray:
+    """Return the voltage of each generator's active regulator, or NaN."""
+    regulators = tables["voltage_regulator"].select(tables["voltage_regulator"].get_flags("status"))
+    row, is_found = find_rows(tables[name].id.astype(np.float64), regulators.get_numbers("regulated_object"))
+    setpoint_pu = np.full(len(tables[name]), np.nan)
+    setpoint_pu[row[is_found]] = regulators.get_positive_numbers("u_ref", np.nan)[is_found]
+    return setpoint_pu
+
+
 def _get_shunt_admittances(tables: _Tables) -> ComplexArray:
     shunts = tables["shunt"]
     base_kv = tables["node"].get_numbers("u_rated")[_locate_appliances(tables, "shunt")[0]] / 1e3
@@ -120,34 +152,24 @@ def _get_specified_power(records: Records) -> ComplexArray:
     return np.asarray((parts[0] + 1j * parts[1]) / 1e6)
 
 
-def _add_branches(builder: GridBuilder, tables: _Tables) -> None:
-    for name in _BRANCH_TABLES:
+def _locate_ends(tables: _Tables, rows: Records) -> tuple[list[IndexArray], list[BoolArray]]:
+    ends = [rows.find_references(field, "node", tables["node"].id) for field in ("from_node", "to_node")]
+    return ends, [rows.get_flags("from_status"), rows.get_flags("to_status")]
+
+
+def _add_branches(builder: GridBuilder, tables: _Tables, frequency_hz: float) -> None:
+    for name in ("line", "link", "generic_branch"):
         rows = tables[name]
-        ends = [rows.find_references(field, "node", tables["node"].id) for field in ("from_node", "to_node")]
+        ends, is_closed = _locate_ends(tables, rows)
         from_kv, to_kv = (builder.buses.base_kv[bus] for bus in ends)
-        identity = (rows.id, rows.get_names(), ends, [rows.get_flags("from_status"), rows.get_flags("to_status")])
+        identity = (rows.id, rows.get_names(), ends, is_closed)
         if name == "link":
             builder.add_branches(BranchKind.COUPLER, *identity)
-        elif name == "transformer":
-            winding_kv = _get_winding_voltages(rows, ("u1", "u2"))
-            rating = rows.get_positive_numbers("sn") / 1e6
-            impedance = complete_complex(_get_tap_dependent(rows, "uk"), _get_tap_dependent(rows, "pk") / 1e6 / rating)
-            scale = (winding_kv[1] / to_kv) ** 2
-            shunt = _get_magnetizing_admittance(rows, rating) / scale / 2
-            builder.add_branches(
-                BranchKind.TRANSFORMER,
-                *identity,
-                impedance=impedance / rating * scale,
-                shunts=(shunt, shunt),
-                ratio=winding_kv[0] / winding_kv[1] * to_kv / from_kv,
-                shift_deg=_get_clock_shift(rows, "clock"),
-                rating_mva=rating,
-            )
         else:
             impedance = rows.get_complex_numbers("r1", "x1") / to_kv**2
             if name == "line":
                 rows.require(from_kv == to_kv, "to_node", "a node with the rated voltage of from_node")
-                shunt = 2 * np.pi * _FREQUENCY_HZ * rows.get_numbers("c1") * (rows.get_numbers("tan1", 0) + 1j)
+                shunt = 2 * np.pi * frequency_hz * rows.get_numbers("c1") * (rows.get_numbers("tan1", 0) + 1j)
                 rating = 3**0.5 * to_kv * rows.get_numbers("i_n", np.nan) / 1e3
             else:
                 shunt = rows.get_complex_numbers("g1", "b1", 0)
@@ -164,10 +186,46 @@ def _add_branches(builder: GridBuilder, tables: _Tables) -> None:
             )
 
 
-def _add_three_winding_transformers(builder: GridBuilder, tables: _Tables) -> None:
-    """Add one branch from each winding's node to the star point, whose base voltage is that of node 1."""
-    rows, nodes = tables[_THREE_WINDING], tables["node"]
-    star = np.arange(len(rows), dtype=np.int32) + len(nodes)
+def _add_transformers(builder: GridBuilder, tables: _Tables, name: str) -> None:
+    def add_branches(index: IndexArray, position: FloatArray) -> None:
+        rows = tables[name].select(index).with_numbers("tap_pos", position)
+        if name == _THREE_WINDING:
+            _add_three_windings(builder, tables, rows, index + np.int32(len(tables["node"])))
+        else:
+            _add_two_windings(builder, tables, rows)
+
+    initial, first, _, last = _get_tap_positions(tables[name])
+    builder.add_transformers(add_branches, initial, *list_positions(first, last, initial))
+
+
+def _add_two_windings(builder: GridBuilder, tables: _Tables, rows: Records) -> None:
+    ends, is_closed = _locate_ends(tables, rows)
+    from_kv, to_kv = (builder.buses.base_kv[bus] for bus in ends)
+    winding_kv = _get_winding_voltages(rows, ("u1", "u2"))
+    rating = rows.get_positive_numbers("sn") / 1e6
+    impedance = complete_complex(_get_tap_dependent(rows, "uk"), _get_tap_dependent(rows, "pk") / 1e6 / rating)
+    scale = (winding_kv[1] / to_kv) ** 2
+    shunt = _get_magnetizing_admittance(rows, rating) / scale / 2
+    builder.add_branches(
+        BranchKind.TRANSFORMER,
+        rows.id,
+        rows.get_names(),
+        ends,
+        is_closed,
+        impedance=impedance / rating * scale,
+        shunts=(shunt, shunt),
+        ratio=winding_kv[0] / winding_kv[1] * to_kv / from_kv,
+        shift_deg=_get_clock_shift(rows, "clock"),
+        rating_mva=rating,
+    )
+
+
+def _add_three_windings(builder: GridBuilder, tables: _Tables, rows: Records, star: IndexArray) -> None:
+    """Add one branch from each winding's node to the star point, whose base voltage is that of node 1.
+
+    The star point is referred to winding 1 at its nominal tap, so that a tap changes only its own winding's branch.
+    """
+    nodes, nominal_kv = tables["node"], rows.get_positive_numbers("u1") / 1e3
     star_kv = builder.buses.base_kv[star]
     winding_kv = _get_winding_voltages(rows, ("u1", "u2", "u3"))
     rating = [rows.get_positive_numbers(f"sn_{winding}") / 1e6 for winding in (1, 2, 3)]
@@ -176,7 +234,7 @@ def _add_three_winding_transformers(builder: GridBuilder, tables: _Tables) -> No
     resistance = convert_to_star(
         [_get_tap_dependent(rows, f"pk_{pair}") / 1e6 / mva**2 for pair, mva in pair_rating.items()]
     )
-    scale = (winding_kv[0] / star_kv) ** 2
+    scale = (nominal_kv / star_kv) ** 2
     for winding in range(3):
         bus = rows.find_references(f"node_{winding + 1}", "node", nodes.id)
         shunt = _get_magnetizing_admittance(rows, rating[0]) / scale / 2 * (winding == 0)
@@ -189,7 +247,7 @@ def _add_three_winding_transformers(builder: GridBuilder, tables: _Tables) -> No
             impedance=avoid_zero_impedance(complete_complex(magnitude[winding], resistance[winding]), magnitude)
             * scale,
             shunts=(shunt, shunt),
-            ratio=winding_kv[winding] / winding_kv[0] * star_kv / builder.buses.base_kv[bus],
+            ratio=winding_kv[winding] / nominal_kv * star_kv / builder.buses.base_kv[bus],
             shift_deg=-_get_clock_shift(rows, f"clock_1{winding + 1}") if winding else 0,
             rating_mva=rating[winding],
         )
@@ -247,10 +305,21 @@ def _add_voltage_sensors(measurements: MeasurementBuilder, tables: _Tables) -> N
     )
 
 
-def _get_sigmas(rows: Records, field: str, default: FloatArray | float = np.nan) -> FloatArray:
-    sigma = rows.get_numbers(field, default)
+def _get_sigmas(rows: Records, field: str) -> FloatArray:
+    sigma = rows.get_numbers(field, np.nan)
     rows.require(sigma > 0, field, "a positive number")
     return sigma
+
+
+def _get_power_sigmas(rows: Records) -> dict[str, FloatArray]:
+    """Return the sigmas of "p" and "q". As in power-grid-model, one infinite sigma disables the whole sensor."""
+    has_components = ~np.isnan(rows.get_numbers("p_sigma", np.nan))
+    sigmas = np.empty((2, len(rows)))
+    sigmas[:, has_components] = [_get_sigmas(rows.select(has_components), f"{part}_sigma") for part in "pq"]
+    # power_sigma describes the complex power, whose variance P and Q share equally.
+    sigmas[:, ~has_components] = _get_sigmas(rows.select(~has_components), "power_sigma") / 2**0.5
+    sigmas[:, np.isinf(sigmas).any(axis=0)] = np.inf
+    return dict(zip("pq", sigmas, strict=True))
 
 
 def _locate_branch_ends(rows: Records, grid: Grid, tables: _Tables) -> tuple[IndexArray, IndexArray]:
@@ -294,15 +363,13 @@ def _add_power_sensors(measurements: MeasurementBuilder, grid: Grid, tables: _Ta
     for name in _APPLIANCE_TERMINALS:
         measurements.add_appliances(*_locate_appliances(tables, name))
 
-    # power_sigma describes the complex power, whose variance P and Q share equally.
-    has_no_components = np.isnan(rows.get_numbers("p_sigma", np.nan) * rows.get_numbers("q_sigma", np.nan))
-    _get_sigmas(rows.select(has_no_components), "power_sigma")
+    sigmas = _get_power_sigmas(rows)
     for part, injection_kind, flow_kind, nominal in (
         ("p", SensorKind.P_INJECTION_MW, SensorKind.P_FLOW_MW, shunt_power.real),
         ("q", SensorKind.Q_INJECTION_MVAR, SensorKind.Q_FLOW_MVAR, shunt_power.imag),
     ):
         sensor_id, value = join_text(rows.id, b"-", part.encode()), rows.get_numbers(f"{part}_measured", np.nan) / 1e6
-        sigma = _get_sigmas(rows, f"{part}_sigma", rows.get_numbers("power_sigma", np.nan) / 2**0.5) / 1e6
+        sigma = sigmas[part] / 1e6
         measurements.add_measurements(sensor_id[is_branch], flow_kind, branch, value[is_branch], sigma[is_branch], side)
         measurements.add_measurements(sensor_id[is_node], injection_kind, node, value[is_node], sigma[is_node])
         for name, is_selected in is_on_table.items():
@@ -323,6 +390,7 @@ def _add_power_sensors(measurements: MeasurementBuilder, grid: Grid, tables: _Ta
 
 def _add_current_sensors(measurements: MeasurementBuilder, grid: Grid, tables: _Tables) -> list[CurrentPhasors]:
     rows = tables["sym_current_sensor"]
+    rows = rows.select(np.isfinite(_get_sigmas(rows, "i_sigma") + _get_sigmas(rows, "i_angle_sigma")))
     if len(rows) == 0:
         return []
     branch, side = _locate_branch_ends(rows, grid, tables)

@@ -30,6 +30,9 @@ class Records:
     def select(self, rows: NDArray[Any]) -> "Records":
         return Records(self.name, self.id[rows], {name: column[rows] for name, column in self.columns.items()})
 
+    def with_numbers(self, field: str, numbers: NDArray[Any]) -> "Records":
+        return Records(self.name, self.id, {**self.columns, field: numbers.astype(object)})
+
     def get_objects(self, field: str) -> NDArray[np.object_]:
         return self.columns[field] if field in self.columns else np.full(len(self), None, object)
 

@@ -16,24 +16,33 @@ MAX_GATEWAY_SENSOR_COUNT = 65_536
 """A batch identifies a sensor by a 16-bit index within its gateway."""
 
 
-def read_model_with_sensors(model_path: Path, sensors_path: Path | None) -> Model:
+def read_model_with_sensors(model_path: Path, sensors_path: Path | None, frequency_hz: float | None = None) -> Model:
     """Read a model. The sensors in `sensors_path` replace its own sensors and measurements."""
-    model = read_model(model_path)
+    model = read_model(model_path, frequency_hz)
     if sensors_path is not None:
         from gridtwin.model.importers.telemetry_csv import read_sensors  # Imports pyarrow.
 
-        model = Model(model.grid, read_sensors(sensors_path, model.grid))
+        notes: list[str] = []
+        sensors = read_sensors(sensors_path, model.grid, notes)
+        model = Model(model.grid, sensors, notes=tuple(notes), is_frequency_assumed=model.is_frequency_assumed)
     if model.sensors is None:
         raise InvalidInputError(f"model={str(model_path)!r} contains no sensors; pass --sensors")
     return model
 
 
-def import_system(model_path: Path, sensors_path: Path | None, area_count: int | None) -> System:
+def import_system(
+    model_path: Path, sensors_path: Path | None, area_count: int | None, frequency_hz: float | None = None
+) -> System:
     """Build a system. A system directory is used unchanged unless there are other sensors or an `area_count`."""
     if model_path.is_dir() and sensors_path is None and area_count is None:
         return load_system(model_path)
-    model = read_model_with_sensors(model_path, sensors_path)
+    model = read_model_with_sensors(model_path, sensors_path, frequency_hz)
     assert model.sensors is not None
+    if model.is_frequency_assumed:
+        raise InvalidInputError(
+            f"{model_path} does not state the frequency, on which the charging of its lines depends; "
+            "pass --frequency-hz to `gridtwin model import`"
+        )
     if len(model.sensors) == 0:
         raise InvalidInputError(f"sensors={str(sensors_path)!r} has no rows; expected at least one sensor")
     count = np.bincount(model.sensors.gateway_index, minlength=len(model.sensors.gateway_id))

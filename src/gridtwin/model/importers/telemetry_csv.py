@@ -1,6 +1,8 @@
 """Readers of the sensor and reading CSV files (docs/models.md)."""
 
 import re
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from enum import IntEnum
 from pathlib import Path
 
@@ -11,32 +13,64 @@ from gridtwin.errors import InvalidInputError
 from gridtwin.model.files import read_file
 from gridtwin.model.grid import Grid
 from gridtwin.model.importers.csv_table import CsvTable
-from gridtwin.model.sensors import FIRST_BRANCH_KIND, Position, Quality, Readings, SensorKind, Sensors, Side
-from gridtwin.model.tables import find_rows
+from gridtwin.model.sensors import (
+    ELEMENT_TYPES,
+    HAS_SIDE,
+    IS_DISCRETE,
+    SETTING_SIGMA,
+    ElementType,
+    Position,
+    Quality,
+    Readings,
+    SensorKind,
+    Sensors,
+    Side,
+)
+from gridtwin.model.tables import find_rows, select_rows
 from gridtwin.model.validation import MAX_MAGNITUDE, validate_sensors
 
 SENSOR_COLUMNS = ("sensor_id", "gateway_id", "kind", "element_id", "side", "sigma")
 OPTIONAL_SENSOR_COLUMNS = ("reporting", "scan_period_s", "deadband", "flush_interval_s")
 READING_COLUMNS = ("sensor_id", "event_time", "value")
+MAX_INVALID_FRACTION = 0.05
+"""One fault in more rows than this, and than one, is a fault of the file's format instead of single readings."""
+_QUALITY_HEADER = r"(\w+_)?qual(ity)?(_?(flag|code|bit|status)s?)?"
+_FLAG_HEADER = r"qual|valid|flag|status"
+_FREE_TEXT_HEADER = r"note|comment|remark|description|name"
+_MISSING_VALUE = r"|-+|[+-]?(nan|inf|infinity)|n/?a|null|none|#[a-z/0]+[!?]?"
+_STATUSES = ("offline", "online")
 _QUALITIES = {name.lower(): int(flag) for name, flag in Quality.__members__.items()} | {"bad": int(Quality.INVALID)}
 
 
-def read_sensors(path: Path, grid: Grid) -> Sensors:
-    content = read_file(path)
-    try:
-        sensors = _convert_sensors(CsvTable(content, SENSOR_COLUMNS, OPTIONAL_SENSOR_COLUMNS), grid)
+def read_sensors(path: Path, grid: Grid, notes: list[str] | None = None) -> Sensors:
+    """Read a point list. A message for the user about skipped rows is appended to `notes`."""
+    with _open_table(path, notes, SENSOR_COLUMNS, OPTIONAL_SENSOR_COLUMNS, {}) as (table, _):
+        sensors = _convert_sensors(table, grid)
         validate_sensors(grid, sensors)
-    except InvalidInputError as error:
-        raise InvalidInputError(f"{path}: {error}") from error
     return sensors
 
 
-def read_readings(path: Path, sensors: Sensors) -> Readings:
+def read_readings(path: Path, sensors: Sensors, notes: list[str] | None = None) -> Readings:
+    """Read readings. Messages for the user about skipped rows are appended to `notes`."""
+    with _open_table(path, notes, READING_COLUMNS, ["quality"], {"quality": _QUALITY_HEADER}) as (table, messages):
+        return _convert_readings(table, sensors, messages)
+
+
+@contextmanager
+def _open_table(
+    path: Path, notes: list[str] | None, required: Sequence[str], optional: Sequence[str], aliases: dict[str, str]
+) -> Iterator[tuple[CsvTable, list[str]]]:
+    """Yield the table and a list for messages. Errors and messages get the path as a prefix."""
     content = read_file(path)
     try:
-        return _convert_readings(CsvTable(content, READING_COLUMNS, ["quality"]), sensors)
+        table = CsvTable(content, required, optional, aliases)
+        count = table.commented_row_count
+        messages = [f"skipped {count} rows that start with #; put an ID that starts with # in quotes"] if count else []
+        yield table, messages
     except InvalidInputError as error:
         raise InvalidInputError(f"{path}: {error}") from error
+    if notes is not None:
+        notes += [f"{path}: {message}" for message in messages]
 
 
 def _get_members(table: CsvTable, name: str, enumeration: type[IntEnum]) -> Int64Array:
@@ -46,19 +80,18 @@ def _get_members(table: CsvTable, name: str, enumeration: type[IntEnum]) -> Int6
 def _convert_sensors(table: CsvTable, grid: Grid) -> Sensors:
     kind, side = _get_members(table, "kind", SensorKind), _get_members(table, "side", Side)
     table.require(kind >= 0, "kind", f"one of {', '.join(member.name.lower() for member in SensorKind)}")
-    is_on_branch, is_breaker = kind >= FIRST_BRANCH_KIND, kind == SensorKind.BREAKER
-    table.require(~is_on_branch | (side >= 0), "side", "from or to for a sensor on a branch")
-    table.require(is_on_branch | (table.get_words("side", [""]) == 0), "side", "no value for a sensor on a bus")
-    element_id = table.get_numbers("element_id")
+    has_side, is_breaker = HAS_SIDE[kind], kind == SensorKind.BREAKER
+    table.require(~has_side | (side >= 0), "side", "from or to for a sensor at a branch end")
+    table.require(has_side | (table.get_words("side", [""]) == 0), "side", "no value for a sensor of this kind")
+    element_id = table.get_numbers("element_id", is_integer=True)
     element_index = np.zeros(len(table), np.int32)
-    for element, ids, is_selected in (
-        ("bus", grid.buses.id, ~is_on_branch),
-        ("branch", grid.branches.id, is_on_branch),
-    ):
+    tables = (grid.buses.id, grid.branches.id, grid.shunt_steps.shunt_id, grid.generators.id)
+    for element_type, ids in zip(ElementType, tables, strict=True):
+        is_selected = ELEMENT_TYPES[kind] == element_type
         is_found = ~is_selected
         element_index[is_selected], is_found[is_selected] = find_rows(ids.astype(np.float64), element_id[is_selected])
-        table.require(is_found, "element_id", f"the ID of a {element} in the model")
-    sigma = np.where(is_breaker, np.nan, table.get_numbers("sigma"))
+        table.require(is_found, "element_id", f"the ID of a {element_type.name.lower()} in the model")
+    sigma = np.select([is_breaker, IS_DISCRETE[kind]], [np.nan, SETTING_SIGMA], table.get_numbers("sigma"))
     table.require(is_breaker | (sigma > 0), "sigma", "a positive number")
     reporting = table.get_choices("reporting", {"": 0, "periodic": 0, "on_change": 1}.get)
     table.require(reporting >= 0, "reporting", "periodic or on_change")
@@ -89,22 +122,68 @@ def _get_flush_intervals(table: CsvTable, gateway_index: IndexArray, gateway_cou
     return gateway_interval_s
 
 
-def _convert_readings(table: CsvTable, sensors: Sensors) -> Readings:
-    sensor_index = table.find_rows("sensor_id", sensors.id)
-    table.require(sensor_index >= 0, "sensor_id", "the ID of a sensor")
+def _convert_readings(table: CsvTable, sensors: Sensors, messages: list[str]) -> Readings:
+    _refuse_unread_flags(table)
+    sensor_index, time_us = table.find_rows("sensor_id", sensors.id), table.get_times("event_time")
+    kind = np.append(sensors.kind, SensorKind.P_FLOW_MW)[sensor_index]
     quality = table.get_choices("quality", _parse_quality)
-    table.require(quality >= 0, "quality", f"one or more of {', '.join(_QUALITIES)}")
-    is_breaker = sensors.kind[sensor_index] == SensorKind.BREAKER
+    is_breaker, is_status = kind == SensorKind.BREAKER, kind == SensorKind.GENERATOR_STATUS
+    value = table.get_numbers("value", is_small=kind <= SensorKind.ANGLE_DEG)
     positions = [position.name.lower() for position in Position]
-    position = table.get_words("value", positions)
-    number = table.get_numbers("value", is_small=sensors.kind[sensor_index] <= SensorKind.ANGLE_DEG)
-    is_number = np.abs(number) < MAX_MAGNITUDE
+    value = np.where(is_breaker, table.get_words("value", positions), value)
+    if is_status.any():
+        word = table.get_words("value", _STATUSES)
+        value = np.where(is_status & (word >= 0), word, value)
+    value[is_breaker & (value < 0) | is_status & ~np.isin(value, (0, 1)) | IS_DISCRETE[kind] & (value % 1 != 0)] = (
+        np.nan
+    )
+    has_value = np.abs(value) < MAX_MAGNITUDE
     # A reading that is flagged is no evidence, so its value may be missing.
-    is_flagged = quality != Quality.GOOD
-    table.require(~is_breaker | (position >= 0) | is_flagged, "value", f"one of {', '.join(positions)} for a breaker")
-    table.require(is_breaker | is_number | is_flagged, "value", f"a number with a magnitude below {MAX_MAGNITUDE:g}")
-    value = np.where(is_breaker, np.where(position < 0, Position.BAD, position), np.where(is_number, number, 0.0))
-    return Readings(sensor_index.astype(np.int32), table.get_times("event_time"), value, quality.astype(np.uint8))
+    needs_no_value = has_value | (quality > 0)
+    is_missing = (
+        ~needs_no_value & table.find_matches("value", _MISSING_VALUE) if not needs_no_value.all() else ~needs_no_value
+    )
+    is_explained = needs_no_value | is_missing
+    checks = (
+        (sensor_index >= 0, "sensor_id", "the ID of a sensor"),
+        (time_us > 0, "event_time", "a time after 1970 with a UTC offset, such as 2027-01-08T12:00:00.250Z"),
+        (quality >= 0, "quality", f"one or more of {', '.join(_QUALITIES)}"),
+        (is_explained | ~is_breaker, "value", f"one of {', '.join(positions)} for a breaker"),
+        (is_explained | ~is_status, "value", f"{' or '.join(_STATUSES)} for a generator"),
+        (is_explained | ~IS_DISCRETE[kind], "value", "an integer position"),
+        (is_explained, "value", f"a number with a magnitude below {MAX_MAGNITUDE:g}"),
+        (~is_missing, "value", "a value"),
+    )
+    is_valid = np.ones(len(table), np.bool_)
+    for is_passed, name, expected in checks:
+        rows = np.flatnonzero(is_valid & ~is_passed)
+        if len(rows) == 0:
+            continue
+        description = table.describe_cell(int(rows[0]), name, expected)
+        is_systematic = len(rows) > max(1, MAX_INVALID_FRACTION * len(table)) and not is_missing[rows].all()
+        if is_systematic or len(rows) == len(table):
+            raise InvalidInputError(f"{description} ({len(rows)} of {len(table)} rows have this error)")
+        messages.append(f"skipped {len(rows)} invalid readings, first {description}")
+        is_valid[rows] = False
+    # An invalid position must hide the earlier one, so it stays as a flagged reading. So does any invalid reading of
+    # a sensor that has no valid one, which puts the sensor on the list of rejected sensors.
+    is_flagged = ~is_valid & (sensor_index >= 0) & (time_us > 0)
+    is_flagged[is_flagged] = IS_DISCRETE[kind[is_flagged]] | ~np.isin(sensor_index[is_flagged], sensor_index[is_valid])
+    flags = np.where(is_valid, quality, Quality.INVALID).astype(np.uint8)
+    value = np.where(has_value, value, np.where(is_breaker, float(Position.BAD), 0.0))
+    return select_rows(Readings(sensor_index.astype(np.int32), time_us, value, flags), is_valid | is_flagged)
+
+
+def _refuse_unread_flags(table: CsvTable) -> None:
+    """Refuse a column under another header that marks readings as not good."""
+    for name in table.ignored_names:
+        if not re.search(_FREE_TEXT_HEADER, name):
+            is_flag = table.find_matches(name, "|".join(word for word, flag in _QUALITIES.items() if flag))
+            if re.search(_FLAG_HEADER, name):
+                is_flag |= ~table.find_matches(name, "|good|ok|valid|true|yes|normal|open|closed")
+            table.require(
+                ~is_flag, name, "quality flags in one column with the header quality; rename or remove this one"
+            )
 
 
 def _parse_quality(text: str) -> int | None:

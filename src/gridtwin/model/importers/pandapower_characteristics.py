@@ -1,0 +1,79 @@
+"""pandapower's parameters that depend on a tap position or a shunt step: tables and, before 3.0, splines."""
+
+import json
+from typing import Any
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, FloatArray, IndexArray
+from gridtwin.errors import InvalidInputError
+from gridtwin.model.importers.pandapower_network import Network, unwrap_value
+from gridtwin.model.importers.records import Records
+from gridtwin.model.tables import find_rows
+
+_TABULATED_PREFIXES = ("vk", "voltage_ratio", "angle_deg", "p_mw", "q_mvar")
+
+
+def find_characteristic_rows(
+    rows: Records, characteristics: Records, flag_field: str, step_field: str
+) -> tuple[IndexArray, BoolArray]:
+    """Return the characteristic's row for each present step, and whether it exists or `flag_field` is not set."""
+    keys = characteristics.get_numbers("id_characteristic", np.inf) + 1j * characteristics.get_numbers("step", 0)
+    queries = rows.get_numbers("id_characteristic_table", np.nan) + 1j * rows.get_numbers(step_field, np.nan)
+    source, is_found = find_rows(keys, queries)
+    return source, is_found | ~rows.get_flags(flag_field, False)
+
+
+def merge_characteristics(rows: Records, characteristics: Records, flag_field: str, step_field: str) -> Records:
+    """Where `flag_field` is set, overwrite fields with those of the characteristic's row for the present step."""
+    source, is_defined = find_characteristic_rows(rows, characteristics, flag_field, step_field)
+    rows.require(is_defined, step_field, f"a step in {characteristics.name}")
+    is_tabulated = rows.get_flags(flag_field, False)
+    for field, values in characteristics.columns.items():
+        if str(field).startswith(_TABULATED_PREFIXES):
+            rows = rows.with_numbers(field, np.where(is_tabulated, values[source], rows.get_objects(field)))
+    return rows
+
+
+def apply_splines(rows: Records, network: Network) -> Records:
+    """Where `tap_dependent_impedance` is set, evaluate each `vk*_characteristic` at the tap position."""
+    is_dependent = rows.get_flags("tap_dependent_impedance", False)
+    has_spline = ~is_dependent
+    for column in [
+        name for name in map(str, rows.columns) if name.startswith("vk") and name.endswith("_characteristic")
+    ]:
+        field, splines = column.removesuffix("_characteristic"), network["characteristic"]
+        selected = np.flatnonzero(is_dependent & ~np.isnan(rows.get_numbers(column, np.nan)))
+        users, values = rows.select(selected), rows.get_numbers(field, np.nan)
+        spline_row, position = users.find_references(column, "characteristic", splines.id), users.get_numbers("tap_pos")
+        for row in np.unique(spline_row):
+            try:
+                result = _evaluate_spline(splines.get_objects("object")[row], position[spline_row == row])
+            except (KeyError, TypeError, ValueError, NotImplementedError, RecursionError) as error:
+                raise InvalidInputError(f"characteristic {splines.id[row]} cannot be evaluated: {error!r}") from error
+            values[selected[spline_row == row]] = result
+        rows, has_spline[selected] = rows.with_numbers(field, values), True
+    rows.require(has_spline, "tap_dependent_impedance", "false without a vk_percent_characteristic")
+    return rows
+
+
+def _evaluate_spline(encoded: Any, position: FloatArray) -> FloatArray:
+    from scipy import interpolate  # Its import is slow, and few files need it.
+
+    encoded = json.loads(encoded) if isinstance(encoded, str) else encoded
+    members = dict(json.loads(encoded["_object"]) if isinstance(encoded["_object"], str) else encoded["_object"])
+    x, y = (
+        np.array([unwrap_value(item) for item in unwrap_value(members[key])], float) for key in ("x_vals", "y_vals")
+    )
+    if encoded["_class"] == "Characteristic":
+        return np.asarray(np.interp(position, x, y))
+    if encoded["_class"] != "SplineCharacteristic":
+        raise ValueError(f"_class={encoded['_class']}; expected Characteristic or SplineCharacteristic")
+    arguments = {key: members[key] for key in ("kind", "fill_value") if key in members} | members.get("kwargs", {})
+    arguments = {key: unwrap_value(value) for key, value in arguments.items()}
+    if isinstance(arguments.get("fill_value"), list):
+        arguments["fill_value"] = tuple(arguments["fill_value"])
+    if members.get("interpolator_kind") == "Pchip":
+        return np.asarray(interpolate.PchipInterpolator(x, y, **arguments)(position))
+    defaults = {"kind": "quadratic", "bounds_error": False, "fill_value": "extrapolate"}
+    return np.asarray(interpolate.interp1d(x, y, **(defaults | arguments))(position))
