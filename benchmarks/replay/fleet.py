@@ -4,6 +4,7 @@ from collections import deque
 
 import numpy as np
 
+from gridtwin.ingest.clocks import MAX_CLOCK_LAG_US
 from gridtwin.model.sensors import Quality
 from gridtwin.protocol import batch
 from gridtwin.simulator.encoding import encode_flushes
@@ -48,8 +49,10 @@ class GatewayFleet:
         interval_us = schedule.flush_interval_us * schedule.flush_periods[gateways]
         epoch_us = self._epochs_us[flushes["has_unset_clock"].astype(int), gateways]
         is_future = epoch_us - start_us > batch.MAX_CLOCK_LEAD_US
-        for flush in flushes[is_future]:
-            readings["quality"][flush["start"] : flush["end"]] |= np.uint8(Quality.FUTURE)
+        is_slow = start_us - epoch_us > MAX_CLOCK_LAG_US
+        for is_flagged, quality in ((is_future, Quality.FUTURE), (is_slow, Quality.CLOCK_UNSYNCHRONIZED)):
+            for flush in flushes[is_flagged]:
+                readings["quality"][flush["start"] : flush["end"]] |= np.uint8(quality)
         bodies, times_us = encode_flushes(flushes, readings, end_us - interval_us)
         headers = np.zeros(len(gateways), batch.HEADER_DTYPE)
         headers["reading_count"] = flushes["end"] - flushes["start"]
@@ -59,6 +62,7 @@ class GatewayFleet:
         headers["newest_offset_us"] = np.where(is_future | (headers["reading_count"] == 0), -1, np.diff(times_us)[:, 0])
         headers["reported_until_us"] = (epoch_us + end_us) * ~is_future
         headers["reported_from_us"] = epoch_us + end_us - np.where(flushes["lost_status_count"], 0, interval_us)
+        headers["reported_from_us"][is_slow] = headers["reported_until_us"][is_slow] = 0
         messages = [
             split_message(headers[row : row + 1], bodies[start * batch.READING_SIZE : end * batch.READING_SIZE])
             if is_online and is_due

@@ -73,12 +73,12 @@ def add_digests(
 
 
 class DigestBuilder:
-    """Accumulates the digests of some gateways' readings, in consecutive intervals from the offset `start_us`."""
+    """Accumulates the digests of some gateways' readings, in consecutive intervals."""
 
-    def __init__(self, epoch_us: Int64Array, start_us: int, interval_us: int, interval_count: int) -> None:
-        """`epoch_us` is what each gateway's clock shows at the start of the run."""
+    def __init__(self, epoch_us: Int64Array, start_us: Int64Array, interval_us: int, interval_count: int) -> None:
+        """`epoch_us` is what each gateway's clock shows at the start of the run, and `start_us` at its first interval."""
         self._epoch_us = epoch_us
-        self._start_us = epoch_us + start_us
+        self._start_us = start_us
         self._interval_us = interval_us
         shape = (len(epoch_us), interval_count, 2)
         self._offered = np.zeros(shape, np.uint64)

@@ -31,10 +31,12 @@ class Recorder:
         self._partial_counts: dict[tuple[int, int], int] = {}
         epoch_us = simulation.start_time_us + simulation.clock_offset_us[gateways]
         self._epoch_us = epoch_us
-        live_count = scenario.length_us // LIVE_DIGEST_INTERVAL_US + 2
-        self._live = DigestBuilder(epoch_us, -LIVE_DIGEST_INTERVAL_US, LIVE_DIGEST_INTERVAL_US, live_count)
+        # Reading back takes one request for each distinct start, so clocks that are nearly right share theirs.
+        origin_us = np.where(simulation.has_wrong_clock[gateways], epoch_us, simulation.start_time_us)
+        live_count = (scenario.length_us - BACKLOG_END_US) // LIVE_DIGEST_INTERVAL_US + 2
+        self._live = DigestBuilder(epoch_us, origin_us + BACKLOG_END_US, LIVE_DIGEST_INTERVAL_US, live_count)
         backlog_count = -(-scenario.backlog.span_s * 1_000_000 // BACKLOG_DIGEST_INTERVAL_US) if scenario.backlog else 1
-        backlog_start_us = BACKLOG_END_US - backlog_count * BACKLOG_DIGEST_INTERVAL_US
+        backlog_start_us = origin_us + BACKLOG_END_US - backlog_count * BACKLOG_DIGEST_INTERVAL_US
         self._backlog = DigestBuilder(epoch_us, backlog_start_us, BACKLOG_DIGEST_INTERVAL_US, backlog_count)
         self._pending_backlog: set[tuple[int, BacklogToken]] = set()
         self._rejected_backlog: set[tuple[int, BacklogToken]] = set()

@@ -28,7 +28,7 @@ PositiveSeconds = Annotated[float, Meta(ge=0.1, le=86_400.0)]
 Rate = Annotated[float, Meta(ge=0.0, le=10_000.0)]
 Exponent = Annotated[float, Meta(ge=0.0, le=2.0)]
 
-Milliseconds = Annotated[float, Meta(ge=0.0, le=1000.0)]
+Milliseconds = Annotated[float, Meta(ge=0.0, le=800.0)]
 Location = Annotated[int, Meta(ge=0, le=1000)]
 """Names a random bus. Events and faults with the same location choose the elements nearest to it."""
 

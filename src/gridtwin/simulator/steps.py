@@ -116,11 +116,13 @@ class _StepFinder:
         for row, index in zip(rows, np.searchsorted(disturbed_rows, rows), strict=True):
             previous_us, time_us, next_us = change_times_us[index : index + 3]
             before, after = tables.truth[row - 1 : row + 1, column]
-            start_us, end_us = time_us - MIN_SETTLE_US, time_us + MIN_HOLD_US
+            flushes = find_next_flushes(scenario.flush_interval_us, senders, time_us + own["report_delay_us"])
+            flush_us = get_flush_times_us(scenario.flush_interval_us, senders, flushes).min()
+            start_us, end_us = (
+                time_us - MIN_SETTLE_US,
+                max(time_us, flush_us - scenario.flush_interval_us) + MIN_HOLD_US,
+            )
             is_stable = previous_us <= start_us and end_us <= next_us
             is_online = not ((offline["start_us"] < end_us) & (start_us < offline["end_us"])).any()
             if is_stable and is_online and time_us >= scenario.get_offset_us(0) and abs(after - before) >= min_change:
-                flushes = find_next_flushes(scenario.flush_interval_us, senders, time_us + own["report_delay_us"])
-                flush_us = get_flush_times_us(scenario.flush_interval_us, senders, flushes).min()
-                if flush_us + MIN_HOLD_US - scenario.flush_interval_us <= next_us:
-                    self.steps.append((kind, element, area, before, after, time_us, flush_us, next_us))
+                self.steps.append((kind, element, area, before, after, time_us, flush_us, next_us))

@@ -53,7 +53,8 @@ class Inspector:
         )
         self._observable = Observable(self._system, np.ones(len(self._system.sensors), bool))
         self._corruptions = simulation.get_corruptions()
-        self._is_good = simulation.clock_offset_us[self._system.sensors.gateway_index] == 0
+        has_bad_clock = simulation.has_wrong_clock | (simulation.tables.gateways["unset_clock_end_us"] > 0)
+        self._is_good = ~has_bad_clock[self._system.sensors.gateway_index]
         self._is_good[self._corruptions["sensor_index"]] = False
         self._was_flagged = np.zeros(len(self._system.sensors), bool)
         self._flagged_at_us = np.zeros(len(self._corruptions), np.int64)
