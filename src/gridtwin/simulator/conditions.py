@@ -3,7 +3,7 @@
 import numpy as np
 
 from gridtwin.arrays import Int64Array, RecordArray
-from gridtwin.model.sensors import SensorKind
+from gridtwin.model.sensors import IS_DISCRETE, SensorKind
 from gridtwin.model.system import System
 from gridtwin.model.validation import find_home_buses
 from gridtwin.simulator.corruptions import CorruptionPlanner
@@ -83,7 +83,7 @@ def plan_sensors(
     sensors = system.sensors
     table = np.zeros(len(sensors), SENSOR_DTYPE)
     table["column"] = get_sensor_columns(system.grid, sensors)
-    table["sigma"] = np.where(sensors.kind == SensorKind.BREAKER, 0.0, sensors.sigma)
+    table["sigma"] = np.where(IS_DISCRETE[sensors.kind], 0.0, sensors.sigma)
     table["kind"], table["is_on_change"] = sensors.kind, sensors.is_on_change
     table["corruption_index"] = table["drift_index"] = -1
     set_sensor_timing(scenario, sensors, seed, table)
@@ -104,7 +104,7 @@ def plan_sensors(
         table["drift_index"][angle_sensors[contains_bus[sensors.element_index[angle_sensors]]]] = drift_index
 
     planner = CorruptionPlanner(scenario, system, plan, table, seed, random)
-    planner.add_trip_failures()
+    planner.add_event_failures()
     for fault, gateways in zip(scenario.gateway_faults, fault_gateways, strict=True):
         if fault.kind == "reboot" and fault.returns_with.startswith("zeros"):
             kind = CorruptionKind[fault.returns_with.upper()]

@@ -7,7 +7,7 @@ from scipy.sparse import csr_array, eye_array
 from scipy.sparse.linalg import splu
 
 from gridtwin.arrays import BoolArray, Int64Array, RecordArray
-from gridtwin.model.sensors import Position, Quality, SensorKind
+from gridtwin.model.sensors import IS_DISCRETE, Position, Quality, SensorKind
 from gridtwin.model.system import System
 from gridtwin.model.validation import find_home_buses
 from gridtwin.simulator.events import EventPlan, find_event_rows
@@ -51,8 +51,11 @@ class CorruptionPlanner:
         self._is_breaker: BoolArray = system.sensors.kind == SensorKind.BREAKER
         self.corruptions = np.zeros(0, CORRUPTION_DTYPE)
 
-    def add_trip_failures(self) -> None:
-        """Corrupt the telemetry of the scheduled trips, as their `telemetry` says."""
+    def add_event_failures(self) -> None:
+        """Corrupt the telemetry of the grid events, as their `telemetry` and `position_sensor` say."""
+        for change in self._plan.grid_changes[self._plan.grid_changes["stuck_sensor_index"] >= 0]:
+            rows = [max(0, change["start_row"] - 1), change["end_row"]]
+            self._add_rows(CorruptionKind.STUCK_STATUS, np.array([change["stuck_sensor_index"]]), rows, None)
         sensors, flow_times_us = self._system.sensors, self._plan.flow_times_us
         for trip in self._plan.trips[self._plan.trips["event_index"] >= 0]:
             telemetry = self._scenario.grid_events[trip["event_index"]].telemetry
@@ -97,9 +100,8 @@ class CorruptionPlanner:
             return np.ones(len(sensors), bool)
         if kind in (CorruptionKind.REVERSED, CorruptionKind.SWAPPED):
             return np.isin(sensors.kind, POWER_KINDS)
-        if kind == CorruptionKind.MISSCALED:
-            return ~np.isin(sensors.kind, (SensorKind.ANGLE_DEG, SensorKind.BREAKER))
-        return ~self._is_breaker
+        is_analog: BoolArray = ~IS_DISCRETE[sensors.kind]
+        return is_analog & (sensors.kind != SensorKind.ANGLE_DEG) if kind == CorruptionKind.MISSCALED else is_analog
 
     def _choose_sensors(self, spec: CorruptionSpec, kind: CorruptionKind, is_candidate: BoolArray) -> Int64Array:
         """Return the candidates in `spec.count` random groups. A breaker's sensors share its auxiliary contact."""

@@ -147,7 +147,7 @@ class EventPlanner:
             if event.kind in ("trip", "radial_trip"):
                 self._plan_scheduled_trips(index, rows, is_operable & ~self._is_coupler)
             else:
-                added = plan_grid_changes(self._grid, event, rows, grid_changes, self._seed, self._random)
+                added = plan_grid_changes(self._system, event, rows, grid_changes, self._seed, self._random)
                 grid_changes = np.concatenate([grid_changes, added])
         self._plan_random_trips(is_operable)
         return EventPlan(self.flow_times_us, regions, self._trips, self._plan_load_changes(), grid_changes)

@@ -6,6 +6,8 @@ import numpy as np
 
 from gridtwin.arrays import FloatArray, Int64Array, RecordArray
 from gridtwin.model.grid import BranchKind, Grid
+from gridtwin.model.sensors import SensorKind
+from gridtwin.model.system import System
 from gridtwin.simulator.sampling import order_candidates
 from gridtwin.simulator.scenario import GridEventSpec, GridSpec
 from gridtwin.simulator.tables import GRID_CHANGE_DTYPE, GridChangeKind, find_active
@@ -18,6 +20,11 @@ UNMODELLED_LOAD_QUANTILES = (0.5, 0.95)
 """Among the grid's loads."""
 UNMODELLED_MVAR_PER_MW = 0.3
 REACTANCE_FACTORS = (0.7, 1.3)
+POSITION_SENSOR_KINDS = {
+    GridChangeKind.GENERATOR_TRIP: SensorKind.GENERATOR_STATUS,
+    GridChangeKind.TAP_STEP: SensorKind.TAP_POSITION,
+    GridChangeKind.CAPACITOR_STEP: SensorKind.SHUNT_STEP,
+}
 
 
 def perturb_parameters(grid: Grid, spec: GridSpec, random: np.random.Generator) -> Grid:
@@ -53,11 +60,13 @@ def find_changeable_elements(grid: Grid, kind: GridChangeKind) -> Int64Array:
 
 
 def plan_grid_changes(
-    grid: Grid, spec: GridEventSpec, rows: Int64Array, others: RecordArray, seed: int, random: np.random.Generator
+    system: System, spec: GridEventSpec, rows: Int64Array, others: RecordArray, seed: int, random: np.random.Generator
 ) -> RecordArray:
     """Return a change (GRID_CHANGE_DTYPE) for each (start_row, end_row) in `rows`, while elements are left."""
-    kind = GridChangeKind[spec.kind.upper()]
+    kind, grid = GridChangeKind[spec.kind.upper()], system.grid
     candidates = np.setdiff1d(find_changeable_elements(grid, kind), others["element_index"][others["kind"] == kind])
+    sensor_index = _find_position_sensors(system, kind)
+    candidates = candidates[(sensor_index[candidates] >= 0) == (spec.position_sensor != "none")]
     if kind == GridChangeKind.GENERATOR_TRIP:
         buses = grid.generators.bus_index[candidates]
     elif kind in (GridChangeKind.TAP_STEP, GridChangeKind.WRONG_REACTANCE):
@@ -70,7 +79,18 @@ def plan_grid_changes(
         changes["kind"], changes["element_index"] = kind, elements
         changes["start_row"], changes["end_row"] = rows[: len(elements)].T
         changes["value"] = _draw_values(grid, kind, elements, random)
+        changes["stuck_sensor_index"] = sensor_index[elements] if spec.position_sensor == "stuck" else -1
     return changes
+
+
+def _find_position_sensors(system: System, kind: GridChangeKind) -> Int64Array:
+    """Return, by the element index of a change of `kind`, its position sensor or -1."""
+    grid, sensors = system.grid, system.sensors
+    sensor_index = np.full(max(len(grid.buses), len(grid.branches), len(grid.generators)), -1)
+    indices = np.flatnonzero(sensors.kind == POSITION_SENSOR_KINDS.get(kind, len(SensorKind)))
+    elements = sensors.element_index[indices]
+    sensor_index[grid.shunt_steps.bus_index[elements] if kind == GridChangeKind.CAPACITOR_STEP else elements] = indices
+    return sensor_index
 
 
 def _draw_values(grid: Grid, kind: GridChangeKind, elements: Int64Array, random: np.random.Generator) -> FloatArray:

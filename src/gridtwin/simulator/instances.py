@@ -53,6 +53,11 @@ def _create_event(kind: str, **keys: Any) -> Callable[[float], Tables]:
     return lambda start_s: {"grid_events": [{"kind": kind, "start_s": start_s, **keys}]}
 
 
+def _create_metered_event(kind: str, position_sensor: str) -> Callable[[float], Tables]:
+    create_event = _create_event(kind, position_sensor=position_sensor)
+    return lambda start_s: {"grid": {"setting_sensor_fraction": 0.5}, **create_event(start_s)}
+
+
 def _create_corruption(kind: str, **keys: Any) -> Callable[[float], Tables]:
     return lambda start_s: {"corruptions": [{"kind": kind, "count": 1, "start_s": start_s, **keys}]}
 
@@ -99,6 +104,11 @@ FAULTS: dict[str, Callable[[float], Tables]] = {
     "island": _create_region("island", 60.0),
     "blackout": _create_region("blackout", 60.0),
     "restoration": _create_region("blackout", 2.5),
+    **{
+        f"{kind}_{name}": _create_metered_event(kind, position_sensor)
+        for kind in ("tap_step", "capacitor_step", "generator_trip")
+        for name, position_sensor in (("reported", "correct"), ("stuck", "stuck"))
+    },
 }
 """Each returns the tables of a fault that starts at the given time."""
 

@@ -16,13 +16,12 @@ _PACKAGE = Path(__file__).parent.parent
 _SYSTEM_SOURCES = (
     "simulator/synthetic*.py",
     "simulator/placement.py",
-    "simulator/timing.py",
+    *(f"simulator/{name}.py" for name in ("grid_changes", "sampling", "setting_sensors", "timing")),
     "model/importers/*.py",
     *(f"model/{name}.py" for name in ("assembly", "graph", "layout", "partitioning", "power_flow", "storage")),
 )
 _RUN_SOURCES = tuple(
-    f"simulator/{name}.py"
-    for name in ("conditions", "corruptions", "events", "grid_changes", "sampling", "steps", "tables", "truth")
+    f"simulator/{name}.py" for name in ("conditions", "corruptions", "events", "steps", "tables", "truth")
 )
 
 
@@ -53,7 +52,8 @@ def _get_system_directory(scenario: Scenario, seed: int) -> Path:
     grid_seed = seed if spec.seed is None else spec.seed
     files = _list_sources(_SYSTEM_SOURCES) + ([find_model_path(spec.model)] if spec.model else [])
     parameters: list[object] = [grid_seed, spec.bus_count, spec.sensor_count, spec.gateway_count, spec.area_count]
-    parameters += [spec.unmetered_fraction, spec.noise, scenario.timing, scenario.traffic.flush_interval_ms]
+    parameters += [spec.unmetered_fraction, spec.setting_sensor_fraction, spec.noise]
+    parameters += [scenario.timing, scenario.traffic.flush_interval_ms]
     name = f"system-{compute_cache_key(parameters, files)}"
     return get_or_build_entry(name, lambda directory: save_system(_build_system(scenario, grid_seed), directory))
 
@@ -75,6 +75,7 @@ def instrument_grid(scenario: Scenario, grid: Grid, seed: int) -> System:
     from gridtwin.model.assembly import build_system
     from gridtwin.model.power_flow import solve_power_flow
     from gridtwin.simulator.placement import create_sensors
+    from gridtwin.simulator.setting_sensors import add_setting_sensors
     from gridtwin.simulator.timing import declare_timing
 
     spec = scenario.grid
@@ -84,6 +85,8 @@ def instrument_grid(scenario: Scenario, grid: Grid, seed: int) -> System:
     sensors = create_sensors(
         grid, spec.sensor_count, spec.gateway_count, seed, unmetered_fraction=spec.unmetered_fraction, base_flow=flow
     )
+    if spec.setting_sensor_fraction:
+        grid, sensors = add_setting_sensors(grid, sensors, spec.setting_sensor_fraction, seed)
     sensors = declare_timing(sensors, scenario.timing, scenario.traffic.flush_interval_ms, seed)
     return build_system(grid, sensors, spec.area_count)
 

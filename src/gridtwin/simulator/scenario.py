@@ -80,6 +80,8 @@ class GridSpec(Section, frozen=True):
     """Each line's true resistance, reactance and charging differ from the model's by a share within this range."""
     unmetered_fraction: Annotated[float, Meta(ge=0.0, le=0.9)] = 0.0
     """The share of buses without any analog sensor, at the bus or at its branch ends."""
+    setting_sensor_fraction: Fraction = 0.0
+    """The share of transformers, shunts and generators with a sensor of their position, beyond `sensor_count`."""
     noise: Literal["of_range", "of_value"] = "of_range"
     """A sensor's sigma is a share of its range, or 0.2% of the voltage and 1% of the power in the base case."""
 
@@ -219,11 +221,17 @@ class GridEventSpec(Section, frozen=True):
     duration_s: PositiveSeconds = 86_400.0
     telemetry: TripTelemetry = "correct"
     """For a trip: the statuses that stay closed, or how the gateway at one end freezes shortly before it."""
+    position_sensor: Literal["none", "correct", "stuck"] = "none"
+    """For a tap, a capacitor or a generator. An element with one needs `grid.setting_sensor_fraction`."""
     location: Location | None = None
 
     def __post_init__(self) -> None:
         if self.telemetry != "correct" and (self.kind not in ("trip", "radial_trip") or self.start_s is None):
             raise ValueError(f"telemetry={self.telemetry!r} needs a trip with a start_s; got kind={self.kind!r}")
+        if self.position_sensor == "stuck" and self.start_s is None:
+            raise ValueError("position_sensor='stuck' needs a start_s")
+        if self.position_sensor != "none" and self.kind not in ("generator_trip", "tap_step", "capacitor_step"):
+            raise ValueError(f"position_sensor={self.position_sensor!r} is not possible with kind={self.kind!r}")
 
 
 class CorruptionSpec(Section, frozen=True):

@@ -13,7 +13,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array, RecordArray
 from gridtwin.model.grid import Grid
-from gridtwin.model.sensors import FIRST_BRANCH_KIND, SensorKind, Sensors
+from gridtwin.model.sensors import FIRST_BRANCH_KIND, SETTING_KINDS, SensorKind, Sensors
 from gridtwin.model.system import System
 
 BUS_WIDTH = 5
@@ -80,7 +80,14 @@ class GridChangeKind(IntEnum):
 
 
 GRID_CHANGE_DTYPE = np.dtype(
-    [("kind", "u1"), ("element_index", "<i4"), ("value", "<f8"), ("start_row", "<i4"), ("end_row", "<i4")]
+    [
+        ("kind", "u1"),
+        ("element_index", "<i4"),
+        ("value", "<f8"),
+        ("start_row", "<i4"),
+        ("end_row", "<i4"),
+        ("stuck_sensor_index", "<i4"),  # The position sensor that misses the change; -1 without one.
+    ]
 )
 
 
@@ -208,14 +215,17 @@ def get_flush_times_us(flush_interval_us: int, gateways: RecordArray, flush_inde
     return np.asarray(flush_index * flush_interval_us + gateways["phase_us"] - gateways["link_delay_us"])
 
 
-def get_column_count(grid: Grid) -> int:
+def get_first_setting_column(grid: Grid) -> int:
+    """The buses' and branch ends' columns are followed by one for each sensor of SETTING_KINDS."""
     return len(grid.buses) * BUS_WIDTH + len(grid.branches) * 2 * END_WIDTH
 
 
 def split_row(grid: Grid, row: RecordArray) -> tuple[RecordArray, RecordArray]:
     """Return views of a table row with the shapes (bus_count, BUS_WIDTH) and (branch_count, 2, END_WIDTH)."""
     boundary = len(grid.buses) * BUS_WIDTH
-    return row[:boundary].reshape(-1, BUS_WIDTH), row[boundary:].reshape(-1, 2, END_WIDTH)
+    return row[:boundary].reshape(-1, BUS_WIDTH), row[boundary : get_first_setting_column(grid)].reshape(
+        -1, 2, END_WIDTH
+    )
 
 
 def get_sensor_columns(grid: Grid, sensors: Sensors) -> IndexArray:
@@ -223,7 +233,10 @@ def get_sensor_columns(grid: Grid, sensors: Sensors) -> IndexArray:
     bus_column = sensors.element_index * BUS_WIDTH + kind
     end_index = sensors.element_index * 2 + sensors.side
     end_column = len(grid.buses) * BUS_WIDTH + end_index * END_WIDTH + kind - FIRST_BRANCH_KIND
-    return np.where(kind < FIRST_BRANCH_KIND, bus_column, end_column).astype(np.int32)
+    columns = np.where(kind < FIRST_BRANCH_KIND, bus_column, end_column).astype(np.int32)
+    settings = np.flatnonzero(np.isin(kind, SETTING_KINDS))
+    columns[settings] = get_first_setting_column(grid) + np.arange(len(settings))
+    return columns
 
 
 def get_injection_sigmas(system: System) -> FloatArray:

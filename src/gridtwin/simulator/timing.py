@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from gridtwin.arrays import RecordArray
-from gridtwin.model.sensors import SensorKind, Sensors
+from gridtwin.model.sensors import IS_DISCRETE, Sensors
 from gridtwin.simulator.sampling import create_generator
 from gridtwin.simulator.scenario import Scenario, TimingSpec
 
@@ -21,7 +21,7 @@ def declare_timing(sensors: Sensors, spec: TimingSpec, flush_interval_ms: int, s
         return np.asarray(np.maximum(1, np.round(duration_s * 1000 / flush_interval_ms)) * flush_interval_ms / 1000)
 
     mode = ((random.permutation(gateway_count) + 0.5) / gateway_count)[sensors.gateway_index]
-    is_analog = sensors.kind != SensorKind.BREAKER
+    is_analog = ~IS_DISCRETE[sensors.kind]
     is_scanned = is_analog & (mode < spec.scan_fraction)
     has_deadband = is_analog & (1 - mode < spec.deadband_fraction)
     scan_period_s = round_to_intervals(random.uniform(*spec.scan_period_s, gateway_count))[sensors.gateway_index]

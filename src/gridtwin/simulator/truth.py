@@ -18,7 +18,14 @@ from gridtwin.simulator.events import EventPlan, EventPlanner, Region, get_close
 from gridtwin.simulator.grid_changes import apply_grid_changes, perturb_parameters
 from gridtwin.simulator.sampling import create_generator
 from gridtwin.simulator.scenario import Scenario
-from gridtwin.simulator.tables import GRID_CHANGE_DTYPE, LOAD_CHANGE_DTYPE, find_active, get_column_count, split_row
+from gridtwin.simulator.setting_sensors import compute_setting_values
+from gridtwin.simulator.tables import (
+    GRID_CHANGE_DTYPE,
+    LOAD_CHANGE_DTYPE,
+    find_active,
+    get_first_setting_column,
+    split_row,
+)
 
 MAX_THREAD_COUNT = 8
 """lightsim2grid releases the GIL, and takes about four fifths of the time."""
@@ -102,7 +109,8 @@ def write_row(grid: Grid, flow: PowerFlow, is_closed: BoolArray, row: RecordArra
 def solve_truth(scenario: Scenario, system: System, seed: int, path: Path) -> EventPlan:
     """Write the truth table to `path`. Return the plan that it follows, without the changes that had no solution."""
     planner = EventPlanner(scenario, system, seed)
-    shape = (len(planner.flow_times_us), get_column_count(system.grid))
+    first_setting = get_first_setting_column(system.grid)
+    shape = (len(planner.flow_times_us), first_setting + len(compute_setting_values(system, system.grid)))
     size, free_size = 4 * shape[0] * shape[1], shutil.disk_usage(path.parent).free
     if size > free_size // 2:
         raise InvalidInputError(
@@ -116,6 +124,9 @@ def solve_truth(scenario: Scenario, system: System, seed: int, path: Path) -> Ev
     def fill_row(row: int) -> bool:
         if flow := solver.solve_row(plan, row):
             write_row(solver.grid, flow, get_closed_ends(solver.grid, plan.trips, row), table[row])
+            if first_setting < shape[1]:
+                true_grid = apply_grid_changes(solver.grid, plan.grid_changes, row)
+                table[row, first_setting:] = compute_setting_values(system, true_grid)
         return flow is not None
 
     rows = np.arange(shape[0])
