@@ -68,18 +68,18 @@ class Result:
 async def replay_instance(instance, options, inspect=None):
     """Return the instance's Result, and the non-exempt errors of its versions.
 
-    `inspect` is called with (pipeline, sample, frames) after each version.
+    `inspect` is called with (pipeline, sample, frames) before each version is checked.
     """
     simulation, findings = instance.simulation, Findings()
     pipeline, monitor, sample = Pipeline(simulation, options), ErrorMonitor(simulation), None
     start_us = simulation.measurement_start_us
     async for version, frames in pipeline.generate_versions(start_us - SETTLING_US, simulation.end_us):
+        if inspect:
+            inspect(pipeline, version, frames)
         if version.as_of_us >= start_us:
             monitor.add_version(version.state, version.as_of_us, version.received_at_us)
             if sample is None or sample.as_of_us < instance.fault_times_us[-1] + SAMPLE_DELAY_US:
                 sample = version
-        if inspect:
-            inspect(pipeline, version, frames)
     errors = monitor.finish(findings)
     random = create_generator(instance.seed, "past states")
     for delays_s in PAST_STATE_DELAYS_S:

@@ -76,7 +76,7 @@ class DigestBuilder:
     """Accumulates the digests of some gateways' readings, in consecutive intervals."""
 
     def __init__(self, epoch_us: Int64Array, start_us: Int64Array, interval_us: int, interval_count: int) -> None:
-        """`epoch_us` is what each gateway's clock shows at the start of the run, and `start_us` at its first interval."""
+        """Each gateway's clock shows `epoch_us` at the start of the run, and `start_us` at its first interval."""
         self._epoch_us = epoch_us
         self._start_us = start_us
         self._interval_us = interval_us

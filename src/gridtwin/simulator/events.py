@@ -83,6 +83,10 @@ def plan_flow_times(scenario: Scenario, seed: int, periods_us: Int64Array) -> In
     gaps_s = create_generator(seed, "flows").uniform(0.2, 1.8, int(scenario.length_us * 1e-6 * rate * 5) + 1) / rate
     times_us = [LIVE_START_US, *(np.cumsum(gaps_s * 1e6).astype(np.int64) // 4 * 4 + 1)]
     times_us += periods_us[periods_us > 0].tolist()
+    # A corruption starts at a power flow. That of a reboot must not start after the gateway's return.
+    starts_s = [fault.start_s for fault in scenario.gateway_faults if fault.returns_with.startswith("zeros")]
+    starts_s += [spec.start_s for spec in scenario.corruptions if scenario.events.timing == "poisson"]
+    times_us += [get_flow_time_us(scenario, start_s) for start_s in starts_s]
     for event in scenario.region_events:
         times_us += [get_flow_time_us(scenario, event.start_s + delay_s) for delay_s in (0.0, event.duration_s)]
     if scenario.backlog:

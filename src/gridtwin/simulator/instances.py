@@ -117,7 +117,7 @@ FAULTS: dict[str, Callable[[float], Tables]] = {
 class InstanceSpace:
     """What an instance is drawn from. Consecutive seeds take their first fault from `faults` in turn."""
 
-    faults: Sequence[str] = tuple(FAULTS)
+    faults: Sequence[str] = tuple(name for name in FAULTS if not name.endswith(("_reported", "_stuck")))
     fault_counts: Sequence[int] = (1, 2)
     networks: Sequence[str] = NETWORKS["development"]
     sensor_densities: Sequence[int] = SENSOR_DENSITIES
