@@ -341,7 +341,7 @@ def select_interval(
         select_exceptions(signals, gateway, row, next_row, change_us, start_us, end_us, readings, flush)
         row, change_us = next_row, next_change_us
     is_first = not is_gateway_online(schedule, gateway, flush_index - 1)
-    is_first = is_first or flush_index % schedule.flush_count == schedule.unset_clock_flushes[gateway, 1]
+    is_first = is_first or (has_unset_clock(schedule, gateway, flush_index - 1) and not flush.has_unset_clock)
     is_integrity = is_first or (flush_index + gateway) % schedule.integrity_interval == 0
     is_poll = is_first or (flush_index + 37 * gateway) % schedule.poll_interval == 0
     flush.is_integrity |= is_integrity
