@@ -1,5 +1,6 @@
 """Fixtures that any test may use."""
 
+import os
 import shutil
 
 import pytest
@@ -7,6 +8,11 @@ import pytest
 from gridtwin.runtime.process import configure_environment
 
 configure_environment()
+
+
+@pytest.fixture(autouse=True, scope="session")
+def isolate_client_cache(tmp_path_factory):
+    os.environ["GRIDTWIN_CLIENT_CACHE"] = str(tmp_path_factory.mktemp("client-cache"))
 
 
 @pytest.fixture(scope="session")

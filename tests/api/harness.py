@@ -115,6 +115,9 @@ class StoreLink:
         await self.is_open.wait()
         return value
 
+    async def compare_and_swap(self, key, expected_revision, value):
+        return await self._store.compare_and_swap(key, expected_revision, value)
+
 
 class ApiCluster:
     def __init__(self, config_path, data_directory):

@@ -10,12 +10,13 @@ import structlog.testing
 
 from gridtwin.api import limits
 from gridtwin.api.application import load_route_tables
-from gridtwin.api.audit import append_record, read_records
+from gridtwin.api.audit_files import AuditFiles, AuditQuery
 from gridtwin.cluster.initialization import initialize_cluster
 from gridtwin.cluster.layout import Layout
 from gridtwin.errors import AuthenticationError
 from gridtwin.protocol.operator import AuditRecord
 from gridtwin.protocol.subscription import decode_update
+from gridtwin.runtime import rate_limits
 from tests.api.harness import TIMEOUT_S, ApiCluster, wait_until
 
 ROUTES = [route for table in load_route_tables() for route in table.routes]
@@ -123,8 +124,8 @@ async def test_oversized_and_deeply_nested_bodies_are_refused(cluster):
 
 
 async def test_rate_limit_is_per_person_and_names_a_retry_delay(cluster, monkeypatch):
-    bucket_type = limits.TokenBucket
-    monkeypatch.setattr(limits, "TokenBucket", lambda limit: bucket_type(limit, lambda: 0.0))
+    bucket_type = rate_limits.TokenBucket
+    monkeypatch.setattr(rate_limits, "TokenBucket", lambda limit: bucket_type(limit, lambda: 0.0))
     for _ in range(limits.BULK.burst):
         assert (await cluster.request("GET", "/v1/state?format=none")).status == 400
     response = await cluster.request("GET", "/v1/state")
@@ -153,10 +154,12 @@ async def test_refused_override_is_audited_and_the_record_outlives_its_node(clus
 def test_audit_file_with_a_torn_line_keeps_its_other_records(tmp_path):
     path = tmp_path / "audit.jsonl"
     for record_id in "ab":
-        append_record(path, AuditRecord(id=record_id, time="", name="", role="", method="", path="", body=""))
+        AuditFiles(tmp_path).append_record(
+            AuditRecord(id=record_id, time="", name="", role="", method="", path="", body="")
+        )
         with path.open("ab") as file:
             file.write(b'\n{"id": "torn')
-    assert [record.id for record in read_records(path, 10)] == ["b", "a"]
+    assert [record.id for record in AuditFiles(tmp_path).read_records(AuditQuery(10))] == ["b", "a"]
 
 
 async def test_client_connects_over_tls(api_system, tmp_path):

@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from gridtwin.api.currency import CurrencyMonitor
-from gridtwin.api.limits import RateLimit, RateLimitedError, TokenBucket
 from gridtwin.errors import UnavailableError
+from gridtwin.runtime.rate_limits import RateLimit, RateLimitedError, TokenBucket
 from tests.polling import TIMEOUT_S
 
 

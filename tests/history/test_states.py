@@ -15,6 +15,7 @@ from gridtwin.history.lag_variance import add_lag_variances
 from gridtwin.history.states import MAX_OPEN_STATE_COUNT, MAX_OPEN_STATES_PER_OWNER, PastEstimator, PastStates
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import concatenate_states
+from gridtwin.runtime.rate_limits import RateLimit
 from gridtwin.versions.codec import decode_keyframe, decode_state, encode_delta, encode_keyframe
 from tests.estimation.support import create_case
 
@@ -132,3 +133,23 @@ async def test_a_state_that_waited_too_long_is_refused_without_a_scan(small_syst
     states = PastStates(small_system, None, StoredAnswers(), None)
     with pytest.raises(UnavailableError, match="was queued for"):
         await states.read_encoded_areas("person", SimpleNamespace(version=1, as_of_us=10**6), 1, [0])
+
+
+async def test_one_person_stores_a_limited_number_of_new_states(small_system, monkeypatch):
+    monkeypatch.setattr("gridtwin.history.states.NEW_STATES", RateLimit("new_past_states", 1e-9, 2))
+    case, answers = create_case(small_system), StoredAnswers()
+
+    async def fetch_frames(manifest, time_us, areas):
+        return dict(enumerate(case.get_frames())), None
+
+    states = PastStates(small_system, EmptyReader(), answers, SimpleNamespace(fetch_frames=fetch_frames))
+
+    def read_state(owner, time_us):
+        return states.read_encoded_areas(owner, SimpleNamespace(version=1, as_of_us=10**6, model_hash=""), time_us, [0])
+
+    for time_us in (1, 2, 1):
+        await read_state("eve", time_us)
+    with pytest.raises(UnavailableError, match="new_past_states"):
+        await read_state("eve", 3)
+    assert await read_state("ada", 3) == await read_state("eve", 3)
+    assert len(answers) == 3

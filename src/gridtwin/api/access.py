@@ -2,17 +2,21 @@
 
 import hashlib
 
+import msgspec
 from aiohttp import hdrs, web
 
 from gridtwin.errors import AuthenticationError, PermissionDeniedError
+from gridtwin.protocol.operator import API_NODES_HEADER
 from gridtwin.runtime.config import ClusterConfig
-from gridtwin.runtime.credentials import Principal
+from gridtwin.runtime.credentials import Principal, is_session_credential
 from gridtwin.runtime.profile import ConnectionProfile
 from gridtwin.runtime.security import Security, is_loopback
 
 SOCKET_PROTOCOL = "gridtwin"
 SOCKET_CREDENTIAL_PREFIX = "credential."
 """A browser cannot set headers on a WebSocket, so it offers its credential as a second subprotocol."""
+CLIENT_KEY = web.RequestKey("client", str)
+"""Whose limits a request counts against: a person's once it is authenticated, and its address's before."""
 
 
 class AccessControl:
@@ -23,6 +27,7 @@ class AccessControl:
         addresses = tuple(node.public_address for node in config.get_nodes("api"))
         profile = ConnectionProfile(addresses, "", tls=config.tls)
         self.api_urls = [profile.get_url(address) for address in addresses]
+        self._announcement = msgspec.json.encode(addresses).decode()
         self._origins = set(self.api_urls)
         for url, address in zip(self.api_urls, addresses, strict=True):
             if is_loopback(address.host):
@@ -34,6 +39,12 @@ class AccessControl:
         if origin is not None and origin not in self._origins and origin.partition("://")[2] != request.host:
             raise PermissionDeniedError(f"origin={origin[:200]!r} is not an API node of this cluster")
 
+    def list_reachable_urls(self, request: web.Request) -> list[str]:
+        """Return the API nodes, or none if `request` came through a proxy or NAT."""
+        url = f"{request.scheme}://{request.host.lower()}"
+        is_direct = any(origin.lower() in (url, f"{url}:443") for origin in self._origins)
+        return self.api_urls if is_direct else []
+
     def get_credential(self, request: web.Request) -> str:
         if authorization := request.headers.get(hdrs.AUTHORIZATION):
             scheme, _, credential = authorization.partition(" ")
@@ -43,11 +54,16 @@ class AccessControl:
         for protocol in request.headers.get(hdrs.SEC_WEBSOCKET_PROTOCOL, "").split(","):
             if protocol.strip().startswith(SOCKET_CREDENTIAL_PREFIX):
                 return protocol.strip().removeprefix(SOCKET_CREDENTIAL_PREFIX)
-        credential = request.cookies.get(self.cookie_name, "")
+        credential = self.get_cookie_credential(request)
         # Browsers attach the cookie by themselves, and send Origin with every request that can change something.
         if credential and request.method != hdrs.METH_GET and hdrs.ORIGIN not in request.headers:
             raise PermissionDeniedError(f"a {request.method} request with a cookie needs an Origin header")
         return credential
+
+    def get_cookie_credential(self, request: web.Request) -> str:
+        """Only a session's credential counts, because no other can be ended by signing out."""
+        credential = request.cookies.get(self.cookie_name, "")
+        return credential if is_session_credential(credential) else ""
 
     def authenticate(self, request: web.Request) -> Principal:
         return self.credentials.authenticate(self.get_credential(request))
@@ -59,6 +75,8 @@ class AccessControl:
         headers["X-Content-Type-Options"] = "nosniff"
         headers["Referrer-Policy"] = "same-origin"
         headers["Cross-Origin-Resource-Policy"] = "same-origin"
+        if request.get(CLIENT_KEY) not in (None, request.remote):
+            headers[API_NODES_HEADER] = self._announcement
         headers.add(hdrs.VARY, hdrs.ORIGIN)
         if response.content_type in ("text/html", "text/javascript"):
             peers = " ".join(f"{url} ws{url.removeprefix('http')}" for url in self.api_urls)

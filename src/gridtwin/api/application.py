@@ -14,12 +14,16 @@ import structlog
 from aiohttp import hdrs, web
 from prometheus_client import Counter, Histogram
 
-from gridtwin.api.limits import BODY_TIMEOUT_S, MAX_AUDITED_BODY_BYTES, MAX_BODY_BYTES, RateLimitedError, RateLimiter
+from gridtwin.api import limits
+from gridtwin.api.access import CLIENT_KEY
+from gridtwin.api.limits import BODY_TIMEOUT_S, MAX_AUDITED_BODY_BYTES, MAX_BODY_BYTES
 from gridtwin.api.routing import Call, Route, RouteTable
 from gridtwin.api.services import Services
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.model.times import format_time
 from gridtwin.protocol.operator import AuditRecord, ErrorDetail, ErrorResponse
+from gridtwin.runtime.http_listener import HttpListener
+from gridtwin.runtime.rate_limits import RateLimitedError, RateLimiter
 
 ROUTE_MODULES = (
     "gridtwin.api.routes.state",
@@ -88,7 +92,7 @@ async def _execute(route: Route, call: Call, data: bytes) -> web.StreamResponse:
         return create_error_response(error)
 
 
-async def _execute_audited(route: Route, call: Call, data: bytes) -> web.StreamResponse:
+async def _execute_audited(route: Route, call: Call, data: bytes, limiter: RateLimiter) -> web.StreamResponse:
     """Record the request before it has any effect, and its outcome afterwards. Refusals are recorded too."""
     record = AuditRecord(
         id=uuid.uuid4().hex,
@@ -96,9 +100,11 @@ async def _execute_audited(route: Route, call: Call, data: bytes) -> web.StreamR
         name=call.principal.name,
         role=call.principal.role,
         method=route.method,
-        path=call.request.raw_path.encode(errors="replace").decode(),
+        path=call.request.raw_path.encode(errors="replace").decode()[: limits.MAX_AUDITED_PATH_LENGTH],
         body=data[:MAX_AUDITED_BODY_BYTES].decode(errors="replace"),
     )
+    limit = limits.AUDIT_BYTES if call.principal.has_role(route.role or "viewer") else limits.FORBIDDEN_AUDIT_BYTES
+    limiter.take_token(call.request[CLIENT_KEY], limit, 2 * len(msgspec.json.encode(record)))
     await call.services.audit.append(record)
     response = await _execute(route, call, data)
     # The request has had its effect, so a failure to record the outcome must not invite a retry.
@@ -119,26 +125,37 @@ async def _read_body(route: Route, request: web.Request) -> bytes:
         raise InvalidInputError(f"the request body was malformed or incomplete after {BODY_TIMEOUT_S} s") from error
 
 
-def _create_handler(route: Route, services: Services, limiter: RateLimiter) -> RequestHandler:
+def _create_handler(route: Route, services: Services, limiter: RateLimiter, listener: HttpListener) -> RequestHandler:
     async def handle_request(request: web.Request) -> web.StreamResponse:
         services.access.check_origin(request)
-        principal = None if route.role is None else services.access.authenticate(request)
-        client = f"{principal.role}/{principal.name}" if principal else str(request.remote)
-        limiter.take_token(client, route.rate_limit)
-        execute = _execute_audited if route.is_audited else _execute
-        return await execute(route, Call(request, services, principal), await _read_body(route, request))
+        try:
+            principal = services.access.authenticate(request)
+        except GridtwinError:
+            if route.role is not None:
+                raise
+            principal = None
+        if principal is not None:
+            request[CLIENT_KEY] = f"{principal.role}/{principal.name}"
+            listener.assign_connection(request, request[CLIENT_KEY])
+        limiter.take_token(request[CLIENT_KEY], route.rate_limit)
+        call, data = Call(request, services, principal), await _read_body(route, request)
+        return await (_execute_audited(route, call, data, limiter) if route.is_audited else _execute(route, call, data))
 
     return handle_request
 
 
-def create_application(services: Services, tables: Sequence[RouteTable] | None = None) -> web.Application:
+def create_application(
+    services: Services, listener: HttpListener, tables: Sequence[RouteTable] | None = None
+) -> web.Application:
     @web.middleware
     async def translate_errors(request: web.Request, handler: RequestHandler) -> web.StreamResponse:
         started_at_s = time.monotonic()
+        request[CLIENT_KEY] = str(request.remote)
         response: web.StreamResponse
         try:
             if request.method == hdrs.METH_OPTIONS:
                 services.access.check_origin(request)
+                limiter.take_token(request[CLIENT_KEY], limits.PUBLIC)
                 return web.Response(status=204)
             response = await handler(request)
         except Exception as error:
@@ -148,6 +165,11 @@ def create_application(services: Services, tables: Sequence[RouteTable] | None =
         REQUESTS.labels(path, response.status).inc()
         if not isinstance(response, web.WebSocketResponse):
             REQUEST_SECONDS.labels(path).observe(time.monotonic() - started_at_s)
+        if 400 <= response.status < 500:
+            try:
+                limiter.take_token(request[CLIENT_KEY], limits.PROMPT_REFUSALS)
+            except RateLimitedError:
+                await asyncio.sleep(limits.REFUSAL_DELAY_S)
         return response
 
     application = web.Application(middlewares=[translate_errors], client_max_size=MAX_BODY_BYTES)
@@ -155,5 +177,5 @@ def create_application(services: Services, tables: Sequence[RouteTable] | None =
     limiter = RateLimiter()
     for table in load_route_tables() if tables is None else tables:
         for route in table.routes:
-            application.router.add_route(route.method, route.path, _create_handler(route, services, limiter))
+            application.router.add_route(route.method, route.path, _create_handler(route, services, limiter, listener))
     return application

@@ -8,14 +8,16 @@ from collections.abc import AsyncIterator
 import structlog
 from aiohttp import web
 
+from gridtwin.api import limits
 from gridtwin.api.application import create_application
-from gridtwin.api.limits import MAX_REQUEST_LINE_BYTES
 from gridtwin.api.services import Services
 from gridtwin.api.silence import export_silence_metrics
-from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.errors import UnavailableError
 from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
+from gridtwin.runtime.connection_limits import compute_connection_limit
 from gridtwin.runtime.context import NodeContext
+from gridtwin.runtime.http_listener import HttpListener
 from gridtwin.runtime.process import retain_freed_memory
 from gridtwin.telemetry.client import FrameClient
 
@@ -39,25 +41,22 @@ async def serve_http(services: Services) -> AsyncIterator[None]:
     address = services.context.node.public_address
     protocol_logger = logging.Logger("gridtwin.http", logging.WARNING)
     protocol_logger.addHandler(_ProtocolErrorHandler())
+    listener = HttpListener(
+        "api",
+        compute_connection_limit(limits.MAX_ANONYMOUS_CONNECTIONS, 0.25),
+        compute_connection_limit(limits.MAX_AUTHENTICATED_CONNECTIONS, 0.5),
+    )
     runner = web.AppRunner(
-        create_application(services),
+        create_application(services, listener),
         logger=protocol_logger,
         access_log=None,
         auto_decompress=False,
         keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S,
-        max_line_size=MAX_REQUEST_LINE_BYTES,
+        max_line_size=limits.MAX_REQUEST_LINE_BYTES,
         shutdown_timeout=SHUTDOWN_TIMEOUT_S,
     )
-    await runner.setup()
-    try:
-        ssl_context = services.context.security.get_public_server_context(address)
-        try:
-            await web.TCPSite(runner, address.host, address.port, ssl_context=ssl_context, backlog=1024).start()
-        except OSError as error:
-            raise GridtwinError(f"cannot listen for HTTP on address={address}: {error.strerror}") from error
+    async with listener.serve(runner, address, services.context.security.get_public_server_context(address)):
         yield
-    finally:
-        await runner.cleanup()
 
 
 async def run_node(context: NodeContext) -> None:

@@ -2,21 +2,25 @@
 
 import asyncio
 import contextlib
+from collections import Counter
 from collections.abc import Mapping
 
 import msgspec
 from aiohttp import web
 
 from gridtwin.api import limits
+from gridtwin.api.access import CLIENT_KEY
 from gridtwin.api.render_jobs import REPLY_HEADER, RenderJob
 from gridtwin.errors import UnavailableError, create_error
 from gridtwin.protocol.operator import ErrorDetail
 from gridtwin.runtime.launcher import get_module_command
 from gridtwin.runtime.pipes import LENGTH
+from gridtwin.runtime.rate_limits import RateLimitedError
 
 PROCESS_COUNT = 2
 """The second starts only when two jobs overlap, so that a whole-grid export does not delay small requests."""
-MAX_PENDING_JOBS = 32
+MAX_PENDING_JOBS = 64
+MAX_PENDING_JOBS_PER_PERSON = 16
 JOB_TIMEOUT_S = 120.0
 CHUNK_BYTES = 256 * 1024
 
@@ -77,24 +81,35 @@ class Renderer:
         for process in self._processes:
             self._idle_processes.put_nowait(process)
         self._pending: dict[RenderJob, asyncio.Task[Chunks]] = {}
-        self._buffered_bytes = 0
+        self._pending_counts: Counter[str] = Counter()
+        self._turns: dict[str, asyncio.Lock] = {}
+        self._buffered_bytes: Counter[str] = Counter()
 
-    async def render(self, job: RenderJob) -> Chunks:
-        """Return the job's output. Equal jobs that overlap run once."""
+    async def render(self, job: RenderJob, name: str = "") -> Chunks:
+        """Return the output of person `name`'s job. Equal jobs that overlap run once, and people take turns."""
         if job not in self._pending:
+            if self._pending_counts[name] >= MAX_PENDING_JOBS_PER_PERSON:
+                raise RateLimitedError(f"{name=} has the limit of {MAX_PENDING_JOBS_PER_PERSON} queued exports", 0.5)
             if len(self._pending) >= MAX_PENDING_JOBS:
                 raise UnavailableError(f"{MAX_PENDING_JOBS} exports are queued, which is the limit", 0.5)
-            self._pending[job] = asyncio.create_task(self._run_job(job))
+            self._pending_counts[name] += 1
+            self._pending[job] = asyncio.create_task(self._run_job(job, name))
         return await asyncio.shield(self._pending[job])
 
     async def send(self, request: web.Request, chunks: Chunks, headers: Mapping[str, str]) -> web.StreamResponse:
         """Send `chunks` at the client's pace. A client that stops reading is disconnected."""
-        size = sum(map(len, chunks))
-        if size > CHUNK_BYTES and self._buffered_bytes > limits.MAX_BUFFERED_RESPONSE_BYTES:
-            raise UnavailableError(f"{self._buffered_bytes} bytes of responses are being sent, over the limit", 0.5)
+        client, size = request[CLIENT_KEY], sum(map(len, chunks))
+        if size > CHUNK_BYTES:
+            if (own_bytes := self._buffered_bytes[client]) > limits.MAX_BUFFERED_RESPONSE_BYTES_PER_PERSON:
+                raise RateLimitedError(
+                    f"{own_bytes} bytes of responses are being sent to {client}, over the limit", 0.5
+                )
+            if (total_bytes := self._buffered_bytes.total()) > limits.MAX_BUFFERED_RESPONSE_BYTES:
+                raise UnavailableError(f"{total_bytes} bytes of responses are being sent, over the limit", 0.5)
         response = web.StreamResponse(headers=headers)
         response.content_length = size
-        self._buffered_bytes += size
+        size *= size > CHUNK_BYTES  # The limits on connections bound the small responses.
+        self._buffered_bytes[client] += size
         try:
             await response.prepare(request)
             for chunk in chunks:
@@ -105,7 +120,7 @@ class Renderer:
             if request.transport is not None:
                 request.transport.abort()
         finally:
-            self._buffered_bytes -= size
+            self._buffered_bytes[client] -= size
         return response
 
     async def close(self) -> None:
@@ -116,12 +131,14 @@ class Renderer:
         for process in self._processes:
             await process.stop()
 
-    async def _run_job(self, job: RenderJob) -> Chunks:
+    async def _run_job(self, job: RenderJob, name: str) -> Chunks:
         try:
-            process = await self._idle_processes.get()
+            async with self._turns.setdefault(name, asyncio.Lock()):
+                process = await self._idle_processes.get()
             try:
                 return await process.run_job(job)
             finally:
                 self._idle_processes.put_nowait(process)
         finally:
             del self._pending[job]
+            self._pending_counts[name] -= 1

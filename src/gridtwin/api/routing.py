@@ -14,10 +14,11 @@ from typing import TYPE_CHECKING, Any, TypeVar, get_args, get_origin, get_type_h
 import msgspec
 from aiohttp import web
 
-from gridtwin.api.limits import INTERACTIVE, MAX_BODY_BYTES, RateLimit
+from gridtwin.api.limits import INTERACTIVE, MAX_BODY_BYTES
 from gridtwin.api.validation import describe_validation_error
 from gridtwin.errors import AuthenticationError, InvalidInputError
 from gridtwin.runtime.credentials import PersonRole, Principal
+from gridtwin.runtime.rate_limits import RateLimit
 
 if TYPE_CHECKING:
     from gridtwin.api.services import Services

@@ -13,6 +13,7 @@ from gridtwin.api.feed import VersionFeed
 from gridtwin.api.gateways import GatewaySurveyor
 from gridtwin.api.render_jobs import EncodedVersion, RenderModel
 from gridtwin.api.renderer import Chunks, Renderer
+from gridtwin.api.sessions import Sessions
 from gridtwin.errors import InvalidInputError
 from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
@@ -41,6 +42,7 @@ class Services:
         self.renderer = Renderer(context.config.model_path)
         self.access = AccessControl(context.config, context.security)
         self.audit = AuditLog(context)
+        self.sessions = Sessions(context)
         self.elements = ElementIndex(context.system)
         self.gateways = GatewaySurveyor(lambda: self.telemetry.list_gateway_health(), context.clock.get_time_us)
         self.what_ifs = WhatIfDispatcher(context, AnswerStore(context.metadata, blobs))

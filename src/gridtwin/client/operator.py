@@ -92,9 +92,13 @@ class OperatorClient(AlarmClient, HistoryClient, TelemetryClient, WhatIfClient):
         """Requires the administrator role."""
         return await self.request_json("GET", "/v1/cluster")
 
-    async def list_audit_records(self, limit: int = 100) -> list[wire.AuditRecord]:
+    async def list_audit_records(
+        self, limit: int = 100, *, before: str | None = None, name: str | None = None
+    ) -> list[wire.AuditRecord]:
         """Requires the administrator role."""
-        return await self.get_typed("/v1/audit", {"limit": limit}, list[wire.AuditRecord])
+        return await self.get_typed(
+            "/v1/audit", {"limit": limit, "before": before, "name": name}, list[wire.AuditRecord]
+        )
 
     def _record_version(self, version: int) -> None:
         self.highest_version = max(self.highest_version, version)

@@ -116,10 +116,9 @@ class Subscription:
 
     async def __aenter__(self) -> Self:
         self._progress_at_s = read_monotonic_clock_s()
-        coroutines = [self._keep_connected(index) for index in range(len(self._transport.urls))]
-        self._tasks = [asyncio.create_task(coroutine) for coroutine in (*coroutines, self._watch_progress())]
-        for task in self._tasks:
-            task.add_done_callback(self._record_failure)
+        self._tasks = [asyncio.create_task(self._watch_progress())]
+        self._tasks[0].add_done_callback(self._record_failure)
+        self._connect_to_new_nodes()
         return self
 
     async def __aexit__(
@@ -152,6 +151,11 @@ class Subscription:
         """Raise the error that ended the subscription, for a consumer that polls `latest` instead of iterating."""
         if self._error is not None:
             raise self._error
+
+    def _connect_to_new_nodes(self) -> None:
+        for index in range(len(self._tasks) - 1, len(self._transport.urls)):
+            self._tasks.append(asyncio.create_task(self._keep_connected(index)))
+            self._tasks[-1].add_done_callback(self._record_failure)
 
     def _record_failure(self, task: asyncio.Task[None]) -> None:
         if not task.cancelled():
@@ -189,6 +193,7 @@ class Subscription:
 
     async def _watch_progress(self) -> None:
         while True:
+            self._connect_to_new_nodes()
             remaining_s = self._progress_at_s + FAILOVER_TIMEOUT_S - read_monotonic_clock_s()
             if remaining_s > 0:
                 await asyncio.sleep(remaining_s)

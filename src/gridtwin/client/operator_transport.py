@@ -10,7 +10,10 @@ from typing import Any, NamedTuple, Self, TypeVar
 import aiohttp
 import msgspec
 
+from gridtwin.client.operator_addresses import ApiNodeList
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError, create_error
+from gridtwin.protocol.operator import API_NODES_HEADER
+from gridtwin.runtime.config import Address
 from gridtwin.runtime.profile import ConnectionProfile, load_profile
 
 PROBE_INTERVAL_S = 0.2
@@ -60,14 +63,14 @@ class OperatorTransport:
             profile = load_profile(profile)
         if not profile.addresses:
             raise InvalidInputError("profile.addresses is empty; expected at least one API node")
-        first_node_index %= len(profile.addresses)
-        addresses = profile.addresses[first_node_index:] + profile.addresses[:first_node_index]
-        self.urls = [profile.get_url(address) for address in addresses]
+        self._nodes = ApiNodeList(profile, first_node_index)
+        self.urls = self._nodes.urls
+        """Grows when the nodes announce another."""
         self.timeout_s = timeout_s
         self.highest_version = 0
         """The highest version that this client has returned as the latest; subscriptions skip lower ones."""
         self._credential = profile.credential
-        self._ssl_context = next(filter(None, map(profile.get_ssl_context, addresses)), None)
+        self._ssl_context = next(filter(None, map(profile.get_ssl_context, profile.addresses)), None)
         self._preferred_index = 0
         self._session: aiohttp.ClientSession | None = None
 
@@ -78,6 +81,7 @@ class OperatorTransport:
                 connector=aiohttp.TCPConnector(ssl=self._ssl_context or True, limit=0),
                 headers={"Authorization": f"Bearer {self._credential}"},
                 timeout=aiohttp.ClientTimeout(total=None),
+                middlewares=[self._follow_membership],
             )
         return self._session
 
@@ -151,6 +155,14 @@ class OperatorTransport:
                 # Retrieving the exception of a finished attempt keeps asyncio from logging it.
                 if task is not None and not task.cancel() and not task.cancelled():
                     task.exception()
+
+    async def _follow_membership(
+        self, request: aiohttp.ClientRequest, handler: aiohttp.ClientHandlerType
+    ) -> aiohttp.ClientResponse:
+        response = await handler(request)
+        if announcement := response.headers.get(API_NODES_HEADER):
+            self._nodes.record_announcement(Address(request.url.host or "", request.url.port or 0), announcement)
+        return response
 
     async def _wait_until_unready(self, url: str) -> None:
         with contextlib.suppress(aiohttp.ClientError, OSError):

@@ -1,6 +1,7 @@
 """The history worker role. It holds no durable state, so any worker can answer any query."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -27,6 +28,7 @@ from gridtwin.versions.reader import VersionReader
 from gridtwin.versions.warmup import warm_up_kernels
 
 MAX_OPEN_QUERY_COUNT = 64
+MAX_OPEN_QUERIES_PER_OWNER = 24
 INDEX_INTERVAL_S = 1.0
 
 Query = TypeVar("Query", bound=messages.HistoryQuery)
@@ -43,7 +45,7 @@ class HistoryWorker:
         self._reader = VersionReader(context, blobs)
         self._scans = ScanClient(shards)
         self._states = PastStates(context.system, self._reader, AnswerStore(context.metadata, blobs), self._scans)
-        self._open_query_count = 0
+        self._open_query_counts: Counter[str] = Counter()
         context.server.register(messages.GetHistoryLoad, self._get_load)
         self._register(messages.GetPastState, self._read_state)
         self._register(messages.GetProvenance, self._describe_provenance)
@@ -62,13 +64,15 @@ class HistoryWorker:
 
     def _register(self, query_type: type[Query], answer: Callable[[Query, Manifest], Awaitable[object]]) -> None:
         async def handle_query(query: Query) -> object:
-            if self._open_query_count >= MAX_OPEN_QUERY_COUNT:
+            if self._open_query_counts[query.owner] >= MAX_OPEN_QUERIES_PER_OWNER:
+                raise UnavailableError(f"{query.owner} has {MAX_OPEN_QUERIES_PER_OWNER} queries open, the limit", 0.5)
+            if self._open_query_counts.total() >= MAX_OPEN_QUERY_COUNT:
                 raise UnavailableError(f"{MAX_OPEN_QUERY_COUNT} history queries are open, which is the limit", 0.5)
-            self._open_query_count += 1
+            self._open_query_counts[query.owner] += 1
             try:
                 return await answer(query, await self._reader.get_manifest(query.version))
             finally:
-                self._open_query_count -= 1
+                self._open_query_counts[query.owner] -= 1
 
         self._context.server.register(query_type, handle_query)
 

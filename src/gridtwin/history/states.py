@@ -24,6 +24,7 @@ from gridtwin.model.sensors import Position
 from gridtwin.model.settings import find_setting_starts
 from gridtwin.model.state import State, concatenate_states
 from gridtwin.model.system import System
+from gridtwin.runtime.rate_limits import RateLimit, RateLimiter
 from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.codec import decode_keyframe, decode_state, encode_delta, encode_keyframe
 from gridtwin.versions.manifest import Manifest, decode_record, encode_record
@@ -31,6 +32,8 @@ from gridtwin.versions.reader import AreaRecord, VersionReader, decode_area
 
 MAX_OPEN_STATE_COUNT = 16
 MAX_OPEN_STATES_PER_OWNER = 8
+NEW_STATES = RateLimit("new_past_states", 0.05, 500, "states")
+"""For each person and history node, because every new state is stored for ever. Stored ones have no such limit."""
 MAX_STARTED_STATE_COUNT = 2
 """The frames of one state are read while another is estimated."""
 MAX_QUEUE_WAIT_S = 10.0
@@ -87,6 +90,7 @@ class PastStates:
         self._semaphore = asyncio.Semaphore(MAX_STARTED_STATE_COUNT)
         self._tasks: dict[str, asyncio.Task[bytes]] = {}
         self._owner_counts: Counter[str] = Counter()
+        self._limiter = RateLimiter()
 
     @property
     def open_count(self) -> int:
@@ -119,6 +123,7 @@ class PastStates:
             raise UnavailableError(
                 f"{owner} has {MAX_OPEN_STATES_PER_OWNER} past states queued, the limit", RETRY_DELAY_S
             )
+        self._limiter.take_token(owner, NEW_STATES)
         self._owner_counts[owner] += 1
         self._tasks[key] = asyncio.create_task(self._compute_answer(key, manifest, time_us))
         self._tasks[key].add_done_callback(partial(self._remove_task, owner, key))

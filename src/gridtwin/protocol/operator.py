@@ -251,6 +251,10 @@ class OverrideInfo(msgspec.Struct, kw_only=True):
     """When flow readings refuted the crew's report, which from then on never applies."""
 
 
+API_NODES_HEADER = "Gridtwin-Api-Nodes"
+"""In every response to an authenticated request: the API nodes, as JSON `[[host, port], ...]`."""
+
+
 class AuditRecord(msgspec.Struct, kw_only=True):
     id: str
     time: str

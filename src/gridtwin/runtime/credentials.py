@@ -2,10 +2,13 @@
 
 A credential is `gt1.<role>.<base64 name>.<generation>.<HMAC>`, so verifying one needs no I/O. The registry holds,
 for each name that has changed since the cluster was initialized, the lowest generation that is still valid.
+A browser session's credential is `gs1.<role>.<base64 name>.<generation>.<session ID>.<HMAC>`, and the record of its
+name lists the sessions that have ended.
 """
 
 import asyncio
 import base64
+import contextlib
 import hmac
 import time
 from collections.abc import Callable
@@ -34,10 +37,13 @@ PUBLIC_ROLES = ("log", "api")
 
 MAX_CREDENTIAL_LENGTH = 1024
 MAX_NAME_BYTES = 256
+MAX_ENDED_SESSION_COUNT = 256
+"""For each person. One more ends every session that began before the oldest of them."""
 REFRESH_INTERVAL_S = 1.0
 FULL_REFRESH_INTERVAL_S = 30.0
 
 _TOKEN_PREFIX = "gt1"
+_SESSION_PREFIX = "gs1"
 _RECORD_PREFIX = "credentials/records/"
 _CHANGE_MARKER_KEY = "credentials/changed"
 
@@ -51,14 +57,17 @@ class Principal(msgspec.Struct, frozen=True):
     name: str
     """The gateway's ID, or the person's name."""
     generation: int = 0
+    session_id: int = 0
+    """Positive for a browser session."""
+
+    def has_role(self, role: CredentialRole) -> bool:
+        """Return whether this principal has `role` or, for a person, a higher one."""
+        if self.role == "gateway" or role == "gateway":
+            return self.role == role
+        return PERSON_ROLES.index(self.role) >= PERSON_ROLES.index(role)
 
     def require_role(self, role: CredentialRole) -> None:
-        """Raise PermissionDeniedError unless this principal has `role` or, for a person, a higher one."""
-        if self.role == "gateway" or role == "gateway":
-            is_permitted = self.role == role
-        else:
-            is_permitted = PERSON_ROLES.index(self.role) >= PERSON_ROLES.index(role)
-        if not is_permitted:
+        if not self.has_role(role):
             raise PermissionDeniedError(f"name={self.name!r} has role={self.role}; the operation requires role={role}")
 
 
@@ -68,10 +77,27 @@ class CredentialRecord(msgspec.Struct, frozen=True):
     principal: Principal
     is_revoked: bool = False
     format_version: int = 1
+    ended_session_ids: tuple[int, ...] = ()
+    """Of this generation, ascending."""
+
+    def has_session_ended(self, session_id: int) -> bool:
+        ids = self.ended_session_ids
+        return session_id in ids or (len(ids) >= MAX_ENDED_SESSION_COUNT and 0 < session_id < ids[0])
+
+    def merge_record(self, other: "CredentialRecord | None") -> "CredentialRecord":
+        """Return what this record and `other`, for the same name, say together."""
+        if other is None or other.principal.generation != self.principal.generation:
+            return other if other is not None and other.principal.generation > self.principal.generation else self
+        ids = sorted({*self.ended_session_ids, *other.ended_session_ids})[-MAX_ENDED_SESSION_COUNT:]
+        return CredentialRecord(other.principal, self.is_revoked or other.is_revoked, ended_session_ids=tuple(ids))
 
 
 class GetCredentialRecords(msgspec.Struct):
     """Answered with the records that a node applies."""
+
+
+def is_session_credential(credential: str) -> bool:
+    return credential.startswith(_SESSION_PREFIX + ".")
 
 
 def _compute_signature(key: bytes, body: str) -> str:
@@ -91,6 +117,12 @@ def _validate_name(name: str) -> None:
         raise InvalidInputError(f"name={name[:80]!r} must be printable and have 1 to {MAX_NAME_BYTES} bytes")
 
 
+async def _mark_change(store: MetadataStore) -> None:
+    # A mismatch is harmless: another writer has then changed the marker after this one's record was written.
+    marker = await store.get(_CHANGE_MARKER_KEY)
+    await store.compare_and_swap(_CHANGE_MARKER_KEY, marker.revision if marker else 0, b"1")
+
+
 class CredentialRegistry:
     """Signs and verifies credentials against a local copy of the revocation records."""
 
@@ -98,11 +130,17 @@ class CredentialRegistry:
         self._keys = (signing_key, *other_accepted_keys)
         self._records: dict[str, CredentialRecord] = {}
         self._listeners: list[Callable[[], None]] = []
+        self._unsaved_subjects: set[str] = set()
         self._marker_revision = 0
         self._next_full_refresh_s = 0.0
 
     def sign(self, principal: Principal) -> str:
-        body = f"{_TOKEN_PREFIX}.{principal.role}.{_encode_base64(principal.name.encode())}.{principal.generation}"
+        fields = f"{principal.role}.{_encode_base64(principal.name.encode())}.{principal.generation}"
+        body = (
+            f"{_SESSION_PREFIX}.{fields}.{principal.session_id}"
+            if principal.session_id
+            else f"{_TOKEN_PREFIX}.{fields}"
+        )
         return f"{body}.{_compute_signature(self._keys[0], body)}"
 
     def authenticate(self, credential: str) -> Principal:
@@ -114,16 +152,40 @@ class CredentialRegistry:
         body, _, signature = credential.rpartition(".")
         if not any(hmac.compare_digest(signature, _compute_signature(key, body)) for key in self._keys):
             raise AuthenticationError("the credential was not issued by this cluster")
-        _, role, encoded_name, generation = body.split(".")
+        _, role, encoded_name, *numbers = body.split(".")
         name = base64.urlsafe_b64decode(encoded_name + "==").decode()
-        principal = Principal(cast(CredentialRole, role), name, int(generation))
+        principal = Principal(cast(CredentialRole, role), name, *map(int, numbers))
         if self.is_revoked(principal):
-            raise AuthenticationError(f"the credential of name={name!r} has been revoked or replaced")
+            cause = "signed out, revoked or replaced" if principal.session_id else "revoked or replaced"
+            raise AuthenticationError(f"the credential of name={name!r} has been {cause}")
         return principal
 
     def is_revoked(self, principal: Principal) -> bool:
         record = self._records.get(_get_subject(principal.role, principal.name))
-        return record is not None and principal.generation < record.principal.generation + record.is_revoked
+        return record is not None and (
+            principal.generation < record.principal.generation + record.is_revoked
+            or record.has_session_ended(principal.session_id)
+        )
+
+    def end_session(self, principal: Principal) -> None:
+        """Refuse the session of `principal` on this node. `save_ended_sessions` or `follow` tells the others."""
+        holder = msgspec.structs.replace(principal, session_id=0)
+        self._merge([CredentialRecord(holder, ended_session_ids=(principal.session_id,))])
+        self._unsaved_subjects.add(_get_subject(principal.role, principal.name))
+
+    async def save_ended_sessions(self, store: MetadataStore) -> None:
+        for subject in list(self._unsaved_subjects):
+            while True:
+                entry, known = await store.get(_RECORD_PREFIX + subject), self._records[subject]
+                stored = None if entry is None else msgspec.json.decode(entry.value, type=CredentialRecord)
+                if (record := known.merge_record(stored)) == stored:
+                    if known is self._records[subject]:
+                        break
+                else:
+                    revision = entry.revision if entry else 0
+                    await store.compare_and_swap(_RECORD_PREFIX + subject, revision, msgspec.json.encode(record))
+                    await _mark_change(store)
+            self._unsaved_subjects.discard(subject)
 
     def add_revocation_listener(self, listener: Callable[[], None]) -> None:
         """Call `listener` after each change; it must close the connections whose principal `is_revoked`."""
@@ -186,11 +248,13 @@ class CredentialRegistry:
         saved_records: list[CredentialRecord] = []
         while True:
             try:
-                await self.refresh_if_changed(store)
+                with contextlib.suppress(UnavailableError):  # A session can end without a quorum.
+                    await self.refresh_if_changed(store)
+                    await self.save_ended_sessions(store)
                 if (records := self.get_records()) != saved_records:
                     await asyncio.to_thread(write_file_atomically, cache_path, msgspec.json.encode(records))
                     saved_records = records
-            except (UnavailableError, OSError) as error:
+            except OSError as error:
                 logger.debug("revocation_refresh_failed", error=str(error))
             await asyncio.sleep(REFRESH_INTERVAL_S * poll_factor)
 
@@ -199,8 +263,8 @@ class CredentialRegistry:
         for record in records:
             subject = _get_subject(record.principal.role, record.principal.name)
             known = self._records.get(subject)
-            if known is None or record.principal.generation > known.principal.generation:
-                self._records[subject] = record
+            if (merged := record.merge_record(known)) != known:
+                self._records[subject] = merged
                 has_changed = True
         if has_changed:
             for listener in self._listeners:
@@ -220,7 +284,5 @@ class CredentialRegistry:
             if await store.compare_and_swap(key, revision, msgspec.json.encode(record)) is not None:
                 break
         self._merge([record])
-        # A mismatch is harmless: another writer has then changed the marker after this record was written.
-        marker = await store.get(_CHANGE_MARKER_KEY)
-        await store.compare_and_swap(_CHANGE_MARKER_KEY, marker.revision if marker else 0, b"1")
+        await _mark_change(store)
         return record

@@ -8,7 +8,9 @@ from prometheus_client import CONTENT_TYPE_LATEST, Gauge, Histogram, generate_la
 
 from gridtwin.errors import AuthenticationError, PermissionDeniedError, UnavailableError
 from gridtwin.runtime.context import NodeContext
+from gridtwin.runtime.http_listener import HttpListener
 
+MAX_CONNECTION_COUNT = 64
 LOOP_PROBE_INTERVAL_S = 0.25
 REVOCATION_CHECK_TIMEOUT_S = 0.5
 
@@ -44,14 +46,9 @@ async def serve_monitoring(context: NodeContext) -> None:
         [web.get("/health", get_health), web.get("/ready", get_readiness), web.get("/metrics", get_metrics)]
     )
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
-    await runner.setup()
-    address = context.node.monitoring_address
-    try:
-        ssl_context = context.security.get_public_server_context(address)
-        await web.TCPSite(runner, address.host, address.port, ssl_context=ssl_context).start()
+    address, listener = context.node.monitoring_address, HttpListener("monitoring", MAX_CONNECTION_COUNT)
+    async with listener.serve(runner, address, context.security.get_public_server_context(address)):
         await _probe_event_loop()
-    finally:
-        await runner.cleanup()
 
 
 async def _authorize(context: NodeContext, credential: str) -> None:

@@ -172,7 +172,7 @@ async def find_version(call: Call, parameters: TimeParameters) -> VersionInfo:
 async def get_past_state(call: Call, parameters: PastStateParameters) -> web.StreamResponse:
     """Return the state at `time` from the readings that version `known_at` had. It is always the same bytes."""
     source = await _read_past_state(call, parameters)
-    chunks = await call.services.renderer.render(RenderState(source, parameters.format))
+    chunks = await call.services.renderer.render(RenderState(source, parameters.format), call.principal.name)
     return await _send(call, chunks, MEDIA_TYPES[parameters.format], source.version, source.as_of_us)
 
 

@@ -9,7 +9,7 @@ from gridtwin.api.application import load_route_tables
 from gridtwin.api.limits import BULK, PUBLIC
 from gridtwin.api.openapi import create_openapi_document
 from gridtwin.api.routing import Call, Parameters, RouteTable
-from gridtwin.model.times import format_time
+from gridtwin.model.times import format_time, parse_time
 from gridtwin.protocol.operator import AuditRecord, ClusterTime
 from gridtwin.runtime.status import get_cluster_status
 
@@ -18,6 +18,8 @@ routes = RouteTable("Operations")
 
 class AuditParameters(Parameters):
     limit: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 100
+    before: Annotated[str | None, msgspec.Meta(description="Only earlier requests, in RFC 3339.")] = None
+    name: Annotated[str | None, msgspec.Meta(description="Only this person's requests.")] = None
 
 
 @functools.cache
@@ -58,5 +60,6 @@ async def get_cluster(call: Call) -> dict[str, Any]:
 
 @routes.add("GET", "/v1/audit", role="administrator", rate_limit=BULK)
 async def list_audit_records(call: Call, parameters: AuditParameters) -> list[AuditRecord]:
-    """List the audited requests, refused ones included, newest first."""
-    return await call.services.audit.read(parameters.limit)
+    """List `limit` audited requests, newest first, and beside them up to 20 refused ones of each person."""
+    before = None if parameters.before is None else format_time(parse_time(parameters.before, "before"))
+    return await call.services.audit.read(parameters.limit, before, parameters.name)

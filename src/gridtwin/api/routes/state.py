@@ -89,7 +89,7 @@ async def _respond(
     areas = services.resolve_areas(parameters.areas)
     manifest = await services.find_manifest(parameters.version)
     source, records = await services.read_version(manifest, areas)
-    chunks = await services.renderer.render(create_job(source))
+    chunks = await services.renderer.render(create_job(source), call.principal.name)
     headers: dict[str, str] = {
         hdrs.CONTENT_TYPE: MEDIA_TYPES[export_format],
         "Gridtwin-Version": str(manifest.version),

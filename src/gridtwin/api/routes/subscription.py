@@ -21,6 +21,7 @@ from gridtwin.protocol.subscription import (
     ClientMessage,
     Subscribe,
 )
+from gridtwin.runtime.rate_limits import RateLimitedError, TokenBucket
 
 HEARTBEAT_INTERVAL_S = 30.0
 CLOSE_TIMEOUT_S = 1.0
@@ -47,8 +48,8 @@ class _Connection:
 
     async def receive_messages(self) -> None:
         """Return when the client closes; raise a GridtwinError if it breaks the protocol or a limit."""
-        message_bucket = limits.TokenBucket(limits.SOCKET_MESSAGES)
-        change_bucket = limits.TokenBucket(limits.SUBSCRIPTION_CHANGES)
+        message_bucket = TokenBucket(limits.SOCKET_MESSAGES)
+        change_bucket = TokenBucket(limits.SUBSCRIPTION_CHANGES)
         feed, wake_sender = self._services.feed, self._may_send.set
         try:
             while (frame := await self._socket.receive()).type in (WSMsgType.TEXT, WSMsgType.BINARY):
@@ -94,7 +95,7 @@ def _check_socket_limits(services: Services, name: str) -> None:
     if len(services.sockets) >= limits.MAX_SOCKETS:
         raise UnavailableError(f"this node has {limits.MAX_SOCKETS} sockets, which is the limit", 1.0)
     if sum(principal.name == name for principal in services.sockets.values()) >= limits.MAX_SOCKETS_PER_PERSON:
-        raise limits.RateLimitedError(f"name={name!r} has the limit of {limits.MAX_SOCKETS_PER_PERSON} sockets", 1.0)
+        raise RateLimitedError(f"name={name!r} has the limit of {limits.MAX_SOCKETS_PER_PERSON} sockets", 1.0)
 
 
 async def _serve_socket(call: Call, socket: web.WebSocketResponse, revoked: asyncio.Event) -> tuple[int, str]:

@@ -1,0 +1,114 @@
+"""An API node's audit trail on disk: `audit.jsonl`, and its full predecessors `audit.NNNNNN.jsonl`."""
+
+import os
+import threading
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import msgspec
+
+from gridtwin.protocol.operator import AuditRecord
+from gridtwin.runtime.files import sync_directory
+
+MAX_FILE_BYTES = 4 * 2**20
+MAX_LISTED_REFUSAL_COUNT = 20
+"""For each person. Refusals do not count towards a query's limit, so that they displace no other record."""
+
+_decoder = msgspec.json.Decoder(AuditRecord)
+
+
+class AuditQuery(msgspec.Struct):
+    limit: int
+    before: str | None = None
+    """A time as `format_time` writes it."""
+    name: str | None = None
+
+
+def _get_time_key(text: str) -> str:
+    """Without the suffix, times in milliseconds and in microseconds sort together."""
+    return text.removesuffix("Z")
+
+
+def _is_refused(record: AuditRecord) -> bool:
+    return record.status is not None and 400 <= record.status < 500
+
+
+def select_records(records: Iterable[AuditRecord], query: AuditQuery) -> list[AuditRecord]:
+    """Take the records that `query` asks for from `records`, in which the newest and any outcome come first."""
+    selected: list[AuditRecord] = []
+    seen_ids: set[str] = set()
+    refusal_counts: Counter[str] = Counter()
+    remaining_count = query.limit
+    for record in records:
+        is_too_late = query.before is not None and _get_time_key(record.time) >= _get_time_key(query.before)
+        if record.id in seen_ids or is_too_late or query.name not in (None, record.name):
+            continue
+        seen_ids.add(record.id)
+        if _is_refused(record):
+            refusal_counts[record.name] += 1
+            if refusal_counts[record.name] <= min(query.limit, MAX_LISTED_REFUSAL_COUNT):
+                selected.append(record)
+        else:
+            selected.append(record)
+            if not (remaining_count := remaining_count - 1):
+                break
+    return selected
+
+
+def merge_records(records: list[AuditRecord], query: AuditQuery) -> list[AuditRecord]:
+    """Return the requests newest first, each with its outcome where one was recorded."""
+    ordered = sorted(
+        records, key=lambda record: (_get_time_key(record.time), record.id, record.status is not None), reverse=True
+    )
+    return select_records(ordered, query)
+
+
+class AuditFiles:
+    """Its methods may run in any thread."""
+
+    def __init__(self, directory: Path) -> None:
+        self._path = directory / "audit.jsonl"
+        self._lock = threading.Lock()
+
+    def append_record(self, record: AuditRecord) -> None:
+        # The leading newline separates this record from a line that a crash left incomplete.
+        line = b"\n" + msgspec.json.encode(record)
+        with self._lock:
+            if self._path.exists() and self._path.stat().st_size >= MAX_FILE_BYTES:
+                self._path.rename(self._get_rotated_path(max(self._list_numbers(), default=0) + 1))
+            file = self._path.open("ab", buffering=0)
+            if not file.tell():
+                sync_directory(self._path.parent)
+        with file:
+            if file.write(line) != len(line):
+                raise OSError(f"short write to {self._path}")
+            os.fsync(file.fileno())
+
+    def read_records(self, query: AuditQuery) -> list[AuditRecord]:
+        return select_records(self._read_backwards(), query)
+
+    def _get_rotated_path(self, number: int) -> Path:
+        return self._path.with_suffix(f".{number:06d}.jsonl")
+
+    def _list_numbers(self) -> list[int]:
+        texts = (path.name.split(".")[1] for path in self._path.parent.glob("audit.*.jsonl"))
+        return [int(text) for text in texts if text.isdecimal()]
+
+    def _read_backwards(self) -> Iterator[AuditRecord]:
+        # Listing after the first file is read keeps a rotation meanwhile from hiding records.
+        yield from _read_file_backwards(self._path)
+        for number in sorted(self._list_numbers(), reverse=True):
+            yield from _read_file_backwards(self._get_rotated_path(number))
+
+
+def _read_file_backwards(path: Path) -> Iterator[AuditRecord]:
+    try:
+        lines = path.read_bytes().split(b"\n")
+    except FileNotFoundError:
+        return
+    for line in reversed(lines):
+        try:
+            yield _decoder.decode(line)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            continue  # An empty line, or one that a crash cut.

@@ -1,0 +1,126 @@
+"""Accepts HTTP connections within limits. aiohttp's own listener has none, and hides those in a TLS handshake."""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+from collections.abc import AsyncIterator, Callable
+from typing import cast
+
+from aiohttp import web
+
+from gridtwin.errors import GridtwinError
+from gridtwin.runtime.config import Address
+from gridtwin.runtime.connection_limits import ConnectionLimiter
+
+LISTEN_BACKLOG = 1024
+ACCEPT_INTERVAL_S = 0.002
+ACCEPT_BATCH_SIZE = 2
+"""At most about 1,000 connections per second, so that a flood of them leaves most of the event loop to the others."""
+ACCEPT_RETRY_DELAY_S = 0.1
+
+
+class _Connection(asyncio.Protocol):
+    """Forwards to aiohttp's protocol, and reports the end of the connection."""
+
+    def __init__(self, handler: asyncio.Protocol, on_closed: Callable[[asyncio.Protocol], None]) -> None:
+        self.handler = handler
+        self.handshake: asyncio.Task[None]
+        self._on_closed = on_closed
+        self._transport: asyncio.Transport | None = None
+
+    def abort(self) -> None:
+        if self._transport is None:
+            # A task that is cancelled before its first step would not close the socket.
+            asyncio.get_running_loop().call_soon(self.handshake.cancel)
+        else:
+            self._transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self.handler.connection_made(transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._on_closed(self.handler)
+        if self._transport is not None:
+            self.handler.connection_lost(exc)
+
+    def data_received(self, data: bytes) -> None:
+        self.handler.data_received(data)
+
+    def eof_received(self) -> bool | None:
+        return self.handler.eof_received()
+
+    def pause_writing(self) -> None:
+        self.handler.pause_writing()
+
+    def resume_writing(self) -> None:
+        self.handler.resume_writing()
+
+
+class HttpListener:
+    """A connection counts as its address's until `assign_connection` makes it a person's."""
+
+    def __init__(self, port_name: str, max_anonymous_count: int, max_assigned_count: int = 0) -> None:
+        self._anonymous = ConnectionLimiter(port_name, max_anonymous_count)
+        self._assigned = ConnectionLimiter(port_name, max_assigned_count)
+        self._connections: dict[asyncio.Protocol, _Connection] = {}
+
+    def assign_connection(self, request: web.Request, name: str) -> None:
+        if (connection := self._connections.get(request.protocol)) is not None:
+            self._anonymous.remove_connection(connection)
+            self._assigned.add_connection(connection, name, connection.abort)
+
+    @contextlib.asynccontextmanager
+    async def serve(
+        self, runner: web.AppRunner, address: Address, ssl_context: ssl.SSLContext | None
+    ) -> AsyncIterator[None]:
+        try:
+            family, *_, socket_address = socket.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)[0]
+            listener = socket.create_server(socket_address, family=family, backlog=LISTEN_BACKLOG)
+        except OSError as error:
+            raise GridtwinError(f"cannot listen for HTTP on address={address}: {error.strerror}") from error
+        with listener:
+            listener.setblocking(False)
+            await runner.setup()
+            task = asyncio.create_task(self._accept_connections(listener, runner, ssl_context))
+            try:
+                yield
+            finally:
+                task.cancel()
+                await asyncio.wait([task])
+                listener.close()
+                await runner.cleanup()
+                for connection in list(self._connections.values()):
+                    connection.abort()
+
+    async def _accept_connections(
+        self, listener: socket.socket, runner: web.AppRunner, ssl_context: ssl.SSLContext | None
+    ) -> None:
+        assert runner.server is not None
+        loop = asyncio.get_running_loop()
+        while True:
+            for _ in range(ACCEPT_BATCH_SIZE):
+                try:
+                    accepted, (host, *_) = await loop.sock_accept(listener)
+                except OSError:  # No descriptor is free, or the client has gone.
+                    await asyncio.sleep(ACCEPT_RETRY_DELAY_S)
+                    continue
+                connection = _Connection(runner.server(), self._remove_connection)
+                connection.handshake = loop.create_task(self._open_connection(connection, accepted, ssl_context))
+                self._connections[connection.handler] = connection
+                self._anonymous.add_connection(connection, host, connection.abort)
+            await asyncio.sleep(ACCEPT_INTERVAL_S)
+
+    async def _open_connection(
+        self, connection: _Connection, accepted: socket.socket, ssl_context: ssl.SSLContext | None
+    ) -> None:
+        try:
+            await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, accepted, ssl=ssl_context)
+        except (OSError, asyncio.CancelledError):
+            self._remove_connection(connection.handler)
+
+    def _remove_connection(self, handler: asyncio.Protocol) -> None:
+        if (connection := self._connections.pop(handler, None)) is not None:
+            self._anonymous.remove_connection(connection)
+            self._assigned.remove_connection(connection)
