@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 import zstandard
@@ -6,8 +8,9 @@ from hypothesis import strategies as st
 
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.frame import NO_AGE_US
-from gridtwin.model.state import REJECTION_DTYPE, Label, State, create_unknown_state
+from gridtwin.model.state import REJECTION_DTYPE, Label, SettingKind, State, create_unknown_state
 from gridtwin.versions.codec import HEADER, decode_keyframe, decode_state, encode_delta, encode_keyframe
+from tests.model.support import create_settings
 
 
 def create_state(seed, rejection_count):
@@ -69,3 +72,17 @@ def test_malformed_data_is_rejected(body, bus_count):
         decode_keyframe(zstandard.compress(HEADER.pack(1, 3, bus_count, 99, 0, 0) + body))
     with pytest.raises(InvalidInputError):
         decode_keyframe(body)
+
+
+@pytest.mark.parametrize("keyframe_count", [0, 1, 3])
+@pytest.mark.parametrize("delta_count", [0, 1, 3])
+def test_settings_may_appear_and_disappear_between_keyframes(keyframe_count, delta_count):
+    settings = create_settings((SettingKind.TAP_POSITION, 9, -7), (SettingKind.TAP_RATIO, 2, 1.0125), (1, 0, np.nan))
+    settings["reported_value"], settings["sigma"] = [-6, np.nan, 2], [0, 0.000125, np.nan]
+    settings["label"][2], settings["flags"], settings["reason"] = Label.UNKNOWN, 2, 13
+    keyframe, data = encode_keyframe(replace(create_state(0, 7), settings=settings[::-1][:keyframe_count]), 100)
+    state = replace(create_state(1, 4), settings=settings[:delta_count])
+    decoded = decode_state(decode_keyframe(data), encode_delta(keyframe, state))
+    assert decoded.rejections.tolist() == state.rejections.tolist()
+    for name in settings.dtype.names:
+        np.testing.assert_allclose(decoded.settings[name], state.settings[name], atol=1.1e-6)

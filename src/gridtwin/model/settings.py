@@ -1,5 +1,6 @@
 """Equipment that moves: building tap and step tables, and applying a position to a grid."""
 
+from collections.abc import Sequence
 from dataclasses import fields, replace
 
 import numpy as np
@@ -7,8 +8,8 @@ from numpy.typing import ArrayLike
 
 from gridtwin.arrays import BoolArray, ComplexArray, IndexArray, Int64Array, RecordArray
 from gridtwin.model.grid import Branches, Grid, ShuntSteps, Taps
-from gridtwin.model.sensors import ElementType
-from gridtwin.model.state import SettingKind
+from gridtwin.model.sensors import SETTING_KINDS, ElementType, SensorKind
+from gridtwin.model.state import SETTING_DTYPE, Label, SettingKind
 from gridtwin.model.system import System
 from gridtwin.model.tables import compute_group_starts, find_rows
 from gridtwin.model.validation import find_element_buses
@@ -151,3 +152,29 @@ def find_setting_areas(system: System, settings: RecordArray) -> IndexArray:
 def find_setting_starts(system: System, settings: RecordArray) -> IndexArray:
     """Return the first row of each area in the whole grid's `settings`, and the row count."""
     return compute_group_starts(find_setting_areas(system, settings), system.partition.area_count)
+
+
+def create_unknown_settings(system: System, quantity_rows: IndexArray) -> RecordArray:
+    """Return an unknown setting, for the reason NO_FRAME, for each of these rows of `system.quantities`."""
+    settings = np.zeros(len(quantity_rows), SETTING_DTYPE)
+    settings["kind"] = system.quantities.kind[quantity_rows] - SensorKind.TAP_POSITION
+    settings["element_index"] = system.quantities.element_index[quantity_rows]
+    settings["value"] = settings["reported_value"] = settings["sigma"] = np.nan
+    return settings
+
+
+def complete_settings(system: System, settings: RecordArray, areas: Sequence[int] | None = None) -> RecordArray:
+    """Append an unknown row for each setting of `areas` (None for all) that has a sensor and is not in `settings`."""
+    rows = np.flatnonzero(np.isin(system.quantities.kind, SETTING_KINDS)).astype(np.int32)
+    if areas is not None:
+        rows = rows[np.isin(np.searchsorted(system.partition.quantity_start, rows, side="right") - 1, areas)]
+    unknown = create_unknown_settings(system, rows)
+    keys = [table["element_index"].astype(np.int64) * len(SettingKind) + table["kind"] for table in (unknown, settings)]
+    return np.concatenate([settings, unknown[~np.isin(keys[0], keys[1])]], dtype=SETTING_DTYPE)
+
+
+def fill_reported_values(settings: RecordArray) -> RecordArray:
+    """Return `settings` with the reported position, if any, as the value of each unknown row."""
+    filled = settings.copy()
+    filled["value"] = np.where(settings["label"] == Label.UNKNOWN, settings["reported_value"], settings["value"])
+    return filled

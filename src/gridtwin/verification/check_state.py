@@ -3,7 +3,9 @@
 import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, Int64Array, RecordArray
+from gridtwin.model.grid import Grid
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, SensorKind
+from gridtwin.model.settings import apply_settings
 from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, State, ValueFlag
 from gridtwin.model.system import System
 from gridtwin.verification.network import compute_admittances, get_kind_offsets, get_sensor_rows
@@ -46,7 +48,7 @@ class StateChecker:
         branches = self._check_analog_labels(state.branches, observable.branches, "branch")
         self.report("P4", state.energized["label"] > max(Label), "bus", "has an invalid label for `energized`")
         self._check_breaker_labels(state.breakers, observable.breakers)
-        self._check_balance(buses, branches)
+        self._check_balance(apply_settings(self._system.grid, state.settings), buses, branches)
         self._check_branches(state.breakers, buses, branches)
 
     def report(
@@ -85,9 +87,8 @@ class StateChecker:
         is_unfounded = (label == Label.OBSERVED) & ~has_evidence
         self.report("P5", is_unfounded, "breaker", "is observed without a report in the last 5 s", breakers)
 
-    def _check_balance(self, buses: FloatArray, branches: FloatArray) -> None:
+    def _check_balance(self, grid: Grid, buses: FloatArray, branches: FloatArray) -> None:
         """An unknown term makes the mismatch NaN, which exempts the bus."""
-        grid = self._system.grid
         for column, shunt in enumerate((grid.buses.shunt_conductance_pu, -grid.buses.shunt_susceptance_pu)):
             flow = np.bincount(self._end_bus.ravel(), branches[:, column:4:2].ravel(), len(buses))
             mismatch = (flow - buses[:, 2 + column]) / grid.base_mva + np.where(shunt, shunt * buses[:, 0] ** 2, 0)

@@ -46,7 +46,7 @@ def is_same_content(first: Update, second: Update) -> bool:
     states = [
         concatenate_states([update.get_state(area) for area in sorted(update.areas)]) for update in (first, second)
     ]
-    tables = ("buses", "energized", "branches", "breakers", "rejections")
+    tables = ("buses", "energized", "branches", "breakers", "rejections", "settings")
     pairs = [(getattr(states[0], table), getattr(states[1], table)) for table in tables]
     return (first.version, first.as_of_us) == (second.version, second.as_of_us) and all(
         np.array_equal(left[name], right[name], equal_nan=True) for left, right in pairs for name in left.dtype.names

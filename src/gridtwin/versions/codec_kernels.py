@@ -73,6 +73,7 @@ def quantize_state(
     rejections: RecordArray,
     scales: FloatArray,
     image: Int64Array,
+    rejection_offset: int,
 ) -> None:
     offset = quantize_analog(buses, scales[: buses.shape[1]], image, 0)
     offset = quantize_analog(branches, scales[buses.shape[1] :], image, offset)
@@ -95,7 +96,7 @@ def quantize_state(
         image[offset + 5 * count + row] = item["flags"]
         image[offset + 6 * count + row] = item["evidence"]
         image[offset + 7 * count + row] = item["last_report_position"]
-    offset += BREAKER_FIELD_COUNT * count
+    offset = rejection_offset
     count = len(rejections)
     sensor_index, since_ms = 0, 0
     for row in range(count):
@@ -115,6 +116,7 @@ def restore_state(
     rejections: RecordArray,
     scales: FloatArray,
     image: Int64Array,
+    rejection_offset: int,
 ) -> None:
     offset = restore_analog(buses, scales[: buses.shape[1]], image, 0)
     offset = restore_analog(branches, scales[buses.shape[1] :], image, offset)
@@ -136,7 +138,7 @@ def restore_state(
         item["flags"] = image[offset + 5 * count + row]
         item["evidence"] = image[offset + 6 * count + row]
         item["last_report_position"] = image[offset + 7 * count + row]
-    offset += BREAKER_FIELD_COUNT * count
+    offset = rejection_offset
     count = len(rejections)
     sensor_index, since_ms = 0, 0
     for row in range(count):

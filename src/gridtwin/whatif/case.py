@@ -11,7 +11,7 @@ from gridtwin.model.graph import find_components
 from gridtwin.model.grid import Generators, Grid
 from gridtwin.model.power_flow import sum_by_index
 from gridtwin.model.sensors import Position
-from gridtwin.model.settings import apply_settings
+from gridtwin.model.settings import apply_settings, complete_settings, fill_reported_values
 from gridtwin.model.state import Label, SettingKind, State
 from gridtwin.model.system import System
 from gridtwin.model.tables import concatenate_tables
@@ -72,8 +72,7 @@ def get_published_flows(state: State) -> ComplexArray:
 
 def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumptions]:
     # As with a breaker, an unknown setting keeps its reported position, or else the model's.
-    settings = state.settings.copy()
-    settings["value"] = np.where(settings["label"] == Label.UNKNOWN, settings["reported_value"], settings["value"])
+    settings = fill_reported_values(complete_settings(system, state.settings))
     grid, breakers = apply_settings(system.grid, settings), system.breakers
     buses, bus_count = grid.buses, len(grid.buses)
     is_closed = np.stack([grid.branches.is_from_closed, grid.branches.is_to_closed])

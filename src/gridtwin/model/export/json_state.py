@@ -8,10 +8,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridtwin.arrays import Int64Array, RecordArray, TextArray
-from gridtwin.model.export.selection import Rows, get_flag_names, get_names, round_sigmas, round_values, select_elements
+from gridtwin.model.export.selection import (
+    Rows,
+    get_flag_names,
+    get_names,
+    round_sigmas,
+    round_values,
+    select_elements,
+    select_settings,
+)
 from gridtwin.model.frame import NO_AGE_US, Evidence, RejectionReason
-from gridtwin.model.sensors import Position, Side
-from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, Reason, State
+from gridtwin.model.sensors import ElementType, Position, Side
+from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, Reason, SettingKind, State
 from gridtwin.model.system import System
 from gridtwin.model.tables import select_rows
 from gridtwin.model.times import format_time
@@ -30,7 +38,7 @@ class JsonEncoder:
         self._system = system
 
     def encode(self, state: State, areas: Sequence[int] | None, header: Mapping[str, object]) -> bytes:
-        """Return one object with the keys of `header`, then buses, branches, breakers and rejected_sensors."""
+        """Return one object with the keys of `header`, then the tables from buses to rejected_sensors."""
         buses, branches, breakers = select_elements(self._system, state, areas)
         rejections = state.rejections
         rejected_sensors = [
@@ -52,9 +60,32 @@ class JsonEncoder:
                 *_encode_rows(branches, lambda rows: self._encode_branches(state, rows)),
                 b'],"breakers":[',
                 *_encode_rows(breakers, lambda rows: self._encode_breakers(state, rows)),
-                b'],"rejected_sensors":%b}' % msgspec.json.encode(rejected_sensors),
+                b'],"settings":%b' % msgspec.json.encode(self._describe_settings(state, areas)),
+                b',"rejected_sensors":%b}' % msgspec.json.encode(rejected_sensors),
             ]
         )
+
+    def _describe_settings(self, state: State, areas: Sequence[int] | None) -> list[dict[str, object]]:
+        rows = select_settings(self._system, state, areas)
+        values, kinds, element_types = rows.values, get_names(SettingKind), get_names(ElementType)
+        numbers = map(_encode_numbers, (round_values(values["value"]), round_sigmas(values["sigma"])))
+        labels = _encode_labels(values) if len(values) else []
+        bus_id = self._system.grid.buses.id[rows.bus_index]
+        columns = (values["kind"], rows.element_type, rows.element_id, bus_id, rows.area, values["reported_value"])
+        return [
+            {
+                "kind": kinds[kind],
+                "element_type": element_types[element_type],
+                "element_id": element_id,
+                "bus_id": bus,
+                "area": area,
+                "setting": msgspec.Raw(b'{"value":%b,"sigma":%b%b' % (value, sigma, label)),
+                "reported_value": reported,
+            }
+            for kind, element_type, element_id, bus, area, reported, value, sigma, label in zip(
+                *(column.tolist() for column in columns), *numbers, labels, strict=False
+            )
+        ]
 
     def _encode_buses(self, state: State, rows: Rows) -> _Fragments:
         buses, energized = self._system.grid.buses, state.energized[rows.state_index]

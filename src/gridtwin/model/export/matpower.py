@@ -10,10 +10,11 @@ from numpy.typing import NDArray
 
 from gridtwin.arrays import FloatArray, RecordArray
 from gridtwin.errors import InvalidInputError
-from gridtwin.model.export.selection import get_names, round_sigmas, round_values, select_elements
+from gridtwin.model.export.selection import get_names, round_sigmas, round_values, select_elements, select_settings
 from gridtwin.model.grid import BranchKind, Grid
 from gridtwin.model.sensors import Position
-from gridtwin.model.state import Label, State
+from gridtwin.model.settings import apply_settings, fill_reported_values
+from gridtwin.model.state import Label, SettingKind, State
 from gridtwin.model.system import System
 from gridtwin.model.tables import select_rows
 
@@ -27,12 +28,14 @@ function mpc = gridtwin_state
 % Columns of bus_label: VM VA PD QD BUS_TYPE. Columns of bus_sigma: VM VA PD QD.
 % Columns of branch_label: PF QF PT QT and the two of branch_end_status. Columns of branch_sigma: PF QF PT QT.
 % The label "model" marks the status of a branch end that has no breaker sensor.
+% Columns of setting: element ID, value, sigma. Columns of setting_label: kind, label.
+% TAP, SHIFT, GS and BS include these settings; an unknown one is as reported, or else the model's.
 mpc.version = '2';
 """
 
 
 def encode_matpower(system: System, state: State, areas: Sequence[int] | None, header: Mapping[str, object]) -> bytes:
-    area_count, grid = system.partition.area_count, system.grid
+    area_count, grid = system.partition.area_count, apply_settings(system.grid, fill_reported_values(state.settings))
     if areas is not None and sorted(areas) != list(range(area_count)):
         raise InvalidInputError(f"format=matpower needs all {area_count} areas; {len(areas)} were selected")
     bus_rows, branch_rows, breaker_rows = select_elements(system, state, areas)
@@ -85,6 +88,13 @@ def encode_matpower(system: System, state: State, areas: Sequence[int] | None, h
         "branch_label": _format_cells(label_names[np.column_stack([flow_cells["label"], end_label[branch_order]])]),
         "branch_sigma": _format_matrix(*round_sigmas(flow_cells["sigma"]).T),
     }
+    settings = select_settings(system, state, areas)
+    if len(cells := settings.values):
+        members["setting"] = _format_matrix(settings.element_id, _get_values(cells), round_sigmas(cells["sigma"]))
+        kind_names = np.array(get_names(SettingKind), object)
+        members["setting_label"] = _format_cells(
+            np.column_stack([kind_names[cells["kind"]], label_names[cells["label"]]])
+        )
     lines = [_PREAMBLE, f"mpc.baseMVA = {float(grid.base_mva)!r};\n"]
     for key, value in header.items():
         text = str(value) if isinstance(value, int) else f"'{_escape_text(str(value))}'"

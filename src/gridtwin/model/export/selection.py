@@ -8,10 +8,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from gridtwin.arrays import FloatArray, IndexArray, Int64Array
+from gridtwin.arrays import ByteArray, FloatArray, IndexArray, Int64Array, RecordArray
 from gridtwin.errors import InvalidInputError
+from gridtwin.model.settings import SETTING_ELEMENT_TYPES, complete_settings, find_setting_areas
 from gridtwin.model.state import State, ValueFlag
 from gridtwin.model.system import System
+from gridtwin.model.tables import select_rows
+from gridtwin.model.validation import find_element_buses, get_element_ids
 
 
 @dataclass(frozen=True)
@@ -66,3 +69,25 @@ def round_sigmas(sigmas: NDArray[Any]) -> FloatArray:
     """Round to 5 significant digits."""
     scale = 10.0 ** (4 - np.floor(np.log10(np.clip(sigmas.astype(np.float64), 1e-17, 1e4))))
     return np.asarray(np.rint(sigmas * scale) / scale)
+
+
+@dataclass(frozen=True)
+class SettingRows:
+    """Settings in the order of (kind, element ID)."""
+
+    values: RecordArray
+    """SETTING_DTYPE."""
+    element_type: ByteArray
+    element_id: Int64Array
+    bus_index: IndexArray
+    area: IndexArray
+
+
+def select_settings(system: System, state: State, areas: Sequence[int] | None) -> SettingRows:
+    """Return the settings in `state`, and those of `areas` (None for all) that have a sensor but no frame."""
+    values = complete_settings(system, state.settings, areas)
+    element_type = SETTING_ELEMENT_TYPES[values["kind"]]
+    element_id = get_element_ids(system.grid, element_type, values["element_index"])
+    bus_index = find_element_buses(system.grid, element_type, values["element_index"])
+    rows = SettingRows(values, element_type, element_id, bus_index, find_setting_areas(system, values))
+    return select_rows(rows, np.lexsort((element_id, values["kind"])))

@@ -10,16 +10,24 @@ import pyarrow.csv
 import pyarrow.parquet
 from numpy.typing import NDArray
 
-from gridtwin.model.export.selection import get_flag_names, get_names, round_sigmas, round_values, select_elements
+from gridtwin.model.export.selection import (
+    get_flag_names,
+    get_names,
+    round_sigmas,
+    round_values,
+    select_elements,
+    select_settings,
+)
 from gridtwin.model.frame import NO_AGE_US
-from gridtwin.model.sensors import Position
-from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, Reason, State
+from gridtwin.model.sensors import ElementType, Position
+from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, Reason, SettingKind, State
 from gridtwin.model.system import System
 from gridtwin.model.times import format_time
 
 TABLE_FORMAT_VERSION = 1
-_ELEMENT_TYPES = ("bus", "branch", "breaker")
-_QUANTITIES = (*BUS_COLUMNS, "energized", *BRANCH_COLUMNS, "position")
+_ELEMENT_TYPES = ("bus", "branch", "breaker", "shunt", "generator")
+_VALUE_NAMES = (*BUS_COLUMNS, "energized", *BRANCH_COLUMNS, "position")
+_QUANTITIES = (*_VALUE_NAMES, *get_names(SettingKind))
 _TEXT_VALUES = ("false", "true", *get_names(Position))
 
 
@@ -27,47 +35,56 @@ def create_table(system: System, state: State, areas: Sequence[int] | None, vers
     """Return the values of `state`, the concatenated states of `areas` (None for all), with the elements in order."""
     buses, branches, breakers = select_elements(system, state, areas)
     energized, positions = state.energized[buses.state_index, None], state.breakers[breakers.state_index, None]
+    settings = select_settings(system, state, areas)
     bus_cells = state.buses.take(buses.state_index, axis=0)
     branch_cells = state.branches.take(branches.state_index, axis=0)
 
     def gather_field(name: str, default: Any, sources: Sequence[str] | None = None) -> NDArray[Any]:
-        """Return one field of every cell in row order; `sources` names it separately for each of the four tables."""
+        """Return one field of every cell in row order; `sources` names it separately for each of the five tables."""
         parts = [
             cells[source] if source in (cells.dtype.names or ()) else np.full(cells.shape, default)
             for cells, source in zip(
-                (bus_cells, energized, branch_cells, positions), sources or [name] * 4, strict=True
+                (bus_cells, energized, branch_cells, positions, settings.values), sources or [name] * 5, strict=True
             )
         ]
-        return np.concatenate([np.hstack(parts[:2]).ravel(), parts[2].ravel(), parts[3].ravel()])
+        return np.concatenate([np.hstack(parts[:2]).ravel(), *(part.ravel() for part in parts[2:])])
 
     element_counts = [len(rows.area) for rows in (buses, branches, breakers)]
-    element_type = np.repeat(np.arange(len(_ELEMENT_TYPES)), element_counts)
+    element_type = np.repeat(np.arange(len(element_counts)), element_counts)
     value_counts = np.array([len(BUS_COLUMNS) + 1, len(BRANCH_COLUMNS), 1])
-    element = np.repeat(np.arange(len(element_type)), value_counts[element_type])
-    quantity_ranges = np.split(np.arange(len(_QUANTITIES)), np.cumsum(value_counts)[:-1])
-    quantity = np.concatenate([np.tile(*pair) for pair in zip(quantity_ranges, element_counts, strict=True)])
+    row_counts = np.concatenate([value_counts[element_type], np.ones(len(settings.area), np.int64)])
+    element = np.repeat(np.arange(len(row_counts)), row_counts)
+    type_codes = np.array([_ELEMENT_TYPES.index(name) for name in get_names(ElementType)])
+    element_type = np.concatenate([element_type, type_codes[settings.element_type]])
+    quantity_ranges = np.split(np.arange(len(_VALUE_NAMES)), np.cumsum(value_counts)[:-1])
+    quantities = [np.tile(*pair) for pair in zip(quantity_ranges, element_counts, strict=True)]
+    quantity = np.concatenate([*quantities, len(_VALUE_NAMES) + settings.values["kind"]])
     grid, breaker_rows = system.grid, breakers.system_index
     ids = [
         grid.buses.id[buses.system_index],
         grid.branches.id[branches.system_index],
         system.sensors.id[system.breakers.sensor_index[breaker_rows]],
+        settings.element_id,
     ]
     names = [
         grid.buses.name[buses.system_index],
         grid.branches.name[branches.system_index],
         grid.branches.name[system.breakers.branch_index[breaker_rows]],
+        grid.buses.name[settings.bus_index].astype(np.result_type(grid.buses.name, grid.branches.name)),
     ]
+    is_on_branch = settings.element_type == ElementType.BRANCH
+    names[-1][is_on_branch] = grid.branches.name[settings.values["element_index"][is_on_branch]]
     label, age_us = gather_field("label", 0), gather_field("evidence_age_us", NO_AGE_US)
     is_unknown, is_position = label == Label.UNKNOWN, quantity == _QUANTITIES.index("position")
     is_text = is_position | (quantity == _QUANTITIES.index("energized"))
     value = gather_field("value", np.nan)
-    text_index = gather_field("", 0, ["", "value", "", "position"]) + 2 * is_position
+    text_index = gather_field("", 0, ["", "value", "", "position", ""]) + 2 * is_position
     flags = gather_field("flags", 0)
     row_count = len(label)
     columns = {
         "version": pa.array(np.full(row_count, version, np.int64)),
         "as_of": pa.array(np.full(row_count, as_of_us, np.int64), pa.timestamp("us", "UTC")),
-        "area": pa.array(np.concatenate([buses.area, branches.area, breakers.area])[element]),
+        "area": pa.array(np.concatenate([buses.area, branches.area, breakers.area, settings.area])[element]),
         "element_type": _create_dictionary(_ELEMENT_TYPES, element_type[element]),
         "element_id": pa.concat_arrays([pa.array(part).cast(pa.string()) for part in ids]).take(element),
         "element_name": pa.concat_arrays([pa.array(part).cast(pa.string()) for part in names]).take(element),
