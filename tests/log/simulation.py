@@ -444,12 +444,12 @@ def can_replace_disk(simulation, name, disk):
     return name in simulation.records and all(len(simulation.synced_by[key]) < 2 for key in lost_keys - kept_keys)
 
 
-def crash_holders(simulation, lagging_name, holder_names):
+def crash_holders(simulation, lagging_name, holder_names, image):
     for name in holder_names:
         simulation.crash(name)
         simulation.schedule(simulation.random.uniform(0, 25), simulation.start, name)
     name = holder_names[0]
-    disk = damage_disk(simulation, name, simulation.random.choice(DISK_FAULTS))
+    disk = simulation.random.choice([image, damage_disk(simulation, name, simulation.random.choice(DISK_FAULTS))])
     if can_replace_disk(simulation, name, disk):
         simulation.replace_disk(name, disk)
     simulation.start(name)
@@ -505,7 +505,10 @@ def inject_fault(simulation):
             # The third member lags, and then one holder of the newest entries returns without them.
             lagging_name, *holder_names = choose.sample(simulation.membership.names, len(simulation.membership.names))
             simulation.crash(lagging_name)
-            simulation.schedule(choose.uniform(1, 5), crash_holders, simulation, lagging_name, holder_names)
+            image = copy_disk(simulation.nodes[holder_names[0]].disk)
+            for _ in range(3):
+                simulation.schedule(choose.random(), simulation.append, choose.choice(holder_names))
+            simulation.schedule(choose.uniform(1, 5), crash_holders, simulation, lagging_name, holder_names, image)
             return
         case "drain":
             simulation.request_drain(name)
