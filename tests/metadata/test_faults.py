@@ -1,7 +1,6 @@
 """Confirmed writes survive faults of the store's nodes."""
 
 import asyncio
-import json
 import shutil
 import ssl
 from pathlib import Path
@@ -14,6 +13,7 @@ from gridtwin.metadata.database import Database
 from gridtwin.metadata.etcd import MAX_MEMBER_REQUEST_COUNT, EtcdStore
 from gridtwin.metadata.factory import create_store
 from gridtwin.runtime.config import Address
+from gridtwin.runtime.files import read_checked_json
 from tests.metadata.support import RetryingStore, run_store_nodes
 from tests.polling import retry_while_unavailable, wait_until
 
@@ -83,7 +83,9 @@ async def test_member_with_an_old_disk_does_not_form_a_quorum_that_lacks_a_confi
     revision = await write_and_check(store, "old", revision, b"b")
     for name in ("etcd-0", "etcd-2"):
         path = directory.with_name(name) / "revisions.json"
-        await asyncio.to_thread(wait_until, lambda path=path: json.loads(path.read_text()).get("etcd-1", 0) >= revision)
+        await asyncio.to_thread(
+            wait_until, lambda path=path: read_checked_json(path, dict).get("etcd-1", 0) >= revision
+        )
     etcd.kill_node("etcd-2", restart=False)
     revision = await write_and_check(store, "old", revision, b"only on two members")
     etcd.kill_node("etcd-0", restart=False)

@@ -5,11 +5,10 @@ from pathlib import Path
 
 import msgspec
 import structlog
-from xxhash import xxh3_64_hexdigest
 
 from gridtwin.errors import InvalidInputError
 from gridtwin.log.membership import Membership, NodeRecord
-from gridtwin.runtime.files import write_file_atomically
+from gridtwin.runtime.files import read_checked_json, write_checked_json
 
 IDENTITY_VERSION = 1
 
@@ -60,15 +59,16 @@ class IdentityFile:
         self.value = Identity(name)
         if not path.exists():
             return
-        checksum, _, body = path.read_bytes().partition(b"\n")
-        if checksum != xxh3_64_hexdigest(body).encode():
+        try:
+            fields = read_checked_json(path, dict[str, object])
+        except msgspec.DecodeError:
             logger.error("log_identity_damaged", path=str(path))
             self.value = Identity(name, is_in_standing=False)
             return
-        version = msgspec.json.decode(body).get("format_version")
+        version = fields.get("format_version")
         if version != IDENTITY_VERSION:
             raise InvalidInputError(f"{path} has format_version={version}; expected {IDENTITY_VERSION}")
-        self.value = msgspec.json.decode(body, type=Identity)
+        self.value = msgspec.convert(fields, Identity)
         if self.value.name != name:
             raise InvalidInputError(f"{path} belongs to node {self.value.name!r}, not to node {name!r}")
 
@@ -90,6 +90,5 @@ class IdentityFile:
             self._store(propose_token(self.value, record, token))
 
     def _store(self, identity: Identity) -> None:
-        body = msgspec.json.encode(identity)
-        write_file_atomically(self._path, xxh3_64_hexdigest(body).encode() + b"\n" + body)
+        write_checked_json(self._path, identity)
         self.value = identity

@@ -3,24 +3,26 @@
 A request that is sent during an election is lost without an error, so every operation is hedged across the
 members. To make that safe for writes, each stored value starts with a header that identifies the write.
 
+etcd verifies nothing that it reads from its database, and a damaged member goes on answering, even with an earlier
+value whose checksum is valid. No result is therefore returned until two members have given it.
+
 Cancelling an HTTP/1.1 request closes its connection. An abandoned request therefore runs to its end: otherwise a slow
 member gets a TLS handshake for each hedge, which keeps it slow (journal/independent-fault-check.md).
 """
 
 import asyncio
-import base64
+import contextlib
 import functools
-import os
 import random
 import ssl
-import struct
-from collections.abc import Sequence
-from typing import Any
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from typing import Any, NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
 
-from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.metadata.etcd_values import StoredEntry, create_write_id, decode_entries, encode_bytes, encode_value
 from gridtwin.metadata.limits import OPERATION_TIMEOUT_S, get_prefix_end, validate_entry
 from gridtwin.metadata.store import Versioned
 from gridtwin.protocol.rpc import call_hedged
@@ -32,23 +34,48 @@ MAX_MEMBER_REQUEST_COUNT = 8
 """Requests in flight to one member, and therefore connections."""
 RESPONSE_TIMEOUT_S = 8.0
 """Longer than etcd's own request timeout (5 s and two election timeouts), so that a live member always responds."""
-VALUE_FORMAT_VERSION = 1
-VALUE_HEADER = struct.Struct("<B8sq")
-"""Format version, random write ID, and the revision that the write replaced."""
+PAGE_KEY_COUNT = 512
+"""A page is shortened while its reply exceeds the gateway's limit, which is 4 MiB in etcd 3.4."""
+
+Result = TypeVar("Result")
 
 
-def _encode_bytes(data: bytes) -> str:
-    return base64.b64encode(data).decode()
+class RejectedRequestError(UnavailableError):
+    """The member is reachable, and answered that the request is invalid for its content."""
 
 
-def _decode_entry(entry: dict[str, Any]) -> tuple[bytes, int, Versioned]:
-    """Return the write ID, the replaced revision and the entry."""
-    data = base64.b64decode(entry.get("value", ""))
-    if len(data) < VALUE_HEADER.size or data[0] != VALUE_FORMAT_VERSION:
-        key = base64.b64decode(entry["key"])
-        raise InvalidInputError(f"the value of etcd key={key!r} does not have format version {VALUE_FORMAT_VERSION}")
-    _, write_id, replaced_revision = VALUE_HEADER.unpack_from(data)
-    return write_id, replaced_revision, Versioned(data[VALUE_HEADER.size :], int(entry["mod_revision"]))
+class _ReplyTooLargeError(GridtwinError):
+    pass
+
+
+class RangePage(NamedTuple):
+    entries: list[StoredEntry]
+    has_more: bool
+    revision: int
+
+
+async def read_pages(
+    read_page: Callable[[dict[str, Any]], Awaitable[RangePage]], start_key: bytes, end_key: bytes, revision: int = 0
+) -> list[StoredEntry]:
+    """Return the entries from `start_key` to below `end_key` at `revision`, or at that of the first page if it is 0."""
+    entries: list[StoredEntry] = []
+    limit = PAGE_KEY_COUNT
+    while True:
+        request = {"key": encode_bytes(start_key), "range_end": encode_bytes(end_key), "limit": limit}
+        try:
+            page = await read_page(request | ({"revision": revision} if revision else {}))
+        except _ReplyTooLargeError as error:
+            if limit == 1:
+                raise UnavailableError(str(error)) from error
+            limit = max(1, limit // 16)
+            continue
+        entries += page.entries
+        if not (page.has_more and page.entries):
+            return entries
+        if page.entries[-1].key < start_key:
+            raise RejectedRequestError(f"etcd returned a key below {start_key=}")
+        start_key, revision = page.entries[-1].key + b"\0", revision or page.revision
+        limit = min(2 * limit, PAGE_KEY_COUNT)
 
 
 class _MemberClient:
@@ -122,7 +149,10 @@ class _MemberClient:
         except (aiohttp.ClientError, OSError) as error:
             raise UnavailableError(f"etcd member {self._address} is unreachable: {type(error).__name__}") from error
         if response.status != 200:
-            raise UnavailableError(f"etcd member {self._address} answered {response.status}: {reply[:200]!r}")
+            message = f"etcd member {self._address} answered {response.status}: {reply[:200]!r}"
+            if b"received message larger than max" in reply:
+                raise _ReplyTooLargeError(message)
+            raise (RejectedRequestError if response.status == 400 else UnavailableError)(message)
         return reply
 
 
@@ -134,45 +164,55 @@ class EtcdStore:
         max_request_count = max(1, round(MAX_MEMBER_REQUEST_COUNT / poll_factor**2))
         self._members = [_MemberClient(address, ssl_context, max_request_count) for address in addresses]
         self._hedge_delay_s = min(HEDGE_DELAY_S * poll_factor**2, OPERATION_TIMEOUT_S / 2)
-        self._attempt_count = max(len(addresses), round(MAX_ATTEMPT_COUNT / poll_factor**2))
-        self._preferred_index = random.randrange(len(addresses)) if poll_factor > 1 else 0
+        self._attempt_count = max(2 * len(addresses), round(MAX_ATTEMPT_COUNT / poll_factor**2))
+        self._order = list(range(len(addresses)))
+        """The members in order of preference."""
+        if poll_factor > 1:
+            random.shuffle(self._order)
 
     async def get(self, key: str) -> Versioned | None:
         validate_entry(key)
-        reply, _ = await self._post_hedged("kv/range", {"key": _encode_bytes(key.encode())})
-        return _decode_entry(reply["kvs"][0])[2] if reply.get("kvs") else None
+        page = await self._read_agreed_range({"key": encode_bytes(key.encode())})
+        return page.entries[0].entry if page.entries else None
 
     async def list_prefix(self, prefix: str) -> dict[str, Versioned]:
-        request = {"key": _encode_bytes(prefix.encode() or b"\0"), "range_end": _encode_bytes(get_prefix_end(prefix))}
-        reply, _ = await self._post_hedged("kv/range", request)
-        return {base64.b64decode(entry["key"]).decode(): _decode_entry(entry)[2] for entry in reply.get("kvs", ())}
+        entries = await read_pages(self._read_agreed_range, prefix.encode() or b"\0", get_prefix_end(prefix))
+        return {item.key.decode(): item.entry for item in entries}
 
     async def compare_and_swap(self, key: str, expected_revision: int, value: bytes | None) -> int | None:
         validate_entry(key, value)
-        selector = {"key": _encode_bytes(key.encode())}
-        write_id = os.urandom(8)
+        selector = {"key": encode_bytes(key.encode())}
+        write_id = create_write_id()
         if value is None:
             operation = {"request_delete_range": selector}
         else:
-            header = VALUE_HEADER.pack(VALUE_FORMAT_VERSION, write_id, expected_revision)
-            operation = {"request_put": {**selector, "value": _encode_bytes(header + value)}}
+            stored_value = encode_value(key.encode(), write_id, expected_revision, value)
+            operation = {"request_put": {**selector, "value": stored_value}}
         request = {
             "compare": [{**selector, "target": "MOD", "result": "EQUAL", "mod_revision": str(expected_revision)}],
             "success": [operation],
-            "failure": [{"request_range": selector}],
         }
-        reply, attempt_count = await self._post_hedged("kv/txn", request)
+        sent_count = 0
+
+        async def post_copy(member_index: int) -> dict[str, Any]:
+            nonlocal sent_count
+            sent_count += 1
+            return await self.post(member_index, "kv/txn", request)
+
+        member_index, reply = await self._call_hedged(post_copy, self._order)
+        self._prefer_members(member_index)
         if reply.get("succeeded"):
-            return int(reply["header"]["revision"])
-        if attempt_count == 1:
+            revision = int(reply["header"]["revision"])
+            expected = [] if value is None else [(write_id, Versioned(value, revision))]
+            if await self._confirm_write(member_index, selector | {"revision": str(revision)}, expected):
+                return revision
+        stored = next(iter((await self._read_agreed_range(selector)).entries), None)
+        if stored is not None and stored.write_id == write_id:
+            return stored.entry.revision
+        is_overtaken = stored is not None and stored.replaced_revision == expected_revision != 0
+        if is_overtaken or (sent_count == 1 and not reply.get("succeeded")):
             return None
-        if entries := reply["responses"][0]["response_range"].get("kvs"):
-            stored_write_id, replaced_revision, entry = _decode_entry(entries[0])
-            if stored_write_id == write_id:
-                return entry.revision
-            if replaced_revision == expected_revision != 0:
-                return None
-        raise UnavailableError(f"the write of key={key!r} was retried and may have succeeded", 0.0)
+        raise UnavailableError(f"the write of key={key!r} is unconfirmed and may have succeeded", 0.0)
 
     async def close(self) -> None:
         for member in self._members:
@@ -183,21 +223,65 @@ class EtcdStore:
         reply = await self._members[member_index].post(method, msgspec.json.encode(request))
         return msgspec.json.decode(reply, type=dict[str, Any])
 
-    async def _post_hedged(self, method: str, request: dict[str, Any]) -> tuple[dict[str, Any], int]:
-        """Return the first successful reply, and the number of copies of `request` that were sent."""
-        sent_count = 0
+    async def read_range(self, member_index: int, request: dict[str, Any]) -> RangePage:
+        """Return one member's reply, with verified checksums."""
+        reply = await self.post(member_index, "kv/range", request)
+        revision = int(request.get("revision") or reply.get("header", {}).get("revision", 0))
+        return RangePage(decode_entries(reply), reply.get("more", False), revision)
 
-        async def post_copy(member_index: int) -> dict[str, Any]:
-            nonlocal sent_count
-            sent_count += 1
-            return await self.post(member_index, method, request)
+    async def _confirm_write(
+        self, writer_index: int, request: dict[str, Any], expected: list[tuple[bytes, Versioned]]
+    ) -> bool:
+        """Whether another member has the `expected` write IDs and entries."""
+        if not (indices := [index for index in self._order if index != writer_index]):
+            return True
+        with contextlib.suppress(RejectedRequestError):
+            index, page = await self._call_hedged(lambda index: self.read_range(index, request), indices)
+            self._prefer_members(writer_index, index)
+            return [(item.write_id, item.entry) for item in page.entries] == expected
+        return False
 
-        indices = [(self._preferred_index + offset) % len(self._members) for offset in range(self._attempt_count)]
+    async def _read_agreed_range(self, request: dict[str, Any]) -> RangePage:
+        """Return a result that two members have given during this call."""
+        replies: list[tuple[int, RangePage]] = []
+        asked: set[tuple[int, int]] = set()
+
+        async def read_copy(index: int) -> tuple[int, RangePage]:
+            # A key that changes between two reads is read again at the later one's revision. That is recent enough,
+            # because it is at least that of two members, of which one is intact.
+            revisions = [
+                page.revision
+                for author, page in replies
+                if author != index
+                and (index, page.revision) not in asked
+                and any(other != author and earlier.revision <= page.revision for other, earlier in replies)
+            ]
+            asked.update((index, revision) for revision in revisions[-1:])
+            page = await self.read_range(index, {"revision": revisions[-1]} | request if revisions else request)
+            for author, other in replies:
+                if author != index and other[:2] == page[:2]:
+                    return author, max(page, other, key=lambda item: item.revision)
+            if len(self._members) == 1:
+                return index, page
+            replies.append((index, page))
+            raise UnavailableError("no two etcd members have given the same result")
+
+        index, (author, page) = await self._call_hedged(read_copy, self._order)
+        self._prefer_members(author, index)
+        return page
+
+    def _prefer_members(self, *indices: int) -> None:
+        self._order = list(dict.fromkeys((*indices, *self._order)))
+
+    async def _call_hedged(
+        self, call: Callable[[int], Coroutine[Any, Any, Result]], order: Sequence[int]
+    ) -> tuple[int, Result]:
+        """Return the first member for which `call` succeeds, and the result."""
+        indices = [order[offset % len(order)] for offset in range(self._attempt_count)]
         try:
             async with asyncio.timeout(OPERATION_TIMEOUT_S):
-                attempts = [functools.partial(post_copy, index) for index in indices]
-                winner, reply = await call_hedged(attempts, self._hedge_delay_s)
+                attempts = [functools.partial(call, index) for index in indices]
+                winner, result = await call_hedged(attempts, self._hedge_delay_s)
         except TimeoutError:
             raise UnavailableError(f"etcd has no quorum: no answer within timeout_s={OPERATION_TIMEOUT_S:g}") from None
-        self._preferred_index = indices[winner]
-        return reply, sent_count
+        return indices[winner], result

@@ -1,14 +1,18 @@
 """The role that runs one etcd member as a child process, and lets it rejoin after losing its disk.
 
 A member with an empty disk has forgotten its votes. It therefore bootstraps only if no member has ever been part of
-a quorum; otherwise it joins under a new member ID. An old disk is treated as an empty one.
+a quorum; otherwise it joins under a new member ID. An old or damaged disk is treated as an empty one.
 """
 
 import asyncio
 import contextlib
 import os
+import re
 import shutil
+import sys
 import time
+from collections import deque
+from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
@@ -16,6 +20,7 @@ import structlog
 
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.metadata.etcd import EtcdStore
+from gridtwin.metadata.etcd_maintenance import QUOTA_BYTES, MemberMaintenance
 from gridtwin.metadata.revision_witness import RevisionWitness
 from gridtwin.runtime.config import Address, NodeConfig
 from gridtwin.runtime.context import NodeContext
@@ -28,6 +33,12 @@ RETRY_INTERVAL_S = 0.2
 STOP_TIMEOUT_S = 2.0
 WITNESS_INTERVAL_S = 1.0
 """A disk image that is older than this is recognized as old."""
+REPEATED_EXIT_S = 60.0
+"""A member whose process exits twice within this time counts as damaged, unless its log has ENVIRONMENT_ERROR."""
+ENVIRONMENT_ERROR = re.compile(
+    rb"no space left|quota exceeded|read-only file|permission denied|too many open files|cannot allocate|out of memory"
+    rb"|bind: |flag provided|x509|\.pem"
+)
 
 ClusterState = Literal["new", "existing"]
 
@@ -52,36 +63,113 @@ def find_executable() -> str:
 
 
 async def run_node(context: NodeContext) -> None:
-    executable = find_executable()
-    marker_path = context.data_directory / "joined"
-    context.server.register(GetEtcdMemberState, lambda request: EtcdMemberState(marker_path.exists()))
-    witness = RevisionWitness(context)
-    data_directory = context.data_directory / "etcd"
-    has_data = (data_directory / "member" / "wal").is_dir()
-    if has_data and await witness.is_disk_old(lambda: _is_any_peer_running(context)):
-        moved_to = data_directory.rename(data_directory.with_name(f"etcd.old-{time.time_ns()}"))
-        logger.error("etcd_disk_is_old", moved_to=str(moved_to))
-        has_data = False
-    cluster_state = "existing" if has_data else await _prepare_empty_member(context)
-    command = [executable, *await _create_arguments(context, cluster_state)]
-    environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
-    # With more threads the Go scheduler spins on idle cores; the load is a few hundred requests per second.
-    environment.setdefault("GOMAXPROCS", "2")
-    process = await asyncio.create_subprocess_exec(*bind_to_parent(command), env=environment)
-    local_store = EtcdStore([context.node.public_address], context.security.mutual_client_context)
+    members = context.config.get_nodes("etcd")
+    store = EtcdStore([member.public_address for member in members], context.security.mutual_client_context)
     try:
-        while process.returncode is None:
-            if revision := await _fetch_revision(local_store):
-                await witness.record_revision(revision)
-                if not context.ready.is_set():
-                    write_file_atomically(marker_path, b"1\n")
-                    context.set_ready()
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(process.wait(), WITNESS_INTERVAL_S if revision else RETRY_INTERVAL_S)
-        raise GridtwinError(f"etcd exited with status {process.returncode}; its log precedes this line")
+        await _Member(context, MemberMaintenance(store, members.index(context.node), len(members))).run()
     finally:
-        await local_store.close()
-        await _stop_process(process)
+        await store.close()
+
+
+class _Member:
+    def __init__(self, context: NodeContext, maintenance: MemberMaintenance) -> None:
+        self._context = context
+        self._maintenance = maintenance
+        self._executable = find_executable()
+        self._directory = context.data_directory / "etcd"
+        self._marker_path = context.data_directory / "joined"
+        self._witness = RevisionWitness(context)
+        self._last_output: deque[bytes] = deque(maxlen=2)
+        context.server.register(GetEtcdMemberState, lambda request: EtcdMemberState(self._marker_path.exists()))
+        context.add_status("etcd", lambda: maintenance.status)
+
+    async def run(self) -> None:
+        if self._has_data() and await self._witness.is_disk_old():
+            logger.error("etcd_disk_is_old", moved_to=str(self._set_aside()))
+        exit_time_s = None
+        while True:
+            outcome = await self._run_process()
+            self._context.ready.clear()
+            if isinstance(outcome, int):
+                message = f"etcd exited with status {outcome}; its log precedes this line"
+                if outcome < 0 or ENVIRONMENT_ERROR.search(b"".join(self._last_output)) or not self._has_data():
+                    raise GridtwinError(message)
+                if exit_time_s is None or time.monotonic() - exit_time_s > REPEATED_EXIT_S:
+                    logger.error("etcd_exited", error=message)
+                    exit_time_s = time.monotonic()
+                    continue
+                try:
+                    await self._maintenance.fetch_peer_revision()
+                except UnavailableError:
+                    raise GridtwinError(message) from None
+                outcome = message
+            logger.error("etcd_member_damaged", cause=outcome, moved_to=str(self._set_aside()))
+            exit_time_s = None
+
+    def _has_data(self) -> bool:
+        return (self._directory / "member" / "wal").is_dir()
+
+    def _set_aside(self) -> Path:
+        """Only the newest directory is kept."""
+        for path in self._directory.parent.glob("etcd.old-*"):
+            shutil.rmtree(path)
+        return self._directory.rename(self._directory.with_name(f"etcd.old-{time.time_ns()}"))
+
+    async def _run_process(self) -> int | str:
+        """Return etcd's exit status, or the cause if the running member was found damaged."""
+        has_data = self._has_data()
+        cluster_state = "existing" if has_data else await _prepare_empty_member(self._context)
+        version = await _fetch_version(self._executable)
+        command = [self._executable, *await create_arguments(self._context, cluster_state, version)]
+        environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
+        # With more threads the Go scheduler spins on idle cores; the load is a few hundred requests per second.
+        environment.setdefault("GOMAXPROCS", "2")
+        process = await asyncio.create_subprocess_exec(
+            *bind_to_parent(command), env=environment, stderr=asyncio.subprocess.PIPE
+        )
+        coroutines = (self._wait_for_exit(process), self._maintenance.run(), self._record_revisions(not has_data))
+        tasks: list[asyncio.Task[Any]] = [asyncio.create_task(coroutine) for coroutine in coroutines]
+        try:
+            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            outcome: int | str = done.pop().result()
+            return outcome
+        finally:
+            for task in tasks:
+                task.cancel()
+            self._context.ready.clear()
+            await _stop_process(process)
+
+    async def _wait_for_exit(self, process: asyncio.subprocess.Process) -> int:
+        assert process.stderr is not None
+        self._last_output.clear()
+        while output := await process.stderr.read(2**16):
+            self._last_output.append(output)
+            with contextlib.suppress(OSError):
+                os.write(sys.stderr.fileno(), output)
+        return await process.wait()
+
+    async def _record_revisions(self, is_new_member: bool) -> None:
+        own_index = self._context.config.get_nodes("etcd").index(self._context.node)
+        while True:
+            try:
+                revision = await self._maintenance.fetch_revision(own_index)
+            except UnavailableError:
+                await asyncio.sleep(RETRY_INTERVAL_S)
+                continue
+            await self._witness.record_revision(revision, is_new_member)
+            is_new_member = False
+            if not self._context.ready.is_set():
+                write_file_atomically(self._marker_path, b"1\n")
+                self._context.set_ready()
+            await asyncio.sleep(WITNESS_INTERVAL_S)
+
+
+async def _fetch_version(executable: str) -> tuple[int, int]:
+    process = await asyncio.create_subprocess_exec(executable, "--version", stdout=asyncio.subprocess.PIPE)
+    output, _ = await process.communicate()
+    if (match := re.search(rb"etcd Version: (\d+)\.(\d+)", output)) is None:
+        raise InvalidInputError(f"`{executable} --version` printed {output[:80]!r}; expected etcd 3.4 or later")
+    return int(match[1]), int(match[2])
 
 
 async def _stop_process(process: asyncio.subprocess.Process) -> None:
@@ -92,14 +180,7 @@ async def _stop_process(process: asyncio.subprocess.Process) -> None:
             await asyncio.wait_for(process.wait(), STOP_TIMEOUT_S)
         except TimeoutError:
             process.kill()
-
-
-async def _fetch_revision(store: EtcdStore) -> int | None:
-    """Return None unless the member is part of a quorum."""
-    try:
-        return int((await store.post(0, "kv/range", {"key": "AA=="}))["header"]["revision"])
-    except UnavailableError:
-        return None
+            await process.wait()
 
 
 def _get_peer_url(member: NodeConfig) -> str:
@@ -126,11 +207,6 @@ async def _prepare_empty_member(context: NodeContext) -> ClusterState:
         await store.close()
 
 
-async def _is_any_peer_running(context: NodeContext) -> bool:
-    others = [member for member in context.config.get_nodes("etcd") if member != context.node]
-    return any([await _fetch_member_state(context, member) is not None for member in others])
-
-
 async def _fetch_member_state(context: NodeContext, member: NodeConfig) -> bool | None:
     try:
         state = await context.peers.get(member.rpc_address).call(GetEtcdMemberState(), EtcdMemberState, 2.0)
@@ -154,7 +230,7 @@ async def _rejoin(store: EtcdStore, member_index: int, peer_url: str) -> Cluster
     return "existing"
 
 
-async def _create_arguments(context: NodeContext, cluster_state: ClusterState) -> list[str]:
+async def create_arguments(context: NodeContext, cluster_state: ClusterState, version: tuple[int, int]) -> list[str]:
     node = context.node
     # etcd listens only on IP addresses.
     listen_host = str((await asyncio.get_running_loop().getaddrinfo(node.host, None))[0][4][0])
@@ -172,9 +248,10 @@ async def _create_arguments(context: NodeContext, cluster_state: ClusterState) -
         "pre-vote": "true",
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": "1m",
+        "quota-backend-bytes": QUOTA_BYTES,
         "snapshot-count": 10_000,
         # The authority signs only nodes. The skipped check would require reverse DNS for every peer.
-        "experimental-peer-skip-client-san-verification": "true",
+        f"{'' if version >= (3, 6) else 'experimental-'}peer-skip-client-san-verification": "true",
         "logger": "zap",
         "log-level": "error",
     }

@@ -6,18 +6,16 @@ revision that it has reached, and then tells the other two, which record it on t
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
 
 import msgspec
 import structlog
 
 from gridtwin.errors import UnavailableError
 from gridtwin.runtime.context import NodeContext
-from gridtwin.runtime.files import write_file_atomically
+from gridtwin.runtime.files import read_checked_json, write_checked_json
 
 TIMEOUT_S = 1.0
 RETRY_INTERVAL_S = 0.2
-MAX_UNANSWERED_COUNT = 5
 
 logger = structlog.get_logger()
 
@@ -27,6 +25,8 @@ class ExchangeRevision(msgspec.Struct):
 
     name: str
     revision: int
+    is_new_member: bool = False
+    """Earlier reports are forgotten, since a damaged member may have reported a revision that never existed."""
 
 
 class RevisionWitness:
@@ -37,31 +37,27 @@ class RevisionWitness:
         self._clients = [context.peers.get(member.rpc_address) for member in others]
         self._revisions: dict[str, int] = {}
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
-            self._revisions = msgspec.json.decode(self._path.read_bytes(), type=dict[str, int])
+            self._revisions = read_checked_json(self._path, dict[str, int])
         context.server.register(ExchangeRevision, self._handle_exchange)
 
-    async def is_disk_old(self, is_any_peer_running: Callable[[], Awaitable[bool]]) -> bool:
+    async def is_disk_old(self) -> bool:
         """Wait until another member answers; without one there is no quorum either."""
-        revision, unanswered_count = self._revisions.get(self._name, 0), 0
+        revision = self._revisions.get(self._name, 0)
         while not (known_revisions := await self._exchange_revision(revision)) and self._clients:
-            # A member of release 0.1.0 runs but has no handler, and must not block a rolling upgrade.
-            unanswered_count = unanswered_count + 1 if await is_any_peer_running() else 0
-            if unanswered_count == MAX_UNANSWERED_COUNT:
-                break
             await asyncio.sleep(RETRY_INTERVAL_S)
         return any(known > revision for known in known_revisions)
 
-    async def record_revision(self, revision: int) -> None:
+    async def record_revision(self, revision: int, is_new_member: bool) -> None:
         revisions = self._revisions | {self._name: revision}
         try:
-            await asyncio.to_thread(write_file_atomically, self._path, msgspec.json.encode(revisions))
+            await asyncio.to_thread(write_checked_json, self._path, revisions)
         except OSError as error:
             logger.error("etcd_revision_write_failed", error=str(error))
         else:
-            await self._exchange_revision(revision)
+            await self._exchange_revision(revision, is_new_member)
 
-    async def _exchange_revision(self, revision: int) -> list[int]:
-        request = ExchangeRevision(self._name, revision)
+    async def _exchange_revision(self, revision: int, is_new_member: bool = False) -> list[int]:
+        request = ExchangeRevision(self._name, revision, is_new_member)
         known_revisions = []
         for reply in [client.send_request(request, int, TIMEOUT_S) for client in self._clients]:
             with contextlib.suppress(UnavailableError):
@@ -69,5 +65,6 @@ class RevisionWitness:
         return known_revisions
 
     def _handle_exchange(self, request: ExchangeRevision) -> int:
-        self._revisions[request.name] = max(self._revisions.get(request.name, 0), request.revision)
+        known_revision = 0 if request.is_new_member else self._revisions.get(request.name, 0)
+        self._revisions[request.name] = max(known_revision, request.revision)
         return self._revisions[request.name]

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import msgspec
+from xxhash import xxh3_64_hexdigest
 
 from gridtwin.errors import InvalidInputError
 
@@ -42,6 +43,23 @@ def sync_directory(directory: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def write_checked_json(path: Path, document: object) -> None:
+    """Replace `path` durably with a line that holds a checksum, and then `document` as JSON."""
+    body = msgspec.json.encode(document)
+    write_file_atomically(path, xxh3_64_hexdigest(body).encode(), b"\n", body)
+
+
+def read_checked_json(path: Path, document_type: type[Document]) -> Document:
+    """Raise msgspec.DecodeError if the file is damaged. Release 0.2.0 wrote some files as one line of JSON alone."""
+    *checksum, body = path.read_bytes().split(b"\n", 1)
+    if checksum and checksum[0] != xxh3_64_hexdigest(body).encode():
+        raise msgspec.DecodeError(f"{path} fails its checksum")
+    try:
+        return msgspec.json.decode(body, type=document_type)
+    except UnicodeDecodeError as error:
+        raise msgspec.DecodeError(f"{path} is not UTF-8") from error
 
 
 def write_file_atomically(path: Path, *chunks: bytes | memoryview, mode: int = 0o600) -> None:

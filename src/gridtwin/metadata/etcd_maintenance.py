@@ -1,0 +1,129 @@
+"""What an etcd node checks and repairs beside its member: the content against its peers', and the space quota."""
+
+import asyncio
+import contextlib
+import functools
+from typing import Any
+
+import structlog
+from xxhash import xxh3_64
+
+from gridtwin.errors import UnavailableError
+from gridtwin.metadata.etcd import EtcdStore, RangePage, RejectedRequestError, read_pages
+from gridtwin.metadata.etcd_values import DamagedValueError
+
+QUOTA_BYTES = 2 * 2**30
+DEFRAGMENTATION_BYTES = QUOTA_BYTES // 4
+"""A larger file is defragmented once less than half of it is in use."""
+CHECK_INTERVAL_S = 2.0
+MAX_UNANSWERED_CHECK_COUNT = 10
+"""A member that fails this many checks in a row, while both of its peers pass them, counts as damaged."""
+
+logger = structlog.get_logger()
+
+
+class MemberMaintenance:
+    def __init__(self, store: EtcdStore, own_index: int, member_count: int) -> None:
+        self.status: dict[str, int | str] = {}
+        self._store = store
+        self._own_index = own_index
+        self._peer_indices = [index for index in range(member_count) if index != own_index]
+
+    async def fetch_revision(self, index: int) -> int:
+        """Raises UnavailableError unless the member is part of a quorum."""
+        return int((await self._store.post(index, "kv/range", {"key": "AA=="}))["header"]["revision"])
+
+    async def fetch_peer_revision(self) -> int:
+        """Return a revision that both peers have. Raises UnavailableError unless they are a quorum by themselves."""
+        if len(self._peer_indices) < 2:
+            raise UnavailableError("the member has fewer than two peers")
+        return min(await asyncio.gather(*map(self.fetch_revision, self._peer_indices)))
+
+    async def run(self) -> str:
+        """Return the cause once the member is found damaged. Its peers then have everything that is committed."""
+        unanswered_count = 0
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_S)
+            with contextlib.suppress(UnavailableError):
+                await self.reclaim_space()
+            try:
+                revision = await self.fetch_peer_revision()
+            except UnavailableError:
+                unanswered_count = 0
+                continue
+            try:
+                if await self._is_outvoted(revision):
+                    return f"its content at {revision=} differs from that of both other members"
+                unanswered_count = 0
+            except UnavailableError as error:
+                unanswered_count += 1
+                if unanswered_count >= MAX_UNANSWERED_CHECK_COUNT:
+                    return f"it fails while both other members answer: {error}"
+
+    async def reclaim_space(self) -> None:
+        """Defragment a mostly empty file. During a space alarm, also compact the history, and then end the alarm."""
+        post = functools.partial(self._store.post, self._own_index)
+        status = await post("maintenance/status", {})
+        alarms: list[dict[str, Any]] = (await post("maintenance/alarm", {"action": "GET"})).get("alarms", [])
+        file_bytes = int(status["dbSize"])
+        self.status = {"database_bytes": file_bytes, "alarms": ",".join(sorted({item["alarm"] for item in alarms}))}
+        space_alarms = [alarm for alarm in alarms if alarm["alarm"] == "NOSPACE"]
+        if space_alarms:
+            logger.error("etcd_space_alarm", file_bytes=file_bytes, quota_bytes=QUOTA_BYTES)
+            # It is rejected if another member has already compacted this revision.
+            with contextlib.suppress(RejectedRequestError):
+                await post("kv/compaction", {"revision": status["header"]["revision"], "physical": True})
+        elif file_bytes > max(DEFRAGMENTATION_BYTES, 2 * int(status["dbSizeInUse"])):
+            # The member stops answering meanwhile.
+            await self.fetch_peer_revision()
+        else:
+            return
+        await post("maintenance/defragment", {})
+        if int((await post("maintenance/status", {}))["dbSize"]) < 0.9 * QUOTA_BYTES:
+            # A running member ends its own alarm, after its own defragmentation.
+            running_ids = set()
+            for index in self._peer_indices:
+                with contextlib.suppress(UnavailableError):
+                    running_ids.add((await self._store.post(index, "maintenance/status", {}))["header"]["member_id"])
+            for alarm in space_alarms:
+                if alarm["memberID"] not in running_ids:
+                    await post("maintenance/alarm", {**alarm, "action": "DEACTIVATE"})
+
+    async def _is_outvoted(self, revision: int) -> bool:
+        """Raises UnavailableError only if the own member fails."""
+        await self.fetch_revision(self._own_index)
+        own_hash = None
+        with contextlib.suppress(RejectedRequestError):
+            own_hash = await self._fetch_history_hash(self._own_index, revision)
+        for index in self._peer_indices:
+            with contextlib.suppress(UnavailableError):
+                if own_hash == await self._fetch_history_hash(index, revision):
+                    return False
+        # etcd's hash is cheap, but it also differs between its releases and during a compaction.
+        try:
+            peer_digests = {await self._compute_digest(index, revision) for index in self._peer_indices}
+        except UnavailableError:
+            return False
+        try:
+            return len(peer_digests) == 1 and await self._compute_digest(self._own_index, revision) not in peer_digests
+        except DamagedValueError:
+            return True
+        except RejectedRequestError as error:
+            # After a linearizable read, only a member that has skipped writes lacks the revision.
+            if "future revision" in str(error):
+                return True
+            raise
+
+    async def _fetch_history_hash(self, index: int, revision: int) -> tuple[object, object]:
+        reply = await self._store.post(index, "maintenance/hashkv", {"revision": revision})
+        return reply.get("hash"), reply.get("compact_revision")
+
+    async def _compute_digest(self, index: int, revision: int) -> int:
+        async def read_page(request: dict[str, Any]) -> RangePage:
+            return await self._store.read_range(index, request)
+
+        digest = xxh3_64()
+        for item in await read_pages(read_page, b"\0", b"\0", revision):
+            digest.update(b"%d %d %d " % (len(item.key), len(item.entry.value), item.entry.revision))
+            digest.update(item.key + item.entry.value)
+        return digest.intdigest()
