@@ -5,7 +5,7 @@ import pytest
 from gridtwin.cluster.layout import Layout, choose_layout, choose_multi_host_layout
 from gridtwin.cluster.placement import place_nodes, read_hosts_file
 from gridtwin.errors import InvalidInputError
-from gridtwin.runtime.config import ClusterConfig
+from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.config_file import validate_config
 
 
@@ -69,3 +69,10 @@ def test_hosts_file_needs_one_host_per_line(tmp_path, text, expected_message):
 def test_host_names_that_differ_in_case_are_one_machine():
     with pytest.raises(InvalidInputError, match="host='a' 2 times"):
         place_nodes(Layout(), ["a", "b", "A"])
+
+
+@pytest.mark.parametrize("spelling", ["Rack1", " rack 1", "\uff32ack1"])
+def test_spellings_of_one_failure_domain_count_once(spelling):
+    with pytest.raises(InvalidInputError, match="at least 3 domains"):
+        place_nodes(Layout(shard_count=1), ["a@rack1", f"b@{spelling}", "c@rack2"])
+    assert NodeConfig("b", "log", 1, failure_domain=spelling).domain == "rack1"

@@ -33,8 +33,9 @@ async def test_lost_metadata_store_is_restored_without_reusing_a_version(running
         first = await client.get_update()
         first_export = await client.export_state("csv", version=first.version)
         await client.export_past_state(first.as_of_us - 1, first.version)
-        buckets = await list_answer_buckets(cluster)
         await run_in_thread("metadata", "snapshot", config_path, snapshot_path)
+        await client.export_past_state(first.as_of_us - 2, first.version)
+        buckets = await list_answer_buckets(cluster)
         await run_in_thread("credentials", "revoke", config_path, "operator")
         assert "has a head" in await run_in_thread("metadata", "restore", config_path, expected_status=1)
         cache_path = cluster.get_log_path("api-0").with_suffix("") / "revocations.json"
@@ -46,6 +47,7 @@ async def test_lost_metadata_store_is_restored_without_reusing_a_version(running
         async with OperatorClient(get_profile_path(config_path, "viewer"), timeout_s=1) as other_client:
             with pytest.raises(UnavailableError):
                 await other_client.get_status()
+        assert "no version was published" in await run_in_thread("cluster", "status", config_path, expected_status=1)
         assert "is empty" in await run_in_thread("metadata", "snapshot", config_path, snapshot_path, expected_status=1)
         output = await run_in_thread("metadata", "restore", config_path, "--snapshot", snapshot_path)
 
@@ -55,7 +57,8 @@ async def test_lost_metadata_store_is_restored_without_reusing_a_version(running
         with pytest.raises(NotFoundError, match="skipped"):
             await client.get_version(restored_version + 1)
         assert await client.export_state("csv", version=first.version) == first_export
-    assert await list_answer_buckets(cluster) == buckets != {}
+    assert (await list_answer_buckets(cluster)).items() >= buckets.items()
+    assert buckets
     assert "revoked       operator" in await run_in_thread("credentials", "list", config_path)
 
 

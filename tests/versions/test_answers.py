@@ -1,16 +1,20 @@
 import asyncio
 
+import pytest
+
+from gridtwin.errors import UnavailableError
 from gridtwin.log.blobs import BlobRef
 from gridtwin.metadata.memory import MemoryStore
 from gridtwin.versions import answers
 from gridtwin.versions.answers import AnswerStore
+from gridtwin.versions.manifest import HEAD_KEY
 
 
 class MemoryBlobStore:
     def __init__(self):
         self.blobs = []
 
-    async def put(self, data):
+    async def put(self, data, tag=0):
         await asyncio.sleep(0)
         self.blobs.append(data)
         return BlobRef(0, 0, len(self.blobs) - 1, len(data))
@@ -20,8 +24,41 @@ class MemoryBlobStore:
         return self.blobs[blob.index]
 
 
+async def create_metadata():
+    metadata = MemoryStore()
+    await metadata.compare_and_swap(HEAD_KEY, 0, b"")
+    return metadata
+
+
+async def test_no_answer_is_absent_or_stored_while_the_metadata_store_awaits_its_restore():
+    store = AnswerStore(MemoryStore(), MemoryBlobStore())
+    for call in (store.get_answer("key"), store.put_answer("key", b"another")):
+        with pytest.raises(UnavailableError, match="no head"):
+            await call
+
+
+async def test_an_answer_whose_writer_failed_is_logged_before_it_is_returned():
+    class FailingBlobStore(MemoryBlobStore):
+        is_failing = True
+
+        async def put(self, data, tag=0):
+            if tag and self.is_failing:
+                raise UnavailableError("the log is unreachable")
+            return await super().put(data)
+
+    blobs = FailingBlobStore()
+    store = AnswerStore(await create_metadata(), blobs)
+    for call in (store.put_answer("key", b"first"), store.get_answer("key"), store.put_answer("key", b"second")):
+        with pytest.raises(UnavailableError):
+            await call
+    blobs.is_failing = False
+    assert await store.get_answer("key") == b"first"
+    blobs.is_failing = True
+    assert await store.get_answer("key") == b"first"
+
+
 async def test_two_nodes_that_compute_different_answers_return_the_same_one():
-    metadata, blobs = MemoryStore(), MemoryBlobStore()
+    metadata, blobs = await create_metadata(), MemoryBlobStore()
     candidates = [bytes([index]) * 3_000_000 for index in range(3)]
     chosen = await asyncio.gather(*(AnswerStore(metadata, blobs).put_answer("key", item) for item in candidates))
     assert len(set(chosen)) == 1
@@ -32,7 +69,7 @@ async def test_two_nodes_that_compute_different_answers_return_the_same_one():
 
 async def test_sealed_answers_stay_write_once_and_metadata_stays_small(monkeypatch):
     monkeypatch.setattr(answers, "BUCKET_COUNT", 1)
-    metadata = MemoryStore()
+    metadata = await create_metadata()
     store = AnswerStore(metadata, MemoryBlobStore())
     for index in range(500):
         await store.put_answer(f"key-{index}", b"%d" % index)

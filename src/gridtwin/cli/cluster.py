@@ -39,18 +39,24 @@ def show_status(
     config_path: ConfigArgument,
     as_json: Annotated[bool, typer.Option("--json", help="Print every detail as JSON.")] = False,
 ) -> None:
-    """Show each node's state, placement, replication lag, CPU and memory. Exits with 1 unless all are healthy."""
+    """Show each node's state, placement, replication lag, CPU and memory.
+
+    Exits with 1 unless all nodes are healthy and current, complete versions are being published.
+    """
     import asyncio
 
     import msgspec
 
-    from gridtwin.cluster.control import fetch_statuses, is_healthy
+    from gridtwin.cluster.control import fetch_publication_status, fetch_statuses
+    from gridtwin.cluster.health import is_healthy
     from gridtwin.cluster.status_table import format_statuses
     from gridtwin.runtime.config_file import load_config
 
-    statuses = asyncio.run(fetch_statuses(load_config(config_path)))
-    typer.echo(msgspec.json.encode({"nodes": statuses}) if as_json else format_statuses(statuses))
-    if not all(map(is_healthy, statuses)):
+    config = load_config(config_path)
+    statuses, publication = asyncio.run(fetch_statuses(config)), asyncio.run(fetch_publication_status(config))
+    document = {"nodes": statuses, "publication": publication}
+    typer.echo(msgspec.json.encode(document) if as_json else format_statuses(statuses, publication))
+    if publication.problem is not None or not all(map(is_healthy, statuses)):
         raise typer.Exit(1)
 
 

@@ -23,7 +23,7 @@ def create_snapshot(
 def restore_store(
     config_path: ConfigArgument,
     snapshot_path: Annotated[
-        Path | None, typer.Option("--snapshot", help="Without it, earlier answers are computed again when requested.")
+        Path | None, typer.Option("--snapshot", help="Adds the revocations that no running node remembers.")
     ] = None,
 ) -> None:
     """Rebuild an empty metadata store from the running log nodes, so that publishing resumes."""

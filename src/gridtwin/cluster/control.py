@@ -4,13 +4,23 @@ import asyncio
 import contextlib
 import time
 from collections.abc import AsyncIterator, Sequence
+from types import NoneType
 
-from gridtwin.cluster.kernels import ProgressCallback, ignore_progress
-from gridtwin.errors import UnavailableError
+from gridtwin.cluster.health import PublicationStatus, check_publication, is_serving
+from gridtwin.cluster.kernels import ProgressCallback, compile_kernels, ignore_progress
+from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.metadata.factory import create_store
 from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
-from gridtwin.runtime.security import Security
-from gridtwin.runtime.status import NodeStatus, RestartNode, collect_statuses, fetch_node_status
+from gridtwin.runtime.security import Security, is_loopback
+from gridtwin.runtime.status import (
+    NodeStatus,
+    PrepareRestart,
+    RestartNode,
+    collect_statuses,
+    fetch_node_status,
+    get_release,
+)
 
 POLL_INTERVAL_S = 0.2
 SETTLING_TIME_S = 1.0
@@ -28,11 +38,13 @@ async def fetch_statuses(config: ClusterConfig) -> list[NodeStatus]:
         return await collect_statuses(config, peers)
 
 
-def is_healthy(status: NodeStatus) -> bool:
-    """Return whether the node is ready and, if it is a replica, has caught up with its peers."""
-    if status.process is None or not status.process.is_ready:
-        return False
-    return status.process.details.get("log", {}).get("state", "serving") in ("serving", "spare")
+async def fetch_publication_status(config: ClusterConfig) -> PublicationStatus:
+    store = create_store(config, Security.from_config(config))
+    try:
+        async with connect_to_nodes(config) as peers:
+            return await check_publication(store, config, peers)
+    finally:
+        await store.close()
 
 
 async def restart_nodes(
@@ -43,15 +55,29 @@ async def restart_nodes(
 ) -> None:
     """Restart `names`, or all nodes, one at a time, and each only while the other nodes of its role are healthy.
 
-    A node exits on request; its supervisor or systemd starts it again.
+    A node exits on request; its supervisor or systemd starts it again. Workers of different releases cannot complete an
+    attempt together, so those that do not run the installed release restart all at once.
     """
     nodes = [config.get_node(name) for name in names] or list(config.nodes)
     async with connect_to_nodes(config) as peers:
+        await _compile_on_every_host(nodes, peers, timeout_s, report_progress)
+        statuses = await asyncio.gather(*(fetch_node_status(node, peers) for node in nodes if node.role == "worker"))
+        outdated_workers = {
+            config.get_node(status.name): status.process.instance_id
+            for status in statuses
+            if status.process is not None and status.process.release != get_release()
+        }
+        if outdated_workers:
+            report_progress(f"Restarting {len(outdated_workers)} workers of another release together")
+            await asyncio.gather(
+                *(_wait_until_healthy(node, peers, timeout_s, key) for node, key in outdated_workers.items())
+            )
+            nodes = [node for node in nodes if node not in outdated_workers]
         for index, node in enumerate(nodes):
             others = [other for other in config.get_nodes(node.role) if other != node]
             statuses = await asyncio.gather(*(fetch_node_status(other, peers) for other in others))
             if awaited := [
-                other.name for other, status in zip(others, statuses, strict=True) if not is_healthy(status)
+                other.name for other, status in zip(others, statuses, strict=True) if not is_serving(status)
             ]:
                 report_progress(f"Waiting up to {timeout_s:g} s until these nodes are healthy: {', '.join(awaited)}")
                 await asyncio.gather(*(_wait_until_healthy(other, peers, timeout_s) for other in others))
@@ -63,6 +89,22 @@ async def restart_nodes(
             await asyncio.sleep(SETTLING_TIME_S)
 
 
+async def _compile_on_every_host(
+    nodes: Sequence[NodeConfig], peers: RpcPool, timeout_s: float, report_progress: ProgressCallback
+) -> None:
+    """Otherwise each node would compile the kernels of a new installation while it is out of service."""
+
+    async def compile_on_host(node: NodeConfig) -> None:
+        try:
+            await peers.get(node.rpc_address).call(PrepareRestart(), NoneType, timeout_s)
+        except GridtwinError as error:
+            report_progress(f"Host {node.host} needs to have run `gridtwin cluster compile`, because: {error}")
+
+    await asyncio.to_thread(compile_kernels, report_progress)
+    host_nodes = {node.host: node for node in nodes if not is_loopback(node.host)}
+    await asyncio.gather(*map(compile_on_host, host_nodes.values()))
+
+
 async def _wait_until_healthy(
     node: NodeConfig, peers: RpcPool, timeout_s: float, replaced_instance_id: str | None = None
 ) -> None:
@@ -71,7 +113,7 @@ async def _wait_until_healthy(
         status = await fetch_node_status(node, peers)
         if status.process is not None and status.process.instance_id == replaced_instance_id:
             peers.get(node.rpc_address).notify(RestartNode(status.process.instance_id))
-        elif is_healthy(status):
+        elif is_serving(status):
             return
         if time.monotonic() > deadline_s:
             raise UnavailableError(f"node {node.name} is not healthy after timeout_s={timeout_s:g}; the restart stops")

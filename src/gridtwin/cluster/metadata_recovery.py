@@ -1,24 +1,26 @@
 """Snapshots the metadata store, and rebuilds it after its data has been lost for good.
 
-A snapshot is always out of date, so it never supplies the head or a shard's members. Those come from the log nodes.
+A snapshot is always out of date, so it never supplies the head or a shard's members. Those come from the log nodes,
+as does the index of stored answers.
 """
 
 import asyncio
 import time
+from functools import partial
 from pathlib import Path
 
 import msgspec
 from xxhash import xxh3_64_digest
 
 from gridtwin.errors import InvalidInputError, UnavailableError
-from gridtwin.log.blobs import SUMMARY_TIMEOUT_S, GetBlob, GetShardSummary, ShardSummary
+from gridtwin.log.blobs import SUMMARY_TIMEOUT_S, BlobRef, GetBlob, GetShardSummary, ShardSummary
 from gridtwin.log.membership import fetch_membership, store_membership
 from gridtwin.metadata.store import MetadataStore
-from gridtwin.protocol.rpc import RpcClient, RpcPool
+from gridtwin.protocol.rpc import RpcClient, RpcPool, call_hedged
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.credentials import PUBLIC_ROLES, CredentialRecord, CredentialRegistry, GetCredentialRecords
 from gridtwin.runtime.files import write_file_atomically
-from gridtwin.versions.answers import BUCKET_PREFIX
+from gridtwin.versions.answers import BUCKET_PREFIX, count_bucket_entries
 from gridtwin.versions.manifest import HEAD_KEY, Head, Manifest, decode_record, encode_record
 
 SNAPSHOT_MAGIC = b"gridtwin metadata snapshot 1\n"
@@ -66,9 +68,11 @@ async def restore_metadata(
     await registry.restore_records(
         store, [item for group in (snapshot.credential_records, *cached_records) for item in group]
     )
-    for key, value in snapshot.answer_buckets.items():
-        if await store.get(key) is None:
-            _require_written(await store.compare_and_swap(key, 0, value) is not None, f"{key=}")
+    for key, value in (*(await _fetch_answer_buckets(summaries)).items(), *snapshot.answer_buckets.items()):
+        entry = await store.get(key)
+        if entry is None or count_bucket_entries(entry.value) < count_bucket_entries(value):
+            revision = entry.revision if entry else 0
+            _require_written(await store.compare_and_swap(key, revision, value) is not None, f"{key=}")
     # Workers refuse a term below one that they have seen. A takeover adds 1, so the time in ms exceeds every term.
     head = Head(time.time_ns() // 1_000_000, manifest, is_successor_lost=True)
     _require_written(await store.compare_and_swap(HEAD_KEY, 0, encode_record(head)) is not None, "the head")
@@ -97,11 +101,22 @@ async def _fetch_summaries(config: ClusterConfig, peers: RpcPool) -> list[tuple[
 
 
 async def _fetch_newest_manifest(summaries: list[tuple[RpcClient, ShardSummary]]) -> Manifest:
-    blobs = [(summary.tagged_blob, client) for client, summary in summaries if summary.tagged_blob is not None]
+    blobs = [summary.tagged_blob for _, summary in summaries if summary.tagged_blob is not None]
     if not blobs:
         raise InvalidInputError("the log holds no version, so there is nothing to restore")
-    blob, client = max(blobs, key=lambda item: item[0].tag)
-    return decode_record(await client.call(GetBlob(blob.ref), bytes, NODE_TIMEOUT_S), Manifest)
+    return decode_record(await _fetch_blob(summaries, max(blobs, key=lambda blob: blob.tag).ref), Manifest)
+
+
+async def _fetch_answer_buckets(summaries: list[tuple[RpcClient, ShardSummary]]) -> dict[str, bytes]:
+    blobs = [item for _, summary in summaries for item in summary.series_blobs.items()]
+    newest_blobs = dict(sorted(blobs, key=lambda item: -item[1].tag))
+    return {f"{BUCKET_PREFIX}{series}": await _fetch_blob(summaries, blob.ref) for series, blob in newest_blobs.items()}
+
+
+async def _fetch_blob(summaries: list[tuple[RpcClient, ShardSummary]], ref: BlobRef) -> bytes:
+    clients = [client for client, summary in summaries if summary.membership.shard == ref.shard]
+    attempts = [partial(client.call, GetBlob(ref), bytes, NODE_TIMEOUT_S) for client in clients]
+    return (await call_hedged(attempts, NODE_TIMEOUT_S))[1]
 
 
 async def _fetch_credential_records(node: NodeConfig, peers: RpcPool) -> list[CredentialRecord]:

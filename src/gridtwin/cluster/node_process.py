@@ -29,11 +29,12 @@ from gridtwin.runtime.config_file import load_config
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.credentials import PUBLIC_ROLES, GetCredentialRecords
 from gridtwin.runtime.files import sync_directory
+from gridtwin.runtime.launcher import bind_to_parent, get_module_command
 from gridtwin.runtime.logs import configure_logging
 from gridtwin.runtime.monitoring import serve_monitoring
 from gridtwin.runtime.process import CLOCK_OFFSET_VARIABLE, lower_priority, raise_open_file_limit
 from gridtwin.runtime.security import Security
-from gridtwin.runtime.status import GetNodeStatus, ProcessStatus, RestartNode
+from gridtwin.runtime.status import GetNodeStatus, PrepareRestart, ProcessStatus, RestartNode, get_release
 
 ROLE_MODULES: dict[Role, str] = {
     "log": "gridtwin.log.node",
@@ -60,6 +61,7 @@ class _StatusReporter:
         self._context = context
         self._process = psutil.Process()
         self._start_time_s = time.monotonic()
+        self._release = get_release()
         self.instance_id = secrets.token_hex(8)
 
     async def get_status(self, request: GetNodeStatus) -> ProcessStatus:
@@ -74,6 +76,7 @@ class _StatusReporter:
             resident_bytes=resident_bytes,
             clock_error_ms=self._context.clock.get_local_error_us() / 1000,
             details={name: msgspec.to_builtins(get()) for name, get in self._context.status_providers.items()},
+            release=self._release,
         )
 
     def _measure_usage(self) -> tuple[float, int]:
@@ -125,6 +128,14 @@ async def _freeze_heap_when_ready(context: NodeContext) -> None:
     logger.info("node_ready")
 
 
+async def _compile_installed_kernels(request: PrepareRestart) -> None:
+    """A new process runs the installed code, which can be newer than this one's."""
+    command = bind_to_parent(get_module_command("gridtwin", "cluster", "compile"))
+    process = await asyncio.create_subprocess_exec(*command)
+    if exit_status := await process.wait():
+        raise GridtwinError(f"`gridtwin cluster compile` ended with {exit_status=}; the node's log has its output")
+
+
 async def _serve(config: ClusterConfig, node: NodeConfig) -> None:
     """Run until a signal or a restart request arrives, or raise the first failure of any task."""
     loop = asyncio.get_running_loop()
@@ -141,6 +152,7 @@ async def _serve(config: ClusterConfig, node: NodeConfig) -> None:
     context.server.register(GetWallTime, context.clock.handle_request)
     context.server.register(GetNodeStatus, reporter.get_status)
     context.server.register(RestartNode, handle_restart)
+    context.server.register(PrepareRestart, _compile_installed_kernels)
     # Binding comes first: it also prevents a second process from opening this node's files.
     await context.server.start()
     services: list[Coroutine[Any, Any, Any]] = [

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from gridtwin.cluster.layout import ETCD_MEMBER_COUNT, Layout
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.model.files import decode_text, read_file
-from gridtwin.runtime.config import REPLICA_COUNT, NodeConfig, Role
+from gridtwin.runtime.config import REPLICA_COUNT, NodeConfig, Role, normalize_domain
 from gridtwin.runtime.config_file import validate_host
 from gridtwin.runtime.process import get_temporary_directory
 from gridtwin.runtime.security import is_loopback
@@ -40,7 +40,7 @@ class Host(NamedTuple):
 
     @property
     def domain(self) -> str:
-        return self.failure_domain or self.name
+        return normalize_domain(self.failure_domain or self.name)
 
 
 class _Group(NamedTuple):
@@ -55,7 +55,7 @@ def parse_host(text: str) -> Host:
     """Parse `HOST` or `HOST@FAILURE_DOMAIN`."""
     name, _, failure_domain = text.strip().partition("@")
     validate_host(name)
-    return Host(name, failure_domain or None)
+    return Host(name, failure_domain.strip() or None)
 
 
 def read_hosts_file(path: Path) -> list[str]:

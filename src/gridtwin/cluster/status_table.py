@@ -3,17 +3,22 @@
 from collections.abc import Sequence
 from typing import Any
 
-from gridtwin.cluster.control import is_healthy
+from gridtwin.cluster.health import PublicationStatus, is_healthy
 from gridtwin.runtime.status import NodeStatus
 
 HEADINGS = ("NODE", "HOST", "STATE", "UPTIME S", "MEAN CORES", "MEMORY MIB", "CLOCK ERROR MS", "DETAILS")
 
 
-def format_statuses(statuses: Sequence[NodeStatus]) -> str:
+def format_statuses(statuses: Sequence[NodeStatus], publication: PublicationStatus) -> str:
     rows = [HEADINGS, *(_format_row(status) for status in statuses)]
     widths = [max(len(row[column]) for row in rows) for column in range(len(HEADINGS))]
     lines = ["  ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)).rstrip() for row in rows]
-    return "\n".join([*lines, f"{sum(map(is_healthy, statuses))} of {len(statuses)} nodes are healthy"])
+    lines.append(f"{sum(map(is_healthy, statuses))} of {len(statuses)} nodes are healthy")
+    if publication.problem is None:
+        return "\n".join(
+            [*lines, f"Current, complete versions are being published; the newest is {publication.version}"]
+        )
+    return "\n".join([*lines, f"The cluster is NOT healthy: {publication.problem}"])
 
 
 def _format_row(status: NodeStatus) -> tuple[str, ...]:
@@ -40,5 +45,5 @@ def _format_details(details: dict[str, Any]) -> str:
     return " ".join(
         f"{name}={round(value, 3) if isinstance(value, float) else value}"
         for name, value in fields.items()
-        if isinstance(value, int | float | str) and name != "state"
+        if isinstance(value, int | float | str) and name != "state" and value != ""
     )

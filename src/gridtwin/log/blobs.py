@@ -61,7 +61,9 @@ class ShardSummary(msgspec.Struct):
 
     membership: Membership
     tagged_blob: TaggedBlob | None
-    """The blob with the highest tag."""
+    """The blob with the highest positive tag."""
+    series_blobs: dict[int, TaggedBlob] = {}
+    """The last blob of each series."""
 
 
 class BlobStore:
@@ -76,7 +78,7 @@ class BlobStore:
     async def put(self, data: bytes, timeout_s: float = 5.0, *, tag: int = 0) -> BlobRef:
         """Return once `data` is synced on two nodes of any shard. A hedged attempt may leave an unused copy.
 
-        The blob with the highest positive `tag` can be found without its reference.
+        With a `tag`, it can be found without its reference, as `tagged_blobs` describes.
         """
         if len(data) > MAX_PAYLOAD_BYTES:
             raise InvalidInputError(f"blob has {len(data)} bytes; expected at most {MAX_PAYLOAD_BYTES}")
@@ -100,7 +102,7 @@ class BlobStore:
             functools.partial(client.call_member, member, request, BlobRef, deadline_s, PUT_CHANNEL)
             for _, _, member in ranked
         ]
-        max_delay_s = MAX_TAGGED_HEDGE_DELAY_S if tag else MAX_HEDGE_DELAY_S
+        max_delay_s = MAX_TAGGED_HEDGE_DELAY_S if tag > 0 else MAX_HEDGE_DELAY_S
         hedge_delay_s = min(max(MIN_HEDGE_DELAY_S, 3 * self._put_latency_s), max_delay_s)
         hedge_delay_s += len(data) / HEDGE_BYTES_PER_S
         try:

@@ -11,7 +11,7 @@ from collections.abc import Iterable
 from gridtwin.log.core import ReplicationCore
 from gridtwin.log.membership import Membership, NodeRecord
 from gridtwin.log.messages import LogStatus
-from gridtwin.runtime.config import REPLICA_COUNT
+from gridtwin.runtime.config import REPLICA_COUNT, normalize_domain
 
 
 def find_removable_member(core: ReplicationCore, now_s: float) -> str | None:
@@ -56,16 +56,16 @@ def rank_spares(records: Iterable[NodeRecord], membership: Membership, replaced_
     domain with a survivor only if the whole shard does, as on a single machine.
     """
     survivors = [member for member in membership.members if member.name != replaced_name]
-    domains, hosts = {member.domain for member in survivors}, {member.host for member in survivors}
+    domains, hosts = {member.domain for member in survivors}, {normalize_domain(item.host) for item in survivors}
     is_single_domain = len({member.domain for member in membership.members}) == 1
-    is_single_host = len({member.host for member in membership.members}) == 1
+    is_single_host = len({normalize_domain(member.host) for member in membership.members}) == 1
     spares = [
         record
         for record in records
         if record.shard in (None, membership.shard)
         and record.node.name not in membership.names
         and (is_single_domain or record.node.domain not in domains)
-        and (is_single_host or record.node.host not in hosts)
+        and (is_single_host or normalize_domain(record.node.host) not in hosts)
         and not record.is_drain_requested
     ]
     return sorted(spares, key=lambda record: (record.node.host in hosts, record.shard is None, record.node.name))

@@ -23,7 +23,7 @@ from gridtwin.log.salvage import index_damaged_files, list_salvageable_indexes, 
 from gridtwin.log.state import ProtocolLimits
 from gridtwin.log.status import CompactLog, GetLogStatus, LogNodeStatus, describe_replica
 from gridtwin.log.store import SegmentCodec, SegmentStore
-from gridtwin.log.tagged_blobs import find_tagged_blob
+from gridtwin.log.tagged_blobs import find_tagged_blobs
 from gridtwin.log.transfer import SegmentTransfer
 
 if TYPE_CHECKING:
@@ -154,8 +154,8 @@ class LogService:
         await replica.wait_until_complete(COMPLETENESS_TIMEOUT_S)
         streams = replica.core.streams.values()
         counts = {stream.stream_id: stream.visible_count for stream in streams if stream.kind == StreamKind.BLOB}
-        tagged_blob = await asyncio.to_thread(find_tagged_blob, replica.store, replica.shard, counts)
-        return ShardSummary(replica.core.membership, tagged_blob)
+        tagged_blobs = await asyncio.to_thread(find_tagged_blobs, replica.store, replica.shard, counts)
+        return ShardSummary(replica.core.membership, *tagged_blobs)
 
     def _get_blob(self, request: GetBlob) -> bytes | asyncio.Future[bytes]:
         return self._get_replica(request.ref.shard).read_blob(EntryId(request.ref.stream_id, request.ref.index))

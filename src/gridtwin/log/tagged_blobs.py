@@ -1,23 +1,40 @@
-"""Finds a replica's blob with the highest tag, from the segment indexes alone."""
+"""Finds a replica's newest tagged blobs, from the segment indexes alone.
+
+A positive tag is a version number. A negative one names a series, such as a bucket of answers, and a position in it.
+"""
 
 from collections.abc import Mapping
+from typing import TYPE_CHECKING
 
 from gridtwin.log.blobs import BlobRef, TaggedBlob
-from gridtwin.log.store import SegmentStore
+
+if TYPE_CHECKING:
+    from gridtwin.log.store import SegmentStore
+
+SERIES_COUNT = 1024
 
 
-def find_tagged_blob(store: SegmentStore, shard: int, entry_counts: Mapping[int, int]) -> TaggedBlob | None:
-    """Search the first `entry_counts[stream_id]` entries of each blob stream. It blocks.
+def create_series_tag(series: int, position: int) -> int:
+    """`position` is positive."""
+    return -(position * SERIES_COUNT + series)
 
-    A blob's tag is stored as its entry's event time. Every segment is visited, because a delayed write can put a low
-    tag at the end of a stream.
+
+def find_tagged_blobs(
+    store: "SegmentStore", shard: int, entry_counts: Mapping[int, int]
+) -> tuple[TaggedBlob | None, dict[int, TaggedBlob]]:
+    """Return the blob with the highest positive tag, and the last of each series. It blocks.
+
+    It searches the first `entry_counts[stream_id]` entries of each blob stream. A blob's tag is stored as its entry's
+    event time. Every segment is visited, because a delayed write can put a low tag at the end of a stream.
     """
-    found = None
+    found: dict[int | None, TaggedBlob] = {}
     for stream_id, end_index in entry_counts.items():
         while end_index > 0:
             segment = store.find_segment(stream_id, end_index - 1)
             for index, location in zip(range(segment.first_index, end_index), segment.locations, strict=False):
-                if location.max_event_us > (found.tag if found else 0):
-                    found = TaggedBlob(location.max_event_us, BlobRef(shard, stream_id, index, location.payload_bytes))
+                if tag := location.max_event_us:
+                    series = None if tag > 0 else -tag % SERIES_COUNT
+                    if series not in found or abs(tag) > abs(found[series].tag):
+                        found[series] = TaggedBlob(tag, BlobRef(shard, stream_id, index, location.payload_bytes))
             end_index = segment.first_index
-    return found
+    return found.get(None), {series: blob for series, blob in found.items() if series is not None}

@@ -1,5 +1,7 @@
 """The cluster configuration, which every machine reads from the same TOML file."""
 
+import functools
+import unicodedata
 from typing import Literal
 
 import msgspec
@@ -11,6 +13,12 @@ REPLICA_COUNT = 3
 
 Role = Literal["log", "worker", "sequencer", "api", "history", "whatif", "metadata", "etcd"]
 TlsMode = Literal["off_loopback", "always"]
+
+
+@functools.cache
+def normalize_domain(name: str) -> str:
+    """Return one spelling for names that differ only in case, width, spaces or a final dot."""
+    return "".join(unicodedata.normalize("NFKC", name).casefold().split()).rstrip(".")
 
 
 class Address(msgspec.Struct, frozen=True, array_like=True):
@@ -35,7 +43,7 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     @property
     def domain(self) -> str:
         """The effective failure domain: the host, unless `failure_domain` names a larger unit such as a rack."""
-        return self.failure_domain or self.host
+        return normalize_domain(self.failure_domain or self.host)
 
     @property
     def ports(self) -> range:

@@ -1,6 +1,8 @@
 """The status of one node, and its collection from all nodes."""
 
 import asyncio
+import functools
+import importlib.metadata
 from typing import TYPE_CHECKING, Any
 
 import msgspec
@@ -26,6 +28,16 @@ class RestartNode(msgspec.Struct):
     instance_id: str
 
 
+class PrepareRestart(msgspec.Struct):
+    """Answered once the kernels of the installed release are compiled on the node's machine."""
+
+
+@functools.cache
+def get_release() -> str:
+    """Return the release that was installed when this process first asked."""
+    return importlib.metadata.version("gridtwin")
+
+
 class ProcessStatus(msgspec.Struct):
     pid: int
     instance_id: str
@@ -39,6 +51,8 @@ class ProcessStatus(msgspec.Struct):
     """The node's wall clock minus the cluster clock."""
     details: dict[str, Any]
     """What the role added through `NodeContext.add_status`."""
+    release: str = ""
+    """Empty for 0.2.0."""
 
 
 class NodeStatus(msgspec.Struct):

@@ -3,25 +3,31 @@
 An answer's bytes go to the log. The log has no order, so a compare-and-swap in the metadata store chooses among
 concurrent answers. Keys hash to BUCKET_COUNT metadata keys, whose older entries are sealed into the log; the metadata
 store's size is therefore bounded.
+
+No answer is returned before a copy of its bucket is in the log too, from which a lost metadata store is restored.
 """
 
 import asyncio
+import contextlib
 import hashlib
 
 import msgspec
 
-from gridtwin.errors import GridtwinError
+from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log.blobs import BlobRef, BlobStore
+from gridtwin.log.tagged_blobs import SERIES_COUNT, create_series_tag
 from gridtwin.metadata.store import MetadataStore
-from gridtwin.versions.manifest import decode_record, encode_record
+from gridtwin.versions.manifest import HEAD_KEY, decode_record, encode_record
 
 BUCKET_PREFIX = "answers/"
-BUCKET_COUNT = 1024
+BUCKET_COUNT = SERIES_COUNT
 MAX_RECENT_COUNT = 32
 MAX_RUN_COUNT = 32_768
 """Sealed runs are merged up to this many entries."""
 CHUNK_BYTES = 1 << 20
 """An answer is stored in pieces, so that it never holds up a result part for long."""
+SWEEP_INTERVAL_S = 600.0
+SWEEP_RETRY_DELAY_S = 5.0
 
 
 class _Entry(msgspec.Struct, array_like=True):
@@ -37,6 +43,16 @@ class _Bucket(msgspec.Struct):
     recent: dict[bytes, _Entry]
     sealed: list[tuple[int, BlobRef]]
     """(entry count, _Run), oldest first."""
+    is_logged: bool = False
+    """A copy with the same entries is in the log. Release 0.2.0 drops the field whenever it adds an entry."""
+
+    def count_entries(self) -> int:
+        return len(self.recent) + sum(count for count, _ in self.sealed)
+
+
+def count_bucket_entries(value: bytes) -> int:
+    """A bucket only grows, so of two values the one with more entries is the later."""
+    return decode_record(value, _Bucket).count_entries()
 
 
 class AnswerStore:
@@ -48,9 +64,11 @@ class AnswerStore:
 
     async def get_answer(self, key: str) -> bytes | None:
         digest, bucket_key = _hash_key(key)
-        bucket, _ = await self._read_bucket(bucket_key)
-        entry = await self._find_entry(bucket, digest)
-        return None if entry is None else await self._read_entry(key, entry)
+        bucket, revision = await self._read_bucket(bucket_key)
+        if (entry := await self._find_entry(bucket, digest)) is None:
+            return None
+        await self._log_bucket(bucket_key, bucket, revision)
+        return await self._read_entry(key, entry)
 
     async def put_answer(self, key: str, answer: bytes) -> bytes:
         """Store `answer` unless `key` has one already. Returns the answer that `key` has from now on."""
@@ -60,15 +78,43 @@ class AnswerStore:
         while True:
             bucket, revision = await self._read_bucket(bucket_key)
             if (existing := await self._find_entry(bucket, digest)) is not None:
+                await self._log_bucket(bucket_key, bucket, revision)
                 return await self._read_entry(key, existing)
             if len(bucket.recent) >= MAX_RECENT_COUNT:
                 await self._seal_recent(bucket)
             bucket.recent[digest] = _Entry(hashlib.sha256(answer).digest(), chunks)
-            if await self._metadata.compare_and_swap(bucket_key, revision, encode_record(bucket)) is not None:
+            bucket.is_logged = False
+            if new_revision := await self._metadata.compare_and_swap(bucket_key, revision, encode_record(bucket)):
+                await self._log_bucket(bucket_key, bucket, new_revision)
                 return answer
 
+    async def run_sweeps(self) -> None:
+        """Keep copying to the log the buckets that an earlier release wrote."""
+        while True:
+            try:
+                for bucket_key, stored in (await self._metadata.list_prefix(BUCKET_PREFIX)).items():
+                    await self._log_bucket(bucket_key, decode_record(stored.value, _Bucket), stored.revision)
+            except UnavailableError:
+                await asyncio.sleep(SWEEP_RETRY_DELAY_S)
+            else:
+                await asyncio.sleep(SWEEP_INTERVAL_S)
+
+    async def _log_bucket(self, bucket_key: str, bucket: _Bucket, revision: int) -> None:
+        if not bucket.is_logged:
+            bucket.is_logged = True
+            value = encode_record(bucket)
+            tag = create_series_tag(int(bucket_key.removeprefix(BUCKET_PREFIX)), bucket.count_entries())
+            await self._blob_store.put(value, tag=tag)
+            # If the mark is not set, the next reader only stores another copy.
+            with contextlib.suppress(UnavailableError):
+                await self._metadata.compare_and_swap(bucket_key, revision, value)
+
     async def _read_bucket(self, bucket_key: str) -> tuple[_Bucket, int]:
-        stored = await self._metadata.get(bucket_key)
+        if (stored := await self._metadata.get(bucket_key)) is None:
+            # A restore writes the head last. Until then, an absent bucket does not mean that there is no answer.
+            if await self._metadata.get(HEAD_KEY) is None:
+                raise UnavailableError("the metadata store has no head, so the stored answers are unknown", 1.0)
+            stored = await self._metadata.get(bucket_key)
         return (_Bucket({}, []), 0) if stored is None else (decode_record(stored.value, _Bucket), stored.revision)
 
     async def _read_run(self, blob: BlobRef) -> dict[bytes, _Entry]:

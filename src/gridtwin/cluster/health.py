@@ -1,0 +1,82 @@
+"""Whether the cluster does its job: current versions with every area are being published."""
+
+import asyncio
+import time
+from functools import partial
+
+import msgspec
+
+from gridtwin.errors import UnavailableError
+from gridtwin.log.blobs import GetBlob
+from gridtwin.log.membership import fetch_membership
+from gridtwin.metadata.store import MetadataStore
+from gridtwin.protocol.rpc import RpcPool, call_hedged
+from gridtwin.protocol.subscription import STALE_AFTER_S
+from gridtwin.runtime.config import REPLICA_COUNT, ClusterConfig
+from gridtwin.runtime.status import NodeStatus
+from gridtwin.versions.manifest import HEAD_KEY, Head, Manifest, Part, PartRef, decode_record
+
+POLL_INTERVAL_S = 0.05
+PART_TIMEOUT_S = 2.0
+PART_HEDGE_DELAY_S = 0.1
+
+
+class PublicationStatus(msgspec.Struct):
+    version: int | None = None
+    problem: str | None = None
+    """None if a current version with frames of all areas was published during the check."""
+
+
+def is_serving(status: NodeStatus) -> bool:
+    """Return whether the node is ready and, if it is a replica, has caught up with its peers."""
+    if status.process is None or not status.process.is_ready:
+        return False
+    return status.process.details.get("log", {}).get("state", "serving") in ("serving", "spare")
+
+
+def is_healthy(status: NodeStatus) -> bool:
+    """Return whether the node is serving, and has no alarm, damaged segment or missing peer."""
+    if status.process is None or not is_serving(status):
+        return False
+    log = status.process.details.get("log", {})
+    if log.get("state") == "serving":
+        is_intact = log["disk_state"] == "normal" and not log["damaged_segment_count"]
+        return is_intact and (len(log["peers"]) == REPLICA_COUNT - 1 or not log["epoch"])
+    return not status.process.details.get("etcd", {}).get("alarms")
+
+
+async def check_publication(metadata: MetadataStore, config: ClusterConfig, peers: RpcPool) -> PublicationStatus:
+    """Wait up to STALE_AFTER_S for a new version. No clock of the calling machine is compared with the cluster's."""
+    status = PublicationStatus()
+    try:
+        first = manifest = await _fetch_manifest(metadata)
+        deadline_s = time.monotonic() + STALE_AFTER_S
+        while manifest is None or manifest == first:
+            status.version = None if manifest is None else manifest.version
+            if time.monotonic() > deadline_s:
+                raise UnavailableError(f"no version was published for {STALE_AFTER_S:g} s")
+            await asyncio.sleep(POLL_INTERVAL_S)
+            manifest = await _fetch_manifest(metadata)
+        status.version = manifest.version
+        groups = await asyncio.gather(*(_list_stale_areas(metadata, config, peers, part) for part in manifest.parts))
+    except UnavailableError as error:
+        status.problem = str(error)
+        return status
+    if stale_areas := sorted(area for group in groups for area in group):
+        status.problem = f"the log supplied no readings for {len(stale_areas)} areas, such as {stale_areas[:8]}"
+    elif (age_s := (manifest.committed_at_us - manifest.as_of_us) / 1e6) > STALE_AFTER_S:
+        status.problem = f"versions are {age_s:.1f} s old when they are published"
+    return status
+
+
+async def _fetch_manifest(metadata: MetadataStore) -> Manifest | None:
+    stored = await metadata.get(HEAD_KEY)
+    return None if stored is None else decode_record(stored.value, Head).manifest
+
+
+async def _list_stale_areas(metadata: MetadataStore, config: ClusterConfig, peers: RpcPool, part: PartRef) -> list[int]:
+    membership, _ = await fetch_membership(metadata, config, part.blob.shard)
+    clients = (peers.get(member.rpc_address) for member in membership.members)
+    attempts = [partial(client.call, GetBlob(part.blob), bytes, PART_TIMEOUT_S) for client in clients]
+    _, data = await call_hedged(attempts, PART_HEDGE_DELAY_S)
+    return [area for area, item in zip(part.areas, decode_record(data, Part).areas, strict=True) if not item.has_frame]
