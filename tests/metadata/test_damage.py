@@ -14,6 +14,7 @@ import pytest
 from gridtwin.errors import InvalidInputError
 from gridtwin.metadata.database import Database
 from gridtwin.metadata.etcd import EtcdStore
+from gridtwin.metadata.etcd_maintenance import MemberMaintenance
 from gridtwin.metadata.etcd_member import create_arguments
 from gridtwin.metadata.limits import MAX_VALUE_BYTES
 from tests.metadata.support import RetryingStore, run_store_nodes
@@ -79,6 +80,12 @@ async def test_damage_to_one_member_is_never_returned_and_is_healed(etcd, target
         assert time.monotonic() < deadline_s
         await asyncio.sleep(0.1)
     await asyncio.to_thread(etcd.wait_until_ready)
+    assert "both other members answer" not in etcd.get_log_path("etcd-0").read_text()
+    async with connect(etcd) as store:
+        for index in range(3):
+            maintenance = MemberMaintenance(store.store, index, 3)
+            peer_revision = await retry_while_unavailable(maintenance.fetch_peer_revision)
+            assert not await retry_while_unavailable(maintenance.is_outvoted, peer_revision)
     await asyncio.to_thread(etcd.stop_node, "etcd-1")
     async with connect(etcd) as store:
         assert await store.get(key) == (value, revision)

@@ -15,10 +15,10 @@ def format_statuses(statuses: Sequence[NodeStatus], publication: PublicationStat
     lines = ["  ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)).rstrip() for row in rows]
     lines.append(f"{sum(map(is_healthy, statuses))} of {len(statuses)} nodes are healthy")
     if publication.problem is None:
-        return "\n".join(
-            [*lines, f"Current, complete versions are being published; the newest is {publication.version}"]
-        )
-    return "\n".join([*lines, f"The cluster is NOT healthy: {publication.problem}"])
+        lines.append(f"Current, complete versions are being published; the newest is {publication.version}")
+    else:
+        lines.append(f"The cluster is NOT healthy: {publication.problem}")
+    return "\n".join(lines)
 
 
 def _format_row(status: NodeStatus) -> tuple[str, ...]:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import time
 from typing import Any
 
 import structlog
@@ -16,6 +17,9 @@ QUOTA_BYTES = 2 * 2**30
 DEFRAGMENTATION_BYTES = QUOTA_BYTES // 4
 """A larger file is defragmented once less than half of it is in use."""
 CHECK_INTERVAL_S = 2.0
+PAUSE_FACTOR = 30
+"""The pause after a comparison is at least this multiple of its duration, which bounds the load on a large store."""
+MAX_CHECK_INTERVAL_S = 30.0
 MAX_UNANSWERED_CHECK_COUNT = 10
 """A member that fails this many checks in a row, while both of its peers pass them, counts as damaged."""
 
@@ -41,9 +45,9 @@ class MemberMaintenance:
 
     async def run(self) -> str:
         """Return the cause once the member is found damaged. Its peers then have everything that is committed."""
-        unanswered_count = 0
+        unanswered_count, interval_s = 0, CHECK_INTERVAL_S
         while True:
-            await asyncio.sleep(CHECK_INTERVAL_S)
+            await asyncio.sleep(interval_s)
             with contextlib.suppress(UnavailableError):
                 await self.reclaim_space()
             try:
@@ -51,10 +55,12 @@ class MemberMaintenance:
             except UnavailableError:
                 unanswered_count = 0
                 continue
+            start_s, interval_s = time.monotonic(), CHECK_INTERVAL_S
             try:
-                if await self._is_outvoted(revision):
+                if await self.is_outvoted(revision):
                     return f"its content at {revision=} differs from that of both other members"
                 unanswered_count = 0
+                interval_s = min(max(interval_s, PAUSE_FACTOR * (time.monotonic() - start_s)), MAX_CHECK_INTERVAL_S)
             except UnavailableError as error:
                 unanswered_count += 1
                 if unanswered_count >= MAX_UNANSWERED_CHECK_COUNT:
@@ -89,34 +95,26 @@ class MemberMaintenance:
                 if alarm["memberID"] not in running_ids:
                     await post("maintenance/alarm", {**alarm, "action": "DEACTIVATE"})
 
-    async def _is_outvoted(self, revision: int) -> bool:
-        """Raises UnavailableError only if the own member fails."""
+    async def is_outvoted(self, revision: int) -> bool:
+        """Whether both peers have the same content at `revision`, and the own member has another.
+
+        Raises UnavailableError only if the own member fails. The gateway of etcd 3.4 does not offer its hash.
+        """
         await self.fetch_revision(self._own_index)
-        own_hash = None
-        with contextlib.suppress(RejectedRequestError):
-            own_hash = await self._fetch_history_hash(self._own_index, revision)
-        for index in self._peer_indices:
-            with contextlib.suppress(UnavailableError):
-                if own_hash == await self._fetch_history_hash(index, revision):
-                    return False
-        # etcd's hash is cheap, but it also differs between its releases and during a compaction.
+        own_digest = None
         try:
-            peer_digests = {await self._compute_digest(index, revision) for index in self._peer_indices}
-        except UnavailableError:
-            return False
-        try:
-            return len(peer_digests) == 1 and await self._compute_digest(self._own_index, revision) not in peer_digests
+            own_digest = await self._compute_digest(self._own_index, revision)
         except DamagedValueError:
-            return True
+            pass
         except RejectedRequestError as error:
             # After a linearizable read, only a member that has skipped writes lacks the revision.
-            if "future revision" in str(error):
-                return True
-            raise
-
-    async def _fetch_history_hash(self, index: int, revision: int) -> tuple[object, object]:
-        reply = await self._store.post(index, "maintenance/hashkv", {"revision": revision})
-        return reply.get("hash"), reply.get("compact_revision")
+            if "future revision" not in str(error):
+                raise
+        try:
+            first_digest = await self._compute_digest(self._peer_indices[0], revision)
+            return own_digest != first_digest == await self._compute_digest(self._peer_indices[1], revision)
+        except UnavailableError:
+            return False
 
     async def _compute_digest(self, index: int, revision: int) -> int:
         async def read_page(request: dict[str, Any]) -> RangePage:
