@@ -10,9 +10,9 @@ from gridtwin.alarms import store as store_module
 from gridtwin.alarms.store import HEAD_KEY, AlarmStore, EvaluationLostError, Progress
 from gridtwin.alarms.table import PAGE_ALARM_COUNT, AlarmTable
 from gridtwin.log.blobs import BlobRef
-from gridtwin.metadata.memory import MemoryStore
 from gridtwin.model.times import format_time, get_system_time_us
 from gridtwin.protocol.alarms import AlarmCommand, Condition, ShelveCommand
+from tests.versions.test_answers import create_metadata
 
 NOW_US = 10**15
 
@@ -67,8 +67,8 @@ class Node(AlarmStore):
 
 
 @pytest.fixture
-def metadata():
-    return MemoryStore()
+async def metadata():
+    return await create_metadata()
 
 
 @pytest.fixture

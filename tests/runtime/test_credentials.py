@@ -6,7 +6,8 @@ from hypothesis import strategies as st
 
 from gridtwin.errors import AuthenticationError, InvalidInputError, PermissionDeniedError
 from gridtwin.metadata.memory import MemoryStore
-from gridtwin.runtime.credentials import CredentialRegistry, Principal
+from gridtwin.runtime.credentials import CredentialRecord, CredentialRegistry, Principal
+from gridtwin.runtime.files import write_checked_json
 from gridtwin.runtime.logs import redact_credentials
 
 KEY = b"k" * 32
@@ -93,3 +94,11 @@ async def test_revocation_reaches_another_node_and_survives_its_restart_without_
     with pytest.raises(AuthenticationError):
         restarted.authenticate(revoked)
     assert restarted.authenticate(await issuer.issue(store, "gateway", "gw-1")).name == "gw-1"
+
+
+def test_a_damaged_cache_revokes_nothing(tmp_path):
+    path, registry = tmp_path / "cache", CredentialRegistry(KEY)
+    write_checked_json(path, [CredentialRecord(Principal("gateway", "gw-1", 1))])
+    path.write_bytes(path.read_bytes().replace(b'"generation":1', b'"generation":9'))
+    registry.load_cache(path)
+    assert registry.authenticate(registry.sign(Principal("gateway", "gw-1", 1))).name == "gw-1"

@@ -25,7 +25,7 @@ from gridtwin.errors import (
     UnavailableError,
 )
 from gridtwin.metadata.store import MetadataStore
-from gridtwin.runtime.files import write_file_atomically
+from gridtwin.runtime.files import read_checked_json, write_checked_json
 
 PersonRole = Literal["viewer", "operator", "administrator"]
 CredentialRole = Literal["gateway", "viewer", "operator", "administrator"]
@@ -237,7 +237,7 @@ class CredentialRegistry:
     def load_cache(self, cache_path: Path) -> None:
         """Apply the records that `follow` saved, so that a restart without a quorum forgets no revocation."""
         try:
-            self._merge(msgspec.json.decode(cache_path.read_bytes(), type=list[CredentialRecord]))
+            self._merge(read_checked_json(cache_path, list[CredentialRecord]))
         except FileNotFoundError:
             pass
         except msgspec.DecodeError as error:
@@ -252,7 +252,7 @@ class CredentialRegistry:
                     await self.refresh_if_changed(store)
                     await self.save_ended_sessions(store)
                 if (records := self.get_records()) != saved_records:
-                    await asyncio.to_thread(write_file_atomically, cache_path, msgspec.json.encode(records))
+                    await asyncio.to_thread(write_checked_json, cache_path, records)
                     saved_records = records
             except OSError as error:
                 logger.debug("revocation_refresh_failed", error=str(error))
