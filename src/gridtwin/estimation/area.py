@@ -15,10 +15,12 @@ from gridtwin.estimation.explanations.screening import (
 from gridtwin.estimation.measurements import readings, steps
 from gridtwin.estimation.measurements.expiry import GatewayExpiry
 from gridtwin.estimation.measurements.frames import normalize_frame
+from gridtwin.estimation.measurements.settings import ReportedSettings
 from gridtwin.estimation.network import breakers, islands, layout, physics, ties
 from gridtwin.estimation.network.layout import Structure
-from gridtwin.estimation.network.tables import TableBuilder
+from gridtwin.estimation.network.tables import TableBuilder, set_branch_parameters
 from gridtwin.estimation.publication import relaxation
+from gridtwin.estimation.publication.settings import SettingLabeller
 from gridtwin.estimation.publication.states import StateBuilder
 from gridtwin.estimation.rounds import Change, Round
 from gridtwin.estimation.solver import convergence, critical, sparse
@@ -62,7 +64,10 @@ class Area:
         self._component_buffer = np.zeros(self.tables.own_count, layout.COMPONENT_DTYPE)
         self._gateway_count = int(partition.gateway_start[area + 1] - partition.gateway_start[area])
         breaker_count = int(partition.breaker_start[area + 1] - partition.breaker_start[area])
-        self._frame_counts = len(self._quantity_map), breaker_count, self._gateway_count
+        self._settings = ReportedSettings(system, area)
+        self._setting_labeller = SettingLabeller(system, area, self._settings)
+        self._first_bus, self._first_branch = int(partition.bus_start[area]), int(partition.branch_start[area])
+        self._frame_counts = len(self._quantity_map) + len(self._settings.rows), breaker_count, self._gateway_count
         self._offsets = np.zeros((len(self._boundary_buses), 2))
         self._structures = StructureCache(self.tables, self._boundary_buses)
         self._expiry = GatewayExpiry(self.tables, self._gateway_count)
@@ -78,6 +83,7 @@ class Area:
 
     def _clear_history(self) -> None:
         self._states.clear_history()
+        self._settings.reset()
         self._is_cold = self._is_flat = self._needs_screening = True
         self._known_switching_age_us = NO_AGE_US
         self._previous_error, self._step_fraction, self._failure_count = np.inf, 1.0, 0
@@ -115,6 +121,7 @@ class Area:
         self._is_flat = self._is_cold = self._is_cold and bool(is_known.mean() < 0.5)
         self._needs_screening = True
         self._states.adopt_state(state)
+        self._settings.adopt_reports(state.settings)
 
     def load_frame(
         self,
@@ -128,7 +135,7 @@ class Area:
         """Start an attempt: screen the readings if anything changed, and describe the area to its neighbours."""
         tables = self.tables
         self._has_frame, self._has_failed, self._has_contradicted = frame is not None, False, False
-        self._frame = frame = normalize_frame(frame, self.index, self._frame_counts)
+        self._frame = frame = self._load_settings(normalize_frame(frame, self.index, self._frame_counts))
         tables.point[:] = tables.estimate_point
         if self._failure_count >= MAX_FAILURE_COUNT:
             self._forget_verdicts()
@@ -170,6 +177,15 @@ class Area:
         self._needs_screening = True
         self._describe_components(True)
         ties.describe_tie_ends(tables, is_estimated, False, tie_table)
+
+    def _load_settings(self, frame: Frame) -> Frame:
+        """Apply the reported taps and shunt steps, and return the rest of `frame`."""
+        frame, changed = self._settings.load_frame(frame)
+        if changed is not None:
+            set_branch_parameters(self.tables, changed.branch_index - self._first_branch, changed.branches)
+            self.tables.buses["shunt"][changed.bus_index - self._first_bus] = changed.shunt_admittance_pu.conj()
+            self._needs_screening = True
+        return frame
 
     def _forget_verdicts(self) -> None:
         """Start flat and trust everything again: wrong verdicts and a wrong estimate can sustain each other."""
@@ -373,7 +389,8 @@ class Area:
             tables.buses["is_unsettled"] = True
         breaker_states = self._states.describe_sensors(frame, tie_table, as_of_us)
         if self._has_failed:
-            return self._states.create_failed_state(frame, breaker_states, is_live)
+            state = self._states.create_failed_state(frame, breaker_states, is_live)
+            return self._setting_labeller.add_settings(state, as_of_us)
         self._states.update_lag_variances(as_of_us, is_live)
         if self._has_suspicious_rows:
             bad_data.defer_rejection(tables, self._row_marks)
@@ -381,4 +398,4 @@ class Area:
         state = self._states.create_state(frame, breaker_states, tie_table, is_live)
         if is_distorted:
             tables.estimate_point[:] = tables.point
-        return state
+        return self._setting_labeller.add_settings(state, as_of_us)

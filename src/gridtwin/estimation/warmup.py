@@ -2,6 +2,7 @@
 
 import multiprocessing
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from functools import cache
 from typing import Any
 
@@ -35,6 +36,7 @@ def _create_system() -> System:
         create_filled_table(Substations, 0),
     )
     sensors = create_filled_table(Sensors, 2, gateway_index=steps[:2], element_index=steps[:2], sigma=0.01)
+    sensors = replace(sensors, kind=np.full(2, SensorKind.VOLTAGE_PU, np.uint8))
     quantities = Quantities(np.full(2, SensorKind.VOLTAGE_PU, np.uint8), steps[:2], np.zeros(2, np.uint8))
     partition = Partition(steps, np.minimum(steps, 1), steps, steps, zeros, steps[None, :2])
     return System(

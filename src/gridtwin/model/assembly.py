@@ -35,6 +35,10 @@ def build_system(grid: Grid, sensors: Sensors, area_count: int) -> System:
     validate_grid(grid)
     validate_sensors(grid, sensors)
     home_bus = find_home_buses(grid, sensors.kind, sensors.element_index, sensors.side)
+    # A generator with a status sensor may start, although the model has it out of service.
+    is_zero_injection = grid.buses.is_zero_injection.copy()
+    is_zero_injection[home_bus[sensors.kind == SensorKind.GENERATOR_STATUS]] = False
+    grid = replace(grid, buses=replace(grid.buses, is_zero_injection=is_zero_injection))
     bus_group = _group_buses(grid, sensors, home_bus)
     branches = grid.branches
     group_area, merge_children = partition_graph(

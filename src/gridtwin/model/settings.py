@@ -178,3 +178,9 @@ def fill_reported_values(settings: RecordArray) -> RecordArray:
     filled = settings.copy()
     filled["value"] = np.where(settings["label"] == Label.UNKNOWN, settings["reported_value"], settings["value"])
     return filled
+
+
+def count_setting_quantities(system: System, area: int) -> int:
+    """Settings are the last rows of an area's quantities."""
+    kinds = system.quantities.kind[slice(*system.partition.quantity_start[area : area + 2])]
+    return int(np.isin(kinds, SETTING_KINDS).sum())

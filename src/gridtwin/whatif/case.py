@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, RecordArray
+from gridtwin.model.generation import OUTPUT_SIGMAS, POWER_RESOLUTION_PU, estimate_generation, sum_scheduled_generation
 from gridtwin.model.graph import find_components
 from gridtwin.model.grid import Generators, Grid
 from gridtwin.model.power_flow import sum_by_index
@@ -19,11 +20,6 @@ from gridtwin.protocol.what_if import Mode
 from gridtwin.whatif.network import Network
 
 EXTERNAL_GRID_CAPACITY_MW = 1e5
-IDLE_SIGMAS = 4.0
-IDLE_TOLERANCE_PU = 1e-5
-"""The quantization of published powers."""
-LOAD_ERROR_FRACTION = 0.2
-"""How far the load at a generator's bus may be from its schedule, relative to its apparent power."""
 
 
 @dataclass
@@ -98,7 +94,9 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
     value = state.buses["value"]
     published = np.where(is_dead[:, None], np.nan, value[:, 2:4])
     # The estimator may find an injection that the model lacks; one within its noise is zero.
-    is_significant = np.abs(published) > IDLE_SIGMAS * state.buses["sigma"][:, 2:4] + IDLE_TOLERANCE_PU * grid.base_mva
+    is_significant = (
+        np.abs(published) > OUTPUT_SIGMAS * state.buses["sigma"][:, 2:4] + POWER_RESOLUTION_PU * grid.base_mva
+    )
     published[buses.is_zero_injection[:, None] & ~is_significant] = 0
     is_unknown = np.isnan(published)
     parts = np.where(is_unknown, np.column_stack([scheduled.real, scheduled.imag]), published)
@@ -146,19 +144,12 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
 def _find_idle_generators(grid: Grid, state: State) -> BoolArray:
     """Return the generators in service, without a known status, whose bus's published generation is zero.
 
-    Generation is the injection plus the scheduled load. Where the uncertainty of that load could hide the scheduled
-    output, the model's status holds. So it does at a slack bus, and for a unit that can consume, such as storage.
+    The model's status holds at a slack bus, and for a unit that can consume, such as storage.
     """
-    buses, generators = grid.buses, grid.generators
-    load = np.column_stack([buses.load_p_mw, buses.load_q_mvar])
-    generation = state.buses["value"][:, 2:4] + load
-    load_error = LOAD_ERROR_FRACTION * np.hypot(*load.T)
-    tolerance = IDLE_SIGMAS * state.buses["sigma"][:, 2:4] + load_error[:, None] + IDLE_TOLERANCE_PU * grid.base_mva
-    bus, is_in_service = generators.bus_index, generators.is_in_service
-    scheduled_mw = np.bincount(bus, generators.p_mw * is_in_service, len(buses))
-    is_bus_idle = (np.abs(generation) <= tolerance).all(axis=1) & ~buses.is_slack
-    is_bus_idle &= (load_error == 0) | (scheduled_mw > 2 * tolerance[:, 0])
-    is_idle = is_in_service & is_bus_idle[bus] & (generators.min_p_mw >= 0)
+    generators, buses = grid.generators, np.arange(len(grid.buses), dtype=np.int32)
+    is_bus_idle = estimate_generation(grid, buses, state.buses, sum_scheduled_generation(grid)).is_idle
+    is_idle = generators.is_in_service & (is_bus_idle & ~grid.buses.is_slack)[generators.bus_index]
+    is_idle &= generators.min_p_mw >= 0
     is_known = (state.settings["kind"] == SettingKind.GENERATOR_STATUS) & (state.settings["label"] != Label.UNKNOWN)
     is_idle[state.settings["element_index"][is_known]] = False
     return np.asarray(is_idle)

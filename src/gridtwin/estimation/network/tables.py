@@ -7,7 +7,9 @@ from gridtwin.estimation.boundary.blocks import MAX_CONDITIONAL_SIGMA, Boundary
 from gridtwin.estimation.network import layout
 from gridtwin.estimation.network.layout import Tables
 from gridtwin.model.frame import NO_AGE_US
-from gridtwin.model.sensors import FIRST_BRANCH_KIND, SensorKind
+from gridtwin.model.grid import Branches
+from gridtwin.model.sensors import FIRST_BRANCH_KIND, IS_DISCRETE, SensorKind
+from gridtwin.model.settings import count_setting_quantities
 from gridtwin.model.system import System
 
 SHORT_IMPEDANCE_PU = 2e-4
@@ -25,9 +27,10 @@ CONSTRAINT_SIGMA_RATIO = 0.01
 """The sigma of a zero injection, relative to that of the most accurate power sensor nearby."""
 
 
-def create_ends(system: System, branch_index: IndexArray, is_tie: RecordArray) -> tuple[RecordArray, RecordArray]:
+def create_ends(
+    model: Branches, base_mva: float, branch_index: IndexArray, is_tie: RecordArray
+) -> tuple[RecordArray, RecordArray]:
     """Return the tables of ends, with shape (branch_count, 2), and of branches, with the electrical fields set."""
-    model = system.grid.branches
     impedance = model.resistance_pu[branch_index] + 1j * model.reactance_pu[branch_index]
     impedance[is_tie & (np.abs(impedance) < MIN_IMPEDANCE_PU)] = 1j * MIN_IMPEDANCE_PU
     from_shunt = model.from_conductance_pu[branch_index] + 1j * model.from_susceptance_pu[branch_index]
@@ -37,7 +40,7 @@ def create_ends(system: System, branch_index: IndexArray, is_tie: RecordArray) -
     branches = np.zeros(len(branch_index), layout.BRANCH_DTYPE)
     branches["impedance"] = impedance
     branches["total_shunt"] = np.conj(from_shunt + to_shunt)
-    branches["rating"] = model.rating_mva[branch_index] / system.grid.base_mva
+    branches["rating"] = model.rating_mva[branch_index] / base_mva
     branches["is_tie"] = is_tie
     branches["is_short"] = (np.abs(impedance) < SHORT_IMPEDANCE_PU) & ~is_tie
     branches["accepted"] = layout.ALL_HYPOTHESES
@@ -54,6 +57,15 @@ def create_ends(system: System, branch_index: IndexArray, is_tie: RecordArray) -
     return ends, branches
 
 
+def set_branch_parameters(tables: Tables, rows: IndexArray, model: Branches) -> None:
+    """Give the area's branches `rows`, none of which is a tie, the electrical parameters of the rows of `model`."""
+    ends, branches = create_ends(model, 1.0, np.arange(len(rows), dtype=np.int32), np.zeros(len(rows), np.bool_))
+    for name in ("self_term", "mutual_term", "open_term", "drop_slope", "drop_offset"):
+        tables.ends[name].reshape(-1, 2)[rows] = ends[name]
+    for name in ("impedance", "total_shunt", "is_short"):
+        tables.branches[name][rows] = branches[name]
+
+
 class TableBuilder:
     """Holds the whole-grid arrays that every area's tables need."""
 
@@ -63,8 +75,10 @@ class TableBuilder:
         grid = system.grid
         # Rounding errors must stay below the information of a single voltage sensor, however coarse that is.
         self._min_voltage_sigma = MIN_VOLTAGE_SIGMA / (MAX_CONDITIONAL_SIGMA * np.sqrt(boundary.voltage_pivot))
+        is_status = system.sensors.kind == SensorKind.GENERATOR_STATUS
         self._is_source = np.array(grid.buses.is_slack)
         self._is_source[grid.generators.bus_index[grid.generators.is_in_service]] = True
+        self._is_source[grid.generators.bus_index[system.sensors.element_index[is_status]]] = True
         self._is_source |= grid.buses.load_p_mw < 0
         self._reference_rank = np.argsort(np.lexsort((grid.buses.id, ~grid.buses.is_slack)))
         self._has_breaker = np.zeros((len(grid.branches), 2), np.bool_)
@@ -76,7 +90,7 @@ class TableBuilder:
         """The ends of all ties, for decisions that every worker must make identically."""
 
     def _create_branches(self, branch_index: RecordArray, is_tie: RecordArray) -> tuple[RecordArray, RecordArray]:
-        ends, branches = create_ends(self._system, branch_index, is_tie)
+        ends, branches = create_ends(self._system.grid.branches, self._system.grid.base_mva, branch_index, is_tie)
         branches["link_weight"] = self._min_voltage_sigma**-2
         ends["report"][self._has_breaker[branch_index]] = layout.UNREPORTED
         ends["tie_slot"] = self._boundary.end_slot[branch_index]
@@ -88,7 +102,7 @@ class TableBuilder:
         """Return the area's analog sensors, and the row of each in the area's frame."""
         system, partition = self._system, self._system.partition
         first, stop = system.gateway_sensor_start[partition.gateway_start[area : area + 2]]
-        sensors = (first + np.flatnonzero(system.sensors.kind[first:stop] != SensorKind.BREAKER)).astype(np.int32)
+        sensors = (first + np.flatnonzero(~IS_DISCRETE[system.sensors.kind[first:stop]])).astype(np.int32)
         return sensors, system.sensor_target_index[sensors] - partition.quantity_start[area]
 
     def create_tables(self, area: int) -> tuple[Tables, RecordArray, IndexArray]:
@@ -135,6 +149,7 @@ class TableBuilder:
         buses["incident_start"], buses["incident_stop"] = incident_start[:-1], incident_start[1:]
 
         quantities = slice(*partition.quantity_start[area : area + 2])
+        quantities = slice(quantities.start, quantities.stop - count_setting_quantities(system, area))
         kind, element = system.quantities.kind[quantities], system.quantities.element_index[quantities]
         on_branch, is_current = kind >= FIRST_BRANCH_KIND, kind == SensorKind.CURRENT_KA
         target = np.array(element - first_bus)

@@ -1,0 +1,166 @@
+"""Labels of an area's settings: each report is tested against what the flows and voltages show."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, FloatArray, RecordArray
+from gridtwin.estimation.measurements.settings import ReportedSettings
+from gridtwin.model.frame import RejectionReason
+from gridtwin.model.generation import estimate_generation, sum_scheduled_generation
+from gridtwin.model.sensors import ElementType, SensorKind
+from gridtwin.model.settings import SETTING_ELEMENT_TYPES, compute_shunt_changes
+from gridtwin.model.state import REJECTION_DTYPE, SETTING_DTYPE, Label, Reason, SettingKind, State, ValueFlag
+from gridtwin.model.system import System
+from gridtwin.model.validation import find_element_buses
+
+POSITION_SIGMAS = 4.0
+"""A position is possible if its parameter is within this many sigmas of the estimated one."""
+NO_PARAMETERS = np.zeros(0, SETTING_DTYPE)
+
+
+class SettingLabeller:
+    def __init__(self, system: System, area: int, reports: ReportedSettings) -> None:
+        self._grid, self._reports = system.grid, reports
+        self._first_bus = int(system.partition.bus_start[area])
+        rows = reports.rows
+        self._conflict_since_us = np.zeros(len(rows), np.int64)
+        if len(rows) == 0:
+            return
+        self._bus_index = find_element_buses(system.grid, SETTING_ELEMENT_TYPES[rows["kind"]], rows["element_index"])
+        first, stop = system.gateway_sensor_start[system.partition.gateway_start[area : area + 2]]
+        setting = system.sensor_target_index[first:stop] - reports.quantity_rows[0]
+        is_member = (system.sensors.kind[first:stop] != SensorKind.BREAKER) & (setting >= 0)
+        self._sensors, self._sensor_setting = first + np.flatnonzero(is_member), setting[is_member]
+
+        generators = system.grid.generators
+        self._statuses = np.flatnonzero(rows["kind"] == SettingKind.GENERATOR_STATUS)
+        self._generator_buses, self._status_bus = np.unique(self._bus_index[self._statuses], return_inverse=True)
+        self._scheduled_mw = sum_scheduled_generation(system.grid)[self._generator_buses]
+        monitored = rows["element_index"][self._statuses]
+        self._min_p_mw = generators.min_p_mw[monitored]
+        self._max_p_mw = np.maximum(generators.max_p_mw, generators.p_mw)[monitored].clip(0, 1e9)
+        has_other = np.isin(self._generator_buses, np.delete(generators.bus_index, monitored))
+        self._has_unmonitored_source = has_other[self._status_bus]
+
+    def add_settings(self, state: State, as_of_us: int, parameters: RecordArray = NO_PARAMETERS) -> State:
+        """Return `state` with its settings, and with the sensors whose position the flows contradict as rejected.
+
+        `parameters` (SETTING_DTYPE) are the estimated parameters that differ from the reported or the model's. One that
+        not every plausible explanation needs is UNKNOWN.
+        """
+        reports = self._reports
+        if len(reports.rows) == 0:
+            return replace(state, settings=_sort_settings(parameters)) if len(parameters) else state
+        rows = reports.rows.copy()
+        rows["reason"] = Reason.NO_EVIDENCE
+        _set_values(rows, reports.is_fresh, rows["reported_value"], Label.OBSERVED, Reason.MEASURED)
+        for index in self._find_suspects(parameters):
+            self._test_position(rows, index, parameters)
+        if len(self._statuses):
+            statuses = rows[self._statuses]
+            self._test_generators(statuses, state)
+            rows[self._statuses] = statuses
+
+        is_conflict = rows["flags"] & ValueFlag.CONFLICT.value != 0
+        since_us = self._conflict_since_us
+        since_us[:] = np.where(since_us == 0, as_of_us, since_us) * is_conflict
+        rejections = self._add_rejections(state.rejections, is_conflict) if is_conflict.any() else state.rejections
+        if len(parameters):
+            rows = np.concatenate([rows, _sort_settings(parameters)], dtype=SETTING_DTYPE)
+        return replace(state, settings=rows, rejections=rejections)
+
+    def _find_suspects(self, parameters: RecordArray) -> list[int]:
+        """Return the taps and shunts at whose branch or bus a parameter is in doubt."""
+        if len(parameters) == 0:
+            return []
+        kind, rows = parameters["kind"], self._reports.rows
+        branches = parameters["element_index"][(kind == SettingKind.TAP_RATIO) | (kind == SettingKind.PHASE_SHIFT_DEG)]
+        buses = parameters["element_index"][SETTING_ELEMENT_TYPES[kind] == ElementType.BUS]
+        is_suspect = (rows["kind"] == SettingKind.TAP_POSITION) & np.isin(rows["element_index"], branches)
+        is_suspect |= (rows["kind"] == SettingKind.SHUNT_STEP) & np.isin(self._bus_index, buses)
+        return list(np.flatnonzero(is_suspect).tolist())
+
+    def _tabulate_parameters(self, index: int) -> tuple[int, dict[SettingKind, FloatArray], bool]:
+        """Return a setting's branch or bus, its parameters at each position, and whether only it can change them."""
+        grid, reports = self._grid, self._reports
+        table_rows = reports.table_rows[index]
+        if reports.rows["kind"][index] == SettingKind.TAP_POSITION:
+            columns = {SettingKind.TAP_RATIO: grid.taps.ratio, SettingKind.PHASE_SHIFT_DEG: grid.taps.shift_deg}
+            tables = {kind: column[table_rows] for kind, column in columns.items()}
+            return int(reports.rows["element_index"][index]), tables, True
+        bus, steps = int(self._bus_index[index]), grid.shunt_steps
+        is_other = (reports.rows["kind"] == SettingKind.SHUNT_STEP) & (self._bus_index == bus)
+        is_other[index] = False
+        others = compute_shunt_changes(steps, reports.find_reported_rows(is_other)).imag.sum()
+        susceptance = grid.buses.shunt_susceptance_pu[bus] + others + compute_shunt_changes(steps, table_rows).imag
+        is_alone = np.count_nonzero(steps.is_initial & (steps.bus_index == bus)) == 1
+        return bus, {SettingKind.SHUNT_MVAR: susceptance * grid.base_mva}, bool(is_alone)
+
+    def _test_position(self, rows: RecordArray, index: int, parameters: RecordArray) -> None:
+        element_index, tables, is_alone = self._tabulate_parameters(index)
+        positions, row = self._reports.positions[index], rows[index : index + 1]
+        is_possible, is_certain = np.ones(len(positions), np.bool_), True
+        for kind, values in tables.items():
+            found = parameters[(parameters["kind"] == kind) & (parameters["element_index"] == element_index)]
+            if len(found) and np.ptp(values) > 0:
+                is_certain &= found["label"][0] != Label.UNKNOWN
+                is_possible &= ~(np.abs(values - found["value"][0]) > POSITION_SIGMAS * found["sigma"][0])
+        is_fresh, is_selected = self._reports.is_fresh[index], np.ones(1, np.bool_)
+        if is_certain and is_fresh and is_possible[positions == row["reported_value"]].any():
+            return
+        if is_certain and is_alone and is_possible.sum() == 1:
+            _set_values(row, is_selected, positions[is_possible], Label.INFERRED, Reason.INFERRED_FROM_FLOWS)
+        elif is_fresh:
+            _set_values(row, is_selected, np.nan, Label.UNKNOWN, Reason.CONTRADICTED)
+        row["flags"] = ValueFlag.CONFLICT.value * (is_certain and is_alone and is_fresh)
+
+    def _test_generators(self, rows: RecordArray, state: State) -> None:
+        """Compare the statuses with each bus's generation, which the limits of the units that are online bound."""
+        bus, local_buses = self._status_bus, self._generator_buses - self._first_bus
+        generation = estimate_generation(
+            self._grid, self._generator_buses, state.buses[local_buses], self._scheduled_mw
+        )
+        p_mw, tolerance_mw, is_idle = (column[bus] for column in generation)
+        energized = state.energized[local_buses][bus]
+        is_dead = (energized["label"] != Label.UNKNOWN) & (energized["value"] == 0)
+        is_online, is_offline = rows["value"] == 1, rows["value"] == 0
+
+        def sum_by_bus(values: FloatArray | BoolArray) -> FloatArray:
+            return np.asarray(np.bincount(bus, values)[bus], np.float64)
+
+        is_alone = (sum_by_bus(np.ones(len(bus))) == 1) & ~self._has_unmonitored_source
+        has_output = is_alone & (np.abs(p_mw) > 2 * tolerance_mw) & ~is_dead
+        # A unit without a minimum output may be online at 0 MW, so an idle bus only puts its report in doubt.
+        is_stopped = is_dead | (is_idle & (self._min_p_mw > 2 * tolerance_mw))
+        is_too_low = p_mw + 2 * tolerance_mw < sum_by_bus(np.where(is_online, self._min_p_mw, 0)) / 2
+        is_too_high = p_mw - 2 * tolerance_mw > 1.5 * sum_by_bus(self._max_p_mw * ~is_offline)
+        is_doubted = (is_online & is_idle) | (is_online & is_too_low & ~is_alone & ~self._has_unmonitored_source)
+        is_doubted |= is_offline & is_too_high & ~self._has_unmonitored_source
+        _set_values(rows, is_doubted, np.nan, Label.UNKNOWN, Reason.CONTRADICTED)
+        _set_values(rows, has_output & ~is_online, 1, Label.INFERRED, Reason.INFERRED_FROM_FLOWS)
+        _set_values(rows, is_stopped & ~is_offline, 0, Label.INFERRED, Reason.INFERRED_FROM_FLOWS)
+        # The unit's own breaker may well be closed on a de-energized bus.
+        is_conflict = (has_output & is_offline) | (is_stopped & is_online & ~is_dead)
+        rows["flags"] = ValueFlag.CONFLICT.value * is_conflict
+
+    def _add_rejections(self, rejections: RecordArray, is_conflict: BoolArray) -> RecordArray:
+        is_new = is_conflict[self._sensor_setting] & ~np.isin(self._sensors, rejections["sensor_index"])
+        added = np.zeros(np.count_nonzero(is_new), REJECTION_DTYPE)
+        added["sensor_index"], added["reason"] = self._sensors[is_new], RejectionReason.CONTRADICTED_BY_FLOWS
+        added["since_us"] = self._conflict_since_us[self._sensor_setting[is_new]]
+        merged = np.concatenate([rejections, added], dtype=REJECTION_DTYPE)
+        return merged[np.argsort(merged["sensor_index"])]
+
+
+def _set_values(
+    rows: RecordArray, is_selected: BoolArray, value: RecordArray | float, label: Label, reason: Reason
+) -> None:
+    if is_selected.any():
+        np.copyto(rows["value"], value, where=is_selected)
+        rows["sigma"][is_selected] = np.nan if label == Label.UNKNOWN else 0.0
+        rows["label"][is_selected], rows["reason"][is_selected] = label, reason
+
+
+def _sort_settings(settings: RecordArray) -> RecordArray:
+    return settings[np.lexsort((settings["element_index"], settings["kind"]))]
