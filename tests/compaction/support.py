@@ -69,7 +69,7 @@ class ThreadCodec(ParquetCodec):
     """Compacts in a thread, because starting a process for each test would be slow."""
 
     def __init__(self, system):
-        super().__init__("unused")
+        super().__init__()
         self.system = system
         self.compacted_segments = []
 

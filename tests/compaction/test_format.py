@@ -14,7 +14,7 @@ from gridtwin.compaction.writer import compact_payloads
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.log.entries import Entry
 from gridtwin.log.segment import CorruptSegmentError, Segment, SegmentWriter
-from gridtwin.model.storage import save_system
+from gridtwin.model.storage import ModelLocation, save_system
 from gridtwin.model.system import get_gateway_areas
 from gridtwin.protocol.batch import HEADER_SIZE, READING_DTYPE, Batch, encode_batch
 from gridtwin.protocol.packing import BatchPacker
@@ -160,7 +160,8 @@ async def test_the_compactor_process_compacts_and_reports_a_damaged_input(small_
     stored = [*payloads[:3], packed, *payloads[4:]]
     segment_writer.write_entries([Entry(4, index, 0, 0, payload) for index, payload in enumerate(stored)])
     segment_writer.close()
-    codec = ParquetCodec(tmp_path / "model", has_idle_priority=False)
+    location = ModelLocation(small_system.content_hash, str(tmp_path / "model"))
+    codec = ParquetCodec(lambda: location, has_idle_priority=False)
     try:
         await codec.compact_segment(segment, tmp_path / "raw", tmp_path / "compacted")
         (payload,) = codec.expand_segment(tmp_path / "compacted", [3], None)

@@ -26,7 +26,7 @@ async def test_a_version_1_directory_opens_and_is_copied_to_empty_peers(tmp_path
     with tarfile.open(Path(__file__).with_name("replica-v1.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
     expected = json.loads((tmp_path / "expected.json").read_text())
-    async with LogCluster(tmp_path, codec=ParquetCodec(tmp_path / "unused")) as cluster:
+    async with LogCluster(tmp_path, codec=ParquetCodec()) as cluster:
         for name in ("b0", "a0"):
             for cut_text, summary in expected["cuts"].items():
                 cut = bytes.fromhex(cut_text)

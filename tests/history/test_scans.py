@@ -51,8 +51,8 @@ GATEWAY_SENSORS = {
 
 class Log:
     def __init__(self, directory):
-        self.store = SegmentStore(directory, ParquetCodec(directory))
-        self.view = LogView(directory, ParquetCodec(directory), None)
+        self.store = SegmentStore(directory, ParquetCodec())
+        self.view = LogView(directory, ParquetCodec(), None)
         self.summaries = summaries.SummaryCache(get_layout(), self.view, [0, 1])
         self.streams = {stream_id: [] for stream_id in STREAM_IDS}
         self.indexer = Indexer(self.view, self.summaries, BreakerIndex(get_layout(), self.view))

@@ -81,6 +81,12 @@ def test_lag_variances_come_from_the_first_version_that_knew_the_grid(small_syst
 
 
 class EmptyReader:
+    def __init__(self, system):
+        self.system = system
+
+    async def load_model(self, manifest, time_us):
+        return self.system
+
     async def find_version_at(self, time_us):
         raise NotFoundError("no version was published")
 
@@ -97,14 +103,14 @@ async def test_the_queue_refuses_beyond_its_limits_and_a_failed_scan_stores_noth
     monkeypatch.setattr("gridtwin.history.states.MAX_QUEUE_WAIT_S", np.inf)
     case, answers, is_released, scanned_times_us = create_case(small_system), StoredAnswers(), asyncio.Event(), []
 
-    async def fetch_frames(manifest, time_us, areas):
+    async def fetch_frames(model_hash, manifest, time_us, areas):
         scanned_times_us.append(time_us)
         await is_released.wait()
         if time_us == 1:
             raise UnavailableError("shard=0 cannot be read")
         return dict(enumerate(case.get_frames())), None
 
-    states = PastStates(small_system, EmptyReader(), answers, SimpleNamespace(fetch_frames=fetch_frames))
+    states = PastStates(small_system, EmptyReader(small_system), answers, SimpleNamespace(fetch_frames=fetch_frames))
 
     def read_state(owner, time_us):
         return states.read_encoded_areas(owner, SimpleNamespace(version=1, as_of_us=10**6, model_hash=""), time_us, [0])

@@ -21,7 +21,7 @@ def create_service(min_complete_age_s=0.0, notify_peer=lambda notice: None):
         get_peer_client=lambda name, channel: SimpleNamespace(notify=notify_peer),
     )
     service = FrameService(context, replica)
-    service._table = TelemetryTable(service.layout, [0, 1], NOW_US - 3_000_000)
+    service.models.active.table = TelemetryTable(service.models.active.layout, [0, 1], NOW_US - 3_000_000)
     return service
 
 
@@ -36,7 +36,7 @@ async def test_a_peer_can_take_over_frames_whose_as_of_time_is_late():
     peer = create_service()
     request = FramesRequest([0], NOW_US - 1_600_000, [])
     create_service(notify_peer=peer._extend_lag)._handle_frames(request)
-    peer._table.advance_time(NOW_US - peer._lag_us)
+    peer.models.active.table.advance_time(NOW_US - peer._lag_us)
     assert peer._handle_frames(request).cut == b"cut"
     with pytest.raises(UnavailableError, match="has passed"):
         peer._handle_frames(FramesRequest([1], request.as_of_us, []))

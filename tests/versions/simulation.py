@@ -95,7 +95,7 @@ class Process:
     async def compare_and_swap(self, key, expected_revision, value):
         return await self.call_stores(lambda: self.world.swap_head(self.name, expected_revision, value))
 
-    async def fetch_frames(self, shard, areas, as_of_us, previous_cuts, timeout_s):
+    async def fetch_frames(self, shard, areas, as_of_us, previous_cuts, timeout_s, model_hash):
         def create_frames():
             if shard in self.world.lost_shards:
                 raise UnavailableError("every replica is down")

@@ -1,6 +1,7 @@
 """An API node's dispatcher, against workers that give scripted replies."""
 
 import asyncio
+import inspect
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
@@ -55,8 +56,13 @@ def start_idle_worker(system):
     """Return a client of a real worker that queues jobs and never runs them."""
     context, handlers = MagicMock(system=system), {}
     context.server.register = handlers.__setitem__
-    WhatIfWorker(context, AsyncMock(), AsyncMock())
-    return SimpleNamespace(call=AsyncMock(side_effect=lambda message, *_: handlers[type(message)](message)))
+    WhatIfWorker(context, AsyncMock(load_model=AsyncMock(return_value=system)), AsyncMock())
+
+    async def call_handler(message, *_):
+        response = handlers[type(message)](message)
+        return await response if inspect.isawaitable(response) else response
+
+    return SimpleNamespace(call=AsyncMock(side_effect=call_handler))
 
 
 async def test_resubmitted_job_is_not_cancelled_by_the_death_of_its_worker():

@@ -25,6 +25,7 @@ async def worker(monkeypatch):
     context.server.register = handlers.__setitem__
     reader.get_manifest.return_value = SimpleNamespace(version=1, as_of_us=0, committed_at_us=0)
     reader.read_states.return_value, reader.read_areas.return_value = [create_exact_state(system)], []
+    reader.load_model.return_value = system
     control = SimpleNamespace(is_held=threading.Event(), is_released=threading.Event(), holds_result=False)
     control.send, control.result_count = lambda message: handlers[type(message)](message), 0
     control.get_stored_keys = lambda: [call.args[0] for call in answers.put_answer.call_args_list]
@@ -49,9 +50,9 @@ async def worker(monkeypatch):
     task.cancel()
 
 
-def submit_job(worker, branch_id, version=1):
+async def submit_job(worker, branch_id, version=1):
     request = WhatIfRequest([Action("lose_branch", branch_id)], version)
-    worker.send(SubmitWhatIf(request, "operator"))
+    await worker.send(SubmitWhatIf(request, "operator"))
     return request.compute_id()
 
 
@@ -63,7 +64,7 @@ async def wait_until_done(worker, job_id):
 @pytest.mark.parametrize("holds_result", [False, True])
 async def test_cancelled_running_job_stores_nothing_and_can_be_submitted_again(worker, holds_result):
     worker.holds_result = holds_result
-    cancelled_id, next_id = submit_job(worker, 3), submit_job(worker, 4)
+    cancelled_id, next_id = await submit_job(worker, 3), await submit_job(worker, 4)
     assert await asyncio.to_thread(worker.is_held.wait, TIMEOUT_S)
     assert worker.send(GetWhatIfProgress(cancelled_id)).status == "running"
     assert worker.send(CancelWhatIf(cancelled_id)).status == "cancelled"
@@ -71,13 +72,13 @@ async def test_cancelled_running_job_stores_nothing_and_can_be_submitted_again(w
     await wait_until_done(worker, next_id)
     assert worker.send(GetWhatIfProgress(cancelled_id)).status == "cancelled"
     assert (worker.get_stored_keys(), worker.result_count) == ([get_result_key(next_id)], 1 + holds_result)
-    await wait_until_done(worker, submit_job(worker, 3))
+    await wait_until_done(worker, await submit_job(worker, 3))
     assert worker.get_stored_keys()[-1] == get_result_key(cancelled_id)
 
 
 async def test_one_more_job_starts_beside_a_long_one(worker, monkeypatch):
     monkeypatch.setattr(node, "LONG_JOB_S", 0)
-    job_ids = [submit_job(worker, branch_id) for branch_id in (3, 4, 5)]
+    job_ids = [await submit_job(worker, branch_id) for branch_id in (3, 4, 5)]
     async with asyncio.timeout(TIMEOUT_S):
         while worker.send(GetWhatIfProgress(job_ids[1])).status == "queued":
             await asyncio.sleep(0.01)
@@ -90,5 +91,5 @@ async def test_one_more_job_starts_beside_a_long_one(worker, monkeypatch):
 
 async def test_cancelled_jobs_leave_the_queue(worker):
     for version in range(2 * MAX_JOBS_PER_OWNER):
-        progress = worker.send(CancelWhatIf(submit_job(worker, 3, version)))
+        progress = worker.send(CancelWhatIf(await submit_job(worker, 3, version)))
     assert (progress.status, progress.open_job_count) == ("cancelled", 0)

@@ -12,7 +12,6 @@ from gridtwin.api import limits
 from gridtwin.api.application import create_application
 from gridtwin.api.services import Services
 from gridtwin.api.silence import export_silence_metrics
-from gridtwin.errors import UnavailableError
 from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
 from gridtwin.runtime.connection_limits import compute_connection_limit
@@ -63,13 +62,12 @@ async def run_node(context: NodeContext) -> None:
     retain_freed_memory()
     shards = ShardClient(context)
     services = Services(context, shards, BlobStore(shards), FrameClient(shards))
-    await asyncio.to_thread(services.elements.prepare)
+    await asyncio.to_thread(services.models.active.elements.prepare)
+    context.models.add_consumer(services.models)
     context.add_status("subscribers", lambda: services.feed.listener_count)
     async with serve_http(services), asyncio.TaskGroup() as group:
         group.create_task(services.run())
         group.create_task(export_silence_metrics(services.heads, services.reader))
         group.create_task(services.alarms.run())
         context.set_ready()
-        # This also starts the first render process, so that no client waits for its imports.
-        with contextlib.suppress(UnavailableError):
-            await services.get_compressed_model()
+        await services.models.active.prepare()

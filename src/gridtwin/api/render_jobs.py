@@ -4,6 +4,7 @@ import struct
 
 import msgspec
 
+from gridtwin.model.storage import ModelLocation
 from gridtwin.protocol.alarms import Condition
 from gridtwin.protocol.operator import ExportFormat
 
@@ -14,6 +15,7 @@ REPLY_HEADER = struct.Struct("<?Q")
 class EncodedVersion(msgspec.Struct, frozen=True):
     """Some areas of one version, in ascending order, as `versions.codec` encoded them."""
 
+    model: ModelLocation
     version: int
     as_of_us: int
     areas: tuple[int, ...]
@@ -38,6 +40,8 @@ class RenderRejections(msgspec.Struct, frozen=True, tag=True):
 
 class RenderModel(msgspec.Struct, frozen=True, tag=True):
     """The output is gzip-compressed JSON."""
+
+    model: ModelLocation
 
 
 class EvaluateAlarms(msgspec.Struct, frozen=True, tag=True):

@@ -5,7 +5,7 @@ import gzip
 import os
 import signal
 import sys
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import IO
 
 import msgspec
@@ -21,13 +21,14 @@ from gridtwin.api.render_jobs import (
     RenderJob,
     RenderModel,
     RenderRejections,
+    RenderState,
     RenderViolations,
 )
 from gridtwin.errors import GridtwinError
 from gridtwin.model.export import create_header, export_state
 from gridtwin.model.export.json_state import JsonEncoder
 from gridtwin.model.state import State, concatenate_states
-from gridtwin.model.storage import load_system
+from gridtwin.model.storage import ModelLocation
 from gridtwin.model.system import System
 from gridtwin.protocol.alarms import Condition
 from gridtwin.protocol.operator import ErrorDetail
@@ -35,6 +36,7 @@ from gridtwin.runtime.pipes import open_reply_stream, read_message
 from gridtwin.versions.codec import decode_keyframe, decode_state
 
 NICENESS = 10
+MAX_MODEL_COUNT = 2
 
 
 def decode_version(source: EncodedVersion) -> State:
@@ -42,22 +44,19 @@ def decode_version(source: EncodedVersion) -> State:
     return concatenate_states([decode_state(decode_keyframe(keyframe), delta) for keyframe, delta in pairs])
 
 
-class JobRunner:
+class _ModelRenderer:
     def __init__(self, system: System) -> None:
-        self._system = system
-        self._tracker: ConditionTracker | None = None
+        self.system = system
 
     @cached_property
     def _json_encoder(self) -> JsonEncoder:
-        return JsonEncoder(self._system)
+        return JsonEncoder(self.system)
 
-    def run_job(self, job: RenderJob) -> bytes:
-        system = self._system
+    def render(self, job: RenderModel | RenderState | RenderViolations | RenderRejections) -> bytes:
+        system = self.system
         if isinstance(job, RenderModel):
             return gzip.compress(msgspec.json.encode(reports.describe_model(system)), 4, mtime=0)
         state, version, as_of_us = decode_version(job.source), job.source.version, job.source.as_of_us
-        if isinstance(job, EvaluateAlarms):
-            return msgspec.msgpack.encode(self._evaluate_alarms(system, state, job))
         if isinstance(job, RenderViolations):
             report = reports.rank_violations(system, state, job.source.areas, version, as_of_us, job.limit)
             return msgspec.json.encode(report)
@@ -67,6 +66,18 @@ class JobRunner:
         if job.format == "json":
             return self._json_encoder.encode(state, areas, create_header(version, as_of_us))
         return export_state(system, state, areas, version, as_of_us, job.format)
+
+
+class JobRunner:
+    def __init__(self) -> None:
+        self._get_renderer = lru_cache(MAX_MODEL_COUNT)(lambda model: _ModelRenderer(ModelLocation.load_system(model)))
+        self._tracker: ConditionTracker | None = None
+
+    def run_job(self, job: RenderJob) -> bytes:
+        renderer = self._get_renderer(job.model if isinstance(job, RenderModel) else job.source.model)
+        if isinstance(job, EvaluateAlarms):
+            return msgspec.msgpack.encode(self._evaluate_alarms(renderer.system, decode_version(job.source), job))
+        return renderer.render(job)
 
     def _evaluate_alarms(self, system: System, state: State, job: EvaluateAlarms) -> list[Condition] | None:
         if job.active is not None:
@@ -97,7 +108,7 @@ def main() -> None:
     os.nice(NICENESS)
     replies = open_reply_stream()
     with contextlib.suppress(EOFError):
-        serve_jobs(JobRunner(load_system(sys.argv[1])), sys.stdin.buffer, replies)
+        serve_jobs(JobRunner(), sys.stdin.buffer, replies)
 
 
 if __name__ == "__main__":

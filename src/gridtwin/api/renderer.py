@@ -31,8 +31,7 @@ Chunks = list[bytes]
 class _RenderProcess:
     """A child that exits when its standard input closes, and so also when the node is killed."""
 
-    def __init__(self, model_path: str) -> None:
-        self._model_path = model_path
+    def __init__(self) -> None:
         self._process: asyncio.subprocess.Process | None = None
 
     async def run_job(self, job: RenderJob) -> Chunks:
@@ -59,7 +58,7 @@ class _RenderProcess:
     async def _exchange(self, request: bytes) -> tuple[bool, Chunks]:
         if self._process is None or self._process.returncode is not None:
             self._process = await asyncio.create_subprocess_exec(
-                *get_module_command("gridtwin.api.render_process", self._model_path),
+                *get_module_command("gridtwin.api.render_process"),
                 stdin=asyncio.subprocess.PIPE,
                 stdout=asyncio.subprocess.PIPE,
                 limit=CHUNK_BYTES,
@@ -75,8 +74,8 @@ class _RenderProcess:
 
 
 class Renderer:
-    def __init__(self, model_path: str) -> None:
-        self._processes = [_RenderProcess(model_path) for _ in range(PROCESS_COUNT)]
+    def __init__(self) -> None:
+        self._processes = [_RenderProcess() for _ in range(PROCESS_COUNT)]
         self._idle_processes: asyncio.LifoQueue[_RenderProcess] = asyncio.LifoQueue()
         for process in self._processes:
             self._idle_processes.put_nowait(process)

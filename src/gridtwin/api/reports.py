@@ -4,10 +4,12 @@ from collections.abc import Sequence
 from typing import Any, Literal, cast
 
 import numpy as np
+from numpy.typing import NDArray
 from scipy.special import ndtr
 
 from gridtwin.alarms.rules import LOADING_LIMIT_PERCENT, find_dead_buses
 from gridtwin.arrays import TextArray
+from gridtwin.model.catalog import get_branch_keys
 from gridtwin.model.frame import RejectionReason
 from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, State
 from gridtwin.model.system import System, list_area_rows
@@ -24,8 +26,8 @@ def _decode_texts(texts: TextArray) -> list[str]:
     return [text.decode() for text in texts.tolist()]
 
 
-def _select_columns(column_type: Any, table: object) -> Any:
-    arrays = (getattr(table, name) for name in column_type.__struct_fields__)
+def _select_columns(column_type: Any, table: object, **columns: NDArray[Any]) -> Any:
+    arrays = (columns[name] if name in columns else getattr(table, name) for name in column_type.__struct_fields__)
     return column_type(*(_decode_texts(array) if array.dtype.kind == "S" else array.tolist() for array in arrays))
 
 
@@ -35,7 +37,7 @@ def describe_model(system: System) -> wire.GridModel:
         system.content_hash,
         _select_columns(wire.AreaColumns, system.partition),
         _select_columns(wire.BusColumns, grid.buses),
-        _select_columns(wire.BranchColumns, grid.branches),
+        _select_columns(wire.BranchColumns, grid.branches, key=get_branch_keys(system)),
         wire.BreakerColumns(
             _decode_texts(sensors.id[breakers.sensor_index]),
             breakers.branch_index.tolist(),

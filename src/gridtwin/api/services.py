@@ -3,25 +3,24 @@
 import asyncio
 import contextlib
 from collections.abc import Iterator, Sequence
-from functools import cached_property
 
 from gridtwin.api.access import AccessControl
 from gridtwin.api.alarms import AlarmService
 from gridtwin.api.audit import AuditLog
 from gridtwin.api.currency import CurrencyMonitor, SharedHeadReader
 from gridtwin.api.feed import VersionFeed
-from gridtwin.api.gateways import GatewaySurveyor
-from gridtwin.api.render_jobs import EncodedVersion, RenderModel
-from gridtwin.api.renderer import Chunks, Renderer
+from gridtwin.api.model_services import ModelServices
+from gridtwin.api.render_jobs import EncodedVersion
+from gridtwin.api.renderer import Renderer
 from gridtwin.api.sessions import Sessions
 from gridtwin.errors import InvalidInputError
 from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
-from gridtwin.model.elements import ElementIndex
+from gridtwin.model.system import System
+from gridtwin.rollout.per_model import PerModel
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.credentials import Principal
 from gridtwin.telemetry.client import FrameClient
-from gridtwin.telemetry.queries import TelemetryQueries
 from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.manifest import Manifest
 from gridtwin.versions.reader import AreaRecord, VersionReader
@@ -39,22 +38,30 @@ class Services:
         """The only source of "latest" for a client."""
         self.feed = VersionFeed(self.reader)
         self.currency = CurrencyMonitor(context.config.shard_count, context.clock.get_time_us)
-        self.renderer = Renderer(context.config.model_path)
+        self.renderer = Renderer()
         self.access = AccessControl(context.config, context.security)
         self.audit = AuditLog(context)
         self.sessions = Sessions(context)
-        self.elements = ElementIndex(context.system)
-        self.gateways = GatewaySurveyor(lambda: self.telemetry.list_gateway_health(), context.clock.get_time_us)
+        model = ModelServices(context, context.system, shards, self.renderer)
+        self.models = PerModel(context.system, model, self._prepare_model, spare_count=2)
         self.what_ifs = WhatIfDispatcher(context, AnswerStore(context.metadata, blobs))
-        self.alarms = AlarmService(self, Renderer(context.config.model_path))
+        self.alarms = AlarmService(self, Renderer())
         self.sockets: dict[asyncio.Event, Principal] = {}
         """The holder of each open socket, by the event that is set on revocation."""
-        self._compressed_model: Chunks | None = None
         self.access.credentials.add_revocation_listener(self._signal_revoked_sockets)
 
-    @cached_property
-    def telemetry(self) -> TelemetryQueries:
-        return TelemetryQueries(self.context.system, self.shards)
+    async def find_model(self, model_hash: str | None = None) -> ModelServices:
+        """Return the model with `model_hash`, by default that of the newest version that this node has seen."""
+        models, newest = self.context.models, self.reader.newest_manifest
+        if model_hash is not None:
+            return await self.models.prepare(await models.find_model(model_hash))
+        return self.models.active if newest is None else await self.models.prepare(await models.load_model(newest))
+
+    async def _prepare_model(self, system: System) -> ModelServices:
+        model = ModelServices(self.context, system, self.shards, self.renderer)
+        if self.context.models.is_incoming(system):
+            await model.prepare()
+        return model
 
     async def run(self) -> None:
         """Run the background work until cancelled."""
@@ -83,15 +90,10 @@ class Services:
         return await (self.heads.get_head() if version is None else self.reader.get_manifest(version))
 
     async def read_version(self, manifest: Manifest, areas: Sequence[int]) -> tuple[EncodedVersion, list[AreaRecord]]:
-        self.reader.check_model(manifest)
+        model = self.context.models.locate_model(await self.reader.load_model(manifest))
         records = await self.reader.read_areas(manifest, areas)
         keyframes, deltas = tuple(record.keyframe for record in records), tuple(record.delta for record in records)
-        return EncodedVersion(manifest.version, manifest.as_of_us, tuple(areas), keyframes, deltas), records
-
-    async def get_compressed_model(self) -> Chunks:
-        if self._compressed_model is None:
-            self._compressed_model = await self.renderer.render(RenderModel())
-        return self._compressed_model
+        return EncodedVersion(model, manifest.version, manifest.as_of_us, tuple(areas), keyframes, deltas), records
 
     @contextlib.contextmanager
     def watch_revocation(self, principal: Principal) -> Iterator[asyncio.Event]:

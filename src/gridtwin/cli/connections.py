@@ -7,6 +7,7 @@ if TYPE_CHECKING:
     from gridtwin.metadata.store import MetadataStore
     from gridtwin.protocol.rpc import RpcPool
     from gridtwin.runtime.config import ClusterConfig
+    from gridtwin.runtime.context import NodeContext
     from gridtwin.runtime.credentials import CredentialRegistry
 
 Result = TypeVar("Result")
@@ -36,3 +37,20 @@ def run_operation(config: "ClusterConfig", operation: Callable[[Connections], Aw
             await store.close()
 
     return asyncio.run(run_with_connections())
+
+
+def create_context(cluster: Connections) -> "NodeContext":
+    """Return the context of a node that listens nowhere, with which a command reads and writes the log."""
+    from pathlib import Path
+
+    from gridtwin.protocol.rpc import RpcServer
+    from gridtwin.runtime.clock import ClusterClock
+    from gridtwin.runtime.config import NodeConfig
+    from gridtwin.runtime.context import NodeContext
+    from gridtwin.runtime.security import Security
+
+    config, node = cluster.config, NodeConfig("command", "api", 0)
+    security = Security.from_config(config)
+    server = RpcServer(node.rpc_address, security)
+    directory = Path(config.data_directory)
+    return NodeContext(config, node, directory, security, ClusterClock(), cluster.store, server, cluster.peers)

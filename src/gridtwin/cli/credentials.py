@@ -6,11 +6,12 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from gridtwin.cli.connections import Connections, run_operation
+from gridtwin.cli.connections import Connections, create_context, run_operation
 from gridtwin.cli.options import ConfigArgument
 from gridtwin.errors import InvalidInputError, NotFoundError
 
 if TYPE_CHECKING:
+    from gridtwin.model.system import System
     from gridtwin.runtime.config import ClusterConfig
 
 NameArgument = Annotated[str, typer.Argument(help="A person's name, or a gateway's ID.")]
@@ -107,7 +108,6 @@ def rotate_key(
     """Replace the cluster key. After each step, mirror the secrets to every machine and run `cluster restart`."""
     from gridtwin.cluster import key_rotation
     from gridtwin.cluster.initialization import CLIENTS_DIRECTORY_NAME, save_profiles
-    from gridtwin.model.storage import load_system
     from gridtwin.runtime.config_file import load_config, resolve_config_path
     from gridtwin.runtime.security import Security
 
@@ -118,7 +118,7 @@ def rotate_key(
     elif step == RotationStep.RETIRE:
         key_rotation.retire_key(paths)
     else:
-        system = load_system(Path(config.model_path))
+        system = _load_model(config)
         registry = key_rotation.create_next_registry(paths)
         run_operation(config, lambda cluster: registry.refresh_if_changed(cluster.store))
         directory = resolve_config_path(config_path).parent / CLIENTS_DIRECTORY_NAME
@@ -130,11 +130,16 @@ def rotate_key(
     )
 
 
+def _load_model(config: "ClusterConfig") -> "System":
+    from gridtwin.rollout.apply import load_cluster_model
+
+    return run_operation(config, lambda cluster: load_cluster_model(create_context(cluster)))
+
+
 def _get_gateway_shard(config: "ClusterConfig", gateway_id: str) -> int:
     from gridtwin.cluster.initialization import get_gateway_shards
-    from gridtwin.model.storage import load_system
 
-    shards = get_gateway_shards(config, load_system(Path(config.model_path)))
+    shards = get_gateway_shards(config, _load_model(config))
     if gateway_id not in shards:
         raise NotFoundError(f"gateway_id={gateway_id!r} is not in the cluster's model")
     return shards[gateway_id]

@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from gridtwin.cli import model_changes
 from gridtwin.runtime.process import suspend_garbage_collection
 
 ModelArgument = Annotated[
@@ -90,8 +91,10 @@ def import_model(
     """Validate and partition a model with its sensors, and write a system directory for a cluster."""
     from gridtwin.model.importers.system import import_system
     from gridtwin.model.storage import save_system
+    from gridtwin.rollout.guard import refuse_cluster_directory
 
     system = import_system(model, sensors, areas, frequency_hz)
+    refuse_cluster_directory(output, system)
     save_system(system, output)
     typer.echo(
         f"Wrote {output}: {len(system.grid.buses)} buses, {len(system.grid.branches)} branches, "
@@ -102,6 +105,8 @@ def import_model(
 
 def register(app: typer.Typer) -> None:
     app.command("estimate")(estimate_state)
-    model_app = typer.Typer(no_args_is_help=True, help="Prepare grid models.")
+    model_app = typer.Typer(no_args_is_help=True, help="Prepare grid models, and change a cluster's.")
     model_app.command("import")(import_model)
+    model_app.command("apply")(model_changes.apply_model)
+    model_app.command("list")(model_changes.list_models)
     app.add_typer(model_app, name="model")

@@ -149,7 +149,8 @@ class GatewayClient:
 
     @property
     def sensor_ids(self) -> list[str]:
-        return list(self._get_buffer().sensors.ids)
+        """The sensors that `report` accepts. A model change adds to them, and removes none."""
+        return [sensor_id for sensor_id in self._get_buffer().sensors.ids if sensor_id]
 
     def start(self) -> None:
         """Connect in the background, now and after every failure."""
@@ -303,9 +304,11 @@ class GatewayClient:
         return wire.Hello(self.gateway_id, self._credential, channel, False, self._buffer.sensor_table_hash)
 
     def _handle_welcome(self, welcome: wire.Welcome) -> None:
+        if welcome.sensors is not None and self._spool is not None:
+            self._spool.save_sensors(welcome.sensors)
+        if welcome.sensors is not None and self._buffer is not None:
+            self._buffer.set_sensors(welcome.sensors, self._clock())
         if self._buffer is None and welcome.sensors is not None:
-            if self._spool is not None:
-                self._spool.save_sensors(welcome.sensors)
             self._buffer = ReadingBuffer(welcome.sensors, self._clock())
         elif self._buffer is not None and self._flush_interval_s is not None:
             self._buffer.is_integrity_due = True

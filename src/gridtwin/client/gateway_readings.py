@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gridtwin.errors import InvalidInputError
-from gridtwin.model.sensors import MAX_READING_AGE_US, Position
+from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality
 from gridtwin.protocol.batch import (
     INTEGRITY_INTERVAL_US,
     MAX_CLOCK_LEAD_US,
@@ -32,16 +32,26 @@ class _Reading(NamedTuple):
 
 class ReadingBuffer:
     def __init__(self, sensors: SensorTable, now_us: int) -> None:
-        self.sensors = sensors
-        self.sensor_table_hash = sensors.compute_hash()
         self.is_integrity_due = False
-        self._wire_indices = {sensor_id: index for index, sensor_id in enumerate(sensors.ids)}
-        self._breakers = frozenset(sensors.breakers)
-        self._on_change_breakers = frozenset(sensors.on_change_breakers)
         self._readings: list[_Reading] = []
         self._positions: dict[int, _Reading] = {}
         self._integrity_time_us = now_us
         self._oldest_change_us = MAX_EVENT_TIME_US
+        self.set_sensors(sensors, now_us)
+
+    def set_sensors(self, sensors: SensorTable, now_us: int) -> None:
+        """A later table keeps every wire index of an earlier one, so the buffered readings stay valid."""
+        self.sensors = sensors
+        self.sensor_table_hash = sensors.compute_hash()
+        self._wire_indices = {sensor_id: index for index, sensor_id in enumerate(sensors.ids) if sensor_id}
+        self._breakers = frozenset(sensors.breakers)
+        self._on_change_breakers = frozenset(sensors.on_change_breakers)
+        for index in [index for index in self._positions if not sensors.ids[index]]:
+            # Its ID now names another wire index. If the change is undone, the last position must not count again.
+            reading = self._positions.pop(index)
+            time_us = max(now_us, reading.event_time_us + 1)
+            self._readings.append(reading._replace(event_time_us=time_us, quality=Quality.COMMUNICATION_LOST))
+        self._positions = {index: item for index, item in self._positions.items() if index in self._on_change_breakers}
 
     def __len__(self) -> int:
         return len(self._readings)

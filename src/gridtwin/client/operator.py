@@ -26,8 +26,18 @@ class OperatorClient(AlarmClient, HistoryClient, TelemetryClient, WhatIfClient):
         """Follow `areas`, by default the whole grid."""
         return Subscription(self, areas)
 
-    async def get_model(self) -> wire.GridModel:
-        return await self.get_typed("/v1/model", {}, wire.GridModel)
+    _model: wire.GridModel | None = None
+
+    async def get_model(self, model_hash: str | None = None) -> wire.GridModel:
+        """Return the latest model, or the one with `model_hash`.
+
+        The last one is cached by its hash, so `get_model(update.model_hash)` for each update costs no request.
+        """
+        model = self._model
+        if model is None or model.model_hash != model_hash:
+            model = self._model = await self.get_typed("/v1/model", {"model_hash": model_hash}, wire.GridModel)
+            self.fetched_model_hashes.add(model.model_hash)
+        return model
 
     async def get_status(self, areas: Sequence[int] | None = None) -> wire.VersionStatus:
         """Return the latest version's number and age. The age includes the time that this request took."""
@@ -49,7 +59,15 @@ class OperatorClient(AlarmClient, HistoryClient, TelemetryClient, WhatIfClient):
         self._record_version(header.version)
         claim = CurrencyClaim.from_header(header, requested_at_s)
         encoded_keyframes = {area: EncodedKeyframe(data) for area, data in keyframes.items()}
-        return Update(header.version, header.as_of_us, claim, encoded_keyframes, deltas)
+        return Update(
+            header.version,
+            header.as_of_us,
+            claim,
+            encoded_keyframes,
+            deltas,
+            header.model_hash,
+            self.fetched_model_hashes,
+        )
 
     async def get_state(self, areas: Sequence[int] | None = None, *, version: int | None = None) -> dict[str, Any]:
         """Return the latest or a stored version as the API's JSON. The latest has `stale`, `stale_areas`, `age_s`."""
@@ -85,8 +103,11 @@ class OperatorClient(AlarmClient, HistoryClient, TelemetryClient, WhatIfClient):
         self._record_version(report.version)
         return report
 
-    async def list_sensors(self, *, bus_id: int | None = None, branch_id: int | None = None) -> list[wire.SensorInfo]:
-        return await self.get_typed("/v1/sensors", {"bus_id": bus_id, "branch_id": branch_id}, list[wire.SensorInfo])
+    async def list_sensors(
+        self, *, bus_id: int | None = None, branch_id: int | None = None, model_hash: str | None = None
+    ) -> list[wire.SensorInfo]:
+        parameters: Parameters = {"bus_id": bus_id, "branch_id": branch_id, "model_hash": model_hash}
+        return await self.get_typed("/v1/sensors", parameters, list[wire.SensorInfo])
 
     async def get_cluster_status(self) -> Any:
         """Requires the administrator role."""

@@ -34,7 +34,15 @@ class HistoryClient(OperatorTransport):
         header, keyframes, deltas = decode_update(response.body)
         claim = CurrencyClaim(read_monotonic_clock_s(), _EXPIRED_AGE_S)
         encoded_keyframes = {area: EncodedKeyframe(data) for area, data in keyframes.items()}
-        return Update(header.version, header.as_of_us, claim, encoded_keyframes, deltas)
+        return Update(
+            header.version,
+            header.as_of_us,
+            claim,
+            encoded_keyframes,
+            deltas,
+            header.model_hash,
+            self.fetched_model_hashes,
+        )
 
     async def list_changes(
         self,

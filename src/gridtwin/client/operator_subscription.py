@@ -5,7 +5,7 @@ import contextlib
 import math
 import random
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from types import TracebackType
 from typing import Self
 
@@ -65,7 +65,7 @@ class _Connection:
     async def acknowledge(self) -> None:
         await self._send(Acknowledge(self._create_request_id(), self._received_version))
 
-    def decode(self, message: bytes) -> Update:
+    def decode(self, message: bytes, fetched_hashes: Collection[str] = ()) -> Update:
         header, keyframes, deltas = decode_update(message)
         self._received_version = header.version
         if keyframes:
@@ -76,7 +76,9 @@ class _Connection:
         # A request that was evicted counts as expired.
         requested_at_s = self._request_times_s.get(header.request_id, read_monotonic_clock_s() - MAX_PENDING_REQUESTS)
         claim = CurrencyClaim.from_header(header, requested_at_s)
-        return Update(header.version, header.as_of_us, claim, self._keyframes, deltas)
+        return Update(
+            header.version, header.as_of_us, claim, self._keyframes, deltas, header.model_hash, fetched_hashes
+        )
 
     def _create_request_id(self) -> int:
         self._request_id += 1
@@ -235,7 +237,7 @@ class Subscription:
         if may_start and not any(other.is_active for other in self._connections.values()):
             await self._activate(index)
         while (message := await socket.receive()).type is aiohttp.WSMsgType.BINARY:
-            update = connection.decode(message.data)
+            update = connection.decode(message.data, self._transport.fetched_model_hashes)
             if self.latest is None or update.version > self.latest.version:
                 self.latest = update
                 self._has_news.set()

@@ -25,7 +25,8 @@ class TelemetryClient(OperatorTransport):
     ) -> AsyncIterator[RecordArray]:
         """Yield pages of the distinct readings of one gateway or sensor in [start_us, end_us), by event time.
 
-        The fields are event_time_us, sensor_index, value, quality and is_conflict.
+        The fields are event_time_us, sensor_index, value, quality and is_conflict. `sensor_index` is the permanent
+        `SensorInfo.sensor_key`, which equals the row in a cluster's first model.
         """
         parameters: Parameters = {
             "gateway_id": gateway_id,

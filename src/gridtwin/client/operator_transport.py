@@ -69,6 +69,7 @@ class OperatorTransport:
         self.timeout_s = timeout_s
         self.highest_version = 0
         """The highest version that this client has returned as the latest; subscriptions skip lower ones."""
+        self.fetched_model_hashes: set[str] = set()
         self._credential = profile.credential
         self._ssl_context = next(filter(None, map(profile.get_ssl_context, profile.addresses)), None)
         self._preferred_index = 0

@@ -1,14 +1,14 @@
 """One version of some areas as a client holds it, with a claim to be current that expires."""
 
 import time
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
 
 from gridtwin.arrays import RecordArray
-from gridtwin.errors import NotFoundError
+from gridtwin.errors import GridtwinError, NotFoundError
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import Label, Reason, State, ValueFlag
@@ -48,6 +48,10 @@ class CurrencyClaim:
         return max(self.get_age_s(), read_monotonic_clock_s() - self.requested_at_s) > STALE_AFTER_S
 
 
+class ModelMismatchError(GridtwinError):
+    """A program was about to read an update's rows as those of another model."""
+
+
 class EncodedKeyframe:
     """A keyframe that is decoded on first use and then shared by the updates that refer to it."""
 
@@ -69,7 +73,12 @@ class Update:
         claim: CurrencyClaim,
         keyframes: Mapping[int, EncodedKeyframe],
         deltas: Mapping[int, bytes],
+        model_hash: str = "",
+        fetched_hashes: Collection[str] = (),
     ) -> None:
+        self.model_hash = model_hash
+        """Its rows are those of `OperatorClient.get_model(model_hash)`."""
+        self._fetched_hashes = fetched_hashes
         self.version = version
         self.as_of_us = as_of_us
         self.claim = claim
@@ -79,7 +88,15 @@ class Update:
         self._states: dict[int, State] = {}
 
     def get_state(self, area: int) -> State:
-        """Return the area's values and labels as published, which hold at `as_of_us`."""
+        """Return the area's values and labels as published, which hold at `as_of_us`.
+
+        Raises ModelMismatchError if the client has fetched a model, but never this update's.
+        """
+        if self._fetched_hashes and self.model_hash not in self._fetched_hashes:
+            raise ModelMismatchError(
+                f"version={self.version} has model_hash={self.model_hash}, whose rows differ from those of the models "
+                "that this client has fetched; call `await client.get_model(update.model_hash)` first"
+            )
         if area not in self._states:
             if area not in self.deltas:
                 raise NotFoundError(f"area={area} is not subscribed")

@@ -183,7 +183,11 @@ async def watch_grid(
             with _open_display(as_json) as show_summary:
                 while True:
                     subscription.raise_if_failed()
-                    show_summary(summarize_update(subscription.latest, model) if subscription.latest else None)
+                    update = subscription.latest
+                    if update is not None and update.model_hash != model.model_hash:
+                        show_summary(None)  # The last screen must not stay while the request is pending.
+                        model = await client.get_model(update.model_hash)
+                    show_summary(summarize_update(update, model) if update else None)
                     if time.monotonic() >= end_time_s:
                         return
                     await asyncio.sleep(interval_s)

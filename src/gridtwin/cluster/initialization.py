@@ -98,13 +98,18 @@ def save_profiles(config: ClusterConfig, system: System, registry: CredentialReg
     for role in PERSON_ROLES:
         if principal := registry.get_current_principal(role, role):
             save_profile(create_profile(config, registry.sign(principal)), directory / f"{role}.toml")
+    save_gateway_profiles(create_gateway_profiles(config, system, registry), directory / "gateways.toml")
+
+
+def create_gateway_profiles(
+    config: ClusterConfig, system: System, registry: CredentialRegistry
+) -> dict[str, ConnectionProfile]:
     templates = [create_profile(config, "", shard) for shard in range(config.shard_count)]
-    profiles = {
+    return {
         gateway_id: msgspec.structs.replace(templates[shard], credential=registry.sign(principal))
         for gateway_id, shard in get_gateway_shards(config, system).items()
         if (principal := registry.get_current_principal("gateway", gateway_id))
     }
-    save_gateway_profiles(profiles, directory / "gateways.toml")
 
 
 def _sync_tree(directory: Path) -> None:

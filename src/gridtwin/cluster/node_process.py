@@ -117,6 +117,9 @@ async def _run_role(context: NodeContext) -> None:
                 await asyncio.wait_for(context.clock.synchronized.wait(), 10.0)
             except TimeoutError:
                 logger.warning("clock_unsynchronized", reason="no two reachable nodes agree on the time")
+    # A log node first serves blobs, among which are the models, and waits for its own model later.
+    if context.node.role not in (*STORE_ROLES, "log"):
+        await context.models.is_started.wait()
     await module.run_node(context)
     raise GridtwinError(f"role={context.node.role} stopped without being cancelled")
 
@@ -161,6 +164,8 @@ async def _serve(config: ClusterConfig, node: NodeConfig) -> None:
         context.clock.follow(config, context.peers),
         _run_role(context),
     ]
+    if node.role not in STORE_ROLES:
+        services.append(context.models.run())
     if node.role in PUBLIC_ROLES:
         cache_path = context.data_directory / "revocations.json"
         context.security.credentials.load_cache(cache_path)

@@ -6,7 +6,7 @@ import os
 import subprocess
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO
 
@@ -16,6 +16,7 @@ import psutil
 from gridtwin.compaction.slots import acquire_slot
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.segment import Segment
+from gridtwin.model.storage import ModelLocation
 from gridtwin.runtime.launcher import bind_to_parent, get_module_command
 
 IDLE_TIMEOUT_S = 3.0
@@ -30,6 +31,7 @@ class CompactionJob(msgspec.Struct):
     end_index: int
     raw_path: str
     output_path: str
+    model: ModelLocation
 
 
 class CompactionResult(msgspec.Struct):
@@ -41,13 +43,23 @@ class CompactionResult(msgspec.Struct):
 class ParquetCodec:
     """Runs one job at a time."""
 
-    def __init__(self, model_path: Path, slot_directory: Path | None = None, *, has_idle_priority: bool = True) -> None:
-        """Codecs with the same `slot_directory` share a limited number of child processes."""
+    def __init__(
+        self,
+        locate_model: Callable[[], ModelLocation] | None = None,
+        slot_directory: Path | None = None,
+        *,
+        has_idle_priority: bool = True,
+    ) -> None:
+        """Codecs with the same `slot_directory` share a limited number of child processes.
+
+        Without `locate_model`, the codec can only expand.
+        """
+        self._locate_model = locate_model
         self._slot_directory = slot_directory
         self._slot: BinaryIO | None = None
         self._started_at_s = 0.0
         options = ["--idle-priority"] if has_idle_priority else []
-        self._command = bind_to_parent(get_module_command("gridtwin.compaction.worker", model_path, *options))
+        self._command = bind_to_parent(get_module_command("gridtwin.compaction.worker", *options))
         self._process: subprocess.Popen[bytes] | None = None
         self._idle_timer: asyncio.TimerHandle | None = None
         self._compacted_bytes = self._compacted_reading_count = 0
@@ -66,7 +78,9 @@ class ParquetCodec:
         }
 
     async def compact_segment(self, segment: Segment, raw_path: Path, output_path: Path) -> None:
-        job = CompactionJob(segment.stream_id, segment.first_index, segment.end_index, str(raw_path), str(output_path))
+        assert self._locate_model is not None
+        paths = str(raw_path), str(output_path)
+        job = CompactionJob(segment.stream_id, segment.first_index, segment.end_index, *paths, self._locate_model())
         if self._idle_timer is not None:
             self._idle_timer.cancel()
         if time.monotonic() - self._started_at_s > MAX_PROCESS_AGE_S:

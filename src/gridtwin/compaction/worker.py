@@ -1,9 +1,10 @@
-"""The compactor process: `python -m gridtwin.compaction.worker MODEL_PATH [--idle-priority]`.
+"""The compactor process: `python -m gridtwin.compaction.worker [--idle-priority]`.
 
 It answers each CompactionJob on its standard input, one line of JSON, with a CompactionResult on its standard output.
 """
 
 import contextlib
+import functools
 import os
 import sys
 from collections.abc import Iterator
@@ -15,6 +16,7 @@ import psutil
 from gridtwin.compaction.codec import CompactionJob, CompactionResult
 from gridtwin.errors import InvalidInputError
 from gridtwin.log.segment import CorruptSegmentError, drop_cached_pages, get_record_bytes, read_record
+from gridtwin.model.storage import ModelLocation
 
 
 def _lower_priority() -> None:
@@ -39,14 +41,13 @@ def _read_payloads(job: CompactionJob) -> Iterator[bytes]:
         drop_cached_pages(file.fileno())
 
 
-def serve_jobs(model_path: Path) -> None:
+def serve_jobs() -> None:
     from gridtwin.compaction.writer import compact_payloads
-    from gridtwin.model.storage import load_system
 
-    system = load_system(model_path)
+    load_model = functools.lru_cache(1)(ModelLocation.load_system)
     for line in sys.stdin.buffer:
         job = msgspec.json.decode(line, type=CompactionJob)
-        result = CompactionResult()
+        system, result = load_model(job.model), CompactionResult()
         try:
             result.reading_count = compact_payloads(system, job.first_index, _read_payloads(job), Path(job.output_path))
         except (CorruptSegmentError, InvalidInputError, OSError) as error:
@@ -56,6 +57,6 @@ def serve_jobs(model_path: Path) -> None:
 
 
 if __name__ == "__main__":
-    if "--idle-priority" in sys.argv[2:]:
+    if "--idle-priority" in sys.argv[1:]:
         _lower_priority()
-    serve_jobs(Path(sys.argv[1]))
+    serve_jobs()

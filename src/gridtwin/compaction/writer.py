@@ -23,6 +23,7 @@ from gridtwin.compaction.kernels import find_batches, gather_readings, hash_batc
 from gridtwin.compaction.reader import expand_payloads
 from gridtwin.compaction.sections import SectionBuffers, SectionRows
 from gridtwin.errors import InvalidInputError
+from gridtwin.model.catalog import PointCatalog
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.system import System
 from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE
@@ -67,14 +68,18 @@ class _ParsedSegment(NamedTuple):
 
 
 def compact_payloads(system: System, first_index: int, payloads: Iterable[bytes], path: Path) -> int:
-    """Write and sync the file, check that it reproduces `payloads`, and return its number of readings."""
-    parsed = _parse_payloads(system, first_index, payloads)
+    """Write and sync the file, check that it reproduces `payloads`, and return its number of readings.
+
+    An entry with points that a later model than `system` added is kept verbatim.
+    """
+    catalog = PointCatalog(system)
+    parsed = _parse_payloads(catalog, first_index, payloads)
     batches = parsed.batches
     row_groups = []
     with path.open("wb") as file:
         with pq.ParquetWriter(file, SCHEMA, **WRITER_OPTIONS) as writer:
-            for rows in _divide_row_groups(system, parsed):
-                writer.write_table(_create_table(system, batches, rows), len(rows.gateway_position))
+            for rows in _divide_row_groups(catalog, parsed):
+                writer.write_table(_create_table(catalog, batches, rows), len(rows.gateway_position))
                 row_groups.append(rows.describe_row_group())
             index = encode_index(batches, row_groups, parsed.verbatim_payloads)
             index_range = f"{file.tell()} {len(index)}"
@@ -95,14 +100,13 @@ def _hash_payload(payload: bytes) -> int:
     return int(hash_batches(np.frombuffer(payload, np.uint8)))
 
 
-def _parse_payloads(system: System, first_index: int, payloads: Iterable[bytes]) -> _ParsedSegment:
-    gateway_sensor_start = np.array(system.gateway_sensor_start, np.int32)
+def _parse_payloads(catalog: PointCatalog, first_index: int, payloads: Iterable[bytes]) -> _ParsedSegment:
     buffer = bytearray(HEADER_SIZE)
     verbatim_payloads, entry_hashes = {}, {}
     offset_parts, entry_parts = [np.zeros(0, np.int64)], [np.zeros(0, np.int64)]
     for entry_index, payload in enumerate(payloads, first_index):
         offsets = np.empty(len(payload) // HEADER_SIZE, np.int64)
-        count = find_batches(np.frombuffer(payload, np.uint8), gateway_sensor_start, offsets)
+        count = find_batches(np.frombuffer(payload, np.uint8), catalog.point_start, offsets)
         if count < 0:
             verbatim_payloads[entry_index] = payload
             continue
@@ -114,14 +118,14 @@ def _parse_payloads(system: System, first_index: int, payloads: Iterable[bytes])
     headers = np.lib.stride_tricks.sliding_window_view(data, HEADER_SIZE)[offsets].view(HEADER_DTYPE)[:, 0]
     order = np.lexsort((headers["base_time_us"] + headers["newest_offset_us"], headers["gateway_index"]))
     columns = {name: headers[name][order].astype(np.int64) for name in HEADER_FIELDS}
-    area = np.searchsorted(system.partition.gateway_start, columns["gateway_index"], "right") - 1
+    area = catalog.gateways.area[columns["gateway_index"]].astype(np.int64)
     batches = Batches(entry_index=np.concatenate(entry_parts)[order], area=area, **columns)
     return _ParsedSegment(data, batches, offsets[order] + HEADER_SIZE, verbatim_payloads, entry_hashes)
 
 
-def _divide_row_groups(system: System, parsed: _ParsedSegment) -> Iterator[SectionRows]:
+def _divide_row_groups(catalog: PointCatalog, parsed: _ParsedSegment) -> Iterator[SectionRows]:
     batches = parsed.batches
-    sensor_counts = np.diff(system.gateway_sensor_start)[batches.gateway_index[batches.gateway_starts[:-1]]]
+    sensor_counts = np.diff(catalog.point_start)[batches.gateway_index[batches.gateway_starts[:-1]]]
     buffers = SectionBuffers(batches, int(sensor_counts.sum()))
     gateway_rows = batches.row_starts[batches.gateway_starts]
     start = 0
@@ -129,14 +133,14 @@ def _divide_row_groups(system: System, parsed: _ParsedSegment) -> Iterator[Secti
         end = min(int(np.searchsorted(gateway_rows, gateway_rows[start] + CHUNK_READING_COUNT)), len(gateway_rows) - 1)
         columns = _gather_columns(parsed, batches.gateway_starts[start : end + 1])
         positions = np.repeat(np.arange(start, end, dtype=np.int32), np.diff(gateway_rows[start : end + 1]))
-        sensor_index = _get_sensor_indexes(system, batches, positions, columns)
-        buffers.add_rows(columns, positions, system.sensors.kind[sensor_index] == SensorKind.BREAKER)
+        points = _get_points(catalog, batches, positions, columns)
+        buffers.add_rows(columns, positions, catalog.get_column("kind", points) == SensorKind.BREAKER)
         yield from buffers.take_row_groups(gateway_rows[end] == gateway_rows[-1])
         start = end
 
 
-def _get_sensor_indexes(system: System, batches: Batches, positions: IndexArray, columns: ReadingColumns) -> Int64Array:
-    sensor_start = system.gateway_sensor_start[batches.gateway_index[batches.gateway_starts[:-1]]]
+def _get_points(catalog: PointCatalog, batches: Batches, positions: IndexArray, columns: ReadingColumns) -> Int64Array:
+    sensor_start = catalog.point_start[batches.gateway_index[batches.gateway_starts[:-1]]]
     return np.asarray(sensor_start[positions] + columns.wire_index)
 
 
@@ -157,10 +161,10 @@ def _gather_columns(parsed: _ParsedSegment, gateway_starts: Int64Array) -> Readi
     return columns
 
 
-def _create_table(system: System, batches: Batches, rows: SectionRows) -> pa.Table:
-    sensor_index = _get_sensor_indexes(system, batches, rows.gateway_position, rows.columns)
-    is_first = np.diff(sensor_index, prepend=-1) != 0
-    names = pa.array(system.sensors.id[sensor_index[is_first]].tolist(), pa.string())
+def _create_table(catalog: PointCatalog, batches: Batches, rows: SectionRows) -> pa.Table:
+    points = _get_points(catalog, batches, rows.gateway_position, rows.columns)
+    is_first = np.diff(points, prepend=-1) != 0
+    names = pa.array(catalog.get_column("id", points[is_first]).tolist(), pa.string())
     sensor_id = pa.DictionaryArray.from_arrays(np.cumsum(is_first, dtype=np.int32) - 1, names)
     area = batches.area[batches.gateway_starts[:-1]].astype(np.int32)[rows.gateway_position]
     return pa.Table.from_arrays([area, sensor_id, *rows.columns], schema=SCHEMA)

@@ -19,6 +19,7 @@ from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.history.claims import extract_claims, find_confirmed_times, merge_claims
 from gridtwin.history.log_view import LogView, StreamCounts
 from gridtwin.history.messages import POSITION_CHANGE_DTYPE
+from gridtwin.history.summaries import translate_entries
 from gridtwin.history.summary_kernels import CLAIM_DTYPE
 from gridtwin.jit import compile_kernel, compile_leaf_kernel
 from gridtwin.log.segment import Segment
@@ -144,6 +145,7 @@ class BreakerIndex:
             raise UnavailableError("the breaker reports of this range are being indexed; a retry continues", 0.05)
         selection = RowSelection(lambda group: group.has_breakers)
         entries = self._view.read_selection(segment, range(first_index, end_index), None, selection)
+        entries = translate_entries(self._layout, entries)
         payloads = (np.frombuffer(entry.payload, np.uint8) for entry in entries if not is_override(entry.payload))
         reports, claims = bytearray(), bytearray()
         for payload in payloads:

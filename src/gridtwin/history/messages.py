@@ -44,6 +44,8 @@ class GetHistoryLoad(msgspec.Struct, frozen=True):
 
 
 class HistoryQuery(msgspec.Struct, frozen=True):
+    """Rows are those of the model in force at `time_us`, as `version` knows it."""
+
     owner: str
     """The person whose share of the queue the query uses."""
     version: int
@@ -85,6 +87,8 @@ class GetSeries(HistoryQuery, frozen=True):
     point_count: int
     is_revised: bool
     format: SeriesFormat = "json"
+    model_hash: str = ""
+    """The model of which `element` is a row; by default, the one in force at `time_us`."""
 
 
 class ListBreakerEvents(HistoryQuery, frozen=True):
@@ -100,7 +104,12 @@ class ProbeScanner(msgspec.Struct, frozen=True):
     """Answered at once, so that a paused replica is passed over before it gets an expensive request."""
 
 
-class Scan(msgspec.Struct, frozen=True, tag=True):
+class _ModelScan(msgspec.Struct, frozen=True, kw_only=True):
+    model_hash: str = ""
+    """The model whose rows the request and the response have; by default, the active one."""
+
+
+class Scan(_ModelScan, frozen=True, tag=True):
     """Work for a replica's scanner process."""
 
     cuts: dict[int, bytes]

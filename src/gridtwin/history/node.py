@@ -41,16 +41,16 @@ class HistoryWorker:
         shards = ShardClient(context)
         blobs = BlobStore(shards)
         self._context = context
-        self._system = context.system
         self._reader = VersionReader(context, blobs)
         self._scans = ScanClient(shards)
         self._states = PastStates(context.system, self._reader, AnswerStore(context.metadata, blobs), self._scans)
+        context.models.add_consumer(self._states.estimators)
         self._open_query_counts: Counter[str] = Counter()
         context.server.register(messages.GetHistoryLoad, self._get_load)
         self._register(messages.GetPastState, self._read_state)
         self._register(messages.GetProvenance, self._describe_provenance)
         self._register(messages.ListChanges, self._list_changes)
-        self._register(messages.GetSeries, SeriesReader(context.system, self._reader, self._states).read_series)
+        self._register(messages.GetSeries, SeriesReader(context.models, self._reader, self._states).read_series)
         self._register(messages.ListBreakerEvents, self._list_breaker_events)
         context.add_status("history", lambda: {"queued_state_count": self._states.open_count})
 
@@ -83,10 +83,11 @@ class HistoryWorker:
         return await self._states.read_encoded_areas(query.owner, manifest, query.time_us, query.areas)
 
     async def _describe_provenance(self, query: messages.GetProvenance, manifest: Manifest) -> bytes:
-        sources = ProvenanceSources(self._system, query.element)
+        system = await self._reader.load_model(manifest, query.time_us)
+        sources = ProvenanceSources(system, query.element)
         states, (frames, slots) = await asyncio.gather(
             self._states.read_states(query.owner, manifest, query.time_us, sources.areas),
-            self._scans.fetch_frames(manifest, query.time_us, sources.areas, sources.sensors),
+            self._scans.fetch_frames(system.content_hash, manifest, query.time_us, sources.areas, sources.sensors),
         )
         area_states = dict(zip(sources.areas, states, strict=True))
         return msgspec.json.encode(
@@ -95,16 +96,20 @@ class HistoryWorker:
 
     async def _list_changes(self, query: messages.ListChanges, manifest: Manifest) -> bytes:
         earlier = await self._reader.get_manifest(query.from_version)
+        system = await self._reader.load_model(manifest, query.time_us)
         before, after, (late_count, late) = await asyncio.gather(
             self._states.read_states(query.owner, earlier, query.time_us, query.areas),
             self._states.read_states(query.owner, manifest, query.time_us, query.areas),
-            self._scans.fetch_late_readings(earlier, manifest, query.time_us, query.areas, query.limit),
+            self._scans.fetch_late_readings(
+                system.content_hash, earlier, manifest, query.time_us, query.areas, query.limit
+            ),
         )
         control = before
-        if query.time_us == earlier.as_of_us and earlier.version < manifest.version:
+        is_published = query.time_us == earlier.as_of_us and earlier.version < manifest.version
+        if is_published and await self._reader.load_model(earlier, query.time_us - 1) is system:
             control = await self._states.read_states(query.owner, earlier, query.time_us - 1, query.areas)
         states = concatenate_states(before), concatenate_states(control), concatenate_states(after)
-        change_count, changes = list_value_changes(self._system, query.areas, *states, query.limit)
+        change_count, changes = list_value_changes(system, query.areas, *states, query.limit)
         report = ChangeReport(
             version=query.version,
             from_version=query.from_version,
@@ -112,20 +117,18 @@ class HistoryWorker:
             change_count=change_count,
             changes=changes,
             late_reading_count=late_count,
-            late_readings=describe_late_readings(self._system, late, query.time_us),
+            late_readings=describe_late_readings(system, late, query.time_us),
         )
         return msgspec.json.encode(report)
 
     async def _list_breaker_events(self, query: messages.ListBreakerEvents, manifest: Manifest) -> bytes:
-        areas = query.areas
+        areas, system = query.areas, await self._reader.load_model(manifest, query.time_us)
         if query.breaker_index is not None:
-            areas = [locate_element(self._system, messages.Element("breaker", query.breaker_index))[0]]
+            areas = [locate_element(system, messages.Element("breaker", query.breaker_index))[0]]
         changes = await self._scans.fetch_breaker_changes(
-            manifest, query.start_us, query.time_us, areas, query.breaker_index
+            system.content_hash, manifest, query.start_us, query.time_us, areas, query.breaker_index
         )
-        return msgspec.json.encode(
-            create_event_report(self._system, query.version, query.time_us, changes, query.limit)
-        )
+        return msgspec.json.encode(create_event_report(system, query.version, query.time_us, changes, query.limit))
 
 
 async def run_node(context: NodeContext) -> None:

@@ -21,16 +21,18 @@ from gridtwin.history.summaries import MAX_CACHE_BYTES, SummaryCache
 from gridtwin.history.tables import find_late_readings, read_past_table
 from gridtwin.history.warmup import warm_up_kernels
 from gridtwin.log.archive import Archive, open_object_store
-from gridtwin.model.storage import load_system
+from gridtwin.model.storage import ModelLocation
 from gridtwin.protocol.operator import ErrorDetail
+from gridtwin.rollout.per_model import SPARE_LIFETIME_S
 from gridtwin.runtime.logs import configure_logging
 from gridtwin.runtime.pipes import open_reply_stream, read_message, write_message
-from gridtwin.runtime.process import lower_priority, raise_open_file_limit, retain_freed_memory
+from gridtwin.runtime.process import lower_priority, raise_open_file_limit, release_freed_memory, retain_freed_memory
 from gridtwin.telemetry.columns import encode_columns, get_array_bytes
 from gridtwin.telemetry.layout import TableLayout
 
 QUERY_INDEX_TIME_S = 1.0
 """After this time, a request for breaker events lets other scans run."""
+MAX_MODEL_COUNT = 3
 NICENESS = 6
 """A fifth of a busy core. The niceness of other background work would leave 3%, in which no query is answered."""
 
@@ -89,22 +91,47 @@ class Scanner:
         return messages.ScannedLateReadings(len(late), get_array_bytes(late[: scan.limit]))
 
 
+class _ModelScanners:
+    """Summaries and indexes hold the rows of one model, so each recently used model has its own."""
+
+    def __init__(self, settings: ScannerSettings, view: LogView) -> None:
+        self._settings, self._view = settings, view
+        self._scanners: dict[str, tuple[Scanner, float]] = {}
+        """With the time of the last use, most recent last."""
+
+    def get_scanner(self, model: ModelLocation) -> Scanner:
+        now_s, entry = time.monotonic(), self._scanners.pop(model.model_hash, None)
+        others = list(self._scanners.items())
+        kept = [item for item in others[1 - MAX_MODEL_COUNT :] if item[1][1] > now_s - SPARE_LIFETIME_S]
+        self._scanners, is_released = dict(kept), len(kept) < len(others)
+        del others
+        if is_released:
+            release_freed_memory()
+        scanner = entry[0] if entry else self._create_scanner(model)
+        self._scanners[model.model_hash] = scanner, now_s
+        return scanner
+
+    def _create_scanner(self, model: ModelLocation) -> Scanner:
+        settings, layout = self._settings, TableLayout(model.load_system())
+        areas = list(range(settings.shard, layout.system.partition.area_count, settings.shard_count))
+        max_bytes = MAX_CACHE_BYTES if settings.max_data_bytes is None else settings.max_data_bytes // 50
+        return Scanner(layout, self._view, SummaryCache(layout, self._view, areas, min(max_bytes, MAX_CACHE_BYTES)))
+
+
 def serve_jobs(settings: ScannerSettings) -> None:
     replies = open_reply_stream()
     directory, archive = Path(settings.store_directory), None
     if settings.archive is not None:
         objects = open_object_store(settings.archive, settings.archive_endpoint_url)
         archive = Archive(objects, settings.shard, directory / "history-archive-cache")
-    view = LogView(directory, ParquetCodec(Path(settings.model_path)), archive)
-    layout = TableLayout(load_system(Path(settings.model_path)))
-    areas = list(range(settings.shard, layout.system.partition.area_count, settings.shard_count))
-    max_bytes = MAX_CACHE_BYTES if settings.max_data_bytes is None else settings.max_data_bytes // 50
-    scanner = Scanner(layout, view, SummaryCache(layout, view, areas, min(max_bytes, MAX_CACHE_BYTES)))
+    scanners = _ModelScanners(settings, LogView(directory, ParquetCodec(), archive))
     warm_up_kernels()
     raise_open_file_limit()
     with contextlib.suppress(EOFError, BrokenPipeError):
         while True:
             job = msgspec.msgpack.decode(read_message(sys.stdin.buffer), type=ScanJob)
+            assert job.model is not None
+            scanner = scanners.get_scanner(job.model)
             write_message(replies, msgspec.msgpack.encode(scanner.run_job(job)))
             scanner.run_background_work(lambda: bool(select.select([sys.stdin], [], [], 0)[0]))
 

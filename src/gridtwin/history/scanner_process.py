@@ -9,13 +9,13 @@ import msgspec
 from gridtwin.errors import UnavailableError
 from gridtwin.history.messages import AnyScan
 from gridtwin.log.segment import Segment
+from gridtwin.model.storage import ModelLocation
 from gridtwin.protocol.operator import ErrorDetail
 from gridtwin.runtime.launcher import bind_to_parent, get_module_command
 from gridtwin.runtime.pipes import read_message, write_message
 
 
 class ScannerSettings(msgspec.Struct):
-    model_path: str
     store_directory: str
     shard: int
     shard_count: int
@@ -27,6 +27,7 @@ class ScannerSettings(msgspec.Struct):
 class ScanJob(msgspec.Struct):
     scan: AnyScan
     open_segments: list[Segment]
+    model: ModelLocation | None = None
 
 
 class ScanResult(msgspec.Struct):

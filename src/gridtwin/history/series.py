@@ -4,17 +4,20 @@ import asyncio
 import contextlib
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 
 from gridtwin.errors import NotFoundError
-from gridtwin.history.messages import GetSeries
+from gridtwin.history.messages import Element, GetSeries
 from gridtwin.history.states import PastStates
 from gridtwin.history.values import describe_values, get_element_id, locate_element
+from gridtwin.model.catalog import list_element_keys
 from gridtwin.model.export.table import encode_table
 from gridtwin.model.state import State
 from gridtwin.model.system import System
 from gridtwin.model.times import format_time, parse_time
 from gridtwin.protocol.history import Series, SeriesPoint
+from gridtwin.rollout.follower import ModelFollower
 from gridtwin.versions.manifest import Manifest
 from gridtwin.versions.reader import VersionReader
 
@@ -22,9 +25,25 @@ CONCURRENT_POINT_COUNT = 8
 """A published point is a chain of about ten dependent reads of the log, so its time is mostly latency."""
 
 
+class _Locator:
+    """Follows one element through the models of a series, which has no points while the element does not exist."""
+
+    def __init__(self, system: System, element: Element) -> None:
+        self._kind = element.kind
+        self._key = list_element_keys(system, element.kind)[element.index]
+        self.locations: dict[str, tuple[int, int] | None] = {}
+        """By model hash: the element's area, and its row in that area's state."""
+
+    def locate_element(self, system: System) -> tuple[int, int] | None:
+        if system.content_hash not in self.locations:
+            rows = np.flatnonzero(list_element_keys(system, self._kind) == self._key).tolist()
+            self.locations[system.content_hash] = locate_element(system, Element(self._kind, rows[0])) if rows else None
+        return self.locations[system.content_hash]
+
+
 class SeriesReader:
-    def __init__(self, system: System, reader: VersionReader, states: PastStates) -> None:
-        self._system = system
+    def __init__(self, models: ModelFollower, reader: VersionReader, states: PastStates) -> None:
+        self._models = models
         self._reader = reader
         self._states = states
 
@@ -32,33 +51,37 @@ class SeriesReader:
         span_us, interval_count = query.time_us - query.start_us, query.point_count - 1
         times_us = sorted({query.start_us + span_us * number // interval_count for number in range(query.point_count)})
         read_points = self._read_revised_points if query.is_revised else self._read_published_points
+        system = await (
+            self._models.find_model(query.model_hash)
+            if query.model_hash
+            else self._models.load_model(manifest, query.time_us)
+        )
         series = Series(
             version=query.version,
             as_of=format_time(query.time_us),
             element_kind=query.element.kind,
-            element_id=get_element_id(self._system, query.element),
+            element_id=get_element_id(system, query.element),
             quantity=query.quantity,
-            points=await read_points(query, manifest, times_us),
+            points=await read_points(query, _Locator(system, query.element), manifest, times_us),
         )
         if query.format == "json":
             return msgspec.json.encode(series)
         return encode_table(create_series_table(series), query.format)
 
     async def _read_revised_points(
-        self, query: GetSeries, manifest: Manifest, times_us: list[int]
+        self, query: GetSeries, locator: _Locator, manifest: Manifest, times_us: list[int]
     ) -> list[SeriesPoint]:
         """One point is computed at a time, so that other queries take turns with a long series."""
-        area, row = locate_element(self._system, query.element)
         points = []
         for time_us in times_us:
-            (state,) = await self._states.read_states(query.owner, manifest, time_us, [area])
-            points.append(_create_point(query, state, row, manifest.version, time_us))
+            if location := locator.locate_element(await self._models.load_model(manifest, time_us)):
+                (state,) = await self._states.read_states(query.owner, manifest, time_us, [location[0]])
+                points.append(_create_point(query, state, location[1], manifest.version, time_us))
         return points
 
     async def _read_published_points(
-        self, query: GetSeries, manifest: Manifest, times_us: list[int]
+        self, query: GetSeries, locator: _Locator, manifest: Manifest, times_us: list[int]
     ) -> list[SeriesPoint]:
-        area, row = locate_element(self._system, query.element)
         head = await self._reader.get_head()
         points: dict[int, SeriesPoint] = {}
 
@@ -66,7 +89,10 @@ class SeriesReader:
             for time_us in range_times_us:
                 with contextlib.suppress(NotFoundError):
                     source = await self._reader.find_version_at(time_us, head)
-                    if source.version not in points:
+                    if source.model_hash not in locator.locations:
+                        locator.locate_element(await self._models.load_model(source))
+                    if source.version not in points and (location := locator.locations[source.model_hash]):
+                        area, row = location
                         (state,) = await self._reader.read_states(source, [area])
                         points[source.version] = _create_point(query, state, row, source.version, source.as_of_us)
 

@@ -40,13 +40,16 @@ class ScanClient:
         self._shards = shards
 
     async def fetch_frames(
-        self, manifest: Manifest, time_us: int, areas: Iterable[int], sensors: Sequence[int] = ()
+        self, model_hash: str, manifest: Manifest, time_us: int, areas: Iterable[int], sensors: Sequence[int] = ()
     ) -> tuple[dict[int, Frame], RecordArray]:
         """Return the frames of `areas`, and the slot of each of `sensors`, which must lie in those areas."""
         frames: dict[int, Frame] = {}
         slots = np.zeros(len(sensors), SLOT_DTYPE)
         for cuts, response in await self._scan_shards(
-            manifest, areas, lambda cuts: messages.ScanFrames(cuts, time_us, list(sensors)), messages.ScannedFrames
+            manifest,
+            areas,
+            lambda cuts: messages.ScanFrames(cuts, time_us, list(sensors), model_hash=model_hash),
+            messages.ScannedFrames,
         ):
             frames.update(zip(cuts, split_frames(list(cuts), decode_columns(response.columns)), strict=True))
             shard_slots = np.frombuffer(response.slots, SLOT_DTYPE)
@@ -54,14 +57,16 @@ class ScanClient:
         return frames, slots
 
     async def fetch_late_readings(
-        self, earlier: Manifest, later: Manifest, time_us: int, areas: Sequence[int], limit: int
+        self, model_hash: str, earlier: Manifest, later: Manifest, time_us: int, areas: Sequence[int], limit: int
     ) -> tuple[int, RecordArray]:
         """Return the number of sensors whose newest reading differs, and the `limit` most significant readings."""
         earlier_cuts = _get_area_cuts(earlier)
         results = await self._scan_shards(
             later,
             areas,
-            lambda cuts: messages.ScanLateReadings(cuts, time_us, {area: earlier_cuts[area] for area in cuts}, limit),
+            lambda cuts: messages.ScanLateReadings(
+                cuts, time_us, {area: earlier_cuts[area] for area in cuts}, limit, model_hash=model_hash
+            ),
             messages.ScannedLateReadings,
         )
         late = np.frombuffer(b"".join(response.readings for _, response in results), messages.LATE_READING_DTYPE)
@@ -69,11 +74,20 @@ class ScanClient:
         return sum(response.total_count for _, response in results), late[order[:limit]]
 
     async def fetch_breaker_changes(
-        self, manifest: Manifest, start_us: int, end_us: int, areas: Sequence[int], breaker_index: int | None
+        self,
+        model_hash: str,
+        manifest: Manifest,
+        start_us: int,
+        end_us: int,
+        areas: Sequence[int],
+        breaker_index: int | None,
     ) -> RecordArray:
         """Return POSITION_CHANGE_DTYPE. The changes of one breaker are adjacent and in the order of their times."""
         results = await self._scan_shards(
-            manifest, areas, lambda cuts: messages.ScanBreakerChanges(cuts, start_us, end_us, breaker_index), bytes
+            manifest,
+            areas,
+            lambda cuts: messages.ScanBreakerChanges(cuts, start_us, end_us, breaker_index, model_hash=model_hash),
+            bytes,
         )
         return np.frombuffer(b"".join(data for _, data in results), messages.POSITION_CHANGE_DTYPE)
 

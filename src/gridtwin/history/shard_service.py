@@ -11,6 +11,7 @@ from gridtwin.errors import UnavailableError, create_error
 from gridtwin.history import messages
 from gridtwin.history.scanner_process import ScanJob, ScannerProcess, ScannerSettings, ScanResult
 from gridtwin.log.replica import Replica
+from gridtwin.model.storage import ModelLocation
 from gridtwin.runtime.context import NodeContext
 
 MAX_OPEN_SCAN_COUNT = 16
@@ -53,9 +54,11 @@ class ShardHistory:
         try:
             for cut in scan.list_cuts():
                 await self._replica.wait_for_cut(cut, CUT_TIMEOUT_S)
+            models = self._context.models
+            system = await models.find_model(scan.model_hash) if scan.model_hash else models.system
             async with self._lock:
                 with SCAN_SECONDS.labels(type(scan).__name__).time():
-                    result = await self._run_job(scan)
+                    result = await self._run_job(scan, models.locate_model(system))
                 if result.damaged_segments:
                     await asyncio.to_thread(self._check_segments, result.damaged_segments)
         finally:
@@ -65,12 +68,11 @@ class ShardHistory:
             raise create_error(result.error.code, result.error.message, result.error.retry_after_s or 0.1)
         return result.response
 
-    async def _run_job(self, scan: messages.AnyScan) -> ScanResult:
+    async def _run_job(self, scan: messages.AnyScan, model: ModelLocation) -> ScanResult:
         config, store = self._context.config, self._replica.store
         if self._process is None:
             archive = config.log.archive, config.log.archive_endpoint_url
             settings = ScannerSettings(
-                config.model_path,
                 str(store.directory),
                 self._replica.shard,
                 config.shard_count,
@@ -80,7 +82,7 @@ class ShardHistory:
             self._process = ScannerProcess(settings)
         try:
             async with asyncio.timeout(SCAN_TIMEOUT_S):
-                return await asyncio.to_thread(self._process.run_job, ScanJob(scan, store.list_open_segments()))
+                return await asyncio.to_thread(self._process.run_job, ScanJob(scan, store.list_open_segments(), model))
         except BaseException as error:
             self._stop_process()
             if isinstance(error, TimeoutError):

@@ -24,6 +24,7 @@ from gridtwin.model.sensors import Position
 from gridtwin.model.settings import find_setting_starts
 from gridtwin.model.state import State, concatenate_states
 from gridtwin.model.system import System
+from gridtwin.rollout.per_model import PerModel
 from gridtwin.runtime.rate_limits import RateLimit, RateLimiter
 from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.codec import decode_keyframe, decode_state, encode_delta, encode_keyframe
@@ -81,12 +82,13 @@ class PastEstimator:
 class PastStates:
     def __init__(self, system: System, reader: VersionReader, answers: AnswerStore, scans: ScanClient) -> None:
         self._area_count = system.partition.area_count
-        self._model_hash = system.content_hash
         self._reader = reader
         self._answers = answers
         self._scans = scans
-        self._estimator = PastEstimator(system)
         self._executor = ThreadPoolExecutor(1, "history-estimator")
+        self.estimators = PerModel(
+            system, PastEstimator(system), lambda other: asyncio.to_thread(PastEstimator, other), spare_count=2
+        )
         self._semaphore = asyncio.Semaphore(MAX_STARTED_STATE_COUNT)
         self._tasks: dict[str, asyncio.Task[bytes]] = {}
         self._owner_counts: Counter[str] = Counter()
@@ -139,15 +141,15 @@ class PastStates:
             if (wait_s := times_s[1] - times_s[0]) > MAX_QUEUE_WAIT_S:
                 message = f"the past state was queued for {wait_s:.1f} s; expected at most {MAX_QUEUE_WAIT_S:g} s"
                 raise UnavailableError(message, RETRY_DELAY_S)
-            (frames, _), published = await asyncio.gather(
-                self._scans.fetch_frames(manifest, time_us, range(self._area_count)),
-                self._read_published_versions(manifest, time_us),
+            system = await self._reader.load_model(manifest, time_us)
+            (frames, _), published, estimator = await asyncio.gather(
+                self._scans.fetch_frames(system.content_hash, manifest, time_us, range(self._area_count)),
+                self._read_published_versions(system.content_hash, manifest, time_us),
+                self.estimators.prepare(system),
             )
             times_s.append(time.monotonic())
             loop = asyncio.get_running_loop()
-            answer = await loop.run_in_executor(
-                self._executor, self._estimator.estimate_state, frames, time_us, published
-            )
+            answer = await loop.run_in_executor(self._executor, estimator.estimate_state, frames, time_us, published)
             times_s.append(time.monotonic())
         stored = await self._answers.put_answer(key, encode_record(answer))
         durations_s = dict(zip(STAGES, np.diff([*times_s, time.monotonic()]).round(3).tolist(), strict=True))
@@ -157,13 +159,21 @@ class PastStates:
             logger.info("past_state_slow", version=manifest.version, time_us=time_us, durations_s=durations_s)
         return stored
 
-    async def _read_published_versions(self, manifest: Manifest, time_us: int) -> list[list[AreaRecord]]:
-        """Return the version that was current at `time_us`, if any, and then that of `manifest`."""
+    async def _read_published_versions(
+        self, model_hash: str, manifest: Manifest, time_us: int
+    ) -> list[list[AreaRecord]]:
+        """Return those with the model among the version that was current at `time_us` and that of `manifest`."""
         manifests = [manifest]
         with contextlib.suppress(NotFoundError):
-            manifests.insert(0, await self._reader.find_version_at(time_us))
+            current = await self._reader.find_version_at(time_us)
+            # A model is in force from its first as-of time on, which precedes its first commit.
+            while (
+                current.model_hash != model_hash and current.as_of_us < time_us and current.version < manifest.version
+            ):
+                current = await self._reader.get_manifest(current.version + 1)
+            manifests.insert(0, current)
         areas = range(self._area_count)
-        return [await self._reader.read_areas(item, areas) for item in manifests if item.model_hash == self._model_hash]
+        return [await self._reader.read_areas(item, areas) for item in manifests if item.model_hash == model_hash]
 
 
 def _create_normal_frames(system: System, evidence: Evidence) -> dict[int, Frame]:

@@ -13,6 +13,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import IO, NamedTuple
 
+import msgspec
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
@@ -110,7 +111,7 @@ class SummaryCache:
             except OSError:
                 # Applying a reading twice changes nothing, so the log itself can take over at any point.
                 self._remove_summary((segment.stream_id, block))
-        yield from self._view.read_segment_backwards(segment, indexes, areas)
+        yield from translate_entries(self._layout, self._view.read_segment_backwards(segment, indexes, areas))
 
     def create_summary(self, segment: Segment, block: range) -> None:
         """Summarize the complete `block`, unless that would gain nothing."""
@@ -168,7 +169,7 @@ class SummaryCache:
     def _read_spans(self, segment: Segment, spans: RecordArray) -> Iterator[bytes]:
         with self._view.open_raw_file(segment) as file:
             for section in spans[["offset", "size", "checksum"]][::-1].tolist():
-                yield _read_section(file.fileno(), *section)
+                yield self._layout.translator.translate_payload(_read_section(file.fileno(), *section))
 
     def _write_summary(self, segment: Segment, block: range, summary: Summary) -> None:
         # After an error, the workspace is not empty and is not reused.
@@ -181,10 +182,11 @@ class SummaryCache:
             if is_override(entry.payload):
                 summary.override_indexes.append(entry.index)
                 continue
-            payload = np.frombuffer(entry.payload, np.uint8)
+            translated, offsets = self._layout.translator.translate_batches(entry.payload)
+            payload = np.frombuffer(translated, np.uint8)
             counts = kernels.accumulate_payload(accumulator, payload, spans[span_count:], claims[claim_count:])
             file_offset = segment.locations[entry.index - segment.first_index].offset + HEADER_BYTES
-            _complete_spans(spans[span_count : span_count + counts[0]], entry, file_offset)
+            _complete_spans(spans[span_count : span_count + counts[0]], entry, file_offset, offsets)
             span_count, claim_count = span_count + counts[0], claim_count + counts[1]
         summary.write_section("spans", 0, get_array_bytes(spans[:span_count]))
         summary.write_section("claims", 0, get_array_bytes(_create_claim_batches(claims[:claim_count])))
@@ -200,11 +202,21 @@ def _is_summarizable(segment: Segment) -> bool:
     return is_raw and get_stream_kind(segment.stream_id) == StreamKind.LIVE
 
 
-def _complete_spans(spans: RecordArray, entry: Entry, file_offset: int) -> None:
+def _complete_spans(spans: RecordArray, entry: Entry, file_offset: int, offsets: RecordArray | None) -> None:
+    """Make `spans` refer to the stored bytes. `offsets` is from `Translator.translate_batches`."""
+    if offsets is not None:
+        first = np.searchsorted(offsets[:, 0], spans["offset"])
+        last = np.searchsorted(offsets[:, 0], spans["offset"] + spans["size"]) - 1
+        spans["offset"], spans["size"] = offsets[first, 1], offsets[last, 2] - offsets[first, 1]
     payload, ranges = memoryview(entry.payload), zip(spans["offset"].tolist(), spans["size"].tolist(), strict=True)
     spans["checksum"] = [xxh3_64_intdigest(payload[offset : offset + size]) for offset, size in ranges]
     spans["entry_index"] = entry.index
     spans["offset"] += file_offset
+
+
+def translate_entries(layout: TableLayout, entries: Iterable[Entry]) -> Iterator[Entry]:
+    for entry in entries:
+        yield msgspec.structs.replace(entry, payload=layout.translator.translate_payload(entry.payload))
 
 
 def join_payloads(payloads: Iterable[bytes]) -> Iterator[bytes]:

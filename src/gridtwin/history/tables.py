@@ -17,7 +17,7 @@ from gridtwin.compaction.index import RowGroup
 from gridtwin.compaction.reader import RowSelection
 from gridtwin.history.log_view import LogView
 from gridtwin.history.messages import LATE_READING_DTYPE
-from gridtwin.history.summaries import SummaryCache, get_block, join_payloads
+from gridtwin.history.summaries import SummaryCache, get_block, join_payloads, translate_entries
 from gridtwin.jit import compile_leaf_kernel
 from gridtwin.log.entries import Entry
 from gridtwin.log.segment import Segment, SegmentFormat
@@ -67,7 +67,7 @@ def read_past_table(
             block = get_block(segment, indexes[-1])
             position = bisect.bisect_left(indexes, block.start)
             if _is_divided(block, cut_ends):
-                raw.append(view.read_segment_backwards(segment, indexes[position:], areas))
+                raw.append(translate_entries(layout, view.read_segment_backwards(segment, indexes[position:], areas)))
             else:
                 raw.append(summaries.read_entries(segment, indexes[position:], time_us, areas))
             del indexes[position:]
@@ -99,7 +99,7 @@ def _read_compacted_segment(
         return group.has_future_readings or (is_current and not is_replaced)
 
     selection = RowSelection(is_needed, (time_us - layout.analog_lookback_us, time_us, is_whole))
-    entries = list(view.read_selection(segment, indexes, areas, selection))[::-1]
+    entries = list(translate_entries(layout, view.read_selection(segment, indexes, areas, selection)))[::-1]
     if is_whole:
         yield from (entry for entry in entries if is_override(entry.payload))
         payloads = join_payloads(entry.payload for entry in entries if not is_override(entry.payload))

@@ -5,11 +5,12 @@ import numpy as np
 from gridtwin.history import breaker_index, summary_kernels
 from gridtwin.history.tables import build_past_table
 from gridtwin.log.entries import Entry
-from gridtwin.telemetry import warmup
+from gridtwin.telemetry import translation, warmup
 from gridtwin.telemetry.layout import TableLayout
 
 
 def warm_up_kernels() -> None:
+    translation.warm_up_kernels()
     layout = TableLayout(warmup.create_empty_system())
     table = build_past_table(layout, [Entry(0, 0, 0, 0, b"")], {0: np.zeros(1, np.int64)}, [0], 1)
     table.add_entry(b"")

@@ -41,6 +41,9 @@ class ClockMonitor:
         self._last_sent_at_us = np.zeros(gateway_count, np.int64)
         self._lags: dict[ClockedConnection, _Lag] = {}
 
+    def add_gateways(self, count: int) -> None:
+        self._last_sent_at_us = np.append(self._last_sent_at_us, np.zeros(count, np.int64))
+
     def remove_closed_connections(self) -> None:
         self._lags = {connection: lag for connection, lag in self._lags.items() if not connection.is_closing}
 

@@ -15,11 +15,10 @@ from gridtwin.ingest import metrics
 from gridtwin.ingest.admission import MIN_LARGE_BATCH_BYTES, Admission
 from gridtwin.ingest.clocks import ClockMonitor
 from gridtwin.ingest.connection import MAX_CONNECTIONS_PER_GATEWAY, GatewayConnection
+from gridtwin.ingest.points import GatewayPoints
 from gridtwin.ingest.shares import MAX_BATCHES_PER_S, GatewayShares
 from gridtwin.ingest.validation import RESULT_DTYPE, Verdict, create_rejection, validate_batches
 from gridtwin.log.entries import EntryId, StreamKind
-from gridtwin.model.sensors import SensorKind
-from gridtwin.model.system import System
 from gridtwin.protocol.batch import READING_SIZE
 from gridtwin.protocol.gateway import ACKNOWLEDGEMENT, Refusal, RefusalCause, encode_control
 from gridtwin.protocol.packing import BatchPacker
@@ -101,21 +100,18 @@ class GroupCollector:
 class Committer:
     def __init__(
         self,
-        system: System,
+        points: GatewayPoints,
         log: WritableLog,
         admission: Admission[GatewayConnection],
         shares: GatewayShares,
         get_time_us: Callable[[], int],
     ) -> None:
         self.replayed_reading_count = 0
-        self._system = system
+        self.points = points
         self._log = log
         self._admission = admission
         self._shares = shares
         self._get_time_us = get_time_us
-        self._gateway_sensor_start = np.array(system.gateway_sensor_start, np.int32)
-        self._is_breaker = np.array(system.sensors.kind == SensorKind.BREAKER)
-        self._is_on_change = np.array(system.sensors.is_on_change)
         self._packer = BatchPacker()
         self._retry_time_s = self._commit_time_s = 0.0
         self._acknowledged_readings = {
@@ -142,13 +138,14 @@ class Committer:
         validate_batches(
             np.frombuffer(payload, np.uint8),
             np.array([connection.gateway_index for connection in connections], np.int32),
-            self._gateway_sensor_start,
-            self._is_breaker,
-            self._is_on_change,
+            self.points.catalog.point_start,
+            self.points.is_breaker,
+            self.points.is_on_change,
             now_us,
             results,
             acknowledgements,
         )
+        self.points.mark_batches(np.frombuffer(payload, np.uint8), results)
         clocks.check_batches(connections, payload, results, now_us)
         self._shares.check_batches(results, self._log.free_bytes)
         flawless_count, reading_count, min_time_us, max_time_us = self._admission.admit_batches(
@@ -181,7 +178,7 @@ class Committer:
             if verdict >= Verdict.OVERLOADED:
                 refused[connection, verdict].append(message)
                 continue
-            rejection = create_rejection(self._system, message, connection.gateway_index, verdict)
+            rejection = create_rejection(self.points.catalog, message, connection.gateway_index, verdict)
             connection.send_control(rejection)
             connection.add_penalty(REJECTION_PENALTY_S)
             metrics.REJECTED_BATCHES.inc(rejection.is_whole_batch)

@@ -10,7 +10,7 @@ class ConnectionsRequest(msgspec.Struct, frozen=True):
 
 
 class ConnectedGateway(msgspec.Struct, frozen=True, array_like=True):
-    gateway_index: int
+    gateway_key: int
     is_live: bool
     backlog_reading_count: int
     expected_completion_us: int | None
@@ -22,3 +22,4 @@ class OverrideRequest(msgspec.Struct, frozen=True):
     """Answered with None once the override is synced on two nodes. Repeating it changes nothing."""
 
     override: Override
+    """Its `sensor_index` is the sensor's permanent key, as in the log."""

@@ -4,28 +4,38 @@ import asyncio
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from typing import NoReturn
 
 import numpy as np
 
 from gridtwin.arrays import FloatArray
-from gridtwin.errors import AuthenticationError, InvalidInputError, NotFoundError, PermissionDeniedError
+from gridtwin.errors import (
+    AuthenticationError,
+    GridtwinError,
+    InvalidInputError,
+    NotFoundError,
+    PermissionDeniedError,
+    UnavailableError,
+)
 from gridtwin.ingest import metrics
-from gridtwin.ingest.admission import Admission
+from gridtwin.ingest.admission import GATEWAY_DTYPE, Admission
 from gridtwin.ingest.commit import Committer, GroupCollector
 from gridtwin.ingest.connection import MAX_CONNECTIONS_PER_GATEWAY, BatchHandler, GatewayConnection
 from gridtwin.ingest.messages import ConnectedGateway, ConnectionsRequest, OverrideRequest
+from gridtwin.ingest.points import GatewayPoints
 from gridtwin.ingest.polling import SocketPoller
 from gridtwin.ingest.shares import GatewayShares
 from gridtwin.ingest.warmup import warm_up_kernels
 from gridtwin.log.client import ShardClient
 from gridtwin.log.entries import StreamKind
 from gridtwin.log.replica import Replica
-from gridtwin.model.sensors import SensorKind
-from gridtwin.model.system import System, get_gateway_areas
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.gateway_tls import TlsLayer
+from gridtwin.protocol.sensor_table import create_sensor_table
+from gridtwin.rollout.per_model import PerModel
 from gridtwin.runtime.config import Address, ClusterConfig
 from gridtwin.runtime.context import NodeContext
+from gridtwin.telemetry.override_keys import convert_from_stored
 from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, encode_override, validate_override
 
 MAX_SPARE_FALLBACK_COUNT = 8
@@ -37,26 +47,33 @@ REPORT_INTERVAL_S = 1.0
 
 
 class IngestServer:
-    def __init__(self, context: NodeContext, replica: Replica) -> None:
-        system = context.system
+    def __init__(self, context: NodeContext, replica: Replica, may_be_behind: Callable[[], bool] = bool) -> None:
+        self._may_be_behind = may_be_behind
+        self._points = GatewayPoints(context.system)
+        self.models = PerModel(
+            context.system,
+            self._points,
+            lambda system: asyncio.to_thread(GatewayPoints, system),
+            on_activation=self._activate_model,
+        )
         self.ready = asyncio.Event()
         """Set once the gateway port is listening."""
         self._context = context
         self._replica = replica
         self._shard_client = ShardClient(context)
-        self._gateway_indices = {name.decode(): index for index, name in enumerate(system.sensors.gateway_id.tolist())}
-        self._gateway_shard = (get_gateway_areas(system) % context.config.shard_count).tolist()
         self._connections: set[GatewayConnection] = set()
         self._gateway_connections: defaultdict[int, list[GatewayConnection]] = defaultdict(list)
-        self._sensor_table_hashes: dict[int, str] = {}
-        self._admission: Admission[GatewayConnection] = Admission(len(self._gateway_indices))
-        sensor_counts = np.diff(system.gateway_sensor_start).astype(np.int64)
+        self._table_hashes: dict[GatewayConnection, str] = {}
+        """Of the live connections whose gateway uses a sensor table."""
+        self._admission: Admission[GatewayConnection] = Admission(len(self._points.catalog.gateways))
+        sensor_counts = np.diff(self._points.catalog.point_start).astype(np.int64)
         self._shares = GatewayShares(sensor_counts, context.config.ingest.max_gateway_bytes_per_s)
         self._fallbacks = list_fallback_addresses(context.config, replica.shard)
         self._announced_replicas = [member.public_address for member in replica.get_members()]
-        self._committer = Committer(system, replica, self._admission, self._shares, context.clock.get_time_us)
+        self._committer = Committer(self._points, replica, self._admission, self._shares, context.clock.get_time_us)
         self._collectors = {
-            channel: GroupCollector(self._committer, len(self._gateway_indices)) for channel in ("live", "replay")
+            channel: GroupCollector(self._committer, len(self._points.catalog.gateways))
+            for channel in ("live", "replay")
         }
         self._replay_readings_per_s = 0.0
         warm_up_kernels()
@@ -88,10 +105,10 @@ class IngestServer:
             raise PermissionDeniedError(
                 f"the credential is for gateway_id={principal.name!r}, and cannot write as {hello.gateway_id!r}"
             )
-        gateway = self._gateway_indices.get(hello.gateway_id)
-        if gateway is None:
-            raise NotFoundError(f"gateway_id={hello.gateway_id!r} is not in the model")
-        shard = self._gateway_shard[gateway]
+        points = self._points
+        if (gateway := points.gateway_keys.get(hello.gateway_id)) is None:
+            self._refuse_unknown(NotFoundError(f"gateway_id={hello.gateway_id!r} is not in the model"))
+        shard = self._get_shard(gateway)
         is_own_shard = shard == self._replica.shard
         members = self._replica.get_members() if is_own_shard else self._shard_client.get_members(shard)
         replicas = [member.public_address for member in members]
@@ -99,10 +116,14 @@ class IngestServer:
         if not is_own_shard or address not in replicas:
             connection.send_control(wire.Redirect(replicas, address))
             return None
-        if hello.sensor_table_hash is not None and hello.sensor_table_hash != self._get_sensor_table_hash(gateway):
-            raise InvalidInputError(
-                f"the sensors of gateway_id={hello.gateway_id!r} differ from those that it has cached, "
-                "so its spool belongs to another model; use another spool directory"
+        cached_hash = hello.sensor_table_hash
+        is_outdated = cached_hash is not None and cached_hash != points.get_table_hash(gateway)
+        if is_outdated and not points.is_earlier_table(hello.gateway_id, str(cached_hash)):
+            self._refuse_unknown(
+                InvalidInputError(
+                    f"the sensors of gateway_id={hello.gateway_id!r} differ from those that it has cached, "
+                    "so its spool belongs to another model; use another spool directory"
+                )
             )
 
         connection.principal, connection.gateway_index, connection.channel = principal, gateway, hello.channel
@@ -110,11 +131,40 @@ class IngestServer:
         connections.append(connection)
         if len(connections) > MAX_CONNECTIONS_PER_GATEWAY:
             connections.pop(0).abort()
-        sensors = create_sensor_table(self._context.system, gateway) if hello.needs_sensors else None
+        sensors = create_sensor_table(points.catalog, gateway) if hello.needs_sensors or is_outdated else None
+        if hello.channel == "live" and (hello.needs_sensors or cached_hash is not None):
+            self._table_hashes[connection] = points.get_table_hash(gateway)
         connection.welcome_time_us = self._context.clock.get_time_us()
         table_hash = sensors.compute_hash() if sensors else None
         connection.send_control(wire.Welcome(replicas, sensors, table_hash, address=address, fallbacks=self._fallbacks))
         return self._collectors[hello.channel].add_batch
+
+    def _refuse_unknown(self, error: GridtwinError) -> NoReturn:
+        """The gateway may come from a replica that has activated a later model."""
+        if self._may_be_behind():
+            raise UnavailableError(f"{error} (this log node may not have the newest model yet)")
+        raise error
+
+    def _get_shard(self, gateway_key: int) -> int:
+        return int(self._points.catalog.gateways.area[gateway_key]) % self._context.config.shard_count
+
+    def _activate_model(self, points: GatewayPoints) -> None:
+        """Close the connections of the gateways that have moved or have another table; their next Welcome says so."""
+        previous, self._points = self._points.catalog, points
+        self._committer.points, gateways = points, points.catalog.gateways
+        added_count = len(gateways) - len(previous.gateways)
+        self._admission.gateways = np.append(self._admission.gateways, np.zeros(added_count, GATEWAY_DTYPE))
+        self._shares.set_sensor_counts(np.diff(points.catalog.point_start).astype(np.int64))
+        for collector in self._collectors.values():
+            collector.clocks.add_gateways(added_count)
+        for key, connections in self._gateway_connections.items():
+            gateway_id = gateways.id[key].decode()
+            for connection in list(connections):
+                table_hash = self._table_hashes.get(connection)
+                # Only a table that was ever replaced needs hashing.
+                is_replaced = table_hash is not None and points.is_earlier_table(gateway_id, table_hash)
+                if points.gateway_keys[gateway_id] != key or (is_replaced and table_hash != points.get_table_hash(key)):
+                    connection.close()
 
     def handle_backlog(self, connection: GatewayConnection) -> None:
         if connection.backlog_reading_count:
@@ -124,6 +174,7 @@ class IngestServer:
 
     def handle_disconnection(self, connection: GatewayConnection) -> None:
         self._withdraw_request(connection)
+        self._table_hashes.pop(connection, None)
         if connection in self._gateway_connections.get(connection.gateway_index, ()):
             self._gateway_connections[connection.gateway_index].remove(connection)
 
@@ -192,11 +243,6 @@ class IngestServer:
             "replay_readings_per_s": round(self._replay_readings_per_s),
         }
 
-    def _get_sensor_table_hash(self, gateway: int) -> str:
-        if gateway not in self._sensor_table_hashes:
-            self._sensor_table_hashes[gateway] = create_sensor_table(self._context.system, gateway).compute_hash()
-        return self._sensor_table_hashes[gateway]
-
     def _close_revoked_connections(self) -> None:
         for connection in list(self._connections):
             if connection.principal is not None and self._context.security.credentials.is_revoked(connection.principal):
@@ -221,9 +267,11 @@ class IngestServer:
         ]
 
     async def _append_override(self, request: OverrideRequest) -> None:
-        system, override = self._context.system, request.override
-        validate_override(system, override)
-        shard = self._gateway_shard[system.sensors.gateway_index[override.sensor_index]]
+        catalog, override = self._points.catalog, request.override
+        if (local := convert_from_stored(catalog, override)) is None:
+            self._refuse_unknown(InvalidInputError(f"sensor_index={override.sensor_index} is not in the model"))
+        validate_override(catalog.system, local)
+        shard = self._get_shard(int(catalog.gateway_key[catalog.system.sensors.gateway_index[local.sensor_index]]))
         if shard != self._replica.shard:
             raise InvalidInputError(f"sensor_index={override.sensor_index} is on {shard=}, not {self._replica.shard}")
         # The time range lets every scan find the override for as long as it can replace an earlier one.
@@ -240,16 +288,6 @@ def list_fallback_addresses(config: ClusterConfig, shard: int) -> list[Address]:
     others = [node for node in nodes if node.shard not in (None, shard) and node.shard in range(config.shard_count)]
     others.sort(key=lambda node: ((node.shard or 0) - shard) % config.shard_count)
     return [node.public_address for node in (*spares[:MAX_SPARE_FALLBACK_COUNT], *others[:MAX_OTHER_FALLBACK_COUNT])]
-
-
-def create_sensor_table(system: System, gateway: int) -> wire.SensorTable:
-    rows = slice(*system.gateway_sensor_start[gateway : gateway + 2])
-    is_breaker = system.sensors.kind[rows] == SensorKind.BREAKER
-    return wire.SensorTable(
-        [name.decode() for name in system.sensors.id[rows].tolist()],
-        np.flatnonzero(is_breaker).tolist(),
-        np.flatnonzero(is_breaker & system.sensors.is_on_change[rows]).tolist(),
-    )
 
 
 def count_readings_until_completion(backlogs: FloatArray) -> FloatArray:

@@ -64,7 +64,12 @@ def _check_batches(results: RecordArray, shares: RecordArray, bytes_per_s: float
 class GatewayShares:
     def __init__(self, sensor_counts: Int64Array, max_bytes_per_s: float) -> None:
         self.max_bytes_per_s = float(max_bytes_per_s)
-        self._shares: RecordArray = np.zeros(len(sensor_counts), SHARE_DTYPE)
+        self._shares: RecordArray = np.zeros(0, SHARE_DTYPE)
+        self.set_sensor_counts(sensor_counts)
+
+    def set_sensor_counts(self, sensor_counts: Int64Array) -> None:
+        """A model change can add gateways and sensors."""
+        self._shares = np.append(self._shares, np.zeros(len(sensor_counts) - len(self._shares), SHARE_DTYPE))
         self._shares["base_bytes_per_s"] = BASE_BYTES_PER_GATEWAY_S + BASE_BYTES_PER_SENSOR_S * sensor_counts
 
     def check_batches(self, results: RecordArray, free_bytes: float) -> None:

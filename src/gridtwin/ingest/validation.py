@@ -6,8 +6,8 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, IndexArray, RecordArray
 from gridtwin.jit import compile_leaf_kernel
+from gridtwin.model.catalog import PointCatalog
 from gridtwin.model.sensors import Position, Quality, SensorKind
-from gridtwin.model.system import System
 from gridtwin.protocol.batch import (
     FORMAT_VERSION,
     HAS_FUTURE_READINGS,
@@ -174,7 +174,7 @@ def validate_batches(
         result["verdict"] = Verdict.LIVE.value if is_live else Verdict.REPLAY.value
 
 
-def create_rejection(system: System, message: bytes, gateway: int, verdict: int) -> Rejection:
+def create_rejection(catalog: PointCatalog, message: bytes, gateway: int, verdict: int) -> Rejection:
     """Name what `validate_batches` found invalid in `message`, which is the batch as it was received."""
     header = np.frombuffer(message, HEADER_DTYPE, 1)[0]
     batch_id, base_time_us = int(header["batch_id"]), int(header["base_time_us"])
@@ -189,10 +189,10 @@ def create_rejection(system: System, message: bytes, gateway: int, verdict: int)
         return Rejection(batch_id, cause, is_whole_batch=True)
 
     readings = np.frombuffer(message, READING_DTYPE, offset=HEADER_SIZE)
-    start, end = (int(index) for index in system.gateway_sensor_start[gateway : gateway + 2])
+    start, end = (int(index) for index in catalog.point_start[gateway : gateway + 2])
     is_unknown = readings["wire_index"] >= end - start
-    sensor_index = np.minimum(start + readings["wire_index"].astype(np.int64), len(system.sensors) - 1)
-    is_breaker = system.sensors.kind[sensor_index] == SensorKind.BREAKER
+    points = np.minimum(start + readings["wire_index"].astype(np.int64), len(catalog) - 1)
+    is_breaker = catalog.get_column("kind", points) == SensorKind.BREAKER
     with np.errstate(invalid="ignore"):
         is_valid = np.where(is_breaker, np.isin(readings["value"], list(Position)), np.isfinite(readings["value"]))
     rows = np.flatnonzero(is_unknown | ~is_valid)
@@ -203,7 +203,7 @@ def create_rejection(system: System, message: bytes, gateway: int, verdict: int)
             text = f"wire_index={wire_index} is unknown; the gateway has {end - start} sensors"
         else:
             expected = "0, 1, 2 or 3" if is_breaker[row] else "a finite number"
-            sensor_id = system.sensors.id[start + wire_index].decode()
+            sensor_id = catalog.get_column("id", points[row : row + 1])[0].decode()
             text = f"value={value} of sensor_id={sensor_id!r} is invalid; expected {expected}"
         named.append(InvalidReading(row, wire_index, base_time_us + (stamp >> 8), text))
     return Rejection(batch_id, f"{len(rows)} readings are invalid, first: {named[0].message}", False, len(rows), named)

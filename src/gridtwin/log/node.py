@@ -2,7 +2,6 @@
 
 import asyncio
 import sys
-from pathlib import Path
 
 from gridtwin.compaction.codec import ParquetCodec
 from gridtwin.history.shard_service import ShardHistory
@@ -25,8 +24,10 @@ async def run_node(context: NodeContext) -> None:
         if replica.shard >= context.config.shard_count:
             context.set_ready()
             return
-        frame_service, ingest_server = FrameService(context, replica), IngestServer(context, replica)
-        async with asyncio.TaskGroup() as group:
+        await context.models.is_started.wait()
+        frame_service = FrameService(context, replica)
+        ingest_server = IngestServer(context, replica, lambda: context.models.may_be_behind)
+        async with context.models.attach(frame_service.models, ingest_server.models), asyncio.TaskGroup() as group:
             group.create_task(frame_service.run())
             group.create_task(ingest_server.run())
             group.create_task(ShardHistory(context, replica).run())
@@ -34,7 +35,7 @@ async def run_node(context: NodeContext) -> None:
             await ingest_server.ready.wait()
             context.set_ready()
 
-    codec = ParquetCodec(Path(context.config.model_path), context.data_directory.parent)
+    codec = ParquetCodec(context.models.locate_active_model, context.data_directory.parent)
     context.add_status("compaction", codec.get_status)
     try:
         await LogService(context, run_application, codec).run()

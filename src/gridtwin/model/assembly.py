@@ -35,17 +35,23 @@ def build_system(grid: Grid, sensors: Sensors, area_count: int) -> System:
     validate_grid(grid)
     validate_sensors(grid, sensors)
     home_bus = find_home_buses(grid, sensors.kind, sensors.element_index, sensors.side)
-    # A generator with a status sensor may start, although the model has it out of service.
-    is_zero_injection = grid.buses.is_zero_injection.copy()
-    is_zero_injection[home_bus[sensors.kind == SensorKind.GENERATOR_STATUS]] = False
-    grid = replace(grid, buses=replace(grid.buses, is_zero_injection=is_zero_injection))
-    bus_group = _group_buses(grid, sensors, home_bus)
+    bus_group = group_buses(grid, sensors, home_bus)
     branches = grid.branches
     group_area, merge_children = partition_graph(
         np.bincount(bus_group), bus_group[branches.from_bus_index], bus_group[branches.to_bus_index], area_count
     )
-    area_count = len(merge_children) + 1
-    bus_area = group_area[bus_group]
+    system = assemble_system(grid, sensors, group_area[bus_group], merge_children)
+    return replace(system, content_hash=compute_content_hash(system))
+
+
+def assemble_system(grid: Grid, sensors: Sensors, bus_area: IndexArray, merge_children: IndexArray) -> System:
+    """Return the system with the given areas, each a union of the groups of `group_buses`, without its hash."""
+    area_count, branches = len(merge_children) + 1, grid.branches
+    home_bus = find_home_buses(grid, sensors.kind, sensors.element_index, sensors.side)
+    # A generator with a status sensor may start, although the model has it out of service.
+    is_zero_injection = grid.buses.is_zero_injection.copy()
+    is_zero_injection[home_bus[sensors.kind == SensorKind.GENERATOR_STATUS]] = False
+    grid = replace(grid, buses=replace(grid.buses, is_zero_injection=is_zero_injection))
     gateway_area = np.zeros(len(sensors.gateway_id), np.int32)
     gateway_area[sensors.gateway_index] = bus_area[home_bus]
 
@@ -54,7 +60,7 @@ def build_system(grid: Grid, sensors: Sensors, area_count: int) -> System:
     sensor_area = np.sort(gateway_area)[ordered_sensors.gateway_index]
     target_index, quantity_sensor, breaker_sensor = _find_targets(ordered_sensors, sensor_area)
     kind, element_index, side = ordered_sensors.kind, ordered_sensors.element_index, ordered_sensors.side
-    system = System(
+    return System(
         grid=ordered_grid,
         sensors=ordered_sensors,
         gateway_sensor_start=compute_group_starts(ordered_sensors.gateway_index, len(gateway_area)),
@@ -73,10 +79,9 @@ def build_system(grid: Grid, sensors: Sensors, area_count: int) -> System:
         ),
         content_hash="",
     )
-    return replace(system, content_hash=compute_content_hash(system))
 
 
-def _group_buses(grid: Grid, sensors: Sensors, home_bus: IndexArray) -> IndexArray:
+def group_buses(grid: Grid, sensors: Sensors, home_bus: IndexArray) -> IndexArray:
     """Return each bus's group: the buses that share a substation, a gateway or a near-zero impedance."""
     branches, substation = grid.branches, grid.buses.substation_index
     substation_count = len(grid.substations)

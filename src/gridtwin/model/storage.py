@@ -13,7 +13,8 @@ import re
 from collections.abc import Iterable, Iterator, Sized
 from dataclasses import MISSING, fields, is_dataclass
 from pathlib import Path
-from typing import Annotated, Any, cast, get_type_hints
+from types import UnionType
+from typing import Annotated, Any, cast, get_args, get_type_hints
 
 import msgspec
 import numpy as np
@@ -49,19 +50,51 @@ class _Manifest(_Header):
     layout: _Layout
 
 
+class ModelLocation(msgspec.Struct, frozen=True):
+    """Names a model to a child process."""
+
+    model_hash: str
+    path: str
+
+    def read_files(self) -> tuple[bytes, bytes]:
+        """Return the verified content of `system.json` and of the array file."""
+        files = read_file(Path(self.path) / MANIFEST_NAME), read_file(Path(self.path) / f"{self.model_hash}.bin")
+        self.load_system()
+        return files
+
+    def load_system(self) -> System:
+        system = load_system(self.path)
+        if system.content_hash != self.model_hash:
+            raise InvalidInputError(f"{self.path} has model_hash={system.content_hash}; expected {self.model_hash}")
+        return system
+
+
+def read_content_hash(path: Path) -> str:
+    """Return the hash that the system directory `path` declares, without reading its arrays."""
+    try:
+        return msgspec.json.decode(read_file(path / MANIFEST_NAME), type=_Manifest).content_hash
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise InvalidInputError(f"{path / MANIFEST_NAME} does not describe a valid system: {error}") from error
+
+
 def compute_content_hash(system: System) -> str:
     return _hash_content(*_serialize_system(system))
+
+
+def encode_system(system: System) -> tuple[bytes, list[bytes | memoryview]]:
+    """Return the content of `system.json`, and the pieces of the array file."""
+    layout, chunks = _serialize_system(system)
+    manifest = msgspec.json.encode(_Manifest(FORMAT_VERSION, _hash_content(layout, chunks), layout))
+    return msgspec.json.format(manifest) + b"\n", chunks
 
 
 def save_system(system: System, path: str | os.PathLike[str]) -> None:
     """Write `system` to the directory `path`, replacing a system that is already there."""
     directory = Path(path)
-    layout, chunks = _serialize_system(system)
-    content_hash = _hash_content(layout, chunks)
-    array_path = directory / f"{content_hash}.bin"
+    description, chunks = encode_system(system)
+    array_path = directory / f"{msgspec.json.decode(description, type=_Manifest).content_hash}.bin"
     write_file(array_path, chunks)
-    manifest = msgspec.json.encode(_Manifest(FORMAT_VERSION, content_hash, layout))
-    write_file(directory / MANIFEST_NAME, [msgspec.json.format(manifest), b"\n"])
+    write_file(directory / MANIFEST_NAME, [description])
     for other in directory.iterdir():
         if other != array_path and re.fullmatch(rf"[0-9a-f]{{{_HASH_LENGTH}}}\.bin", other.name):
             other.unlink(missing_ok=True)
@@ -104,12 +137,13 @@ def _iterate_arrays(value: Any, prefix: str) -> Iterator[tuple[str, NDArray[Any]
 
 
 def _construct_dataclass(cls: Any, values: dict[str, Any], prefix: str) -> Any:
+    hints = {name: get_args(h)[0] if isinstance(h, UnionType) else h for name, h in get_type_hints(cls).items()}
     return cls(
         **{
             name: _construct_dataclass(hint, values, f"{prefix}{name}.")
             if is_dataclass(hint)
             else values[prefix + name]
-            for name, hint in get_type_hints(cls).items()
+            for name, hint in hints.items()
             if any(f"{key}.".startswith(f"{prefix}{name}.") for key in values)
         }
     )

@@ -7,6 +7,7 @@ import numpy as np
 
 from gridtwin.arrays import ByteArray, IndexArray
 from gridtwin.model.grid import Grid
+from gridtwin.model.keys import Keys
 from gridtwin.model.sensors import Sensors
 
 
@@ -67,7 +68,7 @@ def list_area_rows(starts: IndexArray | Sequence[int], areas: Sequence[int]) -> 
 class System:
     grid: Grid
     sensors: Sensors
-    """Sorted by gateway. Within a gateway the order is that of the input, and defines the sensor's wire index."""
+    """Sorted by gateway. Within a gateway the order is that of the wire indices, and at first that of the input."""
     gateway_sensor_start: IndexArray
     """Shape (gateway_count + 1,)."""
     sensor_target_index: IndexArray
@@ -76,6 +77,8 @@ class System:
     breakers: Breakers
     partition: Partition
     content_hash: str
+    keys: Keys | None = None
+    """None in a cluster's first model. See `model.catalog.get_keys`."""
 
 
 def get_gateway_areas(system: System) -> IndexArray:

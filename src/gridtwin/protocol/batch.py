@@ -26,7 +26,7 @@ HEADER_DTYPE = np.dtype(
         ("flags", "<u2"),  # Set by the log node.
         ("batch_id", "<u4"),  # Chosen by the gateway, and repeated in the response.
         ("reading_count", "<u4"),  # Set by the log node: the valid readings, which it moves to the front.
-        ("gateway_index", "<u4"),  # Set by the log node, from the credential.
+        ("gateway_index", "<u4"),  # Set by the log node, from the credential: the gateway's permanent key.
         ("newest_offset_us", "<i4"),  # Set by the log node: of the newest reading not marked FUTURE, or -1.
         ("base_time_us", "<i8"),
         ("reported_from_us", "<i8"),
@@ -48,6 +48,10 @@ MAX_EVENT_TIME_US = 1 << 54
 
 HAS_FUTURE_READINGS = 1
 """A header flag: the log node marked at least one reading as Quality.FUTURE."""
+ADDED_POINT_SHIFT = 1
+"""The other bits of the flags count the wire indices that model changes had added to the gateway when the batch was
+stored, up to MAX_ADDED_POINT_COUNT. A reader with an older model sees from them that it must check each wire index."""
+MAX_ADDED_POINT_COUNT = 0xFFFF >> ADDED_POINT_SHIFT
 
 LIVE_WINDOW_US = 10_000_000
 """A batch whose newest reading is older than this is replay, on whichever connection it arrives."""

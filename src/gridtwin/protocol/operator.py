@@ -80,6 +80,8 @@ class BranchColumns(msgspec.Struct):
     rating_mva: list[float | None]
     is_from_closed: list[bool]
     is_to_closed: list[bool]
+    key: list[int] = []
+    """A branch keeps its key through every model change, also if its ID is a row number that changes."""
 
 
 class BreakerColumns(msgspec.Struct):
@@ -145,6 +147,9 @@ class ViolationReport(msgspec.Struct, kw_only=True):
 class SensorInfo(msgspec.Struct, kw_only=True):
     sensor_id: str
     sensor_index: int
+    """The row in one model, as in an update's rejections."""
+    sensor_key: int = -1
+    """Permanent, as in the field `sensor_index` of stored readings."""
     gateway_id: str
     kind: str
     element_id: int

@@ -12,6 +12,7 @@ def describe_sensor(system: System, sensor_index: int) -> SensorInfo:
     return SensorInfo(
         sensor_id=sensors.id[sensor_index].decode(),
         sensor_index=int(sensor_index),
+        sensor_key=int(sensor_index if system.keys is None else system.keys.sensor_key[sensor_index]),
         gateway_id=sensors.gateway_id[sensors.gateway_index[sensor_index]].decode(),
         kind=kind.name.lower(),
         element_id=get_element_ids(system.grid, ELEMENT_TYPES[[kind]], sensors.element_index[[sensor_index]]).item(),

@@ -5,15 +5,17 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from gridtwin.metadata.store import MetadataStore
-from gridtwin.model.storage import load_system
 from gridtwin.model.system import System
 from gridtwin.protocol.rpc import RpcPool, RpcServer
 from gridtwin.runtime.clock import ClusterClock
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.security import Security
+
+if TYPE_CHECKING:
+    from gridtwin.rollout.follower import ModelFollower
 
 
 @dataclass
@@ -32,8 +34,15 @@ class NodeContext:
     status_providers: dict[str, Callable[[], Any]] = field(default_factory=dict)
 
     @cached_property
+    def models(self) -> "ModelFollower":
+        from gridtwin.rollout.follower import ModelFollower  # It uses the log, whose modules import this one.
+
+        return ModelFollower(self)
+
+    @property
     def system(self) -> System:
-        return load_system(Path(self.config.model_path))
+        """The active model, which can change at any await. The rows of a version are those of `models.load_model`."""
+        return self.models.system
 
     def set_ready(self) -> None:
         self.ready.set()

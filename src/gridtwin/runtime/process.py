@@ -52,6 +52,12 @@ def retain_freed_memory() -> None:
         set_option(M_MMAP_THRESHOLD, 4 << 20)
 
 
+def release_freed_memory() -> None:
+    """Make glibc return the free pages inside its heaps, which it otherwise keeps after a large structure is freed."""
+    with contextlib.suppress(AttributeError, OSError):
+        ctypes.CDLL(None).malloc_trim(0)
+
+
 @contextlib.contextmanager
 def suspend_garbage_collection() -> Iterator[None]:
     """For a command that exits afterwards: never collect the objects that it creates, not even at exit.

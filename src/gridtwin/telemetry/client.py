@@ -30,14 +30,20 @@ class FrameClient:
         """For each shard, a moving average over successful requests."""
 
     async def fetch_frames(
-        self, shard: int, areas: Sequence[int], as_of_us: int, previous_cuts: list[bytes], timeout_s: float
+        self,
+        shard: int,
+        areas: Sequence[int],
+        as_of_us: int,
+        previous_cuts: list[bytes],
+        timeout_s: float,
+        model_hash: str = "",
     ) -> FrameSet:
         """Return the frames of `areas`, in their order, at a cut that contains each of `previous_cuts`.
 
         A replica declines an as-of time below one that it has served for the same area, or over 1 s in the past
         (up to 4 s after earlier late requests). If no replica answers, this raises UnavailableError.
         """
-        request = FramesRequest(list(areas), as_of_us, previous_cuts)
+        request = FramesRequest(list(areas), as_of_us, previous_cuts, model_hash)
         # With a fixed delay, saturated replicas would all build every frame, which keeps them saturated.
         hedge_delay_s = min(max(HEDGE_DELAY_S, 2 * self._latency_s[shard]), MAX_HEDGE_DELAY_S)
         start_s = time.monotonic()

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array, RecordArray
+from gridtwin.model.catalog import PointCatalog
 from gridtwin.model.frame import QuantityFlag
 from gridtwin.model.sensors import MAX_READING_AGE_US, Quality, SensorKind, Sensors, compute_max_reading_age_us
 from gridtwin.model.system import System, get_gateway_areas
@@ -13,6 +14,7 @@ from gridtwin.model.validation import compute_unit_scales
 from gridtwin.protocol.batch import INTEGRITY_INTERVAL_US, MAX_CLOCK_LEAD_US, MAX_READING_COUNT
 from gridtwin.protocol.packing import create_scratch
 from gridtwin.telemetry.marks import create_marks
+from gridtwin.telemetry.translation import Translator
 
 SLOT_DTYPE = np.dtype([("stamp", "<i8"), ("value", "<f8")])
 """A sensor's newest reading; `stamp` is event_time_us << 8 | quality, and 0 without a reading."""
@@ -84,6 +86,9 @@ class TableLayout:
     def __init__(self, system: System) -> None:
         sensors, partition = system.sensors, system.partition
         self.system = system
+        self.catalog = PointCatalog(system)
+        self.translator = Translator(self.catalog)
+        """Every stored entry must pass through it before it reaches a table."""
         self.is_breaker: BoolArray = np.array(sensors.kind == SensorKind.BREAKER)
         self.is_on_change: BoolArray = np.array(sensors.is_on_change, np.bool_)
         self.timing = _create_timing(sensors)

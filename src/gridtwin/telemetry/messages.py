@@ -10,7 +10,8 @@ MAX_DIGEST_COUNT = 1_000_000
 STORED_READING_DTYPE = np.dtype(
     [("event_time_us", "<i8"), ("sensor_index", "<i4"), ("value", "<f4"), ("quality", "u1"), ("is_conflict", "?")]
 )
-"""`quality` is the bitwise OR over all copies; `is_conflict` says that the same identity has another value."""
+"""`quality` is the bitwise OR over all copies; `is_conflict` says that the same identity has another value.
+`sensor_index` is the sensor's permanent key."""
 
 DIGEST_DTYPE = np.dtype([("count", "<u8"), ("checksum", "<u8")])
 
@@ -19,6 +20,8 @@ class FramesRequest(msgspec.Struct, frozen=True, array_like=True):
     areas: list[int]
     as_of_us: int
     previous_cuts: list[bytes]
+    model_hash: str = ""
+    """Release 0.2.0 sends none, which selects the active model."""
 
 
 class LagNotice(msgspec.Struct):
@@ -44,25 +47,25 @@ class IntervalsRequest(msgspec.Struct, frozen=True):
 
 
 class ReportedIntervals(msgspec.Struct, frozen=True, array_like=True):
-    gateway_index: int
+    gateway_key: int
     reported_until_us: int
     gaps: list[tuple[int, int]]
 
 
 class OverridesRequest(msgspec.Struct, frozen=True):
-    """Answered with the list of the shard's Override records that are in force."""
+    """Answered with the list of the shard's Override records that are in force, with sensor keys."""
 
     as_of_us: int
 
 
 class ReadingsRequest(msgspec.Struct, frozen=True):
     sensor_ranges: list[tuple[int, int]]
-    """Half-open ranges of sensor indices."""
+    """Half-open ranges of sensor keys."""
     start_us: int
     end_us: int
     limit: int
     after: tuple[int, int] | None = None
-    """The event time and sensor index of the last identity of the previous page."""
+    """The event time and sensor key of the last identity of the previous page."""
     cut: bytes | None = None
     """Without a cut, the answer includes everything that was acknowledged before the request."""
 
@@ -76,6 +79,7 @@ class DigestsRequest(msgspec.Struct, frozen=True):
     """Answered with the bytes of a DIGEST_DTYPE array of shape (len(gateways), interval_count)."""
 
     gateways: list[int]
+    """Keys."""
     start_us: int
     end_us: int
     interval_us: int

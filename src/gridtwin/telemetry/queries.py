@@ -1,21 +1,26 @@
 """Cluster-wide reads of raw readings, digests and gateway health, and the writing of overrides."""
 
 import asyncio
+import itertools
 import time
 import types
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from functools import cached_property
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
 
-from gridtwin.arrays import Int64Array, RecordArray
+from gridtwin.arrays import IndexArray, Int64Array, RecordArray
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.ingest.messages import ConnectedGateway, ConnectionsRequest, OverrideRequest
 from gridtwin.log.client import ShardClient
-from gridtwin.model.system import System, get_gateway_areas
+from gridtwin.model.catalog import PointCatalog
+from gridtwin.model.system import System
+from gridtwin.model.tables import find_rows
 from gridtwin.protocol.batch import MAX_EVENT_TIME_US
 from gridtwin.telemetry import messages
+from gridtwin.telemetry.override_keys import convert_from_stored, convert_to_stored
 from gridtwin.telemetry.overrides import Override, validate_override
 from gridtwin.telemetry.pages import truncate_page
 
@@ -54,7 +59,15 @@ class TelemetryQueries:
     def __init__(self, system: System, shard_client: ShardClient) -> None:
         self._system = system
         self._shards = shard_client
-        self._gateway_shard = get_gateway_areas(system) % shard_client.shard_count
+        self.catalog = PointCatalog(system)
+
+    @cached_property
+    def _key_shard(self) -> IndexArray:
+        return self.catalog.gateways.area % self._shards.shard_count
+
+    @cached_property
+    def _gateway_shard(self) -> IndexArray:
+        return self._key_shard[self.catalog.gateway_key]
 
     async def read_readings(
         self,
@@ -64,12 +77,15 @@ class TelemetryQueries:
         limit: int,
         after: tuple[int, int] | None = None,
     ) -> ReadingPage:
-        """Return up to `limit` identities of `sensors` in [start_us, end_us), with all that was acknowledged before."""
+        """Return up to `limit` identities in [start_us, end_us), with all that was acknowledged before.
+
+        `sensors` are keys, which may be those of retired sensors.
+        """
         _validate_time_range(start_us, end_us)
         if not 1 <= limit <= messages.MAX_PAGE_READING_COUNT:
             raise InvalidInputError(f"{limit=} is invalid; expected 1 to {messages.MAX_PAGE_READING_COUNT}")
-        sensor_index = np.unique(_validate_indices("sensor_index", sensors, len(self._system.sensors)))
-        sensor_shard = self._gateway_shard[self._system.sensors.gateway_index[sensor_index]]
+        sensor_index = np.unique(_validate_indices("sensor_index", sensors, len(self.catalog)))
+        sensor_shard = self._key_shard[self.catalog.get_gateway_keys(self.catalog.point_index[sensor_index])]
         calls = []
         for shard in np.unique(sensor_shard).tolist():
             ranges = _find_ranges(sensor_index[sensor_shard == shard])
@@ -88,27 +104,33 @@ class TelemetryQueries:
         """Return DIGEST_DTYPE of shape (len(gateways), interval_count); the first interval starts at `start_us`.
 
         A request costs a scan of its time range whatever its number of gateways, so ask for many at once.
+        `gateways` are keys; each stands for every key that its gateway has had.
         """
         _validate_time_range(start_us, end_us)
         if not 1 <= interval_us < MAX_EVENT_TIME_US:
             raise InvalidInputError(f"{interval_us=} is invalid; expected a positive duration")
-        distinct, rows = np.unique(
-            _validate_indices("gateway_index", gateways, len(self._gateway_shard)), return_inverse=True
+        gateway_ids = self.catalog.gateways.id
+        ids, rows = np.unique(
+            gateway_ids[_validate_indices("gateway_index", gateways, len(gateway_ids))], return_inverse=True
         )
+        key_rows, is_selected = find_rows(ids, gateway_ids)
+        distinct = np.flatnonzero(is_selected)
         interval_count = -((start_us - end_us) // interval_us)
         if len(rows) * interval_count > messages.MAX_DIGEST_COUNT:
             raise InvalidInputError(
                 f"{len(rows)} gateways times {interval_count} intervals exceed {messages.MAX_DIGEST_COUNT} digests"
             )
-        digests = np.zeros((len(distinct), interval_count), messages.DIGEST_DTYPE)
+        digests = np.zeros((len(ids), interval_count), messages.DIGEST_DTYPE)
 
         async def fill_rows(shard: int) -> None:
-            is_in_shard = self._gateway_shard[distinct] == shard
+            is_in_shard = self._key_shard[distinct] == shard
             request = messages.DigestsRequest(distinct[is_in_shard].tolist(), start_us, end_us, interval_us)
             data = await self._scan_shard(shard, request, bytes)
-            digests[is_in_shard] = np.frombuffer(data, messages.DIGEST_DTYPE).reshape(-1, interval_count)
+            shard_digests = np.frombuffer(data, messages.DIGEST_DTYPE).reshape(-1, interval_count)
+            for name in ("count", "checksum"):
+                np.add.at(digests[name], key_rows[distinct[is_in_shard]], shard_digests[name])
 
-        await asyncio.gather(*map(fill_rows, np.unique(self._gateway_shard[distinct]).tolist()))
+        await asyncio.gather(*map(fill_rows, np.unique(self._key_shard[distinct]).tolist()))
         return digests[rows]
 
     async def list_gateway_health(self) -> list[GatewayHealth]:
@@ -121,13 +143,15 @@ class TelemetryQueries:
         """Return once `override` is durable. Frames contain it from its `created_at_us` on."""
         validate_override(self._system, override)
         shard = int(self._gateway_shard[self._system.sensors.gateway_index[override.sensor_index]])
-        await self._shards.call(shard, OverrideRequest(override), types.NoneType, OVERRIDE_TIMEOUT_S)
+        await self._shards.call(
+            shard, OverrideRequest(convert_to_stored(self._system, override)), types.NoneType, OVERRIDE_TIMEOUT_S
+        )
 
     async def list_sensor_overrides(self, sensor_index: int, as_of_us: int) -> list[Override]:
         shard = int(self._gateway_shard[self._system.sensors.gateway_index[sensor_index]])
         request = messages.OverridesRequest(as_of_us)
         overrides = await self._shards.call(shard, request, list[Override], OVERRIDE_TIMEOUT_S)
-        return [override for override in overrides if override.sensor_index == sensor_index]
+        return [override for override in self._convert_overrides(overrides) if override.sensor_index == sensor_index]
 
     async def list_overrides(self, as_of_us: int) -> list[Override]:
         """Return the overrides that are in force at `as_of_us`, oldest first."""
@@ -138,7 +162,10 @@ class TelemetryQueries:
                 for shard in range(self._shards.shard_count)
             )
         )
-        return sorted((override for items in lists for override in items), key=lambda item: item.created_at_us)
+        return sorted(self._convert_overrides(itertools.chain(*lists)), key=lambda item: item.created_at_us)
+
+    def _convert_overrides(self, stored: Iterable[Override]) -> Iterator[Override]:
+        return filter(None, (convert_from_stored(self.catalog, override) for override in stored))
 
     async def _scan_shard(self, shard: int, request: msgspec.Struct, response_type: type[Response]) -> Response:
         # A probe first finds a replica that answers, so that a paused one does not cost the long hedge delay.
@@ -157,13 +184,16 @@ class TelemetryQueries:
             ),
             return_exceptions=True,
         )
+        gateway_rows = self.catalog.gateway_index.tolist()
         for result in results:
             if isinstance(result, UnavailableError):
                 continue
             if isinstance(result, BaseException):
                 raise result
             for item in result:
-                record = health[item.gateway_index]
+                if item.gateway_key >= len(gateway_rows) or gateway_rows[item.gateway_key] < 0:
+                    continue
+                record = health[gateway_rows[item.gateway_key]]
                 if isinstance(item, messages.ReportedIntervals):
                     record.is_known, record.gaps = True, item.gaps
                     record.reported_until_us = item.reported_until_us or None

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, IndexArray, RecordArray
-from gridtwin.errors import InvalidInputError
+from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.intrinsics import prefetch_item
 from gridtwin.jit import compile_kernel
 from gridtwin.log.entries import Entry
@@ -48,33 +48,38 @@ def rebuild_table(
     # A batch that ends just after the as-of time can be the one that claims it.
     end_us = as_of_us + MAX_CLOCK_LEAD_US if until_us is None else until_us
     for entry in scan(as_of_us - layout.lookback_us, end_us, areas):
-        table.add_entry(entry.payload)
+        table.add_entry(layout.translator.translate_payload(entry.payload))
     return table
 
 
 def scan_readings(
     layout: TableLayout, scan: EntryScan, is_selected: BoolArray, start_us: int, end_us: int
 ) -> Iterator[RecordArray]:
-    """Yield every stored copy of the selected sensors' readings in [start_us, end_us), in no order."""
-    is_gateway_selected = np.zeros(len(layout.gateway_area), np.bool_)
-    is_gateway_selected[layout.sensor_gateway[is_selected]] = True
-    areas = np.unique(layout.gateway_area[is_gateway_selected]).tolist()
+    """Yield every stored copy of the readings in [start_us, end_us) of the selected points, in no order."""
+    catalog = layout.catalog
+    is_gateway_selected = np.zeros(len(catalog.gateways), np.bool_)
+    is_gateway_selected[catalog.get_gateway_keys(np.flatnonzero(is_selected))] = True
+    areas = np.unique(catalog.gateways.area[is_gateway_selected]).tolist()
     buffer = np.zeros(0, STORED_READING_DTYPE)
     for payload in _scan_payloads(scan, areas, start_us, end_us):
         if len(buffer) < (reading_count := count_readings(payload)):
             buffer = np.zeros(reading_count, STORED_READING_DTYPE)
         count = _select_readings(
-            payload, layout.gateway_sensor_start, is_gateway_selected, is_selected, start_us, end_us, buffer
+            payload, catalog.point_start, is_gateway_selected, is_selected, start_us, end_us, buffer
         )
         if count:
-            yield buffer[:count].copy()
+            readings = buffer[:count].copy()
+            readings["sensor_index"] = catalog.sensor_key[readings["sensor_index"]]
+            yield readings
 
 
 def read_reading_page(layout: TableLayout, scan: EntryScan, request: ReadingsRequest) -> tuple[RecordArray, bool]:
     """Return the first `request.limit` identities with all of their values, and whether no more follow."""
-    is_selected = np.zeros(len(layout.is_breaker), np.bool_)
+    is_selected = np.zeros(len(layout.catalog), np.bool_)
     for start, end in request.sensor_ranges:
-        is_selected[start:end] = True
+        if end > len(layout.catalog):
+            raise UnavailableError(f"sensor key={end - 1} is of a model that this log node has not activated yet")
+        is_selected[layout.catalog.point_index[start:end]] = True
     after_time_us, after_sensor = request.after or (0, -1)
     start_us, window_us = max(request.start_us, after_time_us), FIRST_PAGE_WINDOW_US
     page = np.zeros(0, STORED_READING_DTYPE)
@@ -105,9 +110,12 @@ def compute_digests(layout: TableLayout, scan: EntryScan, request: DigestsReques
             f"{len(request.gateways)} gateways times {interval_count} intervals exceed {MAX_DIGEST_COUNT} digests"
         )
     digests = np.zeros((len(request.gateways), interval_count), DIGEST_DTYPE)
-    gateway_row = np.full(len(layout.gateway_area), -1, np.int32)
+    gateway_area = layout.catalog.gateways.area
+    if (key := max(request.gateways, default=-1)) >= len(gateway_area):
+        raise UnavailableError(f"gateway {key=} is of a model that this log node has not activated yet")
+    gateway_row = np.full(len(gateway_area), -1, np.int32)
     gateway_row[request.gateways] = np.arange(len(request.gateways))
-    areas = np.unique(layout.gateway_area[request.gateways]).tolist()
+    areas = np.unique(gateway_area[request.gateways]).tolist()
     seen = np.zeros(SMALL_SET_SIZE, np.uint64)
     start_us, window_us = request.start_us, request.end_us - request.start_us
     while start_us < request.end_us:
@@ -142,7 +150,7 @@ def _scan_payloads(scan: EntryScan, areas: Sequence[int], start_us: int, end_us:
 @compile_kernel
 def _select_readings(
     payload: ByteArray,
-    gateway_sensor_start: IndexArray,
+    point_start: IndexArray,
     is_gateway_selected: BoolArray,
     is_selected: BoolArray,
     start_us: int,
@@ -154,12 +162,13 @@ def _select_readings(
     while offset < len(payload):
         header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
         start, offset = offset, offset + header["size"]
-        if not is_gateway_selected[header["gateway_index"]]:
+        gateway = header["gateway_index"]
+        if gateway >= len(is_gateway_selected) or not is_gateway_selected[gateway]:
             continue
         for reading in scratch[: decode_readings(payload, start, scratch)]:
-            sensor = gateway_sensor_start[header["gateway_index"]] + reading["wire_index"]
+            sensor = point_start[gateway] + reading["wire_index"]
             time_us = header["base_time_us"] + (reading["stamp"] >> 8)
-            if is_selected[sensor] and start_us <= time_us < end_us:
+            if sensor < point_start[gateway + 1] and is_selected[sensor] and start_us <= time_us < end_us:
                 row = selected[count]
                 row["event_time_us"] = time_us
                 row["sensor_index"] = sensor
@@ -197,7 +206,7 @@ def _add_digests(
     while offset < len(payload):
         header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
         start, offset = offset, offset + header["size"]
-        row = gateway_row[header["gateway_index"]]
+        row = gateway_row[header["gateway_index"]] if header["gateway_index"] < len(gateway_row) else -1
         if row < 0:
             continue
         gateway_bits = _mix_bits(np.uint64(row + 1))

@@ -9,16 +9,21 @@ import numpy as np
 import structlog
 from prometheus_client import Counter, Histogram
 
+from gridtwin.arrays import Int64Array
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.entries import Entry
 from gridtwin.log.replica import Replica
-from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US, MAX_EVENT_TIME_US
+from gridtwin.model.system import System
+from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US
+from gridtwin.rollout.per_model import PerModel
 from gridtwin.runtime.context import NodeContext
 from gridtwin.telemetry import messages
 from gridtwin.telemetry.columns import encode_columns, get_array_bytes
 from gridtwin.telemetry.layout import TableLayout
+from gridtwin.telemetry.live_table import LiveTable
+from gridtwin.telemetry.override_keys import convert_to_stored
 from gridtwin.telemetry.overrides import Override
-from gridtwin.telemetry.scan import EntryScan, compute_digests, read_reading_page, rebuild_table
+from gridtwin.telemetry.scan import EntryScan, compute_digests, read_reading_page
 from gridtwin.telemetry.table import TelemetryTable
 from gridtwin.telemetry.warmup import warm_up_kernels
 
@@ -51,9 +56,17 @@ Result = TypeVar("Result")
 logger = structlog.get_logger()
 
 
+def _advance_table(table: TelemetryTable, now_us: int, lag_us: Int64Array) -> bool:
+    """Return False if the table is ahead of the clock."""
+    if table.area_as_of_us.max() > now_us + 2 * MAX_CLOCK_LEAD_US:
+        logger.warning("table_ahead_of_clock", as_of_us=int(table.area_as_of_us.max()), now_us=now_us)
+        return False
+    table.advance_time(now_us - lag_us)
+    return True
+
+
 class FrameService:
     def __init__(self, context: NodeContext, replica: Replica) -> None:
-        self.layout = TableLayout(context.system)
         self.ready = asyncio.Event()
         """Set once the table has been rebuilt from the log."""
         area_count = context.system.partition.area_count
@@ -61,8 +74,10 @@ class FrameService:
         self._replica = replica
         self._areas = list(range(replica.shard, area_count, context.config.shard_count))
         self._area_set = frozenset(self._areas)
-        self._table: TelemetryTable | None = None
-        self._entries_during_rebuild: list[Entry] = []
+        table = LiveTable(TableLayout(context.system), self._areas)
+        self.models = PerModel(context.system, table, self._prepare_table, on_release=self._release_table)
+        self._tables = [table]
+        """Those of `models`, and the one that is being prepared."""
         self._lag_us = np.full(area_count, MIN_LAG_US, np.int64)
         self._notice_due_s = np.zeros(area_count)
         self._scan_semaphore = asyncio.Semaphore(MAX_RUNNING_SCANS)
@@ -81,13 +96,14 @@ class FrameService:
         self._replica.add_listener(self._add_entry)
         while True:
             try:
-                table = await self._rebuild_table()
+                for table in list(self.models.values.values()):
+                    await self._rebuild_table(table)
             except UnavailableError as error:
                 logger.warning("table_rebuild_failed", error=str(error))
                 await asyncio.sleep(1.0)
                 continue
             self.ready.set()
-            await self._advance_table(table)
+            await self._advance_tables()
 
     async def run_scan(self, cut: bytes | None, function: Callable[[EntryScan], Result]) -> Result:
         """Run `function` in a thread on the entries of `cut`, or else on everything acknowledged so far."""
@@ -121,43 +137,48 @@ class FrameService:
             is_cancelled = True
 
     def _add_entry(self, entry: Entry) -> None:
-        if self._table is None:
-            self._entries_during_rebuild.append(entry)
-        else:
-            self._table.add_entry(entry.payload)
+        for table in self._tables:
+            table.add_entry(entry)
 
-    async def _rebuild_table(self) -> TelemetryTable:
-        self._table, self._entries_during_rebuild = None, []
-        as_of_us = self._context.clock.get_time_us() - MIN_LAG_US
-        table = await self._run_in_thread(
-            self._replica.get_cut(),
-            lambda scan: rebuild_table(self.layout, scan, self._areas, as_of_us, MAX_EVENT_TIME_US),
-        )
-        while self._entries_during_rebuild:
-            table.add_entry(self._entries_during_rebuild.pop().payload)
-            if len(self._entries_during_rebuild) % 64 == 63:
-                await asyncio.sleep(0)
-        self._table = table
+    async def _prepare_table(self, system: System) -> LiveTable:
+        await self.ready.wait()
+        table = LiveTable(await asyncio.to_thread(TableLayout, system), self._areas)
+        self._tables.append(table)
+        try:
+            await self._rebuild_table(table)
+        except BaseException:
+            self._release_table(table)
+            raise
         return table
 
-    async def _advance_table(self, table: TelemetryTable) -> None:
+    def _release_table(self, table: LiveTable) -> None:
+        self._tables.remove(table)
+
+    async def _rebuild_table(self, table: LiveTable) -> None:
+        await table.rebuild(
+            lambda function: self._run_in_thread(self._replica.get_cut(), function),
+            lambda: self._context.clock.get_time_us() - self._lag_us,
+        )
+
+    async def _advance_tables(self) -> None:
         """Release the waiting readings of areas without requests. Returns if the cluster clock was set back."""
         while True:
             now_us = self._context.clock.get_time_us()
-            if table.area_as_of_us.max() > now_us + 2 * MAX_CLOCK_LEAD_US:
-                logger.warning("table_ahead_of_clock", as_of_us=int(table.area_as_of_us.max()), now_us=now_us)
-                return
             np.maximum(self._lag_us - LAG_DECAY_US, MIN_LAG_US, out=self._lag_us)
-            table.advance_time(now_us - self._lag_us)
+            if not all(_advance_table(live.table, now_us, self._lag_us) for live in self._tables if live.table):
+                return
             await asyncio.sleep(ADVANCE_INTERVAL_S)
 
-    def _get_complete_table(self, max_age_s: float = MAX_INCOMPLETE_S) -> TelemetryTable:
+    def _get_complete_table(self, max_age_s: float = MAX_INCOMPLETE_S, model_hash: str = "") -> TelemetryTable:
         name = self._context.node.name
-        if self._table is None:
+        if (live := self.models.values.get(model_hash) if model_hash else self.models.active) is None:
+            self._context.models.request_poll()
+            raise UnavailableError(f"log node {name} has not prepared {model_hash=}")
+        if live.table is None:
             raise UnavailableError(f"log node {name} is rebuilding its table")
         if not self._replica.is_complete(max_age_s):
             raise UnavailableError(f"log node {name} has not caught up with a peer in the last {max_age_s:.3g} s")
-        return self._table
+        return live.table
 
     def _handle_frames(
         self, request: messages.FramesRequest
@@ -198,7 +219,8 @@ class FrameService:
         cause = "incomplete"
         try:
             as_of_age_s = (self._context.clock.get_time_us() - request.as_of_us) / 1e6
-            table = self._get_complete_table(max(MAX_INCOMPLETE_S, as_of_age_s + MAX_INCOMPLETE_BEFORE_AS_OF_S))
+            max_age_s = max(MAX_INCOMPLETE_S, as_of_age_s + MAX_INCOMPLETE_BEFORE_AS_OF_S)
+            table = self._get_complete_table(max_age_s, request.model_hash)
             cause = "as_of_out_of_range"
             if request.as_of_us > self._context.clock.get_time_us() + MAX_CLOCK_LEAD_US:
                 raise UnavailableError(f"as_of_us={request.as_of_us} is ahead of the cluster clock")
@@ -210,19 +232,23 @@ class FrameService:
         return messages.FramesResponse(encode_columns(columns), self._replica.get_cut(), table.newest_event_time_us)
 
     def _list_intervals(self, _: messages.IntervalsRequest) -> list[messages.ReportedIntervals]:
-        intervals = self._get_complete_table().intervals
-        gateways = np.flatnonzero(np.isin(self.layout.gateway_area, self._areas))
+        table = self._get_complete_table()
+        intervals, layout = table.intervals, table.layout
+        gateways = np.flatnonzero(np.isin(layout.gateway_area, self._areas))
         counts = np.count_nonzero(intervals[gateways, :, 1], axis=1).tolist()
         reports = []
         for gateway, count, until_us in zip(gateways.tolist(), counts, intervals[gateways, 0, 1].tolist(), strict=True):
             bounds = intervals[gateway, :count][::-1].ravel().tolist() if count > 1 else []
             gaps = list(zip(bounds[1:-1:2], bounds[2::2], strict=True))
-            reports.append(messages.ReportedIntervals(gateway, until_us, gaps))
+            reports.append(messages.ReportedIntervals(int(layout.catalog.gateway_key[gateway]), until_us, gaps))
         return reports
 
     async def _list_overrides(self, request: messages.OverridesRequest) -> list[Override]:
         await self._replica.wait_until_complete(COMPLETENESS_TIMEOUT_S)
-        return self._get_complete_table().overrides.select_active(request.as_of_us)
+        table = self._get_complete_table()
+        return [
+            convert_to_stored(table.layout.system, item) for item in table.overrides.select_active(request.as_of_us)
+        ]
 
     async def _read_readings(self, request: messages.ReadingsRequest) -> messages.ReadingsResponse:
         if not 1 <= request.limit <= messages.MAX_PAGE_READING_COUNT:
@@ -230,9 +256,11 @@ class FrameService:
                 f"limit={request.limit} is invalid; expected 1 to {messages.MAX_PAGE_READING_COUNT}"
             )
         page, is_last_page = await self.run_scan(
-            request.cut, lambda scan: read_reading_page(self.layout, scan, request)
+            request.cut, lambda scan: read_reading_page(self.models.active.layout, scan, request)
         )
         return messages.ReadingsResponse(get_array_bytes(page), is_last_page)
 
     async def _compute_digests(self, request: messages.DigestsRequest) -> memoryview:
-        return get_array_bytes(await self.run_scan(None, lambda scan: compute_digests(self.layout, scan, request)))
+        return get_array_bytes(
+            await self.run_scan(None, lambda scan: compute_digests(self.models.active.layout, scan, request))
+        )

@@ -8,6 +8,7 @@ import numpy as np
 from gridtwin.log.entries import Entry
 from gridtwin.model.sensors import Readings, Sensors
 from gridtwin.model.system import Breakers, Partition, Quantities, System
+from gridtwin.telemetry import translation
 from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.messages import DigestsRequest, ReadingsRequest
 from gridtwin.telemetry.scan import compute_digests, read_reading_page
@@ -15,6 +16,7 @@ from gridtwin.telemetry.table import TelemetryTable
 
 
 def warm_up_kernels() -> None:
+    translation.warm_up_kernels()
     layout = TableLayout(create_empty_system())
     table = TelemetryTable(layout, [0], 1)
     table.add_entry(b"")

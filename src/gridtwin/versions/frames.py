@@ -20,7 +20,8 @@ logger = structlog.get_logger()
 
 
 class FrameFetcher:
-    def __init__(self, client: FrameClient, shard_count: int) -> None:
+    def __init__(self, client: FrameClient, shard_count: int, model_hash: str) -> None:
+        self._model_hash = model_hash
         self._client = client
         self._shard_count = shard_count
         self._failed_shards: set[int] = set()
@@ -66,7 +67,12 @@ class FrameFetcher:
         while True:
             try:
                 reply = await self._client.fetch_frames(
-                    shard, areas, as_of_us, previous_cuts, max(deadline_s - get_time_s(), RETRY_DELAY_S)
+                    shard,
+                    areas,
+                    as_of_us,
+                    previous_cuts,
+                    max(deadline_s - get_time_s(), RETRY_DELAY_S),
+                    self._model_hash,
                 )
             except UnavailableError as error:
                 if get_time_s() + RETRY_DELAY_S < deadline_s:

@@ -8,7 +8,16 @@ from msgspec.structs import replace
 from gridtwin.errors import UnavailableError
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.metadata.store import MetadataStore
-from gridtwin.versions.manifest import HEAD_KEY, Head, Manifest, PartRef, create_ancestors, decode_record, encode_record
+from gridtwin.versions.manifest import (
+    HEAD_KEY,
+    Activation,
+    Head,
+    Manifest,
+    PartRef,
+    create_ancestors,
+    decode_record,
+    encode_record,
+)
 
 LOST_STORE_DELAY_S = 2.0
 
@@ -51,9 +60,12 @@ class HeadWriter:
         await self._swap_head(replace(self.head, term=self.head.term + 1))
 
     async def commit_version(
-        self, as_of_us: int, time_us: int, model_hash: str, parts: tuple[PartRef, ...]
+        self, as_of_us: int, time_us: int, model_hash: str, parts: tuple[PartRef, ...], record: BlobRef | None = None
     ) -> Manifest:
-        """Commit the next version. After UnavailableError it may or may not exist, and a new term must start."""
+        """Commit the next version. After UnavailableError it may or may not exist, and a new term must start.
+
+        With `record`, the version activates that stored model. Otherwise it must have its predecessor's model.
+        """
         parent = self.head.manifest
         if parent is None:
             manifest = Manifest(1, as_of_us, time_us, model_hash, parts, ())
@@ -66,6 +78,11 @@ class HeadWriter:
             version = parent.version + (2 if self.head.is_successor_lost else 1)
             time_us = max(time_us, parent.committed_at_us + 1)
             manifest = Manifest(version, as_of_us, time_us, model_hash, parts, ancestors)
+        if record is not None:
+            manifest = replace(manifest, activation=Activation(model_hash, manifest.version, as_of_us, record))
+        elif parent is not None:
+            assert model_hash == parent.model_hash
+            manifest = replace(manifest, activation=parent.activation)
         await self._swap_head(Head(self.head.term, manifest))
         self._store_manifest()
         return manifest

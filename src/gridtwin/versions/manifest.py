@@ -48,6 +48,16 @@ class Ancestor(msgspec.Struct, frozen=True, array_like=True):
     blob: BlobRef
 
 
+class Activation(msgspec.Struct, frozen=True, array_like=True):
+    """Says from which version on a model is in force. A cluster's first activation also covers all earlier ones."""
+
+    model_hash: str
+    first_version: int
+    first_as_of_us: int
+    record: BlobRef
+    """A `rollout.records.ModelRecord`."""
+
+
 class Manifest(msgspec.Struct, frozen=True):
     version: int
     as_of_us: int
@@ -58,6 +68,8 @@ class Manifest(msgspec.Struct, frozen=True):
     ancestors: tuple[Ancestor, ...]
     """Newest first: version - 1, then that number with its lowest set bits cleared one at a time. Any earlier
     manifest is therefore at most log2(version) reads away, with no other index."""
+    activation: Activation | None = None
+    """None until the cluster's first model has been stored in the log."""
 
 
 class Head(msgspec.Struct, frozen=True, omit_defaults=True):

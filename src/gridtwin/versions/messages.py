@@ -28,17 +28,22 @@ class Generation(msgspec.Struct):
     base: Manifest | None
     """The newest committed version, which supplies previous cuts, warm starts and verdicts. It lists only the parts
     with areas of the receiving worker."""
+    model_hash: str = ""
+    """It differs from that of `base` in the generation that activates a model. Release 0.2.0 sends none."""
 
 
-def create_generations(workers: list[str], area_worker: list[int], base: Manifest | None) -> dict[str, Generation]:
+def create_generations(
+    workers: list[str], area_worker: list[int], base: Manifest | None, model_hash: str
+) -> dict[str, Generation]:
     """Return each worker's message. Whole manifests would together grow with the square of the worker count."""
     parts: list[list[PartRef]] = [[] for _ in workers]
     for part in base.parts if base else ():
-        # The base may be of another model, with more areas.
-        for index in {area_worker[area] for area in part.areas if area < len(area_worker)}:
+        for index in {area_worker[area] for area in part.areas}:
             parts[index].append(part)
     return {
-        name: Generation(workers, area_worker, base and msgspec.structs.replace(base, parts=tuple(own_parts)))
+        name: Generation(
+            workers, area_worker, base and msgspec.structs.replace(base, parts=tuple(own_parts)), model_hash
+        )
         for name, own_parts in zip(workers, parts, strict=True)
     }
 
@@ -90,6 +95,8 @@ class WorkerHeartbeat(msgspec.Struct):
     model_hash: str
     waiting_for: str | None
     """The worker whose boundary message this one awaits."""
+    prepared_hashes: list[str] = []
+    """Every model with which the worker can run a generation."""
 
 
 class SequencerHeartbeat(msgspec.Struct):

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 from gridtwin.errors import NotFoundError, UnavailableError
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.model.state import State
+from gridtwin.model.system import System
 from gridtwin.model.times import format_time
 from gridtwin.runtime.context import NodeContext
 from gridtwin.versions.manifest import HEAD_KEY, Ancestor, Head, Manifest, Part, PartRef, Record, decode_record
@@ -48,6 +49,11 @@ class VersionReader:
         self._cache: OrderedDict[BlobRef, tuple[Any, int]] = OrderedDict()
         self._cache_bytes = 0
         self._advanced = asyncio.Event()
+
+    @property
+    def newest_manifest(self) -> Manifest | None:
+        """The newest version that this reader has seen, which the head may have passed."""
+        return self._newest
 
     async def get_head(self) -> Manifest:
         """Return the newest version, by a linearizable read that is issued by this call."""
@@ -107,16 +113,11 @@ class VersionReader:
             raise NotFoundError(f"area={min(missing)} does not exist; expected 0 to {area_count - 1}")
         return [records[area] for area in areas]
 
-    def check_model(self, manifest: Manifest) -> None:
-        """Raise NotFoundError unless the rows of the version are those of this node's model."""
-        model_hash = self._context.system.content_hash
-        if manifest.model_hash != model_hash:
-            raise NotFoundError(
-                f"version={manifest.version} used model {manifest.model_hash}; this node has model {model_hash}"
-            )
+    async def load_model(self, manifest: Manifest, time_us: int | None = None) -> System:
+        """Return the model that defines the rows of the version, or of the state at `time_us` as it knows it."""
+        return await self._context.models.load_model(manifest, time_us)
 
     async def read_states(self, manifest: Manifest, areas: Sequence[int]) -> list[State]:
-        self.check_model(manifest)
         return [decode_area(record) for record in await self.read_areas(manifest, areas)]
 
     async def read_part(self, reference: PartRef) -> list[AreaRecord]:

@@ -15,10 +15,13 @@ from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.estimation.boundary.placement import assign_areas
 from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
+from gridtwin.rollout.activation import ChangeTracker, store_initial_model
+from gridtwin.rollout.records import ActivateModel, ModelChange
 from gridtwin.runtime.context import NodeContext
 from gridtwin.versions.head import HeadWriter, TermLostError
 from gridtwin.versions.lateness import LagController
 from gridtwin.versions.links import check_worker_links
+from gridtwin.versions.manifest import Manifest
 from gridtwin.versions.membership import PROBATION_S, WorkerMonitor, place_areas
 from gridtwin.versions.messages import (
     FRAME_TIMEOUT_S,
@@ -90,6 +93,9 @@ class Sequencer:
         self._attempt_durations_s: deque[float] = deque(maxlen=21)
         self._abandoned_count = 0
         self._placement: dict[str, int] = {}
+        self.changes = ChangeTracker()
+        self._change: ModelChange | None = None
+        """The change that the present generation activates with its first commit."""
 
     async def run(self) -> None:
         server = self._context.server
@@ -97,6 +103,7 @@ class Sequencer:
         server.register(SequencerHeartbeat, self._handle_sequencer_heartbeat)
         server.register(AttemptSolved, self._handle_attempt_solved)
         server.register(FramesDelayed, self._handle_frames_delayed)
+        server.register(ActivateModel, lambda request: self.changes.request_change(request.change, self._running_s))
         self._context.add_status("sequencer", self._get_status)
         self._context.set_ready()
         async with asyncio.TaskGroup() as tasks:
@@ -163,11 +170,16 @@ class Sequencer:
             generation += 1
             self._attempts.clear()
             revision = self._writer.revision
-            starter = asyncio.create_task(self._start_attempts(generation, workers))
+            self._change = self._find_change(workers)
+            model_hash = self._change.model_hash if self._change else self._get_model_hash()
+            starter = asyncio.create_task(self._start_attempts(generation, workers, model_hash))
             try:
                 await self._commit_attempts(workers)
             finally:
                 starter.cancel()
+            if self._change is not None:
+                logger.warning("model_activation_failed", model_hash=model_hash)
+                self.changes.record_failure(self._change, self._running_s)
             # Workers also fail the attempts of a leader that has been replaced without noticing.
             await self._writer.confirm_term()
             failure_count = failure_count + 1 if self._writer.revision == revision else 0
@@ -175,20 +187,31 @@ class Sequencer:
                 await asyncio.sleep(FAILURE_BACKOFF_S)
         raise UnavailableError("no worker is live")
 
+    def get_led_manifest(self) -> Manifest | None:
+        """Return the newest version while this sequencer leads."""
+        return self._writer.head.manifest if self._is_leader else None
+
     def _select_workers(self) -> list[str]:
-        return self._monitor.select_workers(self._running_s)
+        return self.changes.select_prepared(self._monitor.select_workers(self._running_s), self._get_model_hash())
+
+    def _get_model_hash(self) -> str:
+        manifest = self._writer.head.manifest
+        return manifest.model_hash if manifest else self._context.system.content_hash
+
+    def _find_change(self, workers: list[str]) -> ModelChange | None:
+        return self.changes.find_change(self._writer.head.manifest, workers, self._running_s)
 
     async def _wait_for_change(self) -> None:
         self._changed.clear()
         await self._changed.wait()
 
-    async def _start_attempts(self, generation_number: int, workers: list[str]) -> None:
+    async def _start_attempts(self, generation_number: int, workers: list[str], model_hash: str) -> None:
         names = list(self._addresses)
         area_worker = place_areas(self._home_worker, [names.index(name) for name in workers])
         self._placement = {name: area_worker.count(index) for index, name in enumerate(workers)}
         logger.info("areas_placed", generation=generation_number, area_counts=self._placement)
         base = self._writer.head.manifest
-        generations = create_generations(workers, area_worker, base)
+        generations = create_generations(workers, area_worker, base, model_hash)
         as_of_us = base.as_of_us if base else 0
         settings = self._context.config.estimation
         while True:
@@ -213,17 +236,22 @@ class Sequencer:
     def _get_deadline_s(self) -> float:
         """Allow a multiple of the usual duration, doubled by each consecutive failure so that progress is certain."""
         usual_s = statistics.median(self._attempt_durations_s) if self._attempt_durations_s else INITIAL_DURATION_S
-        timeout_s = max(MIN_ATTEMPT_TIMEOUT_S, 4 * usual_s) * 2.0 ** min(self._abandoned_count, 10)
+        # Every worker starts all of its areas cold with a new model.
+        doubling_count = self._abandoned_count + (self._change is not None)
+        timeout_s = max(MIN_ATTEMPT_TIMEOUT_S, 4 * usual_s) * 2.0 ** min(doubling_count, 10)
         return self._running_s + min(timeout_s, MAX_ATTEMPT_TIMEOUT_S)
 
     async def _commit_attempts(self, workers: list[str]) -> None:
-        """Commit finished attempts until `workers` must change."""
+        """Commit finished attempts until `workers` or the model must change."""
         started_at_s = checked_at_s = self._running_s
         while True:
             attempt = self._attempts[0] if self._attempts else None
             if attempt is not None and not attempt.pending:
                 await self._commit_attempt()
-                if self._running_s - started_at_s > PROBATION_S and set(self._select_workers()) - set(workers):
+                if self._change is None and (
+                    self._find_change(workers)
+                    or (self._running_s - started_at_s > PROBATION_S and set(self._select_workers()) - set(workers))
+                ):
                     return
                 continue
             if failed := next((item.failed_worker for item in self._attempts if item.failed_worker), None):
@@ -250,11 +278,14 @@ class Sequencer:
         if not self._lag_controller.record_attempt(finished_at_s, attempt.extra_lag_us, histograms):
             return
         parts = tuple(sorted((result.part for result in attempt.results.values()), key=lambda part: part.areas))
+        change = self._change or self.changes.find_initial_model(self._writer.head.manifest, self._get_model_hash())
+        model_hash, record = (change.model_hash, change.record) if change else (self._get_model_hash(), None)
         self._commit_started_at_s = self._running_s
         try:
             manifest = await self._writer.commit_version(
-                attempt.as_of_us, self._context.clock.get_time_us(), self._context.system.content_hash, parts
+                attempt.as_of_us, self._context.clock.get_time_us(), model_hash, parts, record
             )
+            self._change = None
         finally:
             self._commit_started_at_s = math.inf
         for node in self._context.config.get_nodes("api"):
@@ -301,11 +332,9 @@ class Sequencer:
                         affected.deadline_s += FRAME_TIMEOUT_S
 
     def _handle_worker_heartbeat(self, message: WorkerHeartbeat) -> None:
-        model_hash = self._context.system.content_hash
-        if message.name not in self._addresses or message.model_hash != model_hash:
-            raise InvalidInputError(
-                f"worker {message.name} with model {message.model_hash} is not configured; expected model {model_hash}"
-            )
+        if message.name not in self._addresses:
+            raise InvalidInputError(f"worker {message.name} is not configured")
+        self.changes.record_worker_models(message.name, [message.model_hash, *message.prepared_hashes])
         self._worker_heard_at_s = self._running_s
         self._monitor.record_heartbeat(message.name, message.waiting_for, self._running_s)
 
@@ -323,4 +352,5 @@ class Sequencer:
 
 async def run_node(context: NodeContext) -> None:
     home_worker = assign_areas(context.system.partition, len(context.config.get_nodes("worker"))).tolist()
-    await Sequencer(context, BlobStore(ShardClient(context)), home_worker, random.Random()).run()
+    sequencer = Sequencer(context, BlobStore(ShardClient(context)), home_worker, random.Random())
+    await asyncio.gather(sequencer.run(), store_initial_model(context, sequencer.changes, sequencer.get_led_manifest))

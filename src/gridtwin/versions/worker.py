@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections import deque
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -15,6 +16,10 @@ from gridtwin.estimation.boundary.placement import assign_areas
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.log.client import ShardClient
+from gridtwin.model.state import State
+from gridtwin.model.system import System
+from gridtwin.rollout.per_model import PerModel
+from gridtwin.rollout.states import move_state
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.process import retain_freed_memory
 from gridtwin.telemetry.client import FrameClient
@@ -42,10 +47,24 @@ from gridtwin.versions.warmup import warm_up_kernels
 
 ADOPTION_TIMEOUT_S = 0.15
 STORE_WAIT_S = 0.015
+PREPARATION_SLICE_S = 0.01
+
+
+@dataclass
+class WorkerModel:
+    system: System
+    estimator: Estimator
+    fetcher: FrameFetcher
+    lateness_meter: LatenessMeter = field(default_factory=LatenessMeter)
+    recent_blobs: deque[BlobRef] = field(default_factory=lambda: deque(maxlen=16))
+    """The parts that `estimator` produced, and so need not adopt."""
+    states: Mapping[int, State] = field(default_factory=dict)
+    """Of the newest attempt."""
 
 
 @dataclass
 class _Generation:
+    model: WorkerModel
     key: tuple[int, int]
     """(term, generation number)."""
     workers: list[str]
@@ -71,24 +90,39 @@ class Worker:
         overruler: Overruler,
     ) -> None:
         self._context = context
-        self._estimator = estimator
+        self._frame_client = frame_client
+        self.models = PerModel(context.system, self._create_model(context.system, estimator), self._prepare_model)
         self._blob_store = blob_store
         self._overruler = overruler
-        self._fetcher = FrameFetcher(frame_client, context.config.shard_count)
         self._reader = VersionReader(context, blob_store)
         self._router = MessageRouter()
-        self._lateness_meter = LatenessMeter()
         self._addresses = {node.name: node.rpc_address for node in context.config.nodes}
         self._api_clients = [context.peers.get(node.rpc_address) for node in context.config.get_nodes("api")]
         self._solve_lock = asyncio.Lock()
         self._generation: _Generation | None = None
-        self._recent_blobs: deque[BlobRef] = deque(maxlen=16)
         context.server.register(RunAttempt, self._start_attempt)
         context.server.register(BoundaryMessage, self._router.deliver_message)
         context.server.register(CheckLinks, self._check_links)
 
     def create_heartbeat(self) -> WorkerHeartbeat:
-        return WorkerHeartbeat(self._context.node.name, self._context.system.content_hash, self._router.awaited_worker)
+        name, models = self._context.node.name, self.models
+        return WorkerHeartbeat(name, models.active.system.content_hash, self._router.awaited_worker, [*models.values])
+
+    def _create_model(self, system: System, estimator: Estimator) -> WorkerModel:
+        fetcher = FrameFetcher(self._frame_client, self._context.config.shard_count, system.content_hash)
+        return WorkerModel(system, estimator, fetcher)
+
+    async def _prepare_model(self, system: System) -> WorkerModel:
+        """Build the tables of every area in the pauses between solves, each of which delays all other workers."""
+        estimator = await asyncio.to_thread(Estimator, system)
+        areas = deque(range(system.partition.area_count))
+        while areas:
+            async with self._solve_lock:
+                deadline_s = time.monotonic() + PREPARATION_SLICE_S
+                while areas and time.monotonic() < deadline_s:
+                    estimator.get_area(areas.popleft())
+            await asyncio.sleep(PREPARATION_SLICE_S)
+        return self._create_model(system, estimator)
 
     def _check_links(self, request: CheckLinks) -> asyncio.Task[bool]:
         log_nodes = self._context.config.get_nodes("log") if request.resets_log_links else []
@@ -99,22 +133,21 @@ class Worker:
         key = request.attempt[:2]
         previous = self._generation
         if request.generation is not None and (previous is None or key > previous.key):
+            base = request.generation.base
+            model_hash = request.generation.model_hash or self.models.active.system.content_hash
+            if (model := self.models.values.get(model_hash)) is None:
+                raise UnavailableError(f"worker {self._context.node.name} has not prepared {model_hash=}")
             for task in previous.tasks if previous else ():
                 task.cancel()
             workers = request.generation.workers
             index = workers.index(self._context.node.name)
             area_worker = np.array(request.generation.area_worker, np.int32)
-            base = request.generation.base
-            if base is not None and base.model_hash != self._context.system.content_hash:
-                base = None
             known_cuts = {
                 area: cut for part in (base.parts if base else ()) for area, cut in part.get_area_cuts().items()
             }
             cuts = {area: known_cuts.get(area, b"") for area in np.flatnonzero(area_worker == index).tolist()}
-            writer = PartWriter(
-                self._blob_store, self._api_clients, self._context.system.grid.base_mva, index / len(workers)
-            )
-            self._generation = _Generation(key, workers, index, area_worker, base, cuts, writer)
+            writer = PartWriter(self._blob_store, self._api_clients, model.system.grid.base_mva, index / len(workers))
+            self._generation = _Generation(model, key, workers, index, area_worker, base, cuts, writer)
         generation = self._generation
         if generation is None or generation.key != key:
             raise UnavailableError(f"{request.attempt} is not in this worker's generation {previous and previous.key}")
@@ -133,7 +166,7 @@ class Worker:
                 # Both locks are fair, so attempts fetch and solve in the order of their numbers.
                 async with generation.fetch_lock:
                     await self._adopt_base(generation)
-                    frames, cuts = await self._fetcher.fetch_frames(
+                    frames, cuts = await generation.model.fetcher.fetch_frames(
                         request.as_of_us, generation.cuts, report_delay, is_first=request.generation is not None
                     )
                     generation.cuts = cuts
@@ -145,42 +178,47 @@ class Worker:
                     clients = [peers.get(self._addresses[name]) for name in generation.workers]
                     index = generation.worker_index
                     exchange = SocketExchange(self._router, request.attempt, index, generation.workers, clients)
-                    states = await self._estimator.estimate(
+                    states = await generation.model.estimator.estimate(
                         request.as_of_us, frames, generation.area_worker, index, exchange
                     )
-                    generation.storing = asyncio.current_task()
+                    generation.storing, generation.model.states = asyncio.current_task(), states
                 solved_at_s = time.monotonic()
                 sequencer.notify(AttemptSolved(request.attempt))
                 part = await generation.writer.store_part(states, frames, cuts)
         except TimeoutError as error:
             raise UnavailableError(f"{request.attempt} took over {MAX_ATTEMPT_TIMEOUT_S} s") from error
-        self._recent_blobs.append(part.blob)
-        self._overruler.review_states(self._context.system, request.as_of_us, frames, states)
+        generation.model.recent_blobs.append(part.blob)
+        self._overruler.review_states(generation.model.system, request.as_of_us, frames, states)
         durations_s = {
             "frames": fetched_at_s - started_at_s,
             "solve": solved_at_s - fetched_at_s,
             "store": time.monotonic() - solved_at_s,
         }
-        return AttemptResult(part, durations_s, self._lateness_meter.count_gateways(request.as_of_us, frames))
+        return AttemptResult(
+            part, durations_s, generation.model.lateness_meter.count_gateways(request.as_of_us, frames)
+        )
 
     async def _adopt_base(self, generation: _Generation) -> None:
         """Load the warm starts and verdicts of the areas that another worker published last."""
         base, generation.base = generation.base, None
-        if base is None:
+        if base is None or (source := self.models.values.get(base.model_hash)) is None:
             return
         parts = [part for part in base.parts if not generation.cuts.keys().isdisjoint(part.areas)]
-        await asyncio.gather(
-            *(self._adopt_part(generation, part) for part in parts if part.blob not in self._recent_blobs)
-        )
+        await asyncio.gather(*(self._adopt_part(generation, source, part) for part in parts))
 
-    async def _adopt_part(self, generation: _Generation, part: PartRef) -> None:
-        # A part on a lost shard must not stop every version; its areas then start cold.
-        with contextlib.suppress(GridtwinError, TimeoutError):
-            async with asyncio.timeout(ADOPTION_TIMEOUT_S):
-                records = await self._reader.read_part(part)
-            for record in records:
-                if record.area in generation.cuts:
-                    self._estimator.adopt(record.area, decode_area(record))
+    async def _adopt_part(self, generation: _Generation, source: WorkerModel, part: PartRef) -> None:
+        model, states = generation.model, {}
+        if part.blob not in source.recent_blobs:
+            # A part on a lost shard must not stop every version; its areas then start cold.
+            with contextlib.suppress(GridtwinError, TimeoutError):
+                async with asyncio.timeout(ADOPTION_TIMEOUT_S):
+                    records = await self._reader.read_part(part)
+                states = {record.area: decode_area(record) for record in records if record.area in generation.cuts}
+        elif source is not model:
+            states = {area: state for area, state in source.states.items() if area in generation.cuts}
+        for area, state in states.items():
+            moved = state if source is model else move_state(state, area, source.system, model.system)
+            model.estimator.adopt(area, moved)
 
 
 async def run_node(context: NodeContext) -> None:
@@ -192,9 +230,11 @@ async def run_node(context: NodeContext) -> None:
     shard_client = ShardClient(context)
     overruler = Overruler(partial(TelemetryQueries, shard_client=shard_client))
     worker = Worker(context, estimator, FrameClient(shard_client), BlobStore(shard_client), overruler)
+    context.models.add_consumer(worker.models)
     start_heartbeat_thread(context, worker.create_heartbeat)
     context.set_ready()
     workers = context.config.get_nodes("worker")
     home_worker = assign_areas(system.partition, len(workers)).tolist()
     shards = find_standby_shards(home_worker, workers.index(context.node), context.config.shard_count)
+    del system, estimator  # A model change must be able to free them.
     await keep_frame_links(shard_client, shards)

@@ -17,8 +17,11 @@ from gridtwin.arrays import ByteArray
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
+from gridtwin.model.catalog import list_element_keys
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import State, concatenate_states
+from gridtwin.model.system import System
+from gridtwin.model.tables import find_rows
 from gridtwin.protocol.what_if import JobStatus, WhatIfRequest
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.process import retain_freed_memory
@@ -59,7 +62,6 @@ class _CancelledJobError(Exception):
 class _Job:
     id: str
     request: WhatIfRequest | None = None
-    outage: Outage | None = None
     status: JobStatus = "queued"
     step_count: int = 0
     error: str | None = None
@@ -76,10 +78,9 @@ class _Job:
 
 class WhatIfWorker:
     def __init__(self, context: NodeContext, reader: VersionReader, answers: AnswerStore) -> None:
-        self._system = context.system
+        self._area_count = context.system.partition.area_count
         self._reader = reader
         self._answers = answers
-        self._resolver = ActionResolver(context.system)
         self._jobs: OrderedDict[str, _Job] = OrderedDict()
         self._queue = FairQueue[_Job]()
         self._has_job = asyncio.Event()
@@ -129,28 +130,33 @@ class WhatIfWorker:
         job.has_ended.set()
 
     async def _run_job(self, job: _Job) -> None:
-        request, outage = job.request, job.outage
+        request = job.request
         assert request is not None
-        assert request.version is not None
-        assert outage is not None
-        manifest = await self._reader.get_manifest(request.version)
+        manifest, system, outage = await self._resolve_request(request)
         if self._last_state is None or self._last_state[0] != manifest.version:
             self._last_state = manifest.version, await self._read_state(manifest)
         state = self._last_state[1]
-        inputs = (self._system, state, manifest.version, manifest.as_of_us, outage, request.mode, job.report_step)
+        inputs = (system, state, manifest.version, manifest.as_of_us, outage, request.mode, job.report_step)
         result = await asyncio.get_running_loop().run_in_executor(self._executor, run_study, *inputs)
         if (lag_us := manifest.committed_at_us - manifest.as_of_us) > MAX_READING_AGE_US:
             result.warnings.append(
                 f"The version was stale: it was published {lag_us / 1e6:.1f} s after its as-of time."
             )
-        records = await self._reader.read_areas(manifest, range(self._system.partition.area_count))
+        records = await self._reader.read_areas(manifest, range(system.partition.area_count))
         if stale_areas := [record.area for record in records if not record.has_frame]:
             result.warnings.append(f"The version was stale in areas {stale_areas}, which had no telemetry.")
         job.raise_if_cancelled()
         await self._answers.put_answer(get_result_key(job.id), zstandard.compress(msgspec.json.encode(result), 1))
 
+    async def _resolve_request(self, request: WhatIfRequest) -> tuple[Manifest, System, Outage]:
+        """The IDs in a request are those of its version's model."""
+        assert request.version is not None
+        manifest = await self._reader.get_manifest(request.version)
+        system = await self._reader.load_model(manifest)
+        return manifest, system, ActionResolver(system).resolve_actions(request.actions)
+
     async def _read_state(self, manifest: Manifest) -> State:
-        state = concatenate_states(await self._reader.read_states(manifest, range(self._system.partition.area_count)))
+        state = concatenate_states(await self._reader.read_states(manifest, range(self._area_count)))
         self._positions[manifest.version] = state.breakers["position"].copy()
         if len(self._positions) > MAX_REMEMBERED_VERSION_COUNT:
             self._positions.popitem(last=False)
@@ -160,10 +166,11 @@ class WhatIfWorker:
         positions = self._positions.get(manifest.version)
         return (await self._read_state(manifest)).breakers["position"] if positions is None else positions
 
-    def _submit_job(self, message: SubmitWhatIf) -> WhatIfProgress:
+    async def _submit_job(self, message: SubmitWhatIf) -> WhatIfProgress:
         job_id = message.request.compute_id()
+        await self._resolve_request(message.request)
         if job_id not in self._jobs or self._get_progress(job_id).is_aborted:
-            job = _Job(job_id, message.request, self._resolver.resolve_actions(message.request.actions))
+            job = _Job(job_id, message.request)
             self._queue.add_job(message.owner, job)
             self._has_job.set()
             self._remember_job(job)
@@ -206,8 +213,12 @@ class WhatIfWorker:
     async def _list_switched_breakers(self, message: ListSwitchedBreakers) -> list[str]:
         manifests = await self._reader.get_manifest(message.version), await self._reader.get_head()
         before, after = [await self._read_positions(manifest) for manifest in manifests]
+        old, new = [await self._reader.load_model(manifest) for manifest in manifests]
+        if old is not new:
+            new_rows, is_kept = find_rows(list_element_keys(new, "breaker"), list_element_keys(old, "breaker"))
+            after = np.append(after, 0)[np.where(is_kept, new_rows, -1)]
         rows = np.flatnonzero((before != after) & (before != 0) & (after != 0))
-        return [breaker_id.decode() for breaker_id in self._resolver.breaker_ids[rows]]
+        return [breaker_id.decode() for breaker_id in old.sensors.id[old.breakers.sensor_index[rows]]]
 
 
 async def run_node(context: NodeContext) -> None:

@@ -1,11 +1,13 @@
 """Bitemporal queries: the grid at event time T, as known at version K."""
 
+import asyncio
 from typing import Annotated, get_args
 
 import msgspec
 from aiohttp import hdrs, web
 
 from gridtwin.api.limits import BULK
+from gridtwin.api.model_services import ModelServices
 from gridtwin.api.render_jobs import EncodedVersion, RenderState
 from gridtwin.api.routes.state import Areas, VersionParameters, get_version
 from gridtwin.api.routing import Call, Parameters, RouteTable
@@ -91,7 +93,6 @@ async def _resolve_time(call: Call, version: int | None, text: str | None, name:
     services = call.services
     time_us = None if text is None else parse_time(text, name)
     manifest = await services.find_manifest(version)
-    services.reader.check_model(manifest)
     if time_us is not None and not 0 < time_us <= manifest.as_of_us:
         raise InvalidInputError(
             f"{name}={format_time(time_us)} is not known at version={manifest.version}; expected {format_time(1)} to "
@@ -108,10 +109,16 @@ def _parse_start(text: str, end_us: int) -> int:
     return start_us
 
 
-def _find_breaker(call: Call, breaker_id: str) -> int:
-    system = call.services.context.system
+async def _load_model(call: Call, manifest: Manifest, time_us: int) -> ModelServices:
+    """IDs in a query are those of the model that was in force at its time."""
+    return await call.services.models.prepare(await call.services.reader.load_model(manifest, time_us))
+
+
+async def _find_breaker(model: ModelServices, breaker_id: str) -> int:
+    system = model.system
+    await asyncio.to_thread(model.elements.prepare)
     try:
-        sensor = call.services.elements.sensors.find_row(breaker_id)
+        sensor = model.elements.sensors.find_row(breaker_id)
         if system.sensors.kind[sensor] == SensorKind.BREAKER:
             return int(system.sensor_target_index[sensor])
     except NotFoundError:
@@ -119,15 +126,31 @@ def _find_breaker(call: Call, breaker_id: str) -> int:
     raise NotFoundError(f"breaker_id={breaker_id[:80]!r} does not exist")
 
 
-def _find_element(call: Call, parameters: ElementParameters) -> messages.Element:
+async def _find_element(model: ModelServices, parameters: ElementParameters) -> messages.Element:
     match parameters.bus_id, parameters.branch_id, parameters.breaker_id:
         case int(bus_id), None, None:
-            return messages.Element("bus", call.services.elements.buses.find_row(bus_id))
+            return messages.Element("bus", model.elements.buses.find_row(bus_id))
         case None, int(branch_id), None:
-            return messages.Element("branch", call.services.elements.branches.find_row(branch_id))
+            return messages.Element("branch", model.elements.branches.find_row(branch_id))
         case None, None, str(breaker_id):
-            return messages.Element("breaker", _find_breaker(call, breaker_id))
+            return messages.Element("breaker", await _find_breaker(model, breaker_id))
     raise InvalidInputError("expected exactly one of bus_id, branch_id and breaker_id")
+
+
+async def _find_series_element(
+    call: Call, parameters: ElementParameters, manifest: Manifest, start_us: int, end_us: int
+) -> tuple[str, messages.Element]:
+    """Return the element in the last model of the range that has its ID, so that a removed element has a series."""
+    time_us = end_us
+    while True:
+        model = await _load_model(call, manifest, time_us)
+        try:
+            return model.system.content_hash, await _find_element(model, parameters)
+        except NotFoundError:
+            activations = (await call.services.context.models.list_activations(manifest))[1:]
+            if not (starts_us := [a.first_as_of_us for a in activations if start_us < a.first_as_of_us <= time_us]):
+                raise
+            time_us = starts_us[-1] - 1
 
 
 async def _read_past_state(call: Call, parameters: PastParameters) -> EncodedVersion:
@@ -137,7 +160,10 @@ async def _read_past_state(call: Call, parameters: PastParameters) -> EncodedVer
         return (await call.services.read_version(manifest, areas))[0]
     query = messages.GetPastState(call.principal.name, manifest.version, time_us, list(areas))
     encoded = await dispatch_query(call.services.context, query, messages.EncodedAreas)
-    return EncodedVersion(manifest.version, time_us, tuple(areas), tuple(encoded.keyframes), tuple(encoded.deltas))
+    model = call.services.context.models.locate_model(await call.services.reader.load_model(manifest, time_us))
+    return EncodedVersion(
+        model, manifest.version, time_us, tuple(areas), tuple(encoded.keyframes), tuple(encoded.deltas)
+    )
 
 
 async def _send(call: Call, chunks: list[bytes], media_type: str, version: int, time_us: int) -> web.StreamResponse:
@@ -180,7 +206,7 @@ async def get_past_state(call: Call, parameters: PastStateParameters) -> web.Str
 async def get_encoded_past_state(call: Call, parameters: PastParameters) -> web.StreamResponse:
     """Return /v1/history/state in the binary form of /v1/encoded-state."""
     source = await _read_past_state(call, parameters)
-    model_hash = call.services.context.system.content_hash
+    model_hash = source.model.model_hash
     header = UpdateHeader(FORMAT_VERSION, model_hash, source.version, source.as_of_us, 0, 0, [])
     update = encode_update(header, map(AreaEntry, source.areas, source.keyframes, source.deltas))
     return await _send(call, [update], "application/octet-stream", source.version, source.as_of_us)
@@ -207,14 +233,15 @@ async def list_changes(call: Call, parameters: ChangeParameters) -> web.StreamRe
 )
 async def get_series(call: Call, parameters: SeriesParameters) -> web.StreamResponse:
     """Return one value at evenly spaced times from `start` to `end`. Each revised point costs one past state."""
-    element, quantity, count = _find_element(call, parameters), parameters.quantity, parameters.point_count
+    manifest, end_us = await _resolve_time(call, parameters.known_at, parameters.end, "end")
+    start_us = _parse_start(parameters.start, end_us)
+    model_hash, element = await _find_series_element(call, parameters, manifest, start_us, end_us)
+    quantity, count = parameters.quantity, parameters.point_count
     if quantity not in QUANTITIES[element.kind]:
         names = ", ".join(QUANTITIES[element.kind])
         raise InvalidInputError(f"quantity={quantity[:80]!r} is invalid for a {element.kind}; expected one of {names}")
     if parameters.revised and count > MAX_REVISED_POINT_COUNT:
         raise InvalidInputError(f"point_count={count} needs revised=false; expected at most {MAX_REVISED_POINT_COUNT}")
-    manifest, end_us = await _resolve_time(call, parameters.known_at, parameters.end, "end")
-    start_us = _parse_start(parameters.start, end_us)
     query = messages.GetSeries(
         call.principal.name,
         manifest.version,
@@ -225,6 +252,7 @@ async def get_series(call: Call, parameters: SeriesParameters) -> web.StreamResp
         count,
         parameters.revised,
         parameters.format,
+        model_hash,
     )
     return await _forward_query(call, query, parameters.format)
 
@@ -235,8 +263,9 @@ async def list_breaker_events(call: Call, parameters: EventParameters) -> web.St
     if parameters.breaker_id is not None and parameters.areas is not None:
         raise InvalidInputError("expected at most one of breaker_id and areas")
     areas = list(call.services.resolve_areas(parameters.areas))
-    breaker = None if parameters.breaker_id is None else _find_breaker(call, parameters.breaker_id)
     manifest, end_us = await _resolve_time(call, parameters.known_at, parameters.end, "end")
+    model = await _load_model(call, manifest, end_us)
+    breaker = None if parameters.breaker_id is None else await _find_breaker(model, parameters.breaker_id)
     start_us = _parse_start(parameters.start, end_us)
     if end_us - start_us > MAX_EVENT_RANGE_US:
         raise InvalidInputError(f"start={format_time(start_us)} is over 24 hours before end={format_time(end_us)}")
@@ -249,6 +278,6 @@ async def list_breaker_events(call: Call, parameters: EventParameters) -> web.St
 @routes.add("GET", "/v1/provenance", rate_limit=BULK, response_type=Provenance)
 async def get_provenance(call: Call, parameters: ProvenanceParameters) -> web.StreamResponse:
     """Return an element's values, why each has its label, and the readings behind them with ages and residuals."""
-    element = _find_element(call, parameters)
     manifest, time_us = await _resolve_time(call, parameters.version, parameters.time, "time")
+    element = await _find_element(await _load_model(call, manifest, time_us), parameters)
     return await _forward_query(call, messages.GetProvenance(call.principal.name, manifest.version, time_us, element))

@@ -18,7 +18,15 @@ MAX_SENSOR_KEYS = 500
 routes = RouteTable("Model")
 
 
+ModelHash = Annotated[str | None, msgspec.Meta(description="The model of any version; by default that of the latest.")]
+
+
+class ModelParameters(Parameters):
+    model_hash: ModelHash = None
+
+
 class SensorParameters(Parameters):
+    model_hash: ModelHash = None
     bus_id: int | None = None
     branch_id: int | None = None
     sensor_id: str | None = None
@@ -27,18 +35,19 @@ class SensorParameters(Parameters):
 
 
 @routes.add("GET", "/v1/model", rate_limit=BULK, response_type=GridModel)
-async def get_model(call: Call) -> web.StreamResponse:
+async def get_model(call: Call, parameters: ModelParameters) -> web.StreamResponse:
     """Return the buses, branches, breakers, substations and areas, as columns.
 
-    Rows are in the order of the rows of a subscription's updates.
+    Rows are in the order of the rows of the updates that have this `model_hash`.
     """
     request, services = call.request, call.services
-    entity_tag = f'W/"{services.context.system.content_hash}"'
+    model = await services.find_model(parameters.model_hash)
+    entity_tag = f'W/"{model.system.content_hash}"'
     headers: dict[str, str] = {hdrs.ETAG: entity_tag, hdrs.CACHE_CONTROL: "private, no-cache"}
     if request.headers.get(hdrs.IF_NONE_MATCH) == entity_tag:
         return web.Response(status=304, headers=headers)
     headers |= {hdrs.CONTENT_TYPE: "application/json", hdrs.VARY: hdrs.ACCEPT_ENCODING}
-    chunks = await services.get_compressed_model()
+    chunks = await model.get_compressed_model()
     if "gzip" in request.headers.get(hdrs.ACCEPT_ENCODING, ""):
         headers[hdrs.CONTENT_ENCODING] = "gzip"
     else:
@@ -50,10 +59,11 @@ async def get_model(call: Call) -> web.StreamResponse:
 async def list_sensors(call: Call, parameters: SensorParameters) -> list[SensorInfo]:
     """Describe the sensors on a bus, a branch or a gateway, one sensor, or the sensors at some indices.
 
-    Give exactly one parameter. `indices` are the sensor indices of an update's rejections.
+    Give exactly one parameter besides `model_hash`. `indices` are the sensor indices of an update's rejections.
     """
-    system, elements = call.services.context.system, call.services.elements
-    if sum(value is not None for value in msgspec.structs.astuple(parameters)) != 1:
+    model = await call.services.find_model(parameters.model_hash)
+    system, elements = model.system, model.elements
+    if sum(value is not None for value in msgspec.structs.astuple(parameters)[1:]) != 1:
         raise InvalidInputError("expected exactly one of bus_id, branch_id, sensor_id, gateway_id and indices")
     if parameters.bus_id is not None:
         indices = elements.find_element_sensors(elements.buses.find_row(parameters.bus_id), is_branch=False)

@@ -43,9 +43,9 @@ def _check_replacement(override: Override, seen_us: int | None, in_force: list[O
 @routes.add("GET", "/v1/overrides")
 async def list_overrides(call: Call) -> list[OverrideInfo]:
     """List the overrides that are in force, oldest first."""
-    context = call.services.context
-    overrides = await call.services.telemetry.list_overrides(context.clock.get_time_us())
-    return [_describe_override(context.system, override) for override in overrides]
+    model = await call.services.find_model()
+    overrides = await model.telemetry.list_overrides(call.services.context.clock.get_time_us())
+    return [_describe_override(model.system, override) for override in overrides]
 
 
 @routes.add("POST", "/v1/overrides", role="operator", rate_limit=WRITE, max_body_bytes=8192, is_audited=True)
@@ -55,7 +55,7 @@ async def create_override(call: Call, body: OverrideRequest) -> OverrideInfo:
     The caller is the author. The response means that the override is synced on two nodes. It replaces any earlier
     override of the same kind and sensor.
     """
-    services = call.services
+    services, model = call.services, await call.services.find_model()
     now_us = services.context.clock.get_time_us()
     created_at_us = now_us if body.created_at is None else parse_time(body.created_at, "created_at")
     if not now_us - MAX_REQUEST_AGE_US <= created_at_us <= now_us + MAX_REQUEST_LEAD_US:
@@ -65,7 +65,7 @@ async def create_override(call: Call, body: OverrideRequest) -> OverrideInfo:
         )
     override = Override(
         kind=body.kind,
-        sensor_index=services.elements.sensors.find_row(body.sensor_id),
+        sensor_index=model.elements.sensors.find_row(body.sensor_id),
         author=call.principal.name,
         reason=body.reason,
         created_at_us=created_at_us,
@@ -74,6 +74,6 @@ async def create_override(call: Call, body: OverrideRequest) -> OverrideInfo:
     )
     if body.replaces is not msgspec.UNSET:
         seen_us = None if body.replaces is None else parse_time(body.replaces, "replaces")
-        _check_replacement(override, seen_us, await services.telemetry.list_overrides(now_us + MAX_REQUEST_LEAD_US))
-    await services.telemetry.append_override(override)
-    return _describe_override(services.context.system, override)
+        _check_replacement(override, seen_us, await model.telemetry.list_overrides(now_us + MAX_REQUEST_LEAD_US))
+    await model.telemetry.append_override(override)
+    return _describe_override(model.system, override)

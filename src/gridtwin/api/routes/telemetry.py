@@ -9,10 +9,12 @@ from aiohttp import hdrs, web
 
 from gridtwin.api.application import create_json_response
 from gridtwin.api.limits import BULK
+from gridtwin.api.model_services import ModelServices
 from gridtwin.api.routing import Call, Parameters, RouteTable
-from gridtwin.arrays import RecordArray
-from gridtwin.errors import InvalidInputError
-from gridtwin.model.sensors import Position, Quality, SensorKind, Sensors
+from gridtwin.arrays import Int64Array, RecordArray
+from gridtwin.errors import InvalidInputError, NotFoundError
+from gridtwin.model.catalog import PointCatalog, get_sensor_keys
+from gridtwin.model.sensors import Position, Quality, SensorKind
 from gridtwin.model.times import format_time, parse_time
 from gridtwin.protocol import operator as wire
 from gridtwin.telemetry.messages import MAX_PAGE_READING_COUNT
@@ -62,9 +64,10 @@ async def _send_array(call: Call, array: RecordArray, headers: dict[str, str]) -
     return await call.services.renderer.send(call.request, [file.getvalue()], headers)
 
 
-def _describe_readings(sensors: Sensors, readings: RecordArray) -> list[wire.Reading]:
-    is_breaker = (sensors.kind[readings["sensor_index"]] == SensorKind.BREAKER).tolist()
-    sensor_ids = sensors.id[readings["sensor_index"]].tolist()
+def _describe_readings(catalog: PointCatalog, readings: RecordArray) -> list[wire.Reading]:
+    points = catalog.point_index[readings["sensor_index"]]
+    is_breaker = (catalog.get_column("kind", points) == SensorKind.BREAKER).tolist()
+    sensor_ids = catalog.get_column("id", points).tolist()
     return [
         wire.Reading(
             sensor_ids[row].decode(),
@@ -77,19 +80,31 @@ def _describe_readings(sensors: Sensors, readings: RecordArray) -> list[wire.Rea
     ]
 
 
+def _find_sensor_keys(model: ModelServices, sensor_id: str) -> Int64Array:
+    """Return the key of each sensor that has had the ID."""
+    keys = model.telemetry.catalog.find_retired_keys(sensor_id)
+    try:
+        keys += get_sensor_keys(model.system, np.array([model.elements.sensors.find_row(sensor_id)])).tolist()
+    except NotFoundError:
+        if not keys:
+            raise
+    return np.array(keys)
+
+
 @routes.add("GET", "/v1/readings", media_types=MEDIA_TYPES, response_type=wire.ReadingPage)
 async def list_readings(call: Call, parameters: ReadingParameters) -> web.StreamResponse:
-    """Return a page of the stored readings of one gateway or one sensor, by event time.
+    """Return a page of the stored readings of one gateway or one sensor, present or removed, by event time.
 
     Copies of a reading appear once, and conflicting values all appear. The page includes everything that was
     acknowledged before the request. With `format=npy` the next page's `after` is in `Gridtwin-Next-After`.
     """
-    services, system = call.services, call.services.context.system
+    model = await call.services.find_model()
+    catalog = model.telemetry.catalog
     if parameters.gateway_id is not None and parameters.sensor_id is None:
-        gateway = services.elements.gateways.find_row(parameters.gateway_id)
-        sensors = np.arange(*system.gateway_sensor_start[gateway : gateway + 2], dtype=np.int64)
+        gateway_keys = catalog.find_gateway_keys(parameters.gateway_id)
+        sensors = np.concatenate([catalog.sensor_key[catalog.get_points(key)] for key in gateway_keys], dtype=np.int64)
     elif parameters.sensor_id is not None and parameters.gateway_id is None:
-        sensors = np.array([services.elements.sensors.find_row(parameters.sensor_id)])
+        sensors = _find_sensor_keys(model, parameters.sensor_id)
     else:
         raise InvalidInputError("expected exactly one of gateway_id and sensor_id")
     if parameters.format == "json" and parameters.limit > MAX_JSON_READINGS:
@@ -98,28 +113,32 @@ async def list_readings(call: Call, parameters: ReadingParameters) -> web.Stream
     if parameters.after is not None:
         time_text, _, sensor_text = parameters.after.partition("-")
         after = (int(time_text), int(sensor_text))
-    page = await services.telemetry.read_readings(sensors, *parameters.parse_range(), parameters.limit, after)
+    page = await model.telemetry.read_readings(sensors, *parameters.parse_range(), parameters.limit, after)
     next_after = "-".join(map(str, page.next_after)) if page.next_after else None
     if parameters.format == "npy":
         return await _send_array(call, page.readings, {"Gridtwin-Next-After": next_after} if next_after else {})
-    return create_json_response(wire.ReadingPage(_describe_readings(system.sensors, page.readings), next_after))
+    return create_json_response(wire.ReadingPage(_describe_readings(catalog, page.readings), next_after))
 
 
 @routes.add("GET", "/v1/checksums", rate_limit=BULK, media_types=MEDIA_TYPES, response_type=list[wire.GatewayChecksums])
 async def list_checksums(call: Call, parameters: ChecksumParameters) -> web.StreamResponse:
     """Return the count and checksum of the distinct readings in each interval, for some gateways or all."""
-    services = call.services
-    gateway_ids = services.context.system.sensors.gateway_id
-    gateways = np.array(parameters.gateway_indices) if parameters.gateway_indices else np.arange(len(gateway_ids))
+    model = await call.services.find_model()
+    catalog = model.telemetry.catalog
+    gateway_ids, gateways = catalog.gateways.id, catalog.gateway_key.astype(np.int64)
+    if parameters.gateway_indices:
+        if (index := max(parameters.gateway_indices)) >= len(gateways):
+            raise InvalidInputError(f"gateway_index={index} is invalid; expected 0 to {len(gateways) - 1}")
+        gateways = gateways[parameters.gateway_indices]
     if parameters.gateway_id is not None:
         if parameters.gateway_indices:
             raise InvalidInputError("expected at most one of gateway_id and gateway_indices")
-        gateways = np.array([services.elements.gateways.find_row(parameters.gateway_id)])
+        gateways = np.array(catalog.find_gateway_keys(parameters.gateway_id)[:1])
     start_us, end_us = parameters.parse_range()
     checksum_count = len(gateways) * -((start_us - end_us) // parameters.interval_us)
     if parameters.format == "json" and checksum_count > MAX_JSON_CHECKSUMS:
         raise InvalidInputError(f"{checksum_count} checksums need format=npy; JSON allows {MAX_JSON_CHECKSUMS}")
-    digests = await services.telemetry.compute_digests(gateways, start_us, end_us, parameters.interval_us)
+    digests = await model.telemetry.compute_digests(gateways, start_us, end_us, parameters.interval_us)
     if parameters.format == "npy":
         return await _send_array(call, digests, {})
     rows = zip(gateway_ids[gateways].tolist(), digests["count"].tolist(), digests["checksum"].tolist(), strict=True)
@@ -137,6 +156,7 @@ async def list_gateways(call: Call, parameters: GatewayParameters) -> wire.Gatew
 
     Gateways that need attention come first. The report is at most a few seconds old; `time` says when it was made.
     """
-    gateway = None if parameters.gateway_id is None else call.services.elements.gateways.find_row(parameters.gateway_id)
-    survey = await call.services.gateways.get_survey()
-    return await survey.create_report(call.services.context.system, parameters.status, gateway, parameters.limit)
+    model = await call.services.find_model()
+    gateway = None if parameters.gateway_id is None else model.elements.gateways.find_row(parameters.gateway_id)
+    survey = await model.gateways.get_survey()
+    return await survey.create_report(model.system, parameters.status, gateway, parameters.limit)

@@ -54,6 +54,9 @@ async def _list_warnings(call: Call, version: int) -> list[str]:
     age_us = services.currency.get_present_us() - (await services.reader.get_manifest(version)).as_of_us
     if age_us > MAX_READING_AGE_US:
         warnings.append(f"The version is not current: its as-of time was {age_us / 1e6:.0f} s ago.")
+    newest = services.reader.newest_manifest
+    if newest is not None and newest.model_hash != (await services.reader.get_manifest(version)).model_hash:
+        warnings.append("The model has changed since the version; IDs are those of the version's model.")
     try:
         breaker_ids = await call.services.what_ifs.list_switched_breakers(version)
     except UnavailableError:

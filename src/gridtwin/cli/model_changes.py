@@ -1,0 +1,88 @@
+"""`gridtwin model apply` and `gridtwin model list`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from gridtwin.cli.connections import Connections, create_context, run_operation
+from gridtwin.cli.options import ConfigArgument, print_progress
+
+if TYPE_CHECKING:
+    from gridtwin.model.system import System
+
+
+def apply_model(
+    config_path: ConfigArgument,
+    model: Annotated[Path, typer.Option(help="The whole new model, in any format of `model import`.")],
+    sensors: Annotated[Path | None, typer.Option(help="The whole new sensor CSV; by default the model's own.")] = None,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Validate and print the difference only.")] = False,
+    timeout_s: Annotated[float, typer.Option(min=0, help="How long to wait for the nodes.")] = 120.0,
+    frequency_hz: Annotated[float | None, typer.Option(help="For a model that needs one and has none.")] = None,
+) -> None:
+    """Change the model of a running cluster at one version boundary. Applying the old files undoes a change."""
+    import asyncio
+
+    from gridtwin.model.importers.system import import_system
+    from gridtwin.rollout.apply import ModelRollout
+    from gridtwin.rollout.difference import compare_models, format_differences
+    from gridtwin.rollout.successor import build_successor
+    from gridtwin.runtime.config_file import load_config
+
+    config = load_config(config_path)
+    imported = import_system(model, sensors, 1, frequency_hz)
+
+    async def change_model(cluster: Connections) -> None:
+        rollout = ModelRollout(create_context(cluster), timeout_s, print_progress)
+        base, previous = await rollout.read_active_model()
+        system = await asyncio.to_thread(build_successor, previous, imported.grid, imported.sensors)
+        if not (differences := await asyncio.to_thread(compare_models, previous, system)):
+            typer.echo(f"No difference from the active model {previous.content_hash}")
+            return
+        typer.echo("\n".join(format_differences(differences)))
+        if dry_run:
+            typer.echo("Dry run: the model is valid, and nothing was changed")
+            return
+        await cluster.registry.refresh_if_changed(cluster.store)
+        activation = await rollout.apply_model(base, system)
+        typer.echo(f"Model {system.content_hash} is active from version {activation.first_version}")
+        _add_gateway_profiles(config_path, cluster, previous, system)
+
+    run_operation(config, change_model)
+
+
+def _add_gateway_profiles(config_path: Path, cluster: Connections, previous: "System", system: "System") -> None:
+    from gridtwin.cluster.initialization import create_gateway_profiles, get_profile_path
+    from gridtwin.model.catalog import PointCatalog
+    from gridtwin.runtime.config_file import resolve_config_path
+    from gridtwin.runtime.profile import load_gateway_profiles, save_gateway_profiles
+
+    added_ids = PointCatalog(system).newest_gateway_keys.keys() - PointCatalog(previous).newest_gateway_keys.keys()
+    path = get_profile_path(resolve_config_path(config_path), "gateways")
+    if added_ids and path.exists():
+        profiles = create_gateway_profiles(cluster.config, system, cluster.registry)
+        added = {gateway_id: profile for gateway_id, profile in profiles.items() if gateway_id in added_ids}
+        save_gateway_profiles(load_gateway_profiles(path) | added, path)
+        typer.echo(f"Added the profiles of {len(added)} gateways to {path}")
+    elif added_ids:
+        typer.echo(f"Give each of the {len(added_ids)} new gateways a profile with `gridtwin credentials issue`")
+
+
+def list_models(config_path: ConfigArgument) -> None:
+    """List the models that versions have used, oldest first."""
+    from gridtwin.model.times import format_time
+    from gridtwin.runtime.config_file import load_config
+
+    async def print_activations(cluster: Connections) -> None:
+        models = create_context(cluster).models
+        if (manifest := await models.read_head()) is None:
+            typer.echo("No version has been published yet")
+            return
+        activations = await models.list_activations(manifest)
+        typer.echo(f"{(activations[0] if activations else manifest).model_hash}  from version 1")
+        for item in activations[1:]:
+            typer.echo(
+                f"{item.model_hash}  from version {item.first_version}, as of {format_time(item.first_as_of_us)}"
+            )
+
+    run_operation(load_config(config_path), print_activations)

@@ -1,0 +1,42 @@
+"""What the gateway port knows about one model. Gateways are indexed by key, and sensors by point."""
+
+import numpy as np
+
+from gridtwin.arrays import ByteArray, RecordArray
+from gridtwin.model.catalog import PointCatalog
+from gridtwin.model.sensors import SensorKind
+from gridtwin.model.system import System
+from gridtwin.protocol.batch import ADDED_POINT_SHIFT, MAX_ADDED_POINT_COUNT
+from gridtwin.protocol.sensor_table import create_sensor_table, describe_table
+
+_FLAGS_OFFSET = 6
+"""In HEADER_DTYPE."""
+
+
+class GatewayPoints:
+    """The readings of retired points are validated and stored like any other, so that a spool can always be sent."""
+
+    def __init__(self, system: System) -> None:
+        self.catalog = catalog = PointCatalog(system)
+        self.gateway_keys = catalog.newest_gateway_keys
+        self.is_breaker = np.array(catalog.get_column("kind") == SensorKind.BREAKER)
+        self.is_on_change = np.array(catalog.get_column("is_on_change"))
+        self._earlier_tables = frozenset(system.keys.earlier_tables.tolist() if system.keys else ())
+        self._table_hashes: dict[int, str] = {}
+        self._flags = np.minimum(catalog.added_point_count, MAX_ADDED_POINT_COUNT) << ADDED_POINT_SHIFT
+        self._has_added_points = bool(self._flags.any())
+
+    def get_table_hash(self, gateway_key: int) -> str:
+        if gateway_key not in self._table_hashes:
+            self._table_hashes[gateway_key] = create_sensor_table(self.catalog, gateway_key).compute_hash()
+        return self._table_hashes[gateway_key]
+
+    def is_earlier_table(self, gateway_id: str, table_hash: str) -> bool:
+        return describe_table(gateway_id, table_hash) in self._earlier_tables
+
+    def mark_batches(self, payload: ByteArray, results: RecordArray) -> None:
+        """Write the count of added points to the flags of the validated batches in `payload`."""
+        if self._has_added_points:
+            flags, offsets = self._flags[results["gateway_index"]], results["offset"] + _FLAGS_OFFSET
+            payload[offsets] |= flags.astype(np.uint8)
+            payload[offsets + 1] |= (flags >> 8).astype(np.uint8)

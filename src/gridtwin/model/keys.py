@@ -1,0 +1,68 @@
+"""Permanent keys, which keep their meaning when a model change moves rows.
+
+A stored reading is identified by a gateway key and a wire index. A gateway's wire indices are only ever appended, so
+each such pair, a point, is one sensor for ever. In a cluster's first model, every key equals its row.
+"""
+
+from dataclasses import dataclass
+
+from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array, TextArray
+
+
+@dataclass(frozen=True)
+class Points:
+    """A point's identity is every column but `sensor_key`, `wire_index` and `is_on_change`."""
+
+    id: TextArray
+    sensor_key: IndexArray
+    gateway_key: IndexArray
+    wire_index: IndexArray
+    kind: ByteArray
+    element_key: Int64Array
+    """A branch key, or the ID of the bus of any other element."""
+    side: ByteArray
+    is_on_change: BoolArray
+
+    def __len__(self) -> int:
+        return len(self.id)
+
+
+@dataclass(frozen=True)
+class GatewayKeys:
+    """Indexed by key. A key never changes its area, and so its shard: a gateway that moves gets another key."""
+
+    id: TextArray
+    area: IndexArray
+    initial_point_count: IndexArray
+
+    def __len__(self) -> int:
+        return len(self.id)
+
+
+@dataclass(frozen=True)
+class BranchKeys:
+    """Indexed by key."""
+
+    from_bus_id: Int64Array
+    to_bus_id: Int64Array
+
+    def __len__(self) -> int:
+        return len(self.from_bus_id)
+
+
+@dataclass(frozen=True)
+class Keys:
+    sensor_key: IndexArray
+    """For each sensor of the model."""
+    wire_index: IndexArray
+    """For each sensor of the model. It increases within a gateway."""
+    gateway_key: IndexArray
+    """For each gateway of the model."""
+    branch_key: IndexArray
+    """For each branch of the model."""
+    retired: Points
+    """The points of earlier models that this one lacks."""
+    gateways: GatewayKeys
+    branches: BranchKeys
+    earlier_tables: TextArray
+    """`HASH GATEWAY_ID` of each sensor table that a gateway can have cached from an earlier model."""

@@ -1,0 +1,144 @@
+"""An administrator's side of a model change: store the model, have every node prepare it, then activate it."""
+
+import asyncio
+import time
+import types
+from collections.abc import Callable
+
+from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
+from gridtwin.model.storage import encode_system
+from gridtwin.model.system import System
+from gridtwin.rollout.records import ActivateModel, ModelChange, PrepareModel
+from gridtwin.runtime.config import NodeConfig
+from gridtwin.runtime.context import NodeContext
+from gridtwin.runtime.status import fetch_node_status
+from gridtwin.versions.manifest import Activation, Manifest
+
+POLL_INTERVAL_S = 0.1
+REQUEST_TIMEOUT_S = 1.0
+FOLLOW_TIMEOUT_S = 5.0
+AWAITED_ROLES = ("log", "worker", "api")
+"""The other roles load a model when they first need it, and no version waits for them."""
+
+
+class ModelRollout:
+    """Nothing changes until the sequencer commits a version with the new model, so it may be interrupted anywhere."""
+
+    def __init__(self, context: NodeContext, timeout_s: float, report_progress: Callable[[str], None]) -> None:
+        self._context = context
+        self._timeout_s = timeout_s
+        self._report_progress = report_progress
+        self._nodes = [node for node in context.config.nodes if node.role in AWAITED_ROLES]
+        self._progress: dict[NodeConfig, str] = {}
+        """The last answer of each node: "preparing", "prepared" or "unreachable"."""
+
+    async def read_active_model(self) -> tuple[Manifest, System]:
+        """Wait until the newest version names a stored model, which takes a new cluster a few seconds."""
+        deadline_s = time.monotonic() + self._timeout_s
+        while (manifest := await self._context.models.read_head()) is None or manifest.activation is None:
+            if time.monotonic() > deadline_s:
+                raise UnavailableError(
+                    f"no version has named a stored model within timeout_s={self._timeout_s:g}; expected a running "
+                    "cluster whose sequencers have been upgraded"
+                )
+            await asyncio.sleep(POLL_INTERVAL_S)
+        return manifest, await self._context.models.load_model(manifest)
+
+    async def apply_model(self, base: Manifest, system: System) -> Activation:
+        """Make `system`, a successor of the model of `base`, the active model."""
+        models = self._context.models
+        description, chunks = await asyncio.to_thread(encode_system, system)
+        record = await models.store.put_model(description, b"".join(chunks), await models.list_activations(base))
+        change = ModelChange(system.content_hash, record, base.activation)
+        self._report_progress(f"Stored model {system.content_hash}; {len(self._nodes)} nodes are preparing it")
+        requests = [asyncio.create_task(self._request_preparation(node, change)) for node in self._nodes]
+        try:
+            activation = await self._activate_change(change, requests)
+        finally:
+            for request in requests:
+                request.cancel()
+        await asyncio.gather(*(self._wait_until_active(node, change) for node in self._nodes))
+        return activation
+
+    async def _request_preparation(self, node: NodeConfig, change: ModelChange) -> None:
+        client = self._context.peers.get(node.rpc_address)
+        while True:
+            try:
+                self._progress[node] = await client.call(PrepareModel(change), str, REQUEST_TIMEOUT_S)
+            except UnavailableError:
+                self._progress[node] = "unreachable"
+            except GridtwinError as error:
+                raise InvalidInputError(f"the old model stays in force: {node.name}: {error}") from error
+            await asyncio.sleep(2 * POLL_INTERVAL_S)
+
+    def _list_obstacles(self) -> list[str]:
+        """An unreachable node catches up when it returns, but its peers must be able to serve without it."""
+        groups: dict[str, list[str]] = {}
+        for node in self._nodes:
+            name = f"shard {node.shard}" if node.shard is not None else f"role {node.role}"
+            groups.setdefault(name, []).append(self._progress.get(node, "preparing"))
+        obstacles = [node.name for node in self._nodes if self._progress.get(node, "preparing") == "preparing"]
+        groups.pop("role log", None)  # Spares.
+        return obstacles + [
+            f"every node of {name}" for name, states in groups.items() if set(states) == {"unreachable"}
+        ]
+
+    async def _activate_change(self, change: ModelChange, requests: list[asyncio.Task[None]]) -> Activation:
+        deadline_s, is_requested = time.monotonic() + self._timeout_s, False
+        while True:
+            try:
+                if (activation := await self._find_activation(change)) is not None:
+                    return activation
+            except UnavailableError as error:
+                obstacles = [f"the metadata store ({error})"]
+            else:
+                obstacles = self._list_obstacles()
+            for request in requests:
+                if request.done():
+                    request.result()
+            if time.monotonic() > deadline_s:
+                outcome = "the old model stays in force unless `model list` shows the new one" if is_requested else ""
+                raise UnavailableError(
+                    f"timeout_s={self._timeout_s:g} has passed while waiting for "
+                    f"{', '.join(obstacles) or 'a version with the model'}; {outcome or 'the old model stays in force'}"
+                )
+            if not obstacles:
+                is_requested = True
+                await asyncio.gather(
+                    *(self._request_activation(n, change) for n in self._context.config.get_nodes("sequencer"))
+                )
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _request_activation(self, node: NodeConfig, change: ModelChange) -> None:
+        try:
+            await self._context.peers.get(node.rpc_address).call(
+                ActivateModel(change), types.NoneType, 3 * POLL_INTERVAL_S
+            )
+        except UnavailableError:
+            pass
+        except GridtwinError as error:
+            raise InvalidInputError(f"the old model stays in force: {node.name}: {error}") from error
+
+    async def _find_activation(self, change: ModelChange) -> Activation | None:
+        manifest = await self._context.models.read_head()
+        if manifest is None or manifest.activation == change.base:
+            return None
+        for activation in await self._context.models.list_activations(manifest):
+            if activation.record == change.record:
+                return activation
+        raise InvalidInputError(f"another change has activated model {manifest.model_hash} meanwhile; apply again")
+
+    async def _wait_until_active(self, node: NodeConfig, change: ModelChange) -> None:
+        """A node notices the activation a moment later, and only then accepts a new gateway."""
+        deadline_s = time.monotonic() + FOLLOW_TIMEOUT_S
+        while time.monotonic() < deadline_s and self._progress.get(node) != "unreachable":
+            process = (await fetch_node_status(node, self._context.peers, REQUEST_TIMEOUT_S)).process
+            if process is None or process.details.get("model_hash") == change.model_hash:
+                return
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def load_cluster_model(context: NodeContext) -> System:
+    """Return the model of the newest version or, before the first version, that of the configuration."""
+    manifest = await context.models.read_head()
+    return context.system if manifest is None else await context.models.load_model(manifest)

@@ -1,0 +1,102 @@
+"""Gives each branch of a changed grid its permanent key.
+
+A MATPOWER branch ID is a row number, which changes when another row is inserted. A branch is therefore identified by
+its end buses, and among parallel circuits by its order, impedance, sensors or ID.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Hashable
+from functools import cached_property
+
+import numpy as np
+
+from gridtwin.arrays import IndexArray
+from gridtwin.errors import InvalidInputError
+from gridtwin.model.catalog import get_keys
+from gridtwin.model.grid import Grid
+from gridtwin.model.keys import BranchKeys
+from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, Sensors
+from gridtwin.model.system import System
+
+Ends = tuple[int, int]
+
+
+class _Circuits:
+    """The branches of one grid, grouped by their end buses."""
+
+    def __init__(self, grid: Grid, sensors: Sensors) -> None:
+        self._branches, self._sensors = grid.branches, sensors
+        self.ids: list[int] = grid.branches.id.tolist()
+        end_ids = (grid.buses.id[end].tolist() for end in (grid.branches.from_bus_index, grid.branches.to_bus_index))
+        self.ends: list[Ends] = list(zip(*end_ids, strict=True))
+        self.rows: defaultdict[Ends, list[int]] = defaultdict(list)
+        """In the order of their IDs."""
+        for row in np.argsort(grid.branches.id).tolist():
+            self.rows[self.ends[row]].append(row)
+
+    @cached_property
+    def _sensor_branch(self) -> IndexArray:
+        return np.where(ELEMENT_TYPES[self._sensors.kind] == ElementType.BRANCH, self._sensors.element_index, -1)
+
+    def get_impedance(self, row: int) -> tuple[float, float]:
+        return float(self._branches.resistance_pu[row]), float(self._branches.reactance_pu[row])
+
+    def get_sensor_ids(self, row: int) -> Hashable:
+        return frozenset(self._sensors.id[self._sensor_branch == row].tolist()) or object()
+
+    def get_id(self, row: int) -> int:
+        return self.ids[row]
+
+
+def assign_branch_keys(previous: System, grid: Grid, sensors: Sensors) -> tuple[IndexArray, BranchKeys]:
+    """Return the key of each branch of `grid`, and all keys. A branch that returns regains its key."""
+    keys = get_keys(previous)
+    old, new = _Circuits(previous.grid, previous.sensors), _Circuits(grid, sensors)
+    old_ends = dict(zip(old.ids, old.ends, strict=True))
+    has_stable_ids = all(old_ends.get(id_, ends) == ends for id_, ends in zip(new.ids, new.ends, strict=True))
+    key_ends = list(zip(keys.branches.from_bus_id.tolist(), keys.branches.to_bus_id.tolist(), strict=True))
+    retired: defaultdict[Ends, list[int]] = defaultdict(list)
+    for key in np.setdiff1d(np.arange(len(key_ends)), keys.branch_key).tolist():
+        retired[key_ends[key]].append(key)
+    branch_key = np.empty(len(new.ids), np.int32)
+    for ends, rows in new.rows.items():
+        old_rows = _match_circuits(old, new, ends, has_stable_ids)
+        for row in rows:
+            if row in old_rows:
+                branch_key[row] = keys.branch_key[old_rows[row]]
+            elif retired[ends]:
+                branch_key[row] = retired[ends].pop(0)
+            else:
+                branch_key[row] = len(key_ends)
+                key_ends.append(ends)
+    return branch_key, BranchKeys(*np.array(key_ends, np.int64).reshape(-1, 2).T.copy())
+
+
+def _match_circuits(old: _Circuits, new: _Circuits, ends: Ends, has_stable_ids: bool) -> dict[int, int]:
+    """Return the old row of each new row between `ends` that has one."""
+    old_rows, new_rows = list(old.rows[ends]), list(new.rows[ends])
+    if len(old_rows) == len(new_rows):
+        if len(old_rows) > 1 and sorted(map(old.get_impedance, old_rows)) == sorted(map(new.get_impedance, new_rows)):
+            old_rows.sort(key=old.get_impedance)
+            new_rows.sort(key=new.get_impedance)
+        return dict(zip(new_rows, old_rows, strict=True))
+    features: list[Callable[[_Circuits, int], Hashable]] = [_Circuits.get_impedance, _Circuits.get_sensor_ids]
+    matches = {}
+    for get_feature in [*features, _Circuits.get_id] if has_stable_ids else features:
+        if not old_rows or not new_rows:
+            break
+        old_features = {row: get_feature(old, row) for row in old_rows}
+        new_features = {row: get_feature(new, row) for row in new_rows}
+        for row, feature in new_features.items():
+            candidates = [old_row for old_row, old_feature in old_features.items() if old_feature == feature]
+            if len(candidates) == 1 and list(new_features.values()).count(feature) == 1:
+                matches[row] = candidates[0]
+                old_rows.remove(candidates[0])
+                new_rows.remove(row)
+    if old_rows and new_rows:
+        raise InvalidInputError(
+            f"the circuits from bus {ends[0]} to bus {ends[1]} are ambiguous: branches "
+            f"{[old.ids[row] for row in old_rows]} of the present model became {[new.ids[row] for row in new_rows]}; "
+            "expected each remaining circuit to keep a distinct impedance, its sensor IDs or its branch ID"
+        )
+    return matches

@@ -1,0 +1,138 @@
+"""Stores models in the log, and keeps a machine's copies of them."""
+
+import asyncio
+import contextlib
+import fcntl
+import os
+import shutil
+import time
+from pathlib import Path
+
+import zstandard
+
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.log.blobs import BlobRef, BlobStore
+from gridtwin.model.storage import MANIFEST_NAME, load_system, read_content_hash
+from gridtwin.model.system import System
+from gridtwin.rollout.records import ModelRecord
+from gridtwin.runtime.config import ClusterConfig
+from gridtwin.runtime.files import write_file_atomically
+from gridtwin.versions.manifest import Activation, Manifest, decode_record, encode_record
+
+COPIES_DIRECTORY_NAME = "_models"
+"""No node can have this name."""
+IN_USE_MARKER_NAME = "in-use"
+"""In the directory of a cluster's first model, which `model import` then refuses to replace."""
+CHUNK_BYTES = 2 << 20
+"""Before compression. A model is transferred in pieces, so that it never holds up a result part for long."""
+KEPT_COPY_COUNT = 4
+MIN_COPY_LIFETIME_S = 300.0
+"""A copy stays for this long after its last use, because a child process may be about to open it."""
+LOCK_POLL_INTERVAL_S = 0.05
+
+
+class ModelStore:
+    def __init__(self, config: ClusterConfig, blobs: BlobStore) -> None:
+        self.directory = Path(config.data_directory) / COPIES_DIRECTORY_NAME
+        """Shared by the nodes of a machine, which then also share the pages of each model."""
+        self._initial_path = Path(config.model_path)
+        self._blobs = blobs
+        self._history: tuple[BlobRef | None, list[Activation]] = (None, [])
+
+    async def put_model(self, description: bytes, arrays: bytes, earlier: list[Activation]) -> BlobRef:
+        """Store the two files of a system directory, and return their ModelRecord."""
+        view, chunks = memoryview(arrays), []
+        for start in range(0, len(arrays), CHUNK_BYTES):
+            data = await asyncio.to_thread(zstandard.compress, view[start : start + CHUNK_BYTES], 1)
+            chunks.append(await self._blobs.put(data))
+        return await self._blobs.put(encode_record(ModelRecord(description, chunks, earlier)))
+
+    async def list_activations(self, manifest: Manifest) -> list[Activation]:
+        """Return the activations that the version knows, oldest first. There are none until a model is stored."""
+        if (activation := manifest.activation) is None:
+            return []
+        record, earlier = self._history
+        if record != activation.record:
+            earlier = decode_record(await self._blobs.get(activation.record), ModelRecord).earlier
+            self._history = activation.record, earlier
+        return [*earlier, activation]
+
+    def _find_path(self, model_hash: str) -> Path | None:
+        """Return this machine's directory of the model, and record the use."""
+        with contextlib.suppress(InvalidInputError):
+            if read_content_hash(self._initial_path) == model_hash:
+                with contextlib.suppress(OSError):
+                    (self._initial_path / IN_USE_MARKER_NAME).touch()
+                return self._initial_path
+        return self.directory / model_hash if record_use(self.directory / model_hash) else None
+
+    async def load_model(self, model_hash: str, record: BlobRef | None) -> tuple[System, Path]:
+        """Return the model and its directory. It is read from the log unless this machine has an intact copy."""
+        if (path := self._find_path(model_hash)) is not None:
+            try:
+                return await asyncio.to_thread(load_system, path), path
+            except InvalidInputError:
+                if record is None:
+                    raise
+        if record is None:
+            raise InvalidInputError(
+                f"the cluster has model_hash={model_hash}, which is not the model in {self._initial_path}; "
+                "restore that directory from another machine, and change models with `gridtwin model apply`"
+            )
+        path = self.directory / model_hash
+        try:
+            path.mkdir(parents=True, exist_ok=True)
+            with (path / "lock").open("w") as lock_file:
+                while not _try_lock(lock_file.fileno()):
+                    await asyncio.sleep(LOCK_POLL_INTERVAL_S)
+                with contextlib.suppress(InvalidInputError):
+                    return await asyncio.to_thread(load_system, path), path
+                await self._download_model(model_hash, record, path)
+            await asyncio.to_thread(self.remove_unused_copies)
+        except OSError as error:
+            raise UnavailableError(f"model_hash={model_hash} cannot be written to {path}: {error}", 1.0) from error
+        return await asyncio.to_thread(load_system, path), path
+
+    def remove_unused_copies(self) -> None:
+        with contextlib.suppress(OSError):  # Another node is removing them too.
+            times_s = {path: _get_use_time_s(path) for path in self.directory.iterdir()}
+            for path in sorted(times_s, key=times_s.__getitem__)[:-KEPT_COPY_COUNT]:
+                if times_s[path] < time.time() - MIN_COPY_LIFETIME_S:
+                    shutil.rmtree(path)
+
+    async def _download_model(self, model_hash: str, reference: BlobRef, path: Path) -> None:
+        record = decode_record(await self._blobs.get(reference), ModelRecord)
+        chunks = [await asyncio.to_thread(zstandard.decompress, await self._blobs.get(ref)) for ref in record.chunks]
+        await asyncio.to_thread(_write_copy, path / f"{model_hash}.bin", chunks)
+        await asyncio.to_thread(write_file_atomically, path / MANIFEST_NAME, record.description)
+
+
+def record_use(path: Path) -> bool:
+    """Postpone the removal of the copy at `path`, and return whether there is one."""
+    with contextlib.suppress(OSError):
+        if path.parent.name == COPIES_DIRECTORY_NAME:
+            os.utime(path / MANIFEST_NAME)
+            return True
+    return False
+
+
+def _write_copy(path: Path, chunks: list[bytes]) -> None:
+    """Sync piece by piece: one sync of the whole file would delay the log's syncs on the same disk."""
+    temporary_path = path.with_suffix(".tmp")
+    with temporary_path.open("wb", buffering=0) as file:
+        for chunk in chunks:
+            file.write(chunk)
+            os.fdatasync(file.fileno())
+    temporary_path.replace(path)
+
+
+def _get_use_time_s(path: Path) -> float:
+    return (path / MANIFEST_NAME if (path / MANIFEST_NAME).exists() else path).stat().st_mtime
+
+
+def _try_lock(descriptor: int) -> bool:
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True

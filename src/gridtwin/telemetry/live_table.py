@@ -1,0 +1,50 @@
+"""One model's latest-value table on a log node, which follows the log while it is built and afterwards."""
+
+from collections.abc import Awaitable, Callable, Sequence
+
+from gridtwin.arrays import Int64Array
+from gridtwin.log.entries import Entry
+from gridtwin.protocol.batch import MAX_EVENT_TIME_US
+from gridtwin.telemetry.layout import TableLayout
+from gridtwin.telemetry.scan import EntryScan, rebuild_table
+from gridtwin.telemetry.table import TelemetryTable
+
+MAX_FOREGROUND_ENTRY_COUNT = 16
+"""More entries than this that arrived during a rebuild are added in a thread: another table may be serving frames."""
+
+ScanRunner = Callable[[Callable[[EntryScan], TelemetryTable]], Awaitable[TelemetryTable]]
+"""Runs a function in a thread, on the entries that are visible at the time of the call."""
+
+
+class LiveTable:
+    def __init__(self, layout: TableLayout, areas: Sequence[int]) -> None:
+        self.layout = layout
+        self.table: TelemetryTable | None = None
+        """None until a rebuild has finished."""
+        self._areas = areas
+        self._backlog: list[Entry] = []
+
+    def add_entry(self, entry: Entry) -> None:
+        if self.table is None:
+            self._backlog.append(entry)
+        else:
+            self.table.add_entry(self.layout.translator.translate_payload(entry.payload))
+
+    async def rebuild(self, run_scan: ScanRunner, get_as_of_us: Callable[[], Int64Array]) -> None:
+        """`get_as_of_us` returns, for each area, the lowest as-of time that a request may still have."""
+        self.table, self._backlog = None, []
+        as_of_us = int(get_as_of_us().min())
+        table = await run_scan(lambda scan: rebuild_table(self.layout, scan, self._areas, as_of_us, MAX_EVENT_TIME_US))
+
+        def add_backlog(entries: list[Entry], times_us: Int64Array) -> TelemetryTable:
+            table.advance_time(times_us)
+            for entry in entries:
+                table.add_entry(self.layout.translator.translate_payload(entry.payload))
+            return table
+
+        while True:
+            entries, self._backlog, times_us = self._backlog, [], get_as_of_us()
+            await run_scan(lambda _: add_backlog(entries, times_us))  # noqa: B023
+            if len(self._backlog) <= MAX_FOREGROUND_ENTRY_COUNT:
+                break
+        self.table, self._backlog = add_backlog(self._backlog, get_as_of_us()), []

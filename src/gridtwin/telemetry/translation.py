@@ -1,0 +1,121 @@
+"""Turns stored entries, which hold permanent keys, into entries that hold the rows of one model."""
+
+import numpy as np
+
+from gridtwin.arrays import ByteArray, IndexArray, RecordArray
+from gridtwin.jit import compile_kernel
+from gridtwin.model.catalog import PointCatalog
+from gridtwin.protocol.batch import (
+    ADDED_POINT_SHIFT,
+    FORMAT_VERSION,
+    HEADER_DTYPE,
+    HEADER_SIZE,
+    MAX_ADDED_POINT_COUNT,
+    READING_DTYPE,
+    READING_SIZE,
+)
+from gridtwin.protocol.packing import decode_readings
+from gridtwin.telemetry.override_keys import convert_from_stored
+from gridtwin.telemetry.overrides import decode_override, encode_override, is_override
+
+
+class Translator:
+    """Drops what the model lacks: retired sensors and gateways, and those that a later model added."""
+
+    def __init__(self, catalog: PointCatalog) -> None:
+        system = catalog.system
+        self._catalog = catalog
+        self._max_added_count = np.minimum(catalog.added_point_count, MAX_ADDED_POINT_COUNT - 1)
+        """For each gateway key, up to how many added points its wire indices need no translation, or -1."""
+        if system.keys is not None:
+            self._max_added_count[system.keys.retired.gateway_key] = -1
+        self._sensor_start = np.array(system.gateway_sensor_start, np.int32)
+
+    def translate_payload(self, payload: bytes) -> bytes:
+        """Return `payload` itself if its keys are the model's rows."""
+        if is_override(payload):
+            override = convert_from_stored(self._catalog, decode_override(payload))
+            return b"" if override is None else encode_override(override)
+        return self.translate_batches(payload)[0]
+
+    def translate_batches(self, payload: bytes) -> tuple[bytes, RecordArray | None]:
+        """Also return, unless nothing changed, each batch's offset in the result and its start and end in `payload`."""
+        catalog, data = self._catalog, np.frombuffer(payload, np.uint8)
+        size = _measure_translation(data, catalog.gateway_index, self._max_added_count)
+        if size < 0:
+            return payload, None
+        output, offsets = _translate_batches(
+            data,
+            size,
+            catalog.gateway_index,
+            self._max_added_count,
+            catalog.point_start,
+            catalog.sensor_index,
+            self._sensor_start,
+        )
+        return output.tobytes(), offsets
+
+
+@compile_kernel
+def _measure_translation(payload: ByteArray, gateway_index: IndexArray, max_added_count: IndexArray) -> int:
+    """Return an upper bound on the size of the translation, or -1 if it equals `payload`."""
+    offset = size = 0
+    is_changed = False
+    while offset < len(payload):
+        header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
+        key = header["gateway_index"]
+        offset += header["size"]
+        if key >= len(gateway_index) or header["flags"] >> ADDED_POINT_SHIFT > max_added_count[key]:
+            size += HEADER_SIZE + header["reading_count"] * READING_SIZE
+            is_changed = True
+        else:
+            size += header["size"]
+            is_changed |= gateway_index[key] != key
+    return size if is_changed else -1
+
+
+@compile_kernel
+def _translate_batches(
+    payload: ByteArray,
+    max_size: int,
+    gateway_index: IndexArray,
+    max_added_count: IndexArray,
+    point_start: IndexArray,
+    sensor_index: IndexArray,
+    gateway_sensor_start: IndexArray,
+) -> tuple[ByteArray, RecordArray]:
+    output, offsets = np.empty(max_size, np.uint8), np.empty((len(payload) // HEADER_SIZE, 3), np.int64)
+    end = size = batch_count = 0
+    while end < len(payload):
+        stored = payload[end : end + HEADER_SIZE].view(HEADER_DTYPE)[0]
+        key, start, end = stored["gateway_index"], end, end + stored["size"]
+        if key >= len(gateway_index) or gateway_index[key] < 0:
+            continue
+        is_body_kept = stored["flags"] >> ADDED_POINT_SHIFT <= max_added_count[key]
+        source, target = payload[start : end if is_body_kept else start + HEADER_SIZE], output[size:]
+        for index in range(np.uint64(len(source))):
+            target[index] = source[index]
+        header = target[:HEADER_SIZE].view(HEADER_DTYPE)[0]
+        header["gateway_index"] = gateway_index[key]
+        if not is_body_kept:
+            readings = target[HEADER_SIZE : HEADER_SIZE + stored["reading_count"] * READING_SIZE].view(READING_DTYPE)
+            rows = sensor_index[point_start[key] : point_start[key + 1]]
+            first_row, count = gateway_sensor_start[gateway_index[key]], 0
+            for index in range(decode_readings(payload, start, readings)):
+                wire_index = readings[index]["wire_index"]
+                if wire_index < len(rows) and rows[wire_index] >= 0:
+                    readings[count] = readings[index]
+                    readings[count]["wire_index"] = rows[wire_index] - first_row
+                    count += 1
+            header["size"] = HEADER_SIZE + count * READING_SIZE
+            header["reading_count"], header["format_version"] = count, FORMAT_VERSION
+        offsets[batch_count, 0], offsets[batch_count, 1], offsets[batch_count, 2] = size, start, end
+        batch_count += 1
+        size += header["size"]
+    return output[:size], offsets[:batch_count]
+
+
+def warm_up_kernels() -> None:
+    payload, indices = np.frombuffer(b"", np.uint8), np.zeros(0, np.int32)
+    _measure_translation(payload, indices, indices)
+    _translate_batches(payload, 0, indices, indices, indices, indices, indices)
