@@ -30,6 +30,7 @@ from gridtwin.runtime.launcher import bind_to_parent
 HEARTBEAT_INTERVAL_MS = 20
 ELECTION_TIMEOUT_MS = 200
 RETRY_INTERVAL_S = 0.2
+QUORUM_ATTEMPT_COUNT = 3
 STOP_TIMEOUT_S = 2.0
 WITNESS_INTERVAL_S = 1.0
 """A disk image that is older than this is recognized as old."""
@@ -98,13 +99,21 @@ class _Member:
                     logger.error("etcd_exited", error=message)
                     exit_time_s = time.monotonic()
                     continue
-                try:
-                    await self._maintenance.fetch_peer_revision()
-                except UnavailableError:
-                    raise GridtwinError(message) from None
                 outcome = message
+            # The peers are asked after the own process has ended, so two members never give up their data together.
+            if not await self._are_peers_a_quorum():
+                raise GridtwinError(f"the etcd member is damaged, and the others have no quorum without it: {outcome}")
             logger.error("etcd_member_damaged", cause=outcome, moved_to=str(self._set_aside()))
             exit_time_s = None
+
+    async def _are_peers_a_quorum(self) -> bool:
+        """The end of the own process may have caused an election."""
+        for _ in range(QUORUM_ATTEMPT_COUNT):
+            with contextlib.suppress(UnavailableError):
+                await self._maintenance.fetch_peer_revision()
+                return True
+            await asyncio.sleep(RETRY_INTERVAL_S)
+        return False
 
     def _has_data(self) -> bool:
         return (self._directory / "member" / "wal").is_dir()
