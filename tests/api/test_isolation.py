@@ -9,6 +9,7 @@ import pytest
 from gridtwin.api import audit_files, limits, renderer
 from gridtwin.api.access import CLIENT_KEY
 from gridtwin.api.audit_files import AuditFiles, AuditQuery
+from gridtwin.api.cpu_shares import CpuShares
 from gridtwin.cluster.initialization import initialize_cluster
 from gridtwin.cluster.layout import Layout
 from gridtwin.errors import UnavailableError
@@ -109,3 +110,26 @@ async def test_people_take_turns_at_the_render_processes(monkeypatch):
     renders = [jobs.render(number, "eve") for number in range(100)] + [jobs.render("other", "ada")]
     await asyncio.gather(*renders, return_exceptions=True)
     assert order.index("other") <= renderer.PROCESS_COUNT + 1
+
+
+async def test_a_person_who_has_used_their_cpu_share_waits_only_while_another_subscribes():
+    shares, limit, steps = CpuShares(), RateLimit("cpu", 1e-12, 1e-9), []
+
+    async def run_steps():
+        try:
+            for step in range(3):
+                steps.append(step)
+                await asyncio.sleep(0)
+            return "done"
+        except asyncio.CancelledError:
+            steps.append("cancelled")
+            raise
+
+    with shares.track_socket("eve"):
+        assert await shares.run_in_share("eve", limit, run_steps) == "done"
+        with shares.track_socket("ada"):
+            task = asyncio.create_task(shares.run_in_share("eve", limit, run_steps))
+            assert await shares.run_in_share("ada", limits.SOCKET_CPU, lambda: asyncio.sleep(0.05, "done")) == "done"
+    task.cancel()
+    await asyncio.wait([task])
+    assert (steps, task.cancelled()) == ([0, 1, 2, 0, "cancelled"], True)

@@ -80,3 +80,10 @@ async def test_idle_connections_without_a_credential_are_bounded_and_displace_no
         for connection in (earlier, later):
             connection.writer.write(create_message(1, [0]))
             assert await connection.receive() == 1
+
+
+async def test_a_burst_of_small_batches_is_spread_over_group_commits_and_each_is_answered(shard):
+    connection = await shard.connect()
+    connection.writer.write(b"".join(create_message(batch_id) for batch_id in range(1000)))
+    assert [await connection.receive() for _ in range(1000)] == list(range(1000))
+    assert shard.logs[0].append_count >= 3

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import importlib
 import math
 import time
@@ -16,6 +17,7 @@ from prometheus_client import Counter, Histogram
 
 from gridtwin.api import limits
 from gridtwin.api.access import CLIENT_KEY
+from gridtwin.api.cpu_shares import CPU_SHARES_KEY, CpuShares
 from gridtwin.api.limits import BODY_TIMEOUT_S, MAX_AUDITED_BODY_BYTES, MAX_BODY_BYTES
 from gridtwin.api.routing import Call, Route, RouteTable
 from gridtwin.api.services import Services
@@ -92,7 +94,7 @@ async def _execute(route: Route, call: Call, data: bytes) -> web.StreamResponse:
         return create_error_response(error)
 
 
-async def _execute_audited(route: Route, call: Call, data: bytes, limiter: RateLimiter) -> web.StreamResponse:
+async def _execute_audited(limiter: RateLimiter, route: Route, call: Call, data: bytes) -> web.StreamResponse:
     """Record the request before it has any effect, and its outcome afterwards. Refusals are recorded too."""
     record = AuditRecord(
         id=uuid.uuid4().hex,
@@ -139,7 +141,12 @@ def _create_handler(route: Route, services: Services, limiter: RateLimiter, list
             listener.assign_connection(request, request[CLIENT_KEY])
         limiter.take_token(request[CLIENT_KEY], route.rate_limit)
         call, data = Call(request, services, principal), await _read_body(route, request)
-        return await (_execute_audited(route, call, data, limiter) if route.is_audited else _execute(route, call, data))
+        execute = functools.partial(_execute_audited, limiter) if route.is_audited else _execute
+        if principal is None or route.role is None:  # A readiness probe must not wait behind its person's requests.
+            return await execute(route, call, data)
+        return await request.app[CPU_SHARES_KEY].run_in_share(
+            principal.name, limits.REQUEST_CPU, lambda: execute(route, call, data)
+        )
 
     return handle_request
 
@@ -174,6 +181,7 @@ def create_application(
 
     application = web.Application(middlewares=[translate_errors], client_max_size=MAX_BODY_BYTES)
     application.on_response_prepare.append(services.access.add_response_headers)
+    application[CPU_SHARES_KEY] = CpuShares()
     limiter = RateLimiter()
     for table in load_route_tables() if tables is None else tables:
         for route in table.routes:

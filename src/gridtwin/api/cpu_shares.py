@@ -5,56 +5,77 @@ See journal/client-isolation.md.
 """
 
 import asyncio
+import contextlib
 import time
 import types
-from collections.abc import Callable, Coroutine, Generator
+from collections import Counter
+from collections.abc import Callable, Coroutine, Generator, Iterator
 from typing import Any, TypeVar
 
+from aiohttp import web
+
 from gridtwin.runtime.rate_limits import RateLimit, TokenBucket
+
+MIN_SLEEP_S = 0.001
+"""The resolution of the event loop's timers."""
 
 Result = TypeVar("Result")
 
 
-class CpuShare:
-    """One person's share for one kind of work. It applies only while `is_contended`, so that idle time is usable."""
-
-    def __init__(self, limit: RateLimit, is_contended: Callable[[], bool]) -> None:
-        self._bucket = TokenBucket(limit)
-        self._is_contended = is_contended
-        self._turn = asyncio.Lock()
-        self._is_in_debt = False
+class _Share:
+    def __init__(self, limit: RateLimit) -> None:
+        self.bucket = TokenBucket(limit)
+        self.is_in_debt = False
+        self.turn = asyncio.Lock()
 
     async def wait_for_turn(self) -> None:
-        """Return at once unless the share is used up. Waiters then continue one at a time, in order."""
-        if self._is_in_debt or self._turn.locked():
-            async with self._turn:
-                await asyncio.sleep(0)  # The previous waiter's work is charged by now.
-                while (wait_s := self._bucket.reserve_tokens(0)) > 0:
-                    await asyncio.sleep(max(wait_s, 0.001))
-                self._is_in_debt = False
+        async with self.turn:
+            while (wait_s := self.bucket.reserve_tokens(0)) > 0:
+                await asyncio.sleep(max(wait_s, MIN_SLEEP_S))
 
-    async def run_metered(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
-        """Run `coroutine`, and charge the CPU time of its steps."""
-        return await self._drive_coroutine(coroutine)
+
+class CpuShares:
+    """A share applies only while another person has a subscription here, so that idle time can be used."""
+
+    def __init__(self) -> None:
+        self._shares: dict[tuple[str, RateLimit], _Share] = {}
+        self._socket_counts: Counter[str] = Counter()
+
+    @contextlib.contextmanager
+    def track_socket(self, name: str) -> Iterator[None]:
+        self._socket_counts[name] += 1
+        try:
+            yield
+        finally:
+            self._socket_counts -= Counter([name])
+
+    async def run_in_share(self, name: str, limit: RateLimit, run: Callable[[], Coroutine[Any, Any, Result]]) -> Result:
+        """Await `run()`, delaying each of its steps while person `name` has used more CPU time than `limit`."""
+        share = self._shares.get((name, limit)) or self._shares.setdefault((name, limit), _Share(limit))
+        return await self._drive_coroutine(name, share, run())
 
     @types.coroutine
-    def _drive_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Generator[Any, None, Result]:
-        error: BaseException | None = None
+    def _drive_coroutine(
+        self, name: str, share: _Share, coroutine: Coroutine[Any, Any, Result]
+    ) -> Generator[Any, None, Result]:
+        awaited: list[Any] = []  # What the last step yielded to the event loop.
         while True:
+            error: BaseException | None = None
+            try:
+                yield from awaited
+                if share.is_in_debt or share.turn.locked():
+                    yield from share.wait_for_turn().__await__()
+            except BaseException as thrown:
+                error = thrown
             start_s = time.thread_time()
             try:
-                future = coroutine.send(None) if error is None else coroutine.throw(error)
+                awaited = [coroutine.send(None) if error is None else coroutine.throw(error)]
             except StopIteration as stop:
                 result: Result = stop.value
                 return result
             finally:
-                self._charge_time(time.thread_time() - start_s)
-            try:
-                error = None
-                yield future
-            except BaseException as thrown:
-                error = thrown
+                is_contended = len(self._socket_counts) > (name in self._socket_counts)
+                share.is_in_debt = is_contended and share.bucket.reserve_tokens(time.thread_time() - start_s) > 0
 
-    def _charge_time(self, cpu_s: float) -> None:
-        if self._is_contended():
-            self._is_in_debt = self._bucket.reserve_tokens(cpu_s) > 0
+
+CPU_SHARES_KEY = web.AppKey("cpu_shares", CpuShares)

@@ -13,8 +13,10 @@ from gridtwin.runtime.credentials import Principal
 HELLO_TIMEOUT_S = 30.0
 MAX_CONNECTIONS_PER_GATEWAY = 8
 """One more closes the gateway's oldest connection."""
-MAX_MESSAGES_PER_S = 20_000
+MAX_MESSAGES_PER_S = 2500
 """A connection that sends bursts of messages faster than this is not read for a while."""
+MAX_MESSAGES_PER_READ = 250
+"""One read can hold 8,000. The others wait, so that the group commit that they would join stays short."""
 PENALTY_ALLOWANCE_S = 0.1
 MAX_PENALTY_S = 5.0
 MAX_BACKLOG_READING_COUNT = 1 << 48
@@ -53,6 +55,7 @@ class GatewayConnection(asyncio.Protocol):
         self._on_authenticated = on_authenticated
         self._connections = connections
         self._splitter = wire.MessageSplitter(wire.MAX_CONTROL_SIZE)
+        self._deferred_messages: list[bytes] = []
         self._add_batch: BatchHandler | None = None
         self._resume_timer: asyncio.TimerHandle | None = None
         self._resume_time_s = 0.0
@@ -146,7 +149,10 @@ class GatewayConnection(asyncio.Protocol):
             data = self._handle_greeting(data)
             if data:  # These bytes were sent before the Welcome, and may have waited for any time.
                 self.welcome_time_us = 0
-        messages = self._splitter.split_messages(data)
+        messages = self._deferred_messages + self._splitter.split_messages(data)
+        messages, self._deferred_messages = messages[:MAX_MESSAGES_PER_READ], messages[MAX_MESSAGES_PER_READ:]
+        if self._deferred_messages:
+            self.suspend_reading(MAX_MESSAGES_PER_READ / MAX_MESSAGES_PER_S)
         for message in messages:
             if self._add_batch is None:
                 return
@@ -185,6 +191,10 @@ class GatewayConnection(asyncio.Protocol):
 
     def _end_suspension(self) -> None:
         self._resume_timer = None
+        if self._deferred_messages and self._is_write_blocked:
+            self.suspend_reading(MAX_MESSAGES_PER_READ / MAX_MESSAGES_PER_S)
+        elif self._deferred_messages:
+            self.data_received(b"")
         self._update_reading()
 
     def _update_reading(self) -> None:

@@ -16,7 +16,7 @@ class RateLimit:
 
     name: str
     requests_per_s: float
-    burst: int
+    burst: float
     unit: str = "requests"
 
 

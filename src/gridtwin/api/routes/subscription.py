@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 
 import msgspec
 from aiohttp import WSCloseCode, WSMsgType, hdrs, web
@@ -9,6 +10,7 @@ from prometheus_client import Counter, Gauge, Histogram
 
 from gridtwin.api import limits
 from gridtwin.api.access import SOCKET_PROTOCOL
+from gridtwin.api.cpu_shares import CPU_SHARES_KEY
 from gridtwin.api.routing import Call, RouteTable
 from gridtwin.api.services import Services
 from gridtwin.api.subscriber import Subscriber
@@ -101,7 +103,10 @@ def _check_socket_limits(services: Services, name: str) -> None:
 async def _serve_socket(call: Call, socket: web.WebSocketResponse, revoked: asyncio.Event) -> tuple[int, str]:
     """Return the close code and reason."""
     connection = _Connection(call, socket)
-    coroutines = (connection.receive_messages(), connection.send_updates(), revoked.wait())
+    run_in_share = functools.partial(
+        call.request.app[CPU_SHARES_KEY].run_in_share, call.principal.name, limits.SOCKET_CPU
+    )
+    coroutines = (run_in_share(connection.receive_messages), run_in_share(connection.send_updates), revoked.wait())
     tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
     try:
         for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
@@ -137,7 +142,11 @@ async def subscribe(call: Call) -> web.StreamResponse:
         compress=False,
         max_msg_size=limits.MAX_SOCKET_MESSAGE_BYTES,
     )
-    with services.watch_revocation(call.principal) as revoked, SOCKETS.track_inprogress():
+    with (
+        services.watch_revocation(call.principal) as revoked,
+        SOCKETS.track_inprogress(),
+        request.app[CPU_SHARES_KEY].track_socket(call.principal.name),
+    ):
         await socket.prepare(request)
         code, reason = await _serve_socket(call, socket, revoked)
     reason_bytes = reason.encode()[:MAX_CLOSE_REASON_BYTES].decode(errors="ignore").encode()
