@@ -153,7 +153,7 @@ async def test_the_present_and_the_past_stay_right_across_changes(cluster, small
     assert await client.export_past_state(start_us - 1, before["version"]) == old_answer
     assert await client.get_model(old_model.model_hash) == old_model
     revised = json.loads(await client.export_past_state(start_us - 1, after["version"]))
-    assert [branch["id"] for branch in revised["branches"]] == old_model.branches.id
+    assert [branch["id"] for branch in revised["branches"]] == sorted(old_model.branches.id)
     for is_revised in (False, True):
         series = await client.get_series(
             "p_from_mw", start_us, branch_id=branch_id + 1, point_count=6, revised=is_revised
@@ -171,7 +171,7 @@ async def test_the_present_and_the_past_stay_right_across_changes(cluster, small
     await cluster.apply_model(cluster.original)
     assert "No difference" in await cluster.apply_model(cluster.original)
     undone = await wait_for_known_state(cluster)
-    assert [branch["id"] for branch in undone["branches"]] != [branch["id"] for branch in after["branches"]]
+    assert [branch["id"] for branch in undone["branches"]] == sorted(old_model.branches.id)
     assert (await client.get_series("energized", start_us, bus_id=NEW_BUS_ID, revised=False)).points
     with pytest.raises(NotFoundError):
         await client.get_provenance(bus_id=NEW_BUS_ID)

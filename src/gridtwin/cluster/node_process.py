@@ -32,7 +32,7 @@ from gridtwin.runtime.files import sync_directory
 from gridtwin.runtime.launcher import bind_to_parent, get_module_command
 from gridtwin.runtime.logs import configure_logging
 from gridtwin.runtime.monitoring import serve_monitoring
-from gridtwin.runtime.process import CLOCK_OFFSET_VARIABLE, lower_priority, raise_open_file_limit
+from gridtwin.runtime.process import CLOCK_OFFSET_VARIABLE, freeze_heap, lower_priority, raise_open_file_limit
 from gridtwin.runtime.security import Security
 from gridtwin.runtime.status import GetNodeStatus, PrepareRestart, ProcessStatus, RestartNode, get_release
 
@@ -125,9 +125,8 @@ async def _run_role(context: NodeContext) -> None:
 
 
 async def _freeze_heap_when_ready(context: NodeContext) -> None:
-    """Exclude modules and compiled kernels from later collections, which would otherwise scan them each time."""
     await context.ready.wait()
-    gc.freeze()
+    freeze_heap()
     logger.info("node_ready")
 
 

@@ -8,6 +8,7 @@ from typing import TypeVar
 import msgspec
 
 from gridtwin.errors import UnavailableError
+from gridtwin.estimation import warmup as estimation_warmup
 from gridtwin.history import messages
 from gridtwin.history.changes import describe_late_readings, list_value_changes
 from gridtwin.history.events import create_event_report
@@ -22,6 +23,7 @@ from gridtwin.model.state import concatenate_states
 from gridtwin.model.times import format_time
 from gridtwin.protocol.history import ChangeReport
 from gridtwin.runtime.context import NodeContext
+from gridtwin.runtime.process import freeze_heap
 from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.manifest import Manifest
 from gridtwin.versions.reader import VersionReader
@@ -133,6 +135,8 @@ class HistoryWorker:
 
 async def run_node(context: NodeContext) -> None:
     warm_up_kernels()
+    estimation_warmup.warm_up_kernels()
+    freeze_heap()
     worker = HistoryWorker(context)
     context.set_ready()
     await worker.run()

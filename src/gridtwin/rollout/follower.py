@@ -3,6 +3,7 @@
 import asyncio
 import bisect
 import contextlib
+import gc
 import math
 import time
 import weakref
@@ -167,6 +168,7 @@ class ModelFollower:
             if self._candidate is None:
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(self._needs_poll.wait(), POLL_INTERVAL_S * self._poll_factor)
+                await self._release_memory()
 
     async def _start(self) -> None:
         saved = None
@@ -230,9 +232,17 @@ class ModelFollower:
         await self._prepare(_Pointer(self.system.content_hash))
         self._pin_models()
         self.locate_model(self.system)
-        self._recent = [item for item in self._recent if item[1] > started_at_s - SPARE_LIFETIME_S]
-        if self._paths.keys() - self._systems.keys():
+
+    async def _release_memory(self) -> None:
+        self._recent = [item for item in self._recent if item[1] > time.monotonic() - SPARE_LIFETIME_S]
+        has_released = any(consumer.has_released for consumer in self._consumers)
+        if has_released:
+            for consumer in self._consumers:
+                consumer.has_released = False
+            gc.collect()
+        if has_released or self._paths.keys() - self._systems.keys():
             self._paths = {model_hash: self._paths[model_hash] for model_hash in self._systems}
+            await asyncio.to_thread(self.store.remove_unused_copies)
             await asyncio.to_thread(release_freed_memory)
 
     def _pin_models(self) -> None:

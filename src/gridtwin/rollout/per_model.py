@@ -34,6 +34,8 @@ class PerModel(Generic[Value]):
         self.values = {system.content_hash: value}
         """By model hash. It is replaced and never mutated, so that another thread may read it."""
         self._create, self._on_activation, self._on_release = create, on_activation, on_release
+        self.has_released = False
+        """Set when a value is released. The follower clears it, and collects the value's reference cycles."""
         self._active_hash = system.content_hash
         self._spare_count = spare_count
         self._pinned_hashes: Collection[str] = (system.content_hash,)
@@ -69,4 +71,5 @@ class PerModel(Generic[Value]):
             if rank >= self._spare_count or self._used_at_s[model_hash] < time.monotonic() - SPARE_LIFETIME_S:
                 del self._used_at_s[model_hash]
                 value, self.values = self.values[model_hash], {k: v for k, v in self.values.items() if k != model_hash}
+                self.has_released = True
                 self._on_release(value)

@@ -122,7 +122,7 @@ def _assign_points(points: Points, known: Points, gateway_count: int) -> Points:
         [(name, np.result_type(getattr(points, name), getattr(known, name))) for name in _IDENTITY_COLUMNS]
     )
     found = pc.index_in(_encode_identities(points, dtype), _encode_identities(known, dtype))
-    rows = np.array(found.fill_null(-1), np.int32)
+    rows = np.nan_to_num(found.to_numpy(zero_copy_only=False), nan=-1).astype(np.int32)
     points.sensor_key[:], points.wire_index[:] = known.sensor_key[rows], known.wire_index[rows]
     added = np.flatnonzero(rows < 0)
     added = added[np.argsort(points.gateway_key[added], kind="stable")]
@@ -145,7 +145,14 @@ def _encode_identities(points: Points, dtype: np.dtype[Any]) -> pa.Array:
 
 def _list_earlier_tables(old: PointCatalog, new: PointCatalog) -> TextArray:
     tables = set(get_keys(new.system).earlier_tables.tolist())
+    points = new.point_index[old.sensor_key]
+    is_changed = (old.sensor_index < 0) != (new.sensor_index[points] < 0)
+    is_changed |= old.get_column("is_on_change") != new.get_column("is_on_change", points)
+    is_grown = np.diff(old.point_start) != np.diff(new.point_start)[: len(old.gateways)]
+    changed_keys = {*old.get_gateway_keys(np.flatnonzero(is_changed)).tolist(), *np.flatnonzero(is_grown).tolist()}
     for gateway_id, key in old.newest_gateway_keys.items():
+        if key not in changed_keys and key == new.newest_gateway_keys[gateway_id]:
+            continue
         table = create_sensor_table(old, key)
         if table != create_sensor_table(new, new.newest_gateway_keys[gateway_id]):
             tables.add(describe_table(gateway_id, table.compute_hash()))

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import functools
 import gc
 import math
 import os
@@ -50,6 +51,15 @@ def retain_freed_memory() -> None:
         set_option = ctypes.CDLL(None).mallopt
         set_option(M_TRIM_THRESHOLD, 32 << 20)
         set_option(M_MMAP_THRESHOLD, 4 << 20)
+
+
+@functools.cache
+def freeze_heap() -> None:
+    """Exclude the present objects, mostly modules and kernels, from all later collections. Only the first call counts.
+
+    A role whose objects for one model have reference cycles calls it before it creates them, or they would stay.
+    """
+    gc.freeze()
 
 
 def release_freed_memory() -> None:

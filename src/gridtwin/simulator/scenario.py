@@ -310,6 +310,14 @@ class NodeFaultSpec(Section, frozen=True):
     """Among the nodes of `role`, in the order of the cluster configuration; or the sequencers' or etcd's leader."""
 
 
+class ModelChangeSpec(Section, frozen=True):
+    """Ten changes of the cluster's model, one of each kind; docs/model-changes.md lists them."""
+
+    start_s: Seconds = 0.0
+    interval_s: Seconds = 0.0
+    """Between the starts of two changes, unless the earlier one takes longer."""
+
+
 class Scenario(Section, frozen=True):
     format_version: int
     grid: GridSpec
@@ -328,6 +336,7 @@ class Scenario(Section, frozen=True):
     backlog: BacklogSpec | None = None
     clients: ClientSpec = ClientSpec()
     node_faults: tuple[NodeFaultSpec, ...] = ()
+    model_changes: ModelChangeSpec | None = None
 
     def __post_init__(self) -> None:
         if self.format_version != FORMAT_VERSION:

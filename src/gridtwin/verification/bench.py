@@ -34,6 +34,7 @@ from gridtwin.verification.checker import (
     merge_report,
 )
 from gridtwin.verification.faults import FaultInjector, build_command_prefixes, enter_network_namespace
+from gridtwin.verification.model_changes import ModelChanger, save_changes
 from gridtwin.verification.participant import PROMPT, connect_client
 from gridtwin.verification.records import Record, Run, ServerRecord
 from gridtwin.verification.report import Report
@@ -118,6 +119,10 @@ class Benchmark:
         """Use the running cluster of `config_path`, or start one."""
         prepare_run(self._scenario, self._seed, self._report_progress)
         system = load_scenario_system(self._scenario, self._seed)
+        has_changes = self._scenario.model_changes is not None
+        if has_changes and config_path is not None:
+            raise InvalidInputError("a scenario with model_changes starts its own cluster; omit --config")
+        changes = save_changes(system, self._seed, self._directory) if has_changes else []
         with contextlib.ExitStack() as stack:
             supervisor = None
             if config_path is None:
@@ -133,10 +138,13 @@ class Benchmark:
             self._report_progress(
                 f"Running: {run.scenario.warmup_s:g} s of warm-up, then {run.scenario.duration_s:g} s"
             )
+            changer = ModelChanger(simulation, config_path, changes).start() if changes else None
             servers = self._record_servers(simulation, supervisor) if supervisor else None
             self._wait_until(simulation.end_us)
             self._report_progress("Reading back and checking")
             self._wait_for_checks(simulation.end_us, ["gateways", "prober"])
+            if changer and servers:
+                servers.findings.merge(changer.result())
             if supervisor and servers and not skips_compaction:
                 asyncio.run(measure_compaction(supervisor.config, supervisor.security, servers.findings))
                 self._report_progress(

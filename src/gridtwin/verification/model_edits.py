@@ -11,7 +11,7 @@ import numpy as np
 from gridtwin.arrays import BoolArray
 from gridtwin.model.grid import BranchKind, Grid
 from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, SensorKind, Sensors
-from gridtwin.model.tables import concatenate_tables, encode_text, invert_permutation, select_rows
+from gridtwin.model.tables import concatenate_tables, encode_text, invert_permutation, join_text, select_rows
 
 
 def _create_row(table: Any, whole_columns: dict[str, Any] | None = None, /, **values: Any) -> Any:
@@ -135,8 +135,16 @@ class EditedModel:
             scan_period_s=np.nan,
             deadband=np.nan,
         )
-        rest = replace(sensors, gateway_id=sensors.gateway_id[:0], gateway_flush_interval_s=np.zeros(0))
-        return replace(self, sensors=concatenate_tables([row, rest]))
+        return replace(self, sensors=sensors)._insert_sensors(row)
+
+    def copy_sensors(self, is_copied: BoolArray) -> "EditedModel":
+        """Add a second sensor like each of those selected."""
+        ids = join_text(self.sensors.id[is_copied], b"-copy")
+        return self._insert_sensors(select_rows(self.sensors, is_copied, id=ids, gateway_id=self.sensors.gateway_id))
+
+    def _insert_sensors(self, added: Sensors) -> "EditedModel":
+        rest = replace(self.sensors, gateway_id=added.gateway_id[:0], gateway_flush_interval_s=np.zeros(0))
+        return replace(self, sensors=concatenate_tables([added, rest]))
 
     def change_sensor(self, sensor_id: str, **values: Any) -> "EditedModel":
         row = int(np.flatnonzero(self.sensors.id == sensor_id.encode())[0])

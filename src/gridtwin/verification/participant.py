@@ -19,6 +19,7 @@ from gridtwin.simulator.scenario import Scenario
 from gridtwin.simulator.simulation import Simulation, prepare_simulation
 from gridtwin.verification.checker import create_simulation, finish_participant
 from gridtwin.verification.clock import measure_clock_offset_ms, sleep_until
+from gridtwin.verification.model_projection import ProjectingClient, Projector
 from gridtwin.verification.records import Record, Run, SubscriberRecord
 from gridtwin.verification.subscriber import SubscriberRecorder, get_client_areas, reread_versions
 from gridtwin.verification.summary import Part, Participant
@@ -32,6 +33,8 @@ PART_MODULES: dict[Part, str] = {
     "prober": "gridtwin.verification.prober",
     "servers": "gridtwin.verification.resources",
 }
+_projectors: dict[Path, Projector] = {}
+"""For each cluster whose model changes during the run."""
 
 
 class CheckOptions(msgspec.Struct, frozen=True):
@@ -42,7 +45,11 @@ class CheckOptions(msgspec.Struct, frozen=True):
 
 def connect_client(config_path: Path, role: str, first_node_index: int = 0, timeout_s: float = 30.0) -> OperatorClient:
     profile_path = config_path.parent / "clients" / f"{role}.toml"
-    return OperatorClient(profile_path, first_node_index=first_node_index, timeout_s=timeout_s)
+    if config_path not in _projectors:
+        return OperatorClient(profile_path, first_node_index=first_node_index, timeout_s=timeout_s)
+    client = ProjectingClient(profile_path, first_node_index=first_node_index, timeout_s=timeout_s)
+    client.projector = _projectors[config_path]
+    return client
 
 
 async def _record_subscriber(simulation: Simulation, config_path: Path, client_index: int) -> SubscriberRecord:
@@ -133,6 +140,8 @@ def run_participant(
     simulation, record = create_simulation(run), Record(run, participant, host_name=socket.gethostname())
     if (late_s := (get_system_time_us() - simulation.measurement_start_us) / 1e6) > 0:
         raise GridtwinError(f"{participant.name} was ready {late_s:.1f} s after the warm-up; use a later start time")
+    if run.scenario.model_changes is not None:
+        _projectors[config_path] = Projector(simulation.system, config_path, is_watching=participant.part != "gateways")
     if participant.part == "gateways":
         _record_gateways(simulation, config_path, record, options.read_back_fraction)
     else:

@@ -28,6 +28,7 @@ UPPER_TARGETS = {
     "what_if_p95_s": 3.0,
     "history_p95_s": 2.0,
     "stored_bytes_per_reading": 6.0,
+    "model_change_max_s": 30.0,
 }
 LOWER_TARGETS = {"coverage": 0.99, "three_sigma_fraction": 0.99}
 CLEAN_ERROR_RATIO = 1.05

@@ -10,7 +10,7 @@ from gridtwin.arrays import Int64Array
 from gridtwin.errors import InvalidInputError
 from gridtwin.verification.serialization import FORMAT_VERSION
 
-Promise = Literal["P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9", "P10", "P11", "P12"]
+Promise = Literal["P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9", "P10", "P11", "P12", "P13"]
 Part = Literal["gateways", "clients", "inspector", "prober", "servers"]
 
 MAX_EXAMPLE_COUNT = 4

@@ -16,6 +16,7 @@ from gridtwin.protocol.what_if import Action, WhatIfJob, WhatIfResult
 from gridtwin.simulator.simulation import Simulation
 from gridtwin.verification.clock import get_request_times_us, sleep_until
 from gridtwin.verification.histogram import NEVER_MS, build_histogram
+from gridtwin.verification.model_projection import get_own_rows
 from gridtwin.verification.summary import Findings
 
 JOB_TIMEOUT_S = 20.0
@@ -121,7 +122,7 @@ class WhatIfLoad:
 
     async def check(self) -> None:
         """Call this after the run, because it decodes one whole version per job."""
-        findings, system = self._findings, self._simulation.system
+        findings = self._findings
         for name, is_burst in (("what_if", False), ("what_if_burst", True)):
             findings.add_histogram(
                 name, build_histogram([item.latency_ms for item in self._outcomes if item.is_burst == is_burst])
@@ -134,7 +135,7 @@ class WhatIfLoad:
         repetitions = asyncio.gather(*(self._check_repetition(job) for job, _ in finished[:repeat_count]))
         for job, result in finished:
             findings.add_sum("cascading_what_if_count", len(result.steps) > 1)
-            update = await self._client.get_update(version=job.version)
+            system, update = get_own_rows(self._simulation.system, await self._client.get_update(version=job.version))
             if result.version != job.version:
                 findings.add_violation("P10", f"job {job.id} names version={job.version}, its result {result.version}")
             state = concatenate_states([update.get_state(area) for area in range(system.partition.area_count)])

@@ -12,6 +12,7 @@ import numpy as np
 
 from gridtwin.arrays import IndexArray
 from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.estimation import warmup as estimation_warmup
 from gridtwin.estimation.boundary.placement import assign_areas
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.log.blobs import BlobRef, BlobStore
@@ -21,7 +22,7 @@ from gridtwin.model.system import System
 from gridtwin.rollout.per_model import PerModel
 from gridtwin.rollout.states import move_state
 from gridtwin.runtime.context import NodeContext
-from gridtwin.runtime.process import retain_freed_memory
+from gridtwin.runtime.process import freeze_heap, retain_freed_memory
 from gridtwin.telemetry.client import FrameClient
 from gridtwin.telemetry.queries import TelemetryQueries
 from gridtwin.versions.exchange import MessageRouter, SocketExchange
@@ -224,8 +225,10 @@ class Worker:
 async def run_node(context: NodeContext) -> None:
     retain_freed_memory()
     system = context.system
-    estimator = Estimator(system)
     warm_up_kernels()
+    estimation_warmup.warm_up_kernels()
+    freeze_heap()
+    estimator = Estimator(system)
     estimator.prepare(range(system.partition.area_count))
     shard_client = ShardClient(context)
     overruler = Overruler(partial(TelemetryQueries, shard_client=shard_client))

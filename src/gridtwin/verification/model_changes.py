@@ -1,0 +1,220 @@
+"""Applies a scenario's model changes with `gridtwin model apply`, and checks P13.
+
+The checks of P1 and P5 cover the simulated gateways, which keep their first point list, and every version's values.
+"""
+
+import asyncio
+import re
+import sys
+from collections.abc import Awaitable, Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from gridtwin.client.gateway import GatewayClient
+from gridtwin.client.operator import OperatorClient
+from gridtwin.cluster.initialization import get_profile_path
+from gridtwin.errors import GridtwinError
+from gridtwin.model.assembly import build_system
+from gridtwin.model.storage import load_system, save_system
+from gridtwin.model.system import System
+from gridtwin.model.times import get_system_time_us, parse_time
+from gridtwin.runtime.launcher import bind_to_parent
+from gridtwin.runtime.profile import load_gateway_profiles
+from gridtwin.simulator.simulation import Simulation
+from gridtwin.verification.clock import sleep_until
+from gridtwin.verification.model_plan import PROBE_GATEWAY_ID, PROBE_SENSOR_IDS, plan_changes
+from gridtwin.verification.summary import Findings
+
+PROBE_INTERVAL_S = 0.2
+PROBE_STEP_PU = 2.0**-12
+"""Probe sensor i reports (i + 1) times this, so a reading that changes its sensor is recognized."""
+OFFLINE_CHANGE_INDICES = range(3, 7)
+"""During these changes the probe gateway is disconnected, and spools with its first point list."""
+TIMEOUT_S = 60.0
+
+
+@dataclass(frozen=True)
+class SavedChange:
+    description: str
+    path: Path
+
+
+def save_changes(system: System, seed: int, directory: Path) -> list[SavedChange]:
+    changes = []
+    for index, (description, model) in enumerate(plan_changes(system, seed)):
+        changes.append(SavedChange(description, directory / f"model-{index + 1}"))
+        save_system(build_system(model.grid, model.sensors, 1), changes[-1].path)
+    return changes
+
+
+class _ProbeGateway:
+    """A real GatewayClient with a spool, which reports each sensor that its point list has."""
+
+    def __init__(self, config_path: Path) -> None:
+        self.sent: dict[str, list[tuple[int, float]]] = {sensor_id: [] for sensor_id in PROBE_SENSOR_IDS}
+        profile = load_gateway_profiles(get_profile_path(config_path, "gateways"))[PROBE_GATEWAY_ID]
+        spool_directory = config_path.parent / "probe-spool"
+        self.client = GatewayClient.from_profile(PROBE_GATEWAY_ID, profile, spool_directory=spool_directory)
+
+    async def report_forever(self) -> None:
+        self.client.start()
+        await self.client.wait_until_connected(TIMEOUT_S)
+        while True:
+            for sensor_id in self.client.sensor_ids:
+                time_us, value = get_system_time_us(), (PROBE_SENSOR_IDS.index(sensor_id) + 1) * PROBE_STEP_PU
+                self.client.report(sensor_id, value, time_us)
+                self.sent[sensor_id].append((time_us, value))
+            await asyncio.sleep(PROBE_INTERVAL_S)
+
+
+class ModelChanger:
+    """A change starts at its scheduled time, or when the one before has finished."""
+
+    def __init__(self, simulation: Simulation, config_path: Path, changes: list[SavedChange]) -> None:
+        self._simulation, self._config_path, self._changes = simulation, config_path, changes
+        self._findings = Findings()
+        self._answers: list[tuple[str, Callable[[], Awaitable[Any]], Any]] = []
+        """A description, a request about the past, and its answer before a change."""
+        self._activations: list[tuple[int, str, SavedChange]] = []
+        self._boundaries: list[tuple[int, int, str]] = []
+        """The versions between which a subscription saw the model change, and the new model."""
+
+    def start(self) -> Future[Findings]:
+        executor = ThreadPoolExecutor(1)
+        future = executor.submit(asyncio.run, self._run())
+        executor.shutdown(wait=False)
+        return future
+
+    async def _run(self) -> Findings:
+        self._findings.mark_checked("P13")
+        async with OperatorClient(get_profile_path(self._config_path, "administrator"), timeout_s=TIMEOUT_S) as client:
+            watcher = asyncio.create_task(self._watch_boundaries(client))
+            try:
+                probe = await self._apply_changes(client)
+                await sleep_until(self._simulation.end_us)
+                await self._check_activations(client)
+                await self._check_answers()
+                if probe is not None:
+                    await self._check_probe(client, probe)
+            except GridtwinError as error:
+                self._findings.add_violation("P13", f"a request failed: {error}")
+            finally:
+                watcher.cancel()
+        return self._findings
+
+    async def _watch_boundaries(self, client: OperatorClient) -> None:
+        previous = None
+        async with client.subscribe([0]) as updates:
+            async for update in updates:
+                if previous is not None and update.model_hash != previous.model_hash:
+                    self._boundaries.append((previous.version, update.version, update.model_hash))
+                previous = update
+
+    async def _apply_changes(self, client: OperatorClient) -> _ProbeGateway | None:
+        simulation, spec, probe, reporter = self._simulation, self._simulation.scenario.model_changes, None, None
+        assert spec is not None
+        async with asyncio.TaskGroup() as group:
+            for index, change in enumerate(self._changes):
+                await sleep_until(
+                    simulation.measurement_start_us + round((spec.start_s + index * spec.interval_s) * 1e6)
+                )
+                if probe is not None:
+                    probe.client.disconnect() if index in OFFLINE_CHANGE_INDICES else probe.client.start()
+                group.create_task(self._record_answers(client))
+                if not await self._apply_change(change):
+                    break
+                if probe is None and PROBE_GATEWAY_ID.encode() in load_system(change.path).sensors.gateway_id:
+                    probe = _ProbeGateway(self._config_path)
+                    reporter = asyncio.create_task(probe.report_forever())
+                    await probe.client.wait_until_connected(TIMEOUT_S)
+        if reporter is not None:
+            reporter.cancel()
+        return probe
+
+    async def _apply_change(self, change: SavedChange) -> bool:
+        command = [sys.executable, "-P", "-m", "gridtwin", "model", "apply", str(self._config_path)]
+        start_us = get_system_time_us()
+        process = await asyncio.create_subprocess_exec(
+            *bind_to_parent([*command, "--model", str(change.path)]),
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.STDOUT,
+        )
+        output = (await process.communicate())[0].decode()
+        if process.returncode or not (match := re.search(r"Model (\w+) is active from version (\d+)", output)):
+            self._findings.add_violation("P13", f"the change to {change.description} failed: {output[-300:]}")
+            return False
+        self._activations.append((int(match[2]), match[1], change))
+        self._findings.add_maximum("model_change_max_s", (get_system_time_us() - start_us) / 1e6)
+        self._findings.add_sum("model_change_count", get_system_time_us() < self._simulation.end_us)
+        return True
+
+    async def _record_answers(self, client: OperatorClient) -> None:
+        """Ask about area 0, whose rows every change of an element shifts."""
+        bus_id = int(self._simulation.system.grid.buses.id[0])
+        try:
+            status = await client.get_status([0])
+            version, as_of_us = status.version, parse_time(status.as_of)
+            requests: dict[str, Callable[[], Awaitable[Any]]] = {
+                "the export": partial(client.export_state, "csv", [0], version=version),
+                "the rejections": partial(client.list_rejections, [0], version=version),
+                "the past state": partial(client.export_past_state, as_of_us - 1, version, [0]),
+                "the provenance": partial(client.get_provenance, bus_id=bus_id, version=version),
+                "the trend": partial(
+                    client.get_series,
+                    "voltage_pu",
+                    self._simulation.start_time_us,
+                    as_of_us,
+                    bus_id=bus_id,
+                    known_at=version,
+                    revised=False,
+                ),
+            }
+            for name, request in requests.items():
+                self._answers.append((f"{name} of {version=}", request, await request()))
+        except GridtwinError as error:
+            self._findings.add_note(f"a request before a model change failed: {error}")
+
+    async def _check_answers(self) -> None:
+        for description, request, answer in self._answers:
+            try:
+                if await request() != answer:
+                    self._findings.add_violation("P13", f"{description} differs after a model change")
+            except GridtwinError as error:
+                self._findings.add_violation("P13", f"{description} is unreadable after a model change: {error}")
+
+    async def _check_activations(self, client: OperatorClient) -> None:
+        """Each model is in force from exactly the version that the command printed, and is the one that it read."""
+        findings, previous_hash = self._findings, self._simulation.system.content_hash
+        for version, model_hash, change in self._activations:
+            hashes = [(await client.get_version(number)).model_hash for number in (version - 1, version)]
+            if hashes != [previous_hash, model_hash]:
+                findings.add_violation("P13", f"the change to {change.description} is not at {version=}: {hashes=}")
+            previous_hash, model, expected = model_hash, await client.get_model(model_hash), load_system(change.path)
+            for name, ids, expected_ids in (
+                ("buses", model.buses.id, expected.grid.buses.id),
+                ("branches", model.branches.id, expected.grid.branches.id),
+                ("gateways", [item.encode() for item in model.gateway_ids], expected.sensors.gateway_id),
+            ):
+                if not np.array_equal(np.sort(ids), np.sort(expected_ids)):
+                    findings.add_violation("P13", f"after the change to {change.description}, the {name} are others")
+        for before, after, model_hash in self._boundaries:
+            if not any(before < version <= after and model_hash == item for version, item, _ in self._activations):
+                findings.add_violation("P13", f"version={after} has {model_hash=}, which no change activated there")
+
+    async def _check_probe(self, client: OperatorClient, probe: _ProbeGateway) -> None:
+        probe.client.start()
+        await probe.client.drain(TIMEOUT_S)
+        await probe.client.close()
+        for sensor_id, sent in probe.sent.items():
+            if len(self._activations) == len(self._changes) and not sent:
+                self._findings.add_violation("P13", f"the probe gateway never learned {sensor_id=}")
+            elif sent:
+                stored = await client.read_readings(sent[0][0], sent[-1][0] + 1, sensor_id=sensor_id)
+                if stored[["event_time_us", "value"]].tolist() != sent:
+                    message = f"{sensor_id=} sent {len(sent)} readings of {sent[0][1]}, and has {len(stored)} stored"
+                    self._findings.add_violation("P13", f"{message} with the values {set(stored['value'].tolist())}")
