@@ -6,6 +6,7 @@ from typing import Annotated, Any
 
 import typer
 
+from gridtwin.cli.estimate import FrequencyOption
 from gridtwin.cli.options import ConfigArgument
 from gridtwin.errors import InvalidInputError
 
@@ -22,6 +23,7 @@ def create_cluster(
     model: Annotated[Path | None, typer.Option(help="A MATPOWER, pandapower or power-grid-model file.")] = None,
     sensors: Annotated[Path | None, typer.Option(help="The sensor CSV, unless the model contains sensors.")] = None,
     areas: Annotated[int | None, typer.Option(min=1, show_default="fits the grid")] = None,
+    frequency_hz: FrequencyOption = None,
     scenario: Annotated[Path | None, typer.Option(help="Take the grid and the node counts from a scenario.")] = None,
     seed: Annotated[int, typer.Option(min=0, help="The scenario's seed.")] = 1,
     hosts: Annotated[str, typer.Option(help="Comma-separated HOST or HOST@FAILURE_DOMAIN. Default: loopback.")] = "",
@@ -67,7 +69,7 @@ def create_cluster(
         from gridtwin.model.importers.system import import_system
 
         assert model is not None
-        system = import_system(model, sensors, areas)
+        system = import_system(model, sensors, areas, frequency_hz)
         bus_count = len(system.grid.buses)
         if len(host_list) > 1:
             layout = choose_multi_host_layout(bus_count, len(host_list))

@@ -69,7 +69,7 @@ def estimate_state(
         typer.echo(content)
     else:
         write_file(output, [content])
-    tables = (state.buses, state.energized, state.branches, state.breakers)
+    tables = (state.buses, state.energized, state.branches, state.breakers, state.settings)
     counts = ", ".join(
         f"{sum(int((table['label'] == label).sum()) for table in tables)} {label.name.lower()}"
         for label in (Label.OBSERVED, Label.INFERRED, Label.UNKNOWN)

@@ -8,13 +8,15 @@ from msgspec.structs import asdict
 
 from gridtwin.arrays import RecordArray
 from gridtwin.history.messages import Element
-from gridtwin.history.values import describe_reading, describe_values, get_element_id, locate_element
+from gridtwin.history.values import describe_reading, describe_settings, describe_values, get_element_id, locate_element
 from gridtwin.model.elements import ElementIndex
 from gridtwin.model.frame import Evidence, Frame, RejectionReason
-from gridtwin.model.sensors import FIRST_BRANCH_KIND, MAX_READING_AGE_US, SensorKind, Side
+from gridtwin.model.sensors import FIRST_BRANCH_KIND, IS_DISCRETE, MAX_READING_AGE_US, QUANTITY_KINDS, SensorKind
 from gridtwin.model.state import Reason, State
 from gridtwin.model.system import System
+from gridtwin.model.tables import select_rows
 from gridtwin.model.times import format_time
+from gridtwin.model.validation import compute_unit_scales, find_home_buses
 from gridtwin.protocol.history import ExplainedValue, LabelledValue, Provenance, ReviewedReading
 
 REASON_EXPLANATIONS = {
@@ -36,7 +38,7 @@ REASON_EXPLANATIONS = {
 }
 FLAG_EXPLANATIONS = {
     "critical": "It rests on one sensor that no other reading can check.",
-    "conflict": "The breaker's own report was therefore not trusted.",
+    "conflict": "The equipment's own report was therefore not trusted.",
 }
 
 
@@ -71,7 +73,9 @@ class ProvenanceSources:
     ) -> Provenance:
         system, element = self._system, self._element
         area, row = locate_element(system, element)
-        values = describe_values(states[area], element.kind, row)
+        values = describe_values(states[area], element.kind, row) | describe_settings(
+            system, states[area], area, element
+        )
         own: list[ReviewedReading] = []
         adjacent: list[ReviewedReading] = []
         silent = []
@@ -97,11 +101,10 @@ class ProvenanceSources:
         )
 
     def _find_home_bus(self, sensor: int) -> int:
-        sensors, branches = self._system.sensors, self._system.grid.branches
-        if sensors.kind[sensor] < FIRST_BRANCH_KIND:
-            return int(sensors.element_index[sensor])
-        ends = branches.from_bus_index if sensors.side[sensor] == Side.FROM else branches.to_bus_index
-        return int(ends[sensors.element_index[sensor]])
+        sensors, rows = self._system.sensors, [sensor]
+        return int(
+            find_home_buses(self._system.grid, sensors.kind[rows], sensors.element_index[rows], sensors.side[rows])[0]
+        )
 
     def _find_status(
         self, sensor: int, age_us: int, value: float, states: Mapping[int, State], frames: Mapping[int, Frame]
@@ -126,8 +129,8 @@ class ProvenanceSources:
 
     def _compute_residual(self, sensor: int, value: float, states: Mapping[int, State]) -> float | None:
         system, sensors = self._system, self._system.sensors
-        kind, bus = SensorKind(sensors.kind[sensor]), self._find_home_bus(sensor)
-        if kind == SensorKind.BREAKER:
+        kind, bus = SensorKind(QUANTITY_KINDS[sensors.kind[sensor]]), self._find_home_bus(sensor)
+        if IS_DISCRETE[kind]:
             return None
         area, row = locate_element(system, Element("bus", bus))
         bus_values = states[area].buses["value"][row].tolist()
@@ -140,6 +143,7 @@ class ProvenanceSources:
             if kind == SensorKind.CURRENT_KA:
                 apparent_mva, voltage_kv = math.hypot(p_mw, q_mvar), bus_values[0] * system.grid.buses.base_kv[bus]
                 estimate = apparent_mva / (math.sqrt(3) * voltage_kv) if apparent_mva and voltage_kv else apparent_mva
+        estimate /= compute_unit_scales(system.grid, select_rows(sensors, np.array([sensor]))).item()
         residual = (value - estimate + 180) % 360 - 180 if kind == SensorKind.ANGLE_DEG else value - estimate
         return round(float(residual / sensors.sigma[sensor]), 3) if math.isfinite(residual) else None
 

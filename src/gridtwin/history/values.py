@@ -5,9 +5,9 @@ from typing import Any, cast
 import numpy as np
 
 from gridtwin.history.messages import Element
-from gridtwin.model.export.selection import get_flag_names, round_sigmas, round_values
-from gridtwin.model.sensors import Position, Quality, SensorKind
-from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, Reason, State
+from gridtwin.model.export.selection import get_flag_names, round_sigmas, round_values, select_settings
+from gridtwin.model.sensors import ElementType, Position, Quality, SensorKind
+from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, Reason, SettingKind, State
 from gridtwin.model.system import System
 from gridtwin.model.times import format_time
 from gridtwin.protocol.history import ElementKind, LabelledValue, SensorReading
@@ -43,6 +43,21 @@ def describe_values(state: State, kind: ElementKind, row: int) -> dict[str, Labe
     values = {name: _label_value(record, *pair) for name, record, pair in zip(columns, records, numbers, strict=True)}
     if kind == "bus":
         values["energized"] = _label_value(state.energized[row], bool(state.energized[row]["value"]), None)
+    return values
+
+
+def describe_settings(system: System, state: State, area: int, element: Element) -> dict[str, LabelledValue]:
+    """Return the settings of a branch or a bus. The name of a shunt's or generator's ends in a colon and its ID."""
+    rows = select_settings(system, state, [area])
+    is_on_branch = rows.element_type == ElementType.BRANCH
+    located = np.where(is_on_branch, rows.values["element_index"], rows.bus_index)
+    is_selected = (located == element.index) & np.where(is_on_branch, element.kind == "branch", element.kind == "bus")
+    values = {}
+    for row in np.flatnonzero(is_selected):
+        record = rows.values[row]
+        suffix = f":{rows.element_id[row]}" if rows.element_type[row] > ElementType.BRANCH else ""
+        numbers = round_values(record["value"]).item(), round_sigmas(record["sigma"]).item()
+        values[SettingKind(record["kind"]).name.lower() + suffix] = _label_value(record, *numbers)
     return values
 
 

@@ -9,6 +9,7 @@ from gridtwin.arrays import Int64Array, TextArray
 from gridtwin.errors import NotFoundError
 from gridtwin.model.sensors import ELEMENT_TYPES, ElementType
 from gridtwin.model.system import System
+from gridtwin.model.validation import find_element_buses
 
 
 class _SortedIndex:
@@ -47,15 +48,18 @@ class ElementIndex:
         _ = self.sensors.order
 
     def find_element_sensors(self, element_index: int, *, is_branch: bool) -> list[int]:
-        """Return the sensors on a bus or a branch, searching only the areas of its buses."""
+        """Return the sensors on a branch, or on a bus and its equipment, searching only the areas of its buses."""
         system, branches = self._system, self._system.grid.branches
         ends = (branches.from_bus_index, branches.to_bus_index)
         bus_indices = [end[element_index] for end in ends] if is_branch else [element_index]
-        element_type = ElementType.BRANCH if is_branch else ElementType.BUS
         found: list[int] = []
         for area in np.unique(np.searchsorted(system.partition.bus_start, bus_indices, side="right") - 1):
             start, stop = system.gateway_sensor_start[system.partition.gateway_start[area : area + 2]]
-            is_match = system.sensors.element_index[start:stop] == element_index
-            is_match &= ELEMENT_TYPES[system.sensors.kind[start:stop]] == element_type
+            element_type, index = (
+                ELEMENT_TYPES[system.sensors.kind[start:stop]],
+                system.sensors.element_index[start:stop],
+            )
+            located = index if is_branch else find_element_buses(system.grid, element_type, index)
+            is_match = (located == element_index) & ((element_type == ElementType.BRANCH) == is_branch)
             found += (start + np.flatnonzero(is_match)).tolist()
         return found

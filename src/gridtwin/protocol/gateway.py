@@ -47,6 +47,7 @@ class SensorTable(msgspec.Struct, frozen=True):
     ids: list[str]
     breakers: list[int]
     on_change_breakers: list[int]
+    """The on-change sensors whose position a gateway repeats: breakers, taps, shunt steps and generator statuses."""
 
     def compute_hash(self) -> str:
         return xxhash.xxh3_64_hexdigest(msgspec.json.encode(self))

@@ -146,6 +146,7 @@ class GridBuilder:
         setpoint_pu: _Column = np.nan,
         max_p_mw: _Column = np.nan,
         q_limits_mvar: tuple[_Column, _Column] = (-UNLIMITED_MW, UNLIMITED_MW),
+        min_p_mw: _Column = np.nan,
     ) -> None:
         """Add generators. The capacity of one without `max_p_mw` is its output."""
         count, p_mw = len(bus), power_mva.real.astype(np.float64)
@@ -155,7 +156,7 @@ class GridBuilder:
                 bus_index=bus,
                 p_mw=p_mw,
                 q_mvar=power_mva.imag.astype(np.float64),
-                min_p_mw=np.minimum(p_mw, 0),
+                min_p_mw=np.where(np.isnan(min_p_mw), np.minimum(p_mw, 0), min_p_mw),
                 max_p_mw=np.where(np.isnan(max_p_mw), np.maximum(p_mw, 0), max_p_mw),
                 min_q_mvar=np.full(count, q_limits_mvar[0], np.float64),
                 max_q_mvar=np.full(count, q_limits_mvar[1], np.float64),

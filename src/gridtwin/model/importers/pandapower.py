@@ -186,8 +186,8 @@ def _add_appliances(builder: GridBuilder, network: Network) -> None:
         builder.add_generators(*network.locate_buses(name), _get_scheduled_power(network[name]))
     rows, (bus, is_in_service) = network["gen"], network.locate_buses("gen")
     setpoint, max_p_mw = rows.get_positive_numbers("vm_pu", 1), rows.get_numbers("max_p_mw", np.nan)
-    q_limits = _get_reactive_limits(network, rows, "q")
-    builder.add_generators(bus, is_in_service, _get_scheduled_power(rows), setpoint, max_p_mw, q_limits)
+    q_limits, min_p_mw = _get_reactive_limits(network, rows, "q"), rows.get_numbers("min_p_mw", np.nan)
+    builder.add_generators(bus, is_in_service, _get_scheduled_power(rows), setpoint, max_p_mw, q_limits, min_p_mw)
     builder.buses.is_slack[bus[is_in_service & rows.get_flags("slack", False)]] = True
     rows = network["ext_grid"]
     builder.add_sources(

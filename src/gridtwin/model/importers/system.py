@@ -39,10 +39,7 @@ def import_system(
     model = read_model_with_sensors(model_path, sensors_path, frequency_hz)
     assert model.sensors is not None
     if model.is_frequency_assumed:
-        raise InvalidInputError(
-            f"{model_path} does not state the frequency, on which the charging of its lines depends; "
-            "pass --frequency-hz to `gridtwin model import`"
-        )
+        raise InvalidInputError(f"{model_path} states no frequency, and lines have capacitance; pass --frequency-hz")
     if len(model.sensors) == 0:
         raise InvalidInputError(f"sensors={str(sensors_path)!r} has no rows; expected at least one sensor")
     count = np.bincount(model.sensors.gateway_index, minlength=len(model.sensors.gateway_id))
