@@ -141,11 +141,16 @@ class Shard:
             clock=ClusterClock(),
             metadata=self.metadata,
             server=RpcServer(Address("127.0.0.1", 0), self.security),
+            peers=SimpleNamespace(get=self._get_peer),
             add_status=lambda *_: None,
         )
         self.servers[index] = IngestServer(context, self.logs[index])
         self._tasks[index] = asyncio.create_task(self.servers[index].run())
         await self.servers[index].ready.wait()
+
+    def _get_peer(self, address):
+        servers = [server for index, server in self.servers.items() if self.nodes[index].rpc_address == address]
+        return SimpleNamespace(notify=lambda notice: [server._shares.apply_notice(notice) for server in servers])
 
     async def stop_node(self, index):
         task = self._tasks.pop(index)

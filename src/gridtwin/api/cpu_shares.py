@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import time
 import types
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Coroutine, Generator, Iterator
 from typing import Any, TypeVar
 
@@ -40,6 +40,7 @@ class CpuShares:
     def __init__(self) -> None:
         self._shares: dict[tuple[str, RateLimit], _Share] = {}
         self._socket_counts: Counter[str] = Counter()
+        self._scan_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     @contextlib.contextmanager
     def track_socket(self, name: str) -> Iterator[None]:
@@ -48,6 +49,13 @@ class CpuShares:
             yield
         finally:
             self._socket_counts -= Counter([name])
+
+    def take_scan_turn(self, name: str) -> contextlib.AbstractAsyncContextManager[None]:
+        """Admit one scan of the log at a time for person `name`, so that the log nodes' queues stay open to others."""
+        return self._scan_locks[name] if self._is_contended(name) else contextlib.nullcontext()
+
+    def _is_contended(self, name: str) -> bool:
+        return len(self._socket_counts) > (name in self._socket_counts)
 
     async def run_in_share(self, name: str, limit: RateLimit, run: Callable[[], Coroutine[Any, Any, Result]]) -> Result:
         """Await `run()`, delaying each of its steps while person `name` has used more CPU time than `limit`."""
@@ -74,8 +82,8 @@ class CpuShares:
                 result: Result = stop.value
                 return result
             finally:
-                is_contended = len(self._socket_counts) > (name in self._socket_counts)
-                share.is_in_debt = is_contended and share.bucket.reserve_tokens(time.thread_time() - start_s) > 0
+                cpu_s = time.thread_time() - start_s
+                share.is_in_debt = self._is_contended(name) and share.bucket.reserve_tokens(cpu_s) > 0
 
 
 CPU_SHARES_KEY = web.AppKey("cpu_shares", CpuShares)

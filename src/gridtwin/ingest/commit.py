@@ -14,7 +14,7 @@ from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.ingest import metrics
 from gridtwin.ingest.admission import MIN_LARGE_BATCH_BYTES, Admission
 from gridtwin.ingest.clocks import ClockMonitor
-from gridtwin.ingest.connection import MAX_CONNECTIONS_PER_GATEWAY, GatewayConnection
+from gridtwin.ingest.connection import GatewayConnection
 from gridtwin.ingest.points import GatewayPoints
 from gridtwin.ingest.shares import MAX_BATCHES_PER_S, GatewayShares
 from gridtwin.ingest.validation import RESULT_DTYPE, Verdict, create_rejection, validate_batches
@@ -198,7 +198,7 @@ class Committer:
         elif verdict == Verdict.OVER_RATE_SHARE:
             # The delay includes the refused bytes, so that reading them cannot take more CPU than storing would.
             rate = self._shares.max_bytes_per_s
-            cost_s = MAX_CONNECTIONS_PER_GATEWAY * (size + REFUSAL_COST_BYTES * len(batches)) / rate
+            cost_s = len(connection.gateway_connections) * (size + REFUSAL_COST_BYTES * len(batches)) / rate
             delay_s = min(max(self._shares.get_rate_delay_s(gateway) + cost_s, MIN_RETRY_DELAY_S), MAX_RETRY_DELAY_S)
             text = f"the gateway exceeds ingest.max_gateway_bytes_per_s={rate:.0f} or {MAX_BATCHES_PER_S} batches/s"
             _refuse_batches(connection, batches, "overloaded", delay_s, text)

@@ -49,6 +49,8 @@ class GatewayConnection(asyncio.Protocol):
         self.channel: wire.Channel = "live"
         self.backlog_reading_count = 0
         self.welcome_time_us = 0
+        self.gateway_connections: list[GatewayConnection] = []
+        """All that this gateway has to this node."""
         self.write: Callable[[bytes], None] = _discard_message
         self.is_closing = False
         self._owner = owner

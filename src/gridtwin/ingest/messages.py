@@ -18,6 +18,14 @@ class ConnectedGateway(msgspec.Struct, frozen=True, array_like=True):
     invalid_reading_count: int
 
 
+class UsageNotice(msgspec.Struct, frozen=True, array_like=True):
+    """Tells the other replicas how many bytes some gateways have stored through the sender. It has no answer."""
+
+    gateways: list[int]
+    live_bytes: list[float]
+    replay_bytes: list[float]
+
+
 class OverrideRequest(msgspec.Struct, frozen=True):
     """Answered with None once the override is synced on two nodes. Repeating it changes nothing."""
 

@@ -21,7 +21,7 @@ from gridtwin.ingest import metrics
 from gridtwin.ingest.admission import GATEWAY_DTYPE, Admission
 from gridtwin.ingest.commit import Committer, GroupCollector
 from gridtwin.ingest.connection import MAX_CONNECTIONS_PER_GATEWAY, BatchHandler, GatewayConnection
-from gridtwin.ingest.messages import ConnectedGateway, ConnectionsRequest, OverrideRequest
+from gridtwin.ingest.messages import ConnectedGateway, ConnectionsRequest, OverrideRequest, UsageNotice
 from gridtwin.ingest.points import GatewayPoints
 from gridtwin.ingest.polling import SocketPoller
 from gridtwin.ingest.shares import GatewayShares
@@ -35,9 +35,11 @@ from gridtwin.protocol.sensor_table import create_sensor_table
 from gridtwin.rollout.per_model import PerModel
 from gridtwin.runtime.config import Address, ClusterConfig
 from gridtwin.runtime.context import NodeContext
+from gridtwin.runtime.rate_limits import RateLimit, RateLimiter
 from gridtwin.telemetry.override_keys import convert_from_stored
 from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, encode_override, validate_override
 
+HELLO_LIMIT = RateLimit("gateway_connections", 10, 500, "connections")
 MAX_SPARE_FALLBACK_COUNT = 8
 MAX_OTHER_FALLBACK_COUNT = 3
 CREDIT_INTERVAL_S = 0.035
@@ -61,6 +63,7 @@ class IngestServer:
         self._context = context
         self._replica = replica
         self._shard_client = ShardClient(context)
+        self._limiter = RateLimiter()
         self._connections: set[GatewayConnection] = set()
         self._gateway_connections: defaultdict[int, list[GatewayConnection]] = defaultdict(list)
         self._table_hashes: dict[GatewayConnection, str] = {}
@@ -85,6 +88,7 @@ class IngestServer:
         context.security.credentials.add_revocation_listener(self._close_revoked_connections)
         context.server.register(ConnectionsRequest, self._list_connections)
         context.server.register(OverrideRequest, self._append_override)
+        context.server.register(UsageNotice, self._shares.apply_notice)
         context.add_status("ingest", self._get_status)
 
         def create_protocol(on_authenticated: Callable[[], None]) -> asyncio.Protocol:
@@ -105,6 +109,7 @@ class IngestServer:
             raise PermissionDeniedError(
                 f"the credential is for gateway_id={principal.name!r}, and cannot write as {hello.gateway_id!r}"
             )
+        self._limiter.take_token(principal.name, HELLO_LIMIT)
         points = self._points
         if (gateway := points.gateway_keys.get(hello.gateway_id)) is None:
             self._refuse_unknown(NotFoundError(f"gateway_id={hello.gateway_id!r} is not in the model"))
@@ -127,7 +132,7 @@ class IngestServer:
             )
 
         connection.principal, connection.gateway_index, connection.channel = principal, gateway, hello.channel
-        connections = self._gateway_connections[gateway]
+        connections = connection.gateway_connections = self._gateway_connections[gateway]
         connections.append(connection)
         if len(connections) > MAX_CONNECTIONS_PER_GATEWAY:
             connections.pop(0).abort()
@@ -201,6 +206,7 @@ class IngestServer:
                 replay_s = now_s
             if now_s - credit_s >= CREDIT_INTERVAL_S:
                 self._grant_credits(now_s - credit_s)
+                self._update_shares(now_s - credit_s)
                 credit_s = now_s
             if now_s - report_s >= REPORT_INTERVAL_S:
                 rate = (self._committer.replayed_reading_count - reported_count) / (now_s - report_s)
@@ -210,9 +216,15 @@ class IngestServer:
 
     def _grant_credits(self, elapsed_s: float) -> None:
         self._admission.advance_time(elapsed_s)
-        self._shares.advance_time(elapsed_s)
         for connection, credit in self._admission.grant_credits(self._replica.get_pending_bytes(StreamKind.REPLAY)):
             connection.send_control(wire.Credit(credit))
+
+    def _update_shares(self, elapsed_s: float) -> None:
+        self._shares.advance_time(elapsed_s)
+        if (notice := self._shares.take_notice()).gateways:
+            for member in self._replica.get_members():
+                if member.name != self._context.node.name:
+                    self._context.peers.get(member.rpc_address).notify(notice)
 
     def _report_periodically(self) -> None:
         keepalive = wire.encode_control(wire.Credit(0))

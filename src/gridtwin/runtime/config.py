@@ -85,7 +85,7 @@ class IngestConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
     group_commit_ms: float = 20.0
     """How often a log node reads its gateways and appends an entry; see journal/gateway-port.md."""
     max_gateway_bytes_per_s: int = 16 * 2**20
-    """The live bytes that one gateway may send to one log node, with a burst of 16 s. A reading has 10 bytes."""
+    """The live bytes that one gateway may send, with a burst of 16 s. A reading has 10 bytes."""
 
 
 class EstimationConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

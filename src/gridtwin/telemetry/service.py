@@ -1,6 +1,7 @@
 """A log node's frame service: keeps the shard's latest-value table current and answers reads of stored readings."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable, Coroutine, Iterator, Sequence
 from typing import Any, TypeVar
@@ -24,6 +25,7 @@ from gridtwin.telemetry.live_table import LiveTable
 from gridtwin.telemetry.override_keys import convert_to_stored
 from gridtwin.telemetry.overrides import Override
 from gridtwin.telemetry.scan import EntryScan, compute_digests, read_reading_page
+from gridtwin.telemetry.scan_pacing import ScanPacer
 from gridtwin.telemetry.table import TelemetryTable
 from gridtwin.telemetry.warmup import warm_up_kernels
 
@@ -41,6 +43,7 @@ LAG_NOTICE_INTERVAL_S = 0.2
 LAG_DECAY_US = 10_000
 """For each advance. A sudden return to MIN_LAG_US would apply seconds of readings in one call."""
 COMPLETENESS_TIMEOUT_S = 5.0
+LIVE_TRAFFIC_TIMEOUT_S = 2.0
 MAX_RUNNING_SCANS = 2
 MAX_WAITING_SCANS = 16
 
@@ -82,6 +85,8 @@ class FrameService:
         self._notice_due_s = np.zeros(area_count)
         self._scan_semaphore = asyncio.Semaphore(MAX_RUNNING_SCANS)
         self._scan_count = 0
+        self._scan_pacer = ScanPacer(lambda: time.monotonic() - self._entry_time_s < LIVE_TRAFFIC_TIMEOUT_S)
+        self._entry_time_s = -math.inf
         warm_up_kernels()
 
     async def run(self) -> None:
@@ -118,7 +123,10 @@ class FrameService:
             else:
                 await self._replica.wait_for_cut(cut, COMPLETENESS_TIMEOUT_S)
             async with self._scan_semaphore:
-                return await self._run_in_thread(cut, function)
+                pace_entries = self._scan_pacer.pace_entries
+                return await self._run_in_thread(
+                    cut, lambda scan: function(lambda *bounds: pace_entries(scan(*bounds)))
+                )
         finally:
             self._scan_count -= 1
 
@@ -137,6 +145,7 @@ class FrameService:
             is_cancelled = True
 
     def _add_entry(self, entry: Entry) -> None:
+        self._entry_time_s = time.monotonic()
         for table in self._tables:
             table.add_entry(entry)
 

@@ -8,6 +8,7 @@ import numpy as np
 from aiohttp import hdrs, web
 
 from gridtwin.api.application import create_json_response
+from gridtwin.api.cpu_shares import CPU_SHARES_KEY
 from gridtwin.api.limits import BULK
 from gridtwin.api.model_services import ModelServices
 from gridtwin.api.routing import Call, Parameters, RouteTable
@@ -113,7 +114,8 @@ async def list_readings(call: Call, parameters: ReadingParameters) -> web.Stream
     if parameters.after is not None:
         time_text, _, sensor_text = parameters.after.partition("-")
         after = (int(time_text), int(sensor_text))
-    page = await model.telemetry.read_readings(sensors, *parameters.parse_range(), parameters.limit, after)
+    async with call.request.app[CPU_SHARES_KEY].take_scan_turn(call.principal.name):
+        page = await model.telemetry.read_readings(sensors, *parameters.parse_range(), parameters.limit, after)
     next_after = "-".join(map(str, page.next_after)) if page.next_after else None
     if parameters.format == "npy":
         return await _send_array(call, page.readings, {"Gridtwin-Next-After": next_after} if next_after else {})
@@ -138,7 +140,8 @@ async def list_checksums(call: Call, parameters: ChecksumParameters) -> web.Stre
     checksum_count = len(gateways) * -((start_us - end_us) // parameters.interval_us)
     if parameters.format == "json" and checksum_count > MAX_JSON_CHECKSUMS:
         raise InvalidInputError(f"{checksum_count} checksums need format=npy; JSON allows {MAX_JSON_CHECKSUMS}")
-    digests = await model.telemetry.compute_digests(gateways, start_us, end_us, parameters.interval_us)
+    async with call.request.app[CPU_SHARES_KEY].take_scan_turn(call.principal.name):
+        digests = await model.telemetry.compute_digests(gateways, start_us, end_us, parameters.interval_us)
     if parameters.format == "npy":
         return await _send_array(call, digests, {})
     rows = zip(gateway_ids[gateways].tolist(), digests["count"].tolist(), digests["checksum"].tolist(), strict=True)
