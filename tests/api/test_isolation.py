@@ -85,7 +85,7 @@ async def test_slow_downloads_block_only_their_own_person(monkeypatch):
             pass
 
     monkeypatch.setattr(renderer.web, "StreamResponse", StalledResponse)
-    sender, chunks, may_finish = renderer.Renderer(""), [bytes(2**20)] * 12, asyncio.Event()
+    sender, chunks, may_finish = renderer.Renderer(), [bytes(2**20)] * 12, asyncio.Event()
 
     def start_download(name):
         return asyncio.create_task(sender.send({CLIENT_KEY: name, "may_finish": may_finish}, chunks, {}))
@@ -106,7 +106,7 @@ async def test_people_take_turns_at_the_render_processes(monkeypatch):
         return []
 
     monkeypatch.setattr(renderer._RenderProcess, "run_job", run_job)
-    jobs = renderer.Renderer("")
+    jobs = renderer.Renderer()
     renders = [jobs.render(number, "eve") for number in range(100)] + [jobs.render("other", "ada")]
     await asyncio.gather(*renders, return_exceptions=True)
     assert order.index("other") <= renderer.PROCESS_COUNT + 1
