@@ -1,21 +1,22 @@
 /** The decoder thread: turns the encoded areas of a version into columns, map geometry and ranked lists. */
 
 import { findDifferences, findViolations, summarizeState } from "./data/analysis";
-import { type Image, type Rejection, restoreArea, unpackImage } from "./data/codec";
+import { type AreaLists, type Image, restoreArea, unpackImage } from "./data/codec";
 import {
   type DecodeRequest,
   type DecodeResponse,
   type DecodeResult,
-  MAX_LIST_LENGTH,
   type Ranking,
   type SetupRequest,
 } from "./data/messages";
 import type { Geometry } from "./data/model";
+import { applySimulation } from "./data/simulatedState";
+import type { EncodedVersion } from "./data/update";
 import { GridState, type RowCounts } from "./data/state";
 import { MapClassifier } from "./map/classify";
 
-function truncate<T>(items: T[]): Ranking<T> {
-  return { items: items.slice(0, MAX_LIST_LENGTH), count: items.length };
+function truncate<T>(items: T[], length: number): Ranking<T> {
+  return { items: items.slice(0, length), count: items.length };
 }
 
 class VersionDecoder {
@@ -28,24 +29,42 @@ class VersionDecoder {
     this.areaCount = geometry.busStart.length - 1;
   }
 
-  decode({ keyframes, deltas, baseline, layer, ageS, reusableBuffer }: DecodeRequest): DecodeResult {
+  decode({
+    keyframes,
+    deltas,
+    baseline,
+    simulated,
+    listLength,
+    layer,
+    ageS,
+    reusableBuffer,
+  }: DecodeRequest): DecodeResult {
     keyframes.forEach((keyframe, area) => keyframe && (this.keyframes[area] = unpackImage(keyframe)));
-    const rejections: Rejection[] = [];
-    const state = this.restoreState((area) => this.keyframes[area], deltas, rejections, reusableBuffer);
-    const before = baseline && this.restoreState((area) => unpackImage(baseline.keyframes[area]), baseline.deltas, []);
-    const differences = before ? findDifferences(before, state, this.geometry) : [];
+    const lists: AreaLists = { rejections: [], settings: [] };
+    const { rejections, settings } = lists;
+    const state = this.restoreState((area) => this.keyframes[area], deltas, lists, reusableBuffer);
+    if (simulated) applySimulation(state, this.geometry, simulated);
+    const restore = (other: EncodedVersion) =>
+      this.restoreState((area) => unpackImage(other.keyframes[area]), other.deltas, { rejections: [], settings: [] });
+    const differences = baseline
+      ? findDifferences(restore(baseline.shown), restore(baseline.control), state, this.geometry)
+      : [];
     const rejectionPairs = new Int32Array(2 * rejections.length);
     rejections.forEach(({ sensorIndex, reason }, row) => rejectionPairs.set([sensorIndex, reason], 2 * row));
     return {
       buffer: state.buffer,
       counts: this.getFirstRows(this.areaCount),
-      mapChanges: this.classifier.classify(state, layer, ageS, differences),
+      mapChanges: this.classifier.classify(state, layer, ageS, differences, simulated),
       summary: summarizeState(state, this.geometry, ageS),
-      violations: truncate(findViolations(state, this.geometry)),
+      violations: truncate(findViolations(state, this.geometry), listLength),
       // The oldest rejections are the persistent faults, and keep the list still.
-      rejections: truncate(rejections.sort((left, right) => left.sinceMs - right.sinceMs)),
-      differences: truncate(differences),
+      rejections: truncate(
+        rejections.sort((left, right) => left.sinceMs - right.sinceMs),
+        listLength,
+      ),
+      differences: truncate(differences, listLength),
       rejectionPairs,
+      settings: new Float64Array(settings),
     };
   }
 
@@ -57,12 +76,12 @@ class VersionDecoder {
   private restoreState(
     getKeyframe: (area: number) => Image,
     deltas: Uint8Array[],
-    rejections: Rejection[],
+    lists: AreaLists,
     buffer?: ArrayBuffer,
   ): GridState {
     const state = new GridState(this.getFirstRows(this.areaCount), buffer);
     for (let area = 0; area < this.areaCount; area++) {
-      restoreArea(unpackImage(deltas[area], getKeyframe(area)), state, this.getFirstRows(area), rejections);
+      restoreArea(unpackImage(deltas[area], getKeyframe(area)), state, this.getFirstRows(area), lists);
     }
     return state;
   }

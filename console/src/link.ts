@@ -1,12 +1,18 @@
-/** The address of the page describes its view, so that it can be shared. It never keeps a credential. */
+/** The address of the page describes its view, so that it can be shared and Back works. It never keeps a credential. */
 
-import { showHistory } from "./data/history";
+import { showHistory } from "./actions/history";
+import { showSimulation, showStep } from "./actions/whatIf";
 import type { ElementKind } from "./data/model";
-import { showSimulation } from "./data/whatIf";
 import { type Layer, LAYER_TITLES } from "./map/symbols";
-import type { Store } from "./store";
+import { type Store, type Tab, TAB_TITLES } from "./store";
 
-const ELEMENT_KINDS: ElementKind[] = ["substation", "bus", "branch", "breaker", "area"];
+const ELEMENT_KINDS: ElementKind[] = ["substation", "bus", "branch", "breaker", "gateway", "area"];
+const SOURCE_FIELDS = ["version", "known", "whatif"];
+/** A change of only these fields is no new entry in the browser's history. */
+const MINOR_FIELDS = ["layer", "step"];
+
+/** While the page follows an address, it may correct that address but must not add an entry. */
+let isFollowing = true;
 
 function readFragment(): URLSearchParams {
   return new URLSearchParams(location.hash.slice(1));
@@ -22,42 +28,75 @@ export function takeCredential(): string | undefined {
   return credential;
 }
 
-export function updateLink({ picture, selection, model, layer, diagramSubstation, loading }: Store): void {
-  if (!picture || loading) return;
+function getDefaultTab(fields: URLSearchParams): Tab {
+  return fields.has("version") ? "history" : fields.has("whatif") ? "whatif" : "alarms";
+}
+
+function describeView(store: Store): URLSearchParams {
+  const { fixedSource, selection, model, layer, tab, diagramSubstation } = store;
   const fields = new URLSearchParams();
-  const { mode, header } = picture;
-  if (mode.kind === "history") {
+  const mode = fixedSource?.mode;
+  if (mode?.kind === "history") {
     fields.set("version", String(mode.shownVersion));
-    if (header.version !== mode.shownVersion) fields.set("known", String(header.version));
+    if (mode.baseline) fields.set("known", String(fixedSource!.encoded.header.version));
   }
-  if (mode.kind === "simulation") fields.set("whatif", mode.simulation.job.id);
+  if (mode?.kind === "simulation") {
+    fields.set("whatif", mode.simulation.job.id);
+    fields.set("step", String(store.simulationStep));
+  }
+  if (tab !== getDefaultTab(fields)) fields.set("tab", tab);
   if (layer !== "voltage") fields.set("layer", layer);
   if (selection) fields.set(selection.kind, model.getId(selection));
   if (diagramSubstation !== undefined) fields.set("diagram", String(diagramSubstation));
-  if (`${fields}` !== location.hash.slice(1)) history.replaceState(null, "", `#${fields}`);
+  return fields;
+}
+
+let writtenFragment: string | undefined;
+
+export function updateLink(store: Store): void {
+  // An address that the operator has changed is followed first.
+  if (store.loading || (!isFollowing && location.hash.slice(1) !== writtenFragment)) return;
+  const [fields, previous] = [describeView(store), readFragment()];
+  if (`${fields}` !== location.hash.slice(1)) {
+    const isMajorChange = [...fields.keys(), ...previous.keys()].some(
+      (name) => !MINOR_FIELDS.includes(name) && fields.get(name) !== previous.get(name),
+    );
+    history[isMajorChange && !isFollowing ? "pushState" : "replaceState"](null, "", `#${fields}`);
+  }
+  [isFollowing, writtenFragment] = [false, `${fields}`];
+}
+
+function showSource(store: Store, fields: URLSearchParams): void {
+  const [current, mode] = [describeView(store), store.fixedSource?.mode];
+  const [version, known, id] = SOURCE_FIELDS.map((name) => fields.get(name));
+  const step = fields.get("step") ?? "1";
+  if (
+    ![version ?? "1", known ?? "1", step].every((text) => /^\d{1,15}$/.test(text)) ||
+    !/^([0-9a-f]{32})?$/.test(id ?? "")
+  ) {
+    store.showLive();
+    store.update({ error: "The link is incomplete or damaged, so the live grid is shown. Ask for the link again." });
+  } else if (mode && !store.loading && SOURCE_FIELDS.every((name) => fields.get(name) === current.get(name))) {
+    if (mode.kind === "simulation" && step !== current.get("step")) showStep(store, mode.simulation, Number(step));
+  } else if (version) showHistory(store, Number(version), Number(known ?? version));
+  else if (id) showSimulation(store, id, Number(step));
+  else store.showLive();
 }
 
 export function followLink(store: Store): void {
+  isFollowing = true;
   const fields = readFragment();
   const { model } = store;
-  const selection = ELEMENT_KINDS.map((kind) => fields.has(kind) && model.findElement(kind, fields.get(kind)!)).find(
-    Boolean,
-  );
-  const layer = fields.get("layer") ?? "";
+  const kind = ELEMENT_KINDS.find((name) => fields.has(name));
+  const selection = kind && model.findElement(kind, fields.get(kind)!);
+  const [layer, tab] = [fields.get("layer") ?? "", fields.get("tab") ?? ""];
   store.update({
     layer: Object.hasOwn(LAYER_TITLES, layer) ? (layer as Layer) : "voltage",
-    selection: selection || undefined,
-    focus: selection ? [selection] : undefined,
+    tab: Object.hasOwn(TAB_TITLES, tab) ? (tab as Tab) : getDefaultTab(fields),
+    selection,
+    focus: selection && [selection],
     diagramSubstation: model.findElement("substation", fields.get("diagram") ?? "")?.index,
   });
-  if (fields.has("version")) {
-    const version = Number(fields.get("version"));
-    store.update({ tab: "history" });
-    showHistory(store, version, Number(fields.get("known") ?? version));
-  } else if (fields.has("whatif")) {
-    store.update({ tab: "whatif" });
-    showSimulation(store, fields.get("whatif")!);
-  } else {
-    store.showLive();
-  }
+  showSource(store, fields);
+  if (kind && !selection) store.update({ error: `The link names a ${kind} that the grid does not have.` });
 }

@@ -5,6 +5,7 @@ import { Api, ApiError, openSession } from "./data/api";
 import { Decoder } from "./data/decoder";
 import { GridModel, type ModelDocument } from "./data/model";
 import { Subscription } from "./data/subscription";
+import { preserveFocus } from "./focus";
 import { followLink, takeCredential, updateLink } from "./link";
 import { MapRenderer } from "./map/renderer";
 import { Store } from "./store";
@@ -51,9 +52,9 @@ function runConsole(api: Api, model: GridModel): void {
     if (!isRunning) return;
     renderedAtMs = performance.now();
     updateLink(store);
-    render(<App store={store} />, root);
+    preserveFocus(() => render(<App store={store} />, root));
     const status = getStatus(store);
-    const title = status === "live" ? "gridtwin" : `${status.toUpperCase()} · gridtwin`;
+    const title = status === "live" ? "gridtwin" : `${status.toUpperCase().replace("-", " ")} · gridtwin`;
     if (document.title !== title) document.title = title;
   };
   const store = new Store(api, model, decoder, mapRenderer, () => {
@@ -82,6 +83,7 @@ function runConsole(api: Api, model: GridModel): void {
       }),
   });
   followLink(store);
+  void store.alarms.follow();
 }
 
 async function start(credential?: string): Promise<void> {

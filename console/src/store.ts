@@ -1,13 +1,16 @@
 /** The console's state. Every view reads one `Picture`, so a screen never mixes versions. */
 
+import { AlarmFeed } from "./data/alarms";
 import type { Api } from "./data/api";
 import type { Decoder } from "./data/decoder";
+import type { Baseline } from "./data/history";
 import type { DecodeResult } from "./data/messages";
 import type { ElementRef, GridModel } from "./data/model";
+import { ModelCache } from "./data/models";
+import { type Action, collectChanges, type Job, type Simulation } from "./data/simulation";
 import { GridState } from "./data/state";
 import type { LiveVersion } from "./data/subscription";
 import type { CurrencyClaim, EncodedVersion, UpdateHeader } from "./data/update";
-import type { Action, Job, Simulation } from "./data/whatIf";
 import { createOverlayChanges, type Overlays } from "./map/overlays";
 import type { MapRenderer } from "./map/renderer";
 import type { Layer, MapGeometry } from "./map/symbols";
@@ -17,15 +20,16 @@ const MIN_DECODE_INTERVAL_MS = 100;
 const REDECODE_INTERVAL_MS = 400;
 /** The banner appears this much before the claim expires, because timers and painting are late. */
 const STALE_MARGIN_S = 0.5;
+export const DEFAULT_LIST_LENGTH = 30;
 
 export type Mode =
   | { kind: "live"; claim: CurrencyClaim }
   /** The state at the as-of time of `shownVersion`, as known at the picture's version. */
-  | { kind: "history"; shownVersion: number; baseline?: EncodedVersion }
+  | { kind: "history"; shownVersion: number; baseline?: Baseline }
   /** The version on which a what-if ran. */
   | { kind: "simulation"; simulation: Simulation };
 
-interface Source {
+export interface Source {
   encoded: EncodedVersion;
   mode: Mode;
 }
@@ -34,9 +38,21 @@ export interface Picture extends Omit<DecodeResult, "mapChanges"> {
   header: UpdateHeader;
   mode: Mode;
   state: GridState;
+  /** The number of a simulation's steps that `state` includes. */
+  stepCount: number;
 }
 
-export type Tab = "alarms" | "events" | "telemetry" | "areas" | "overrides" | "whatif" | "history";
+export const TAB_TITLES = {
+  alarms: "Alarms",
+  grid: "Grid",
+  telemetry: "Telemetry",
+  areas: "Areas",
+  events: "Events",
+  overrides: "Overrides",
+  whatif: "What-if",
+  history: "History",
+};
+export type Tab = keyof typeof TAB_TITLES;
 
 export class Store {
   picture?: Picture;
@@ -45,6 +61,10 @@ export class Store {
   selection?: ElementRef;
   /** The map moves to these elements when the array is replaced. */
   focus?: ElementRef[];
+  /** The equipment of the selected gateway. */
+  highlight?: ElementRef[];
+  /** How many items of each ranked list a picture has. */
+  listLength = DEFAULT_LIST_LENGTH;
   /** The substation whose one-line diagram covers the map. */
   diagramSubstation?: number;
   whatIfActions: Action[] = [];
@@ -56,11 +76,16 @@ export class Store {
   /** What the page is loading instead of the displayed picture. */
   loading?: string;
   live?: LiveVersion;
-  private fixedSource?: Source;
+  /** What is shown, or about to be, instead of the live grid. */
+  fixedSource?: Source;
+  readonly alarms: AlarmFeed;
+  readonly models: ModelCache;
   private loadCount = 0;
   private isDecodeScheduled = false;
   private decodedAtMs = 0;
-  private decoded?: { encoded: EncodedVersion; layer: Layer };
+  /** The arguments of the last decoding. */
+  private decoded: unknown[] = [];
+  private decoderModel?: GridModel;
   private reusableBuffer?: ArrayBuffer;
   /** The source of the map's newest requested frame, which is ahead of `picture` while that frame is drawn. */
   private mapSource?: Source;
@@ -68,12 +93,14 @@ export class Store {
 
   constructor(
     readonly api: Api,
-    readonly model: GridModel,
+    /** That of `picture`. Every `ElementRef` of the store is a row of it. */
+    public model: GridModel,
     private readonly decoder: Decoder,
     readonly mapRenderer: MapRenderer,
     private readonly render: () => void,
   ) {
-    decoder.setGeometry(model.geometry);
+    this.alarms = new AlarmFeed(api, render);
+    this.models = new ModelCache(api, model);
   }
 
   get canOperate(): boolean {
@@ -83,6 +110,20 @@ export class Store {
   /** How much older than their as-of time the displayed values are. A past view does not age. */
   get ageS(): number {
     return this.picture?.mode.kind === "live" ? this.picture.mode.claim.getAgeS() : 0;
+  }
+
+  /** The cluster's time, which advances on the page's own clock. */
+  get nowMs(): number {
+    return this.live ? this.live.encoded.header.as_of_us / 1000 + 1000 * this.live.claim.getAgeS() : NaN;
+  }
+
+  get silentAreas(): number[] {
+    return this.picture?.mode.kind === "live" ? this.picture.header.silent_areas : [];
+  }
+
+  /** The rule is that of gridtwin.protocol.subscription. */
+  get isTelemetryLost(): boolean {
+    return 2 * this.silentAreas.length > this.model.areaCount;
   }
 
   /** Whether a live picture must not be trusted as a whole. This needs no message from the server. */
@@ -98,6 +139,7 @@ export class Store {
   }
 
   update(changes: Partial<Store> = {}): void {
+    if (changes.tab && changes.tab !== this.tab) this.listLength = DEFAULT_LIST_LENGTH;
     Object.assign(this, changes);
     this.scheduleDecode();
     void this.drawMap({});
@@ -106,23 +148,20 @@ export class Store {
 
   /** Selects `element`, and brings it into view on the map or in the open diagram. */
   reveal(element: ElementRef): void {
-    const hasDiagram = this.diagramSubstation !== undefined && element.kind !== "area";
+    const hasDiagram = this.diagramSubstation !== undefined && element.kind !== "area" && element.kind !== "gateway";
     const diagramSubstation = hasDiagram ? this.model.getSubstation(element) : undefined;
     this.update({ selection: element, focus: [element], diagramSubstation });
   }
 
   receive(live: LiveVersion): void {
-    if (live.encoded.header.model_hash !== this.model.document.model_hash) {
-      this.update({ error: "The grid model has changed. Reload the page." });
-      return;
-    }
     this.live = live;
     this.api.preferredUrl = live.url;
     this.scheduleDecode();
   }
 
-  /** Stops decoding. */
+  /** Stops decoding and polling. */
   close(): void {
+    this.alarms.close();
     this.loadCount++;
     this.live = this.fixedSource = undefined;
   }
@@ -139,9 +178,7 @@ export class Store {
     this.update({ loading: description, error: undefined });
     try {
       const source = await load(() => loadCount !== this.loadCount);
-      if (source.encoded.header.model_hash !== this.model.document.model_hash) {
-        throw new Error("That version used another grid model.");
-      }
+      await this.models.load(source.encoded.header.model_hash);
       if (loadCount !== this.loadCount) return;
       this.fixedSource = source;
       this.update({ loading: undefined });
@@ -156,7 +193,12 @@ export class Store {
     if (this.loading && !this.picture) return undefined;
     const source = this.fixedSource ?? (live && { encoded: live.encoded, mode: { kind: "live", claim: live.claim } });
     const isAging = !this.fixedSource && performance.now() - this.decodedAtMs > REDECODE_INTERVAL_MS;
-    return source?.encoded !== decoded?.encoded || this.layer !== decoded?.layer || isAging ? source : undefined;
+    const isChanged = source && this.listDecodeArguments(source).some((value, index) => value !== decoded[index]);
+    return isChanged || isAging ? source : undefined;
+  }
+
+  private listDecodeArguments({ encoded }: Source): unknown[] {
+    return [encoded, this.layer, this.listLength, this.simulationStep];
   }
 
   /** Decodes only the newest version, and only after the previous one was painted: a slow screen skips versions. */
@@ -176,27 +218,56 @@ export class Store {
   }
 
   private drawMap(changes: MapGeometry): Promise<void> {
-    const { selection, simulationStep, mapSource, overlays: previous } = this;
+    const { selection, highlight, mapSource, overlays: previous } = this;
     const staleAreas = mapSource?.mode.kind === "live" ? mapSource.encoded.header.stale_areas : [];
-    const simulation = mapSource?.mode.kind === "simulation" ? mapSource.mode.simulation : undefined;
-    this.overlays = { selection, staleAreas, simulation, simulationStep };
+    this.overlays = { selection, highlight, staleAreas };
     return this.mapRenderer.draw({ ...changes, ...createOverlayChanges(this.model, this.overlays, previous) });
   }
 
-  private async decode({ encoded, mode }: Source): Promise<void> {
-    const { layer, reusableBuffer } = this;
+  private async decode(source: Source): Promise<void> {
+    const { encoded, mode } = source;
+    const { layer, listLength } = this;
+    const stepCount = mode.kind === "simulation" ? this.simulationStep : 0;
     this.decodedAtMs = performance.now();
-    this.decoded = { encoded, layer };
+    this.decoded = this.listDecodeArguments(source);
+    const model = await this.models.load(encoded.header.model_hash);
+    if (model !== this.decoderModel) this.decoder.setGeometry((this.decoderModel = model).geometry);
+    const reusableBuffer = model === this.model ? this.reusableBuffer : undefined;
     this.reusableBuffer = undefined;
     const { mapChanges, ...result } = await this.decoder.decode(encoded, {
       layer,
+      listLength,
       reusableBuffer,
       ageS: mode.kind === "live" ? mode.claim.getAgeS() : 0,
       baseline: mode.kind === "history" ? mode.baseline : undefined,
+      simulated: mode.kind === "simulation" ? collectChanges(mode.simulation, stepCount) : undefined,
     });
-    this.mapSource = { encoded, mode };
+    this.mapSource = source;
     await this.drawMap(mapChanges);
-    this.reusableBuffer = this.picture?.buffer;
-    this.picture = { ...result, header: encoded.header, mode, state: new GridState(result.counts, result.buffer) };
+    this.reusableBuffer = model === this.model ? this.picture?.buffer : undefined;
+    const state = new GridState(result.counts, result.buffer);
+    this.picture = { ...result, header: encoded.header, mode, state, stepCount };
+    if (model !== this.model) this.adoptModel(model);
+  }
+
+  /** Translates whatever names an element. What the model lacks is dropped. */
+  private adoptModel(model: GridModel): void {
+    const translate = (element?: ElementRef) => element && model.translateElement(this.model, element);
+    const whatIfActions = this.whatIfActions.flatMap((action) => {
+      if (action.type !== "lose_branch" && action.type !== "lose_substation") return [action];
+      const element = translate(
+        this.model.findElement(action.type === "lose_branch" ? "branch" : "substation", action.id),
+      );
+      return element ? [{ ...action, id: Number(model.getId(element)) }] : [];
+    });
+    this.overlays = undefined;
+    this.update({
+      model,
+      whatIfActions,
+      selection: translate(this.selection),
+      diagramSubstation: translate(this.model.findElement("substation", this.diagramSubstation ?? ""))?.index,
+      focus: undefined,
+      highlight: undefined,
+    });
   }
 }

@@ -7,6 +7,7 @@ from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.runtime.profile import load_profile
 from tests.console.cluster import run_cluster
 from tests.console.field import Field, create_system
+from tests.console.pages import wait_until_known
 from tests.polling import TIMEOUT_S
 
 BROWSER_NAMES = ("chromium", "chromium-browser", "google-chrome")
@@ -45,7 +46,7 @@ def browser():
 
 
 @pytest.fixture
-def open_page(browser, supervisor, field):
+def open_page(browser, supervisor):
     """Returns a function that opens a new browser profile. No page may throw, or contact anything but an API node."""
     profile = load_profile(get_profile_path(supervisor.config_path, "viewer"))
     api_urls = tuple(map(profile.get_url, profile.addresses))
@@ -69,3 +70,9 @@ def open_page(browser, supervisor, field):
         context.close()
     assert errors == []
     assert [url for url in requested_urls if not url.startswith(api_urls)] == []
+
+
+@pytest.fixture
+def page(open_page, field):
+    """An operator's page, at the tab Grid, on which every voltage and breaker is known."""
+    return wait_until_known(open_page())

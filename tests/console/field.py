@@ -23,10 +23,20 @@ REPORT_INTERVAL_S = 0.4
 MARKUP_NAME = "<img src=x onerror=\"document.title='injected'\">"
 TRIGGER_NAME = "Trigger line"
 WEAK_NAME = "Weak line"
+PARALLEL_NAME = "Langham - Marcombe"
 
 
 def find_branch(system, name):
     return system.grid.branches.name.tolist().index(name.encode())
+
+
+def find_radial_branch(system):
+    """Return a branch that alone feeds a load, and that bus."""
+    branches = system.grid.branches
+    degree = np.bincount(np.concatenate([branches.from_bus_index, branches.to_bus_index]))
+    is_radial = (degree[branches.to_bus_index] == 1) & (system.grid.buses.load_p_mw[branches.to_bus_index] > 0)
+    branch = np.flatnonzero(is_radial)[0]
+    return branch, branches.to_bus_index[branch]
 
 
 def compute_apparent_power(flow):
@@ -55,6 +65,7 @@ def create_system():
     rating_mva[weak], rating_mva[overloaded] = 1.2 * (flow_mva[weak] + 5), flow_mva[overloaded] / 1.15
     names = branches.name.astype("S80")
     names[[trigger, weak, overloaded]] = [name.encode() for name in (TRIGGER_NAME, WEAK_NAME, MARKUP_NAME)]
+    names[[line for line in lines if line not in (trigger, weak, overloaded)][:2]] = PARALLEL_NAME.encode()
     substation_names = grid.substations.name.astype("S80")
     substation_names[grid.buses.substation_index[branches.from_bus_index[overloaded]]] = MARKUP_NAME.encode()
     grid = dataclasses.replace(
@@ -108,7 +119,8 @@ class Field:
 
     def reset(self):
         self.offline_gateways = frozenset()
-        """These keep their readings, and send them late once they are online again."""
+        """These keep their readings, and send them late once they are online again, if `keeps_readings`."""
+        self.keeps_readings = True
         self.remaining_reading_count = 0
         """The backlog that the first gateway announces. The field is its BacklogSource, and never delivers it."""
         self.forced_values = {}
@@ -132,6 +144,7 @@ class Field:
         while self._is_running:
             if gateway in self.offline_gateways:
                 held_readings += await self._take_readings(gateway)
+                held_readings *= self.keeps_readings
                 continue
             async with GatewayClient.from_profile(
                 gateway_id, self._profiles[gateway_id], spool_directory=None

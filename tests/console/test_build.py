@@ -1,12 +1,13 @@
 """The committed build of the console."""
 
+import graphlib
 import hashlib
 import re
 from pathlib import Path
 
 from gridtwin.api.routes.console import STATIC_DIRECTORY
 from gridtwin.model.frame import Evidence, RejectionReason
-from gridtwin.model.state import Reason
+from gridtwin.model.state import Reason, SettingKind
 
 CONSOLE_DIRECTORY = Path(__file__).parents[2] / "console"
 
@@ -22,8 +23,18 @@ def test_built_files_are_from_the_current_sources():
     assert (STATIC_DIRECTORY / "sources.sha256").read_text().strip() == expected, "run `npm run build` in console/"
 
 
+def test_modules_have_no_import_cycle():
+    paths = {path.with_suffix(""): path for path in CONSOLE_DIRECTORY.resolve().glob("src/**/*.ts*")}
+    imports = {
+        module: [(path.parent / target).resolve() for target in re.findall(r'from "(\.[^"]*)"', path.read_text())]
+        for module, path in paths.items()
+    }
+    assert set(graphlib.TopologicalSorter(imports).static_order()) == set(paths)
+
+
 def test_console_has_a_text_for_every_code():
-    source = (CONSOLE_DIRECTORY / "src" / "format.ts").read_text()
-    for name, codes in (("REASON_TEXTS", Reason), ("EVIDENCE_TEXTS", Evidence), ("REJECTION_TEXTS", RejectionReason)):
-        texts = re.findall(r'".*"', source.partition(f"const {name} = [")[2].partition("];")[0])
+    source = "".join((CONSOLE_DIRECTORY / "src" / name).read_text() for name in ("format.ts", "data/settings.ts"))
+    tables = {"REASON": Reason, "EVIDENCE": Evidence, "REJECTION": RejectionReason, "SETTING": SettingKind}
+    for name, codes in tables.items():
+        texts = re.findall(r'".*"', source.partition(f"const {name}_TEXTS = [")[2].partition("];")[0])
         assert len(texts) == max(codes) + 1, name

@@ -13,104 +13,26 @@ from playwright.sync_api import expect
 from gridtwin.api.routes.console import STATIC_DIRECTORY
 from gridtwin.model.sensors import SensorKind
 from gridtwin.runtime.profile import load_profile
-from tests.console.field import MARKUP_NAME, TRIGGER_NAME, WEAK_NAME
+from tests.console.field import MARKUP_NAME, TRIGGER_NAME, WEAK_NAME, find_branch, find_radial_branch
+from tests.console.pages import (
+    capture_map,
+    click_button,
+    find_sensors,
+    freeze_normal_version,
+    freeze_version,
+    get_breaker_id,
+    get_section,
+    get_status,
+    open_tab,
+    read_version,
+    select_element,
+    silence_all_gateways,
+    wait_for_later_version,
+)
 from tests.polling import wait_until
 
 READ_STATUS_AFTER_FIVE_SECONDS = """() => new Promise((resolve) =>
     setTimeout(() => resolve(document.querySelector(".banners").textContent), 5000))"""
-
-
-def find_branch(system, name):
-    return system.grid.branches.name.tolist().index(name.encode())
-
-
-def find_sensors(system, kind, branch, side=0):
-    sensors = system.sensors
-    return np.flatnonzero((sensors.kind == kind) & (sensors.element_index == branch) & (sensors.side == side)).tolist()
-
-
-def get_breaker_id(system, branch):
-    return system.sensors.id[find_sensors(system, SensorKind.BREAKER, branch)[0]].decode()
-
-
-def get_section(page, name):
-    return page.get_by_role("region", name=name, exact=True)
-
-
-def get_status(page):
-    return page.get_by_label("Status", exact=True)
-
-
-def read_version(page):
-    return int(page.get_by_label("Version", exact=True).inner_text())
-
-
-def wait_for_later_version(page):
-    version = read_version(page)
-    expect(page.get_by_label("Version", exact=True)).not_to_have_text(str(version))
-    assert read_version(page) > version
-
-
-def select_element(page, query):
-    page.get_by_label("Search", exact=True).fill(query)
-    page.get_by_role("listbox").get_by_role("option").first.click()
-    return page.get_by_label("Selected element")
-
-
-def open_tab(page, name):
-    page.get_by_role("tab", name=name).click()
-
-
-def click_button(scope, name):
-    scope.get_by_role("button", name=name).first.click()
-
-
-def freeze_version(page, is_expected):
-    """Leave the page on a stored version that satisfies `is_expected`; on a loaded machine some lack an area."""
-
-    def try_version():
-        click_button(page, "Freeze this version")
-        expect(get_status(page)).to_contain_text("HISTORY")
-        if is_expected():
-            return True
-        click_button(page, "Return to live")
-        return False
-
-    open_tab(page, "History")
-    wait_until(try_version)
-
-
-def freeze_normal_version(page):
-    """Freeze a version with nothing unknown, in which the only alarm is the overload that the grid starts with."""
-
-    def is_normal():
-        open_tab(page, "Alarms")
-        unknown_counts = get_section(page, "Coverage").locator("tbody td:last-child").all_inner_texts()
-        alarms = page.get_by_role("tabpanel").locator(".row-title").all_inner_texts()
-        open_tab(page, "History")
-        return unknown_counts == ["0", "0"] and alarms == [MARKUP_NAME]
-
-    freeze_version(page, is_normal)
-
-
-def capture_map(page):
-    return page.get_by_label("Map", exact=True).screenshot()
-
-
-def silence_all_gateways(page, field):
-    gateway_count = len(field.system.sensors.gateway_id)
-    field.offline_gateways = frozenset(range(gateway_count))
-    open_tab(page, "Telemetry")
-    expect(get_section(page, "Silent gateways").get_by_role("button", name="s silent")).to_have_count(gateway_count)
-
-
-@pytest.fixture
-def page(open_page):
-    """An operator's page on which every voltage and breaker is known."""
-    page = open_page()
-    expect(get_status(page)).to_contain_text("LIVE")
-    expect(get_section(page, "Coverage").locator("tbody td:last-child")).to_have_text(["0", "0"])
-    return page
 
 
 def test_trust_is_shown_overall_and_per_area(page):
@@ -139,7 +61,7 @@ def test_banner_appears_within_five_seconds_of_pausing_every_api_node(page, supe
     expect(get_status(page)).to_contain_text("LIVE")
 
 
-def test_wrong_clock_has_no_effect_and_waking_from_sleep_is_stale(open_page):
+def test_wrong_clock_has_no_effect_and_waking_from_sleep_is_stale(open_page, field):
     script = "const now = Date.now; window.leadMs = -3600e3; Date.now = () => now() + window.leadMs;"
     page = open_page(init_script=script)
     expect(get_status(page)).to_contain_text("LIVE")
@@ -196,12 +118,7 @@ def test_page_decodes_the_values_that_the_api_serves(page, system):
 
 
 def test_search_map_and_diagram_tell_known_from_de_energized_and_unknown(page, field, system):
-    branches = system.grid.branches
-    degree = np.bincount(np.concatenate([branches.from_bus_index, branches.to_bus_index]))
-    branch = np.flatnonzero(
-        (degree[branches.to_bus_index] == 1) & (system.grid.buses.load_p_mw[branches.to_bus_index] > 0)
-    )[0]
-    bus = branches.to_bus_index[branch]
+    branch, bus = find_radial_branch(system)
     inspector = select_element(page, system.grid.buses.name[bus].decode())
     click_button(inspector, "Close")
 
@@ -237,9 +154,9 @@ def test_breaker_check_shows_its_evidence_and_a_conflict_with_the_flows(page, fi
     expect(get_section(page, "Flows through it")).to_contain_text("agrees with a closed breaker")
     freeze_normal_version(page)
     click_button(inspector, "Show readings and residuals")
-    expect(page.get_by_role("region", name="Readings behind version")).to_contain_text(get_breaker_id(system, branch))
+    expect(get_section(page, "Readings")).to_contain_text(get_breaker_id(system, branch))
     click_button(page, "Return to live")
-    open_tab(page, "Alarms")
+    open_tab(page, "Grid")
 
     field.forced_values = dict.fromkeys(sensors, "open")
     expect(get_section(page, "Flows through it")).to_contain_text("CONTRADICT the reported position")
@@ -345,7 +262,7 @@ def test_crew_report_is_marked_never_observed_and_part_of_history(page, field, s
     report.get_by_label("Reason").fill(MARKUP_NAME)
     click_button(report, "Log report")
     expect(position).to_contain_text("OPENinferredCrew report")
-    expect(report).to_contain_text(f"{MARKUP_NAME}by operator, until")
+    expect(report).to_contain_text(f"{MARKUP_NAME}by operator at")
     freeze_version(page, lambda: "Crew report" in position.inner_text())
     link = page.get_by_label("Link to this view").input_value()
     click_button(page, "Return to live")
@@ -388,7 +305,7 @@ def test_markup_in_a_name_stays_text(page):
     assert "injected" not in page.title()
 
 
-def test_link_signs_in_and_revocation_signs_out(open_page, supervisor, tmp_path):
+def test_link_signs_in_and_revocation_signs_out(open_page, field, supervisor, tmp_path):
     def run_credentials_command(*arguments):
         command = [
             sys.executable,

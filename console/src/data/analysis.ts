@@ -1,7 +1,7 @@
 /** Lists and counts that are derived from the displayed version itself, so that they never show another. */
 
 import type { ElementRef, Geometry } from "./model";
-import { type Analog, BranchColumn, BusColumn, Flag, getAnalog, type GridState, Label } from "./state";
+import { type Analog, BranchColumn, BusColumn, Flag, getAnalog, type GridState, Label, LABEL_NAMES } from "./state";
 
 /** The ranking rule is that of gridtwin.api.reports: at least 5% probable, by the excess less two sigma. */
 const MIN_VIOLATION_SCORE = -1.645;
@@ -61,8 +61,8 @@ export function findViolations(state: GridState, geometry: Geometry): Violation[
 export function summarizeState(state: GridState, geometry: Geometry, ageS: number): Summary {
   const { busStart } = geometry;
   const summary: Summary = {
-    voltageLabelCounts: [0, 0, 0],
-    breakerLabelCounts: [0, 0, 0],
+    voltageLabelCounts: LABEL_NAMES.map(() => 0),
+    breakerLabelCounts: LABEL_NAMES.map(() => 0),
     deEnergizedCountByArea: new Int32Array(busStart.length - 1),
     unknownBusCountByArea: new Int32Array(busStart.length - 1),
     conflictBreakers: [],
@@ -91,11 +91,23 @@ function rankChange(before: Analog, after: Analog, resolution: number): number {
   return score > MIN_DIFFERENCE_SIGMAS ? score : 0;
 }
 
-/** Compares breaker positions, active flows and voltages. Breakers that turn out to have operated come first. */
-export function findDifferences(before: GridState, after: GridState, geometry: Geometry): Difference[] {
+/**
+ * Lists the breaker positions, active flows and voltages of `after` that differ from both `before` and `control`.
+ * Breakers that turn out to have operated come first.
+ */
+export function findDifferences(
+  before: GridState,
+  control: GridState,
+  after: GridState,
+  geometry: Geometry,
+): Difference[] {
   const differences: Difference[] = [];
   geometry.endBreaker.forEach((index, end) => {
-    if (index < 0 || before.breakers.position[index] === after.breakers.position[index]) return;
+    if (
+      index < 0 ||
+      [before, control].some(({ breakers }) => breakers.position[index] === after.breakers.position[index])
+    )
+      return;
     const { position, label, flags, reason, lastReportPosition } = before.getBreaker(index, 0);
     const hasOperated = ![0, position || lastReportPosition].includes(after.breakers.position[index]);
     const rank = hasOperated ? Number.MAX_VALUE : 1;
@@ -108,7 +120,10 @@ export function findDifferences(before: GridState, after: GridState, geometry: G
   ] as const) {
     for (let index = 0; index < after[table].rowCount; index++) {
       const analog = getAnalog(before[table], index, column);
-      const rank = rankChange(analog, getAnalog(after[table], index, column), resolution);
+      const revised = getAnalog(after[table], index, column);
+      const rank =
+        rankChange(getAnalog(control[table], index, column), revised, resolution) &&
+        rankChange(analog, revised, resolution);
       const end = kind === "branch" ? 2 * index : undefined;
       if (rank) differences.push({ element: { kind, index }, end, before: analog, rank });
     }

@@ -1,10 +1,12 @@
 /** Decodes the area encoding of gridtwin.versions.codec. */
 
 import { decompress } from "fzstd";
+import { SETTING_FIELD_COUNT } from "./settings";
 import { type AnalogTable, BRANCH_COLUMN_COUNT, BUS_COLUMN_COUNT, type GridState, type RowCounts } from "./state";
 
-const FORMAT_VERSION = 1;
-const HEADER_BYTES = 20;
+/** Format 1 has no settings, and its header lacks their count. */
+const FORMAT_VERSION = 2;
+const HEADER_BYTES = [0, 20, 24];
 const AGE_STEP_S = 0.01;
 const NO_AGE_S = 2147;
 const SIGMA_STEPS = Float64Array.from({ length: 256 }, (_, code) => (code === 0 ? 0 : 0.25 * 2 ** (code / 10)));
@@ -13,6 +15,7 @@ const SIGMA_STEPS = Float64Array.from({ length: 256 }, (_, code) => (code === 0 
 export interface Image {
   powerExponent: number;
   counts: RowCounts;
+  settingCount: number;
   rejectionCount: number;
   integers: Float64Array;
 }
@@ -23,23 +26,33 @@ export interface Rejection {
   reason: number;
 }
 
+export interface AreaLists {
+  rejections: Rejection[];
+  /** Rows of SETTING_FIELD_COUNT integers. */
+  settings: number[];
+}
+
 let scratch = new Float64Array(0);
 
 /** Decodes a keyframe, or a delta from `keyframe`. The image of a delta is valid until the next call. */
 export function unpackImage(compressed: Uint8Array, keyframe?: Image): Image {
   const data = decompress(compressed);
-  const header = new DataView(data.buffer, data.byteOffset, HEADER_BYTES);
+  const header = new DataView(data.buffer, data.byteOffset, data.length);
   const formatVersion = header.getUint16(0, true);
-  if (formatVersion !== FORMAT_VERSION) {
-    throw new Error(`encoded area has format_version=${formatVersion}; expected ${FORMAT_VERSION}`);
+  if (!HEADER_BYTES[formatVersion]) {
+    throw new Error(`encoded area has format_version=${formatVersion}; expected 1 to ${FORMAT_VERSION}`);
   }
   const [bus, branch, breaker, rejectionCount] = [4, 8, 12, 16].map((offset) => header.getUint32(offset, true));
   const analogCount = BUS_COLUMN_COUNT * bus + BRANCH_COLUMN_COUNT * branch;
-  const size = 3 * analogCount + 3 * bus + 8 * breaker + 3 * rejectionCount;
+  const settingCount = formatVersion > 1 ? header.getUint32(20, true) : 0;
+  const fixedSize = 3 * analogCount + 3 * bus + 8 * breaker;
+  const size = fixedSize + SETTING_FIELD_COUNT * settingCount + 3 * rejectionCount;
   if (keyframe && scratch.length < size) scratch = new Float64Array(size);
   const integers = keyframe ? scratch.subarray(0, size) : new Float64Array(size);
-  if (keyframe) integers.fill(0, keyframe.integers.length).set(keyframe.integers);
-  let position = HEADER_BYTES;
+  // Settings differ from the keyframe's only if their count is the same.
+  const baseSize = fixedSize + (settingCount === keyframe?.settingCount ? SETTING_FIELD_COUNT * settingCount : 0);
+  if (keyframe) integers.fill(0, baseSize).set(keyframe.integers.subarray(0, baseSize));
+  let position = HEADER_BYTES[formatVersion];
   for (let index = 0; index < size; index++) {
     let byte = data[position++];
     if (byte === 0) continue;
@@ -52,7 +65,13 @@ export function unpackImage(compressed: Uint8Array, keyframe?: Image): Image {
     integers[index] += isNegative ? -magnitude - 1 : magnitude;
   }
   if (position !== data.length) throw new Error(`encoded area has ${data.length} bytes; expected ${position}`);
-  return { powerExponent: header.getInt16(2, true), counts: { bus, branch, breaker }, rejectionCount, integers };
+  return {
+    powerExponent: header.getInt16(2, true),
+    counts: { bus, branch, breaker },
+    settingCount,
+    rejectionCount,
+    integers,
+  };
 }
 
 function restoreTable(
@@ -80,8 +99,8 @@ function restoreTable(
   return offset + 3 * count;
 }
 
-/** Writes an area's image to the rows of `state` that begin at `first`, and appends its rejections. */
-export function restoreArea(image: Image, state: GridState, first: RowCounts, rejections: Rejection[]): void {
+/** Writes an area's image to the rows of `state` that begin at `first`, and appends to `lists`. */
+export function restoreArea(image: Image, state: GridState, first: RowCounts, lists: AreaLists): void {
   const { counts, integers } = image;
   const power = 10 ** image.powerExponent;
   let offset = restoreTable(state.buses, first.bus, counts.bus, [1e6, 1e4, power, power], integers, 0);
@@ -101,10 +120,13 @@ export function restoreArea(image: Image, state: GridState, first: RowCounts, re
   for (const name of ["position", "label", "reason", "flags", "evidence", "lastReportPosition"] as const) {
     breakers[name].set(takeColumn(counts.breaker), first.breaker);
   }
+  const settingColumns = Array.from({ length: SETTING_FIELD_COUNT }, () => takeColumn(image.settingCount));
+  for (let row = 0; row < image.settingCount; row++)
+    for (const column of settingColumns) lists.settings.push(column[row]);
   const [sensorSteps, timeSteps, reasons] = [0, 1, 2].map(() => takeColumn(image.rejectionCount));
   for (let row = 0, sensorIndex = 0, sinceMs = 0; row < image.rejectionCount; row++) {
     sensorIndex += sensorSteps[row];
     sinceMs += timeSteps[row];
-    rejections.push({ sensorIndex, sinceMs, reason: reasons[row] });
+    lists.rejections.push({ sensorIndex, sinceMs, reason: reasons[row] });
   }
 }

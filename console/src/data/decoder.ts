@@ -1,7 +1,6 @@
 /** The page's handle on the decoder thread. */
 
-import type { Layer } from "../map/symbols";
-import type { DecodeRequest, DecodeResponse, DecodeResult, SetupRequest } from "./messages";
+import type { DecodeOptions, DecodeRequest, DecodeResponse, DecodeResult, SetupRequest } from "./messages";
 import type { Geometry } from "./model";
 import type { EncodedVersion } from "./update";
 
@@ -10,14 +9,12 @@ export class Decoder {
   private sentKeyframes: Uint8Array[] = [];
 
   setGeometry(geometry: Geometry): void {
+    this.sentKeyframes = [];
     this.worker.postMessage({ geometry } satisfies SetupRequest);
   }
 
   /** At most one call may be pending. `reusableBuffer` is transferred, and unusable afterwards. */
-  decode(
-    encoded: EncodedVersion,
-    options: { baseline?: EncodedVersion; layer: Layer; ageS: number; reusableBuffer?: ArrayBuffer },
-  ): Promise<DecodeResult> {
+  decode(encoded: EncodedVersion, options: DecodeOptions): Promise<DecodeResult> {
     const keyframes = encoded.keyframes.map((bytes, area) => (bytes === this.sentKeyframes[area] ? undefined : bytes));
     this.sentKeyframes = encoded.keyframes;
     const request: DecodeRequest = { ...options, keyframes, deltas: encoded.deltas };

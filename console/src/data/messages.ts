@@ -3,22 +3,20 @@
 import type { Layer, MapGeometry } from "../map/symbols";
 import type { Difference, Summary, Violation } from "./analysis";
 import type { Rejection } from "./codec";
+import type { Baseline } from "./history";
 import type { Geometry } from "./model";
+import type { SimulatedChanges } from "./simulatedState";
 import type { RowCounts } from "./state";
-import type { EncodedVersion } from "./update";
-
-export const MAX_LIST_LENGTH = 100;
 
 export interface SetupRequest {
   geometry: Geometry;
 }
 
-export interface DecodeRequest {
-  /** Undefined where the area's keyframe is that of the previous request. */
-  keyframes: (Uint8Array | undefined)[];
-  deltas: Uint8Array[];
-  /** A state to compare with. */
-  baseline?: EncodedVersion;
+export interface DecodeOptions {
+  baseline?: Baseline;
+  simulated?: SimulatedChanges;
+  /** The number of items of each ranked list to return. */
+  listLength: number;
   layer: Layer;
   /** Added to the age of breaker evidence. */
   ageS: number;
@@ -26,7 +24,13 @@ export interface DecodeRequest {
   reusableBuffer?: ArrayBuffer;
 }
 
-/** The first `MAX_LIST_LENGTH` items of a ranked list. */
+export interface DecodeRequest extends DecodeOptions {
+  /** Undefined where the area's keyframe is that of the previous request. */
+  keyframes: (Uint8Array | undefined)[];
+  deltas: Uint8Array[];
+}
+
+/** The first `listLength` items of a ranked list. */
 export interface Ranking<T> {
   items: T[];
   count: number;
@@ -42,6 +46,8 @@ export interface DecodeResult {
   differences: Ranking<Difference>;
   /** Every rejected sensor's index and reason, in pairs. */
   rejectionPairs: Int32Array;
+  /** For `selectSettings`. */
+  settings: Float64Array;
 }
 
 export type DecodeResponse = DecodeResult | { error: string };

@@ -14,6 +14,8 @@ export interface ModelDocument {
   };
   branches: {
     id: number[];
+    /** The identity that outlasts a renumbering. */
+    key: number[];
     name: string[];
     kind: number[];
     from_bus_index: number[];
@@ -24,14 +26,16 @@ export interface ModelDocument {
   };
   breakers: { id: string[]; branch_index: number[]; side: number[]; gateway_index: number[] };
   generators: { id: number[]; bus_index: number[] };
+  /** A row for each step of each switched shunt. */
+  shunts: { id: number[]; bus_index: number[] };
   substations: { name: string[]; x_km: number[]; y_km: number[] };
   gateway_ids: string[];
 }
 
 export const BranchKind = { line: 0, transformer: 1, coupler: 2 } as const;
-export const BRANCH_KIND_NAMES = ["Line", "Transformer", "Coupler"];
+const BRANCH_KIND_NAMES = ["Line", "Transformer", "Coupler"];
 
-export type ElementKind = "substation" | "bus" | "branch" | "breaker" | "area";
+export type ElementKind = "substation" | "bus" | "branch" | "breaker" | "gateway" | "area";
 export interface ElementRef {
   kind: ElementKind;
   index: number;
@@ -94,6 +98,16 @@ export function computeBounds(positions: Float32Array): Bounds {
   return bounds;
 }
 
+/** As in gridtwin.protocol.names, a name that several elements share, as parallel circuits do, ends with the ID. */
+function createDisplayNames(noun: string, names: string[], ids?: number[]): string[] {
+  const counts = new Map<string, number>();
+  for (const name of names) counts.set(name, (counts.get(name) ?? 0) + 1);
+  return names.map((name, row) => {
+    const id = ids?.[row] ?? row;
+    return !name ? `${noun} ${id}` : counts.get(name) === 1 ? name : `${name} #${id}`;
+  });
+}
+
 export class GridModel {
   readonly areaCount: number;
   readonly geometry: Geometry;
@@ -102,6 +116,7 @@ export class GridModel {
   readonly busGenerators: Groups;
   /** The median length of a line, which scales symbols and zoom levels. */
   readonly spacingKm: number;
+  private readonly names = new Map<ElementKind, string[]>();
   private readonly rowsById = new Map<ElementKind, Map<string, number>>();
 
   constructor(readonly document: ModelDocument) {
@@ -141,11 +156,17 @@ export class GridModel {
     return 2 * this.document.breakers.branch_index[breaker] + this.document.breakers.side[breaker];
   }
 
-  /** Returns the bus that locates the element; for an area or a substation, its first. */
+  /** Returns the bus that locates the element; for an area, a substation or a gateway, its first. */
   getHomeBus({ kind, index }: ElementRef): number {
     if (kind === "area") return this.geometry.busStart[index];
     if (kind === "substation") return this.substationBuses.get(index)[0];
     if (kind === "bus") return index;
+    if (kind === "gateway") {
+      const { areas, breakers } = this.document;
+      const area = findArea(areas.gateway_start, index);
+      const breaker = breakers.gateway_index.indexOf(index, areas.breaker_start[area]);
+      return this.getHomeBus(breaker < 0 ? { kind: "area", index: area } : { kind: "breaker", index: breaker });
+    }
     return this.geometry.endBus[kind === "branch" ? 2 * index : this.getBreakerEnd(index)];
   }
 
@@ -158,17 +179,22 @@ export class GridModel {
   }
 
   getName({ kind, index }: ElementRef): string {
-    const { buses, branches, breakers, substations } = this.document;
-    if (kind === "area") return `Area ${index}`;
-    if (kind === "substation") return substations.name[index] || `Substation ${index}`;
-    if (kind === "bus") return buses.name[index] || `Bus ${buses.id[index]}`;
-    if (kind === "branch") return branches.name[index] || `Branch ${branches.id[index]}`;
-    const branchName = this.getName({ kind: "branch", index: breakers.branch_index[index] });
-    const isInternal = branches.kind[breakers.branch_index[index]] !== BranchKind.line;
-    const home: ElementRef = isInternal
-      ? { kind: "bus", index: this.getHomeBus({ kind, index }) }
-      : { kind: "substation", index: this.getSubstation({ kind, index }) };
-    return `${this.getName(home)}: ${branchName}`;
+    return kind === "area"
+      ? `Area ${index}`
+      : kind === "breaker"
+        ? this.createBreakerName(index)
+        : this.getNames(kind)[index];
+  }
+
+  getNames(kind: ElementKind): string[] {
+    if (!this.names.has(kind)) this.names.set(kind, this.createNames(kind));
+    return this.names.get(kind)!;
+  }
+
+  getKindName({ kind, index }: ElementRef): string {
+    return kind === "branch"
+      ? BRANCH_KIND_NAMES[this.document.branches.kind[index]]
+      : kind[0].toUpperCase() + kind.slice(1);
   }
 
   /** Returns the identifier that the API and links use. */
@@ -187,31 +213,46 @@ export class GridModel {
     return index === undefined ? undefined : { kind, index };
   }
 
-  /** Returns exact matches first, then names that start with `query`, then names that contain it. */
-  search(query: string, limit: number): ElementRef[] {
-    const needle = query.trim().toLowerCase();
-    if (!needle) return [];
-    const { buses, branches, breakers, substations } = this.document;
-    const ranks: ElementRef[][] = [[], [], []];
-    for (const kind of ["bus", "branch"] as const) {
-      const index = (kind === "bus" ? buses : branches).id.indexOf(Number(needle));
-      if (index >= 0) ranks[0].push({ kind, index });
+  /** Returns the element of this model that `element` of another model is, unless it has been removed. */
+  translateElement(other: GridModel, element: ElementRef): ElementRef | undefined {
+    const { kind, index } = element;
+    if (kind === "branch") {
+      const row = this.document.branches.key.indexOf(other.document.branches.key[index]);
+      return row < 0 ? undefined : { kind, index: row };
     }
-    const columns = { substation: substations.name, bus: buses.name, branch: branches.name, breaker: breakers.id };
-    for (const [kind, names] of Object.entries(columns) as [ElementKind, string[]][]) {
-      names.forEach((name, index) => {
-        const position = name.toLowerCase().indexOf(needle);
-        if (position < 0) return;
-        const rank = ranks[name.length === needle.length ? 0 : position === 0 ? 1 : 2];
-        if (rank.length < limit) rank.push({ kind, index });
-      });
-    }
-    return ranks.flat().slice(0, limit);
+    if (kind !== "substation") return this.findElement(kind, other.getId(element));
+    const [bus] = other.substationBuses
+      .get(index)
+      .flatMap((row) => this.translateElement(other, { kind: "bus", index: row }) ?? []);
+    return bus && { kind, index: this.getSubstation(bus) };
+  }
+
+  private createNames(kind: ElementKind): string[] {
+    const { buses, branches, breakers, substations, gateway_ids } = this.document;
+    if (kind === "substation") return createDisplayNames("Substation", substations.name);
+    if (kind === "bus") return createDisplayNames("Bus", buses.name, buses.id);
+    if (kind === "branch") return createDisplayNames("Branch", branches.name, branches.id);
+    return kind === "breaker" ? breakers.id.map((_, row) => this.createBreakerName(row)) : gateway_ids;
+  }
+
+  private createBreakerName(breaker: number): string {
+    const { buses, branches, breakers } = this.document;
+    const [branch, bus] = [breakers.branch_index[breaker], this.geometry.endBus[this.getBreakerEnd(breaker)]];
+    const isLine = branches.kind[branch] === BranchKind.line;
+    const home = isLine ? this.getNames("substation")[buses.substation_index[bus]] : this.getNames("bus")[bus];
+    return `${home}: ${this.getNames("branch")[branch]}`;
   }
 
   private getIds(kind: ElementKind): (string | number)[] | undefined {
-    const { buses, branches, breakers } = this.document;
-    return { bus: buses.id, branch: branches.id, breaker: breakers.id, substation: undefined, area: undefined }[kind];
+    const { buses, branches, breakers, gateway_ids } = this.document;
+    return {
+      bus: buses.id,
+      branch: branches.id,
+      breaker: breakers.id,
+      gateway: gateway_ids,
+      substation: undefined,
+      area: undefined,
+    }[kind];
   }
 
   private measureSpacing(): number {

@@ -11,6 +11,9 @@ export interface UpdateHeader {
   request_id: number;
   age_us: number;
   stale_areas: number[];
+  /** Those in which most gateways are silent, or no voltage is known. */
+  silent_areas: number[];
+  silent_gateway_count: number;
 }
 
 /** Every area of one version, indexed by area. */

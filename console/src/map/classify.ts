@@ -2,14 +2,23 @@
 
 import type { Difference } from "../data/analysis";
 import type { Geometry } from "../data/model";
+import type { SimulatedChanges } from "../data/simulatedState";
 import { BranchColumn, Flag, type GridState, Label, Position } from "../data/state";
-import { type Layer, LINE_STYLES, type LineName, type MapGeometry, MARKER_STYLES, type MarkerName } from "./symbols";
+import {
+  type Layer,
+  LINE_STYLES,
+  type LineName,
+  type MapGeometry,
+  MARKER_STYLES,
+  type MarkerName,
+  OVERLAY_NAMES,
+} from "./symbols";
 
 const NEAR_LIMIT_PU = 0.01;
 const BREAKER_FRACTION = 0.2;
 
 function classifyBus(state: GridState, geometry: Geometry, layer: Layer, bus: number): MarkerName {
-  if (state.isDeEnergized(bus)) return "deadBus";
+  if (state.isDeEnergized(bus)) return state.energized.label[bus] === Label.simulated ? "simulatedLoss" : "deadBus";
   const label = state.buses.label[bus];
   if (label === Label.unknown) return "unknownBus";
   const voltage = state.buses.value[bus];
@@ -17,6 +26,7 @@ function classifyBus(state: GridState, geometry: Geometry, layer: Layer, bus: nu
   if (voltage > geometry.maxVoltage[bus]) return "overvoltage";
   if (layer === "voltage" && voltage < geometry.minVoltage[bus] + NEAR_LIMIT_PU) return "lowBus";
   if (layer === "voltage" && voltage > geometry.maxVoltage[bus] - NEAR_LIMIT_PU) return "highBus";
+  if (label > Label.inferred) return "earlierBus";
   if (label === Label.observed) return "observedBus";
   return layer === "labels" ? "markedInferredBus" : "inferredBus";
 }
@@ -37,7 +47,7 @@ function classifyBranch(state: GridState, geometry: Geometry, layer: Layer, bran
   if (state.isDeEnergized(fromBus) && state.isDeEnergized(toBus)) return "openLine";
   const loading = value[BranchColumn.loading * rowCount + branch];
   if (loading > 100) return "overloadedLine";
-  if (layer === "labels") {
+  if (layer === "labels" && fromLabel <= Label.inferred) {
     return fromLabel === Label.observed || toLabel === Label.observed ? "observedLine" : "inferredLine";
   }
   if (layer === "loading" && loading > 60) return loading > 85 ? "heavyLine" : "busyLine";
@@ -67,12 +77,18 @@ function isEqual(left: number[], right: number[]): boolean {
 }
 
 export class MapClassifier {
-  private previous: Partial<Record<LineName | MarkerName, number[]>> = {};
+  private previous?: Record<string, number[]>;
 
   constructor(private readonly geometry: Geometry) {}
 
   /** Returns the geometry of only those symbols whose members differ from the previous call's. */
-  classify(state: GridState, layer: Layer, ageS: number, differences: Difference[]): MapGeometry {
+  classify(
+    state: GridState,
+    layer: Layer,
+    ageS: number,
+    differences: Difference[],
+    simulated?: SimulatedChanges,
+  ): MapGeometry {
     const { geometry } = this;
     const names = [...Object.keys(LINE_STYLES), ...Object.keys(MARKER_STYLES)] as (LineName | MarkerName)[];
     // A line style's members are branches, and a marker's are coordinates.
@@ -100,9 +116,11 @@ export class MapClassifier {
       if (end === undefined) markBus("revised", element.index);
       else markEnd("revised", end, 0.5);
     }
+    members.simulatedOutage = simulated?.openedBranches ?? [];
+    for (const branch of members.simulatedOutage) markEnd("simulatedTrip", 2 * branch, 0.5);
     const changes: MapGeometry = {};
     for (const name of names) {
-      if (isEqual(members[name], this.previous[name] ?? [])) continue;
+      if (OVERLAY_NAMES.includes(name) || (this.previous && isEqual(members[name], this.previous[name]))) continue;
       changes[name] = name in LINE_STYLES ? createSegments(geometry, members[name]) : new Float32Array(members[name]);
     }
     this.previous = members;

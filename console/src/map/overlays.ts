@@ -1,8 +1,7 @@
 /** Map geometry that depends on what the operator selected, and not on a version's values. */
 
 import { type Bounds, computeBounds, type ElementRef, type GridModel } from "../data/model";
-import { collectOutages, type Simulation } from "../data/whatIf";
-import { createSegments, interpolateBranch } from "./classify";
+import { createSegments } from "./classify";
 import type { MapGeometry } from "./symbols";
 
 type Point = [number, number];
@@ -10,12 +9,6 @@ type Point = [number, number];
 function getBusPositions(model: GridModel, buses: number[]): Float32Array {
   const { busPositions } = model.geometry;
   return new Float32Array(buses.flatMap((bus) => [busPositions[2 * bus], busPositions[2 * bus + 1]]));
-}
-
-function getBranchMidpoints(model: GridModel, branches: number[]): Float32Array {
-  const getMidpoint = (branch: number) =>
-    [0, 1].map((axis) => interpolateBranch(model.geometry, 2 * branch, 0.5, axis));
-  return new Float32Array(branches.flatMap(getMidpoint));
 }
 
 function getAreaPositions(model: GridModel, area: number): Float32Array {
@@ -71,22 +64,24 @@ function createSelectionSegments(model: GridModel, element?: ElementRef): Float3
 
 export interface Overlays {
   selection?: ElementRef;
+  highlight?: ElementRef[];
   staleAreas: number[];
-  simulation?: Simulation;
-  simulationStep: number;
 }
 
 /** Returns the geometry of the overlays in which `next` differs from `previous`. */
 export function createOverlayChanges(model: GridModel, next: Overlays, previous?: Overlays): MapGeometry {
   const changes: MapGeometry = {};
-  if (next.selection !== previous?.selection) changes.selection = createSelectionSegments(model, next.selection);
-  if (next.staleAreas.join() !== previous?.staleAreas.join())
+  if (!previous || next.selection !== previous.selection || next.highlight !== previous.highlight) {
+    const findRows = (kind: string) =>
+      next.highlight?.flatMap((item) => (item.kind === kind ? [item.index] : [])) ?? [];
+    const isGateway = next.selection?.kind === "gateway";
+    changes.selection = isGateway
+      ? createSegments(model.geometry, findRows("branch"))
+      : createSelectionSegments(model, next.selection);
+    changes.highlight = getBusPositions(model, isGateway ? findRows("bus") : []);
+  }
+  if (next.staleAreas.join() !== previous?.staleAreas.join()) {
     changes.staleArea = createAreaOutlines(model, next.staleAreas);
-  if (next.simulation !== previous?.simulation || next.simulationStep !== previous?.simulationStep) {
-    const { branches, buses } = collectOutages(next.simulation, next.simulationStep);
-    changes.simulatedOutage = createSegments(model.geometry, branches);
-    changes.simulatedTrip = getBranchMidpoints(model, branches);
-    changes.simulatedLoss = getBusPositions(model, buses);
   }
   return changes;
 }

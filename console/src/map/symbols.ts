@@ -70,6 +70,13 @@ export interface MarkerStyle {
 }
 
 export const MARKER_STYLES = {
+  highlight: {
+    title: "Measured by the selected gateway",
+    color: "#7fb8ff",
+    outline: CIRCLE,
+    size: [16, 30],
+    layers: [],
+  },
   revised: {
     title: "Revised since it was shown",
     color: "#8fb8f2",
@@ -78,6 +85,13 @@ export const MARKER_STYLES = {
     layers: [],
   },
   observedBus: { title: "Voltage observed", color: Colors.normal, outline: CIRCLE, size: [1, 11] },
+  earlierBus: {
+    title: "Voltage within limits before the actions",
+    color: Colors.quiet,
+    outline: CIRCLE,
+    size: [1, 8],
+    layers: [],
+  },
   inferredBus: {
     title: "Voltage inferred",
     color: Colors.normal,
@@ -158,5 +172,7 @@ export const MARKER_STYLES = {
 
 export type LineName = keyof typeof LINE_STYLES;
 export type MarkerName = keyof typeof MARKER_STYLES;
+/** The symbols that the page draws; the decoder thread draws the others. */
+export const OVERLAY_NAMES: (LineName | MarkerName)[] = ["selection", "highlight", "staleArea"];
 /** For a marker, its (x, y) pairs. For a line style, the pairs of all starts followed by those of all ends. */
 export type MapGeometry = Partial<Record<LineName | MarkerName, Float32Array>>;

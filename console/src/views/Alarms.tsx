@@ -1,181 +1,284 @@
-/** What is wrong in the displayed version, and the state of each area. */
+/** The alarm list that all operators share: acknowledging, shelving, and the alarms that have closed. */
 
-import { useRef } from "preact/hooks";
-import { computeProbability, type Violation } from "../data/analysis";
-import { BranchColumn, BusColumn, getAnalog, Label, LABEL_NAMES, POSITION_NAMES } from "../data/state";
-import { formatCount, formatNumber } from "../format";
-import type { MarkerName } from "../map/symbols";
-import { AnalogValue, describePosition, Marker, Note, Remainder, Row, Section, type ViewProps } from "./common";
+import { useMemo, useState } from "preact/hooks";
+import { type Alarm, type AlarmGroup, needsAcknowledgement } from "../data/alarms";
+import { formatClock, formatCount, formatDateTime, formatNumber, formatSigma } from "../format";
+import type { Store } from "../store";
+import { Note, Section, type ViewProps } from "./common";
+import { growLimit, HeldOrder, List, More } from "./lists";
+import { LoadedContent, useLoaded } from "./loading";
 
-const MAX_VISIBLE_VIOLATIONS = 30;
-const MAX_VISIBLE_CONFLICTS = 8;
-const MAX_VISIBLE_AREAS = 3;
+const INITIAL_GROUP_COUNT = 25;
+const INITIAL_MEMBER_COUNT = 20;
+const HISTORY_POLL_INTERVAL_MS = 10_000;
+const SHELF_DURATIONS = { "15 minutes": 900, "1 hour": 3600, "4 hours": 14_400, "12 hours": 43_200 };
+const MAX_REASON_LENGTH = 500;
 
-function ViolationRow({
-  store,
-  picture: { state },
-  violation: { kind, element, limit },
-}: ViewProps & { violation: Violation }) {
-  const isOverload = kind === "overload";
-  const analog = isOverload
-    ? getAnalog(state.branches, element.index, BranchColumn.loading)
-    : getAnalog(state.buses, element.index, BusColumn.voltage);
-  const excess = (kind === "undervoltage" ? -1 : 1) * (analog.value - limit);
-  const probability = computeProbability(excess / analog.sigma);
-  const certainty = probability > 0.99 ? "over 99% likely" : `${Math.round(100 * probability)}% likely`;
-  const subject = isOverload
-    ? "overload"
-    : `${kind === "undervoltage" ? "below" : "above"} ${formatNumber(limit, "pu")}`;
-  const marker = excess > 0 ? kind : isOverload ? "conflict" : kind === "undervoltage" ? "lowBus" : "highBus";
+const KIND_TEXTS: Record<Alarm["kind"], string> = {
+  overload: "overload",
+  undervoltage: "undervoltage",
+  overvoltage: "overvoltage",
+  breaker_conflict: "breaker contradicts flows",
+  loss_of_supply: "loss of supply",
+  silent_gateway: "silent gateway",
+  unknown_region: "unknown voltages",
+};
+
+/** The date is left out on the present day. */
+function formatAlarmTime(store: Store, time: string): string {
+  const isToday = Math.floor(store.nowMs / 864e5) === Math.floor(Date.parse(time) / 864e5);
+  return `${isToday ? "" : `${time.slice(0, 10)} `}${formatClock(Date.parse(time))}`;
+}
+
+function describeCondition({ kind, worst }: Alarm): string {
+  if (!worst) return KIND_TEXTS[kind];
+  const unit = kind === "overload" ? "%" : "pu";
+  return `${KIND_TEXTS[kind]}, worst ${formatNumber(worst.value, unit)} ± ${formatSigma(worst.sigma)} ${unit}, ${worst.label}`;
+}
+
+function describeProgress(store: Store, alarm: Alarm): string {
+  const start = formatAlarmTime(store, alarm.started_at);
+  return [
+    alarm.ended_at ? `${start} to ${formatAlarmTime(store, alarm.ended_at)}, ended` : `since ${start}`,
+    alarm.occurrence_count > 1 && `${alarm.occurrence_count} times`,
+    alarm.acknowledged_by && `acknowledged by ${alarm.acknowledged_by}`,
+    alarm.shelved_until &&
+      `shelved by ${alarm.shelved_by} until ${formatAlarmTime(store, alarm.shelved_until)}: ${alarm.shelf_reason}`,
+  ]
+    .filter(Boolean)
+    .join(", ");
+}
+
+/** Filled until it is acknowledged. The letter repeats the colour. */
+function PriorityMark({ alarm: { priority, state } }: { alarm: Alarm }) {
+  const description = `${priority} priority, ${state === "returned" ? "ended, unacknowledged" : state}`;
   return (
-    <Row
-      store={store}
-      element={element}
-      icon={<Marker name={marker} size={16} />}
-      detail={analog.label === Label.unknown ? "now unknown" : `${subject}, ${certainty}`}
+    <span class={`priority ${priority} ${state}`} role="img" title={description} aria-label={description}>
+      {priority[0].toUpperCase()}
+    </span>
+  );
+}
+
+function ShelfForm({ onSubmit, onClose }: { onSubmit(reason: string, durationS: number): void; onClose(): void }) {
+  return (
+    <form
+      class="form callout manual"
+      onSubmit={(event) => {
+        event.preventDefault();
+        const form = new FormData(event.currentTarget);
+        onSubmit(String(form.get("reason")), Number(form.get("duration")));
+      }}
     >
-      <AnalogValue analog={analog} unit={isOverload ? "%" : "pu"} />
-      <small>{LABEL_NAMES[analog.label]}</small>
-    </Row>
+      <label>
+        Reason
+        <input name="reason" required maxLength={MAX_REASON_LENGTH} autocomplete="off" />
+      </label>
+      <label>
+        Returns after
+        <select name="duration">
+          {Object.entries(SHELF_DURATIONS).map(([title, seconds]) => (
+            <option value={seconds}>{title}</option>
+          ))}
+        </select>
+      </label>
+      <div class="actions">
+        <button class="primary">Shelve for everyone</button>
+        <button type="button" onClick={onClose}>
+          Cancel
+        </button>
+      </div>
+    </form>
   );
 }
 
-/** Lists the areas that have the most buses of some kind; each row leads to the first such bus. */
-function BusGroupSection(
-  props: ViewProps & { title: string; marker: MarkerName; countByArea: Int32Array; isMember(bus: number): boolean },
-) {
-  const { store, title, marker, countByArea, isMember } = props;
-  const areas = [...countByArea.keys()].filter((area) => countByArea[area] > 0);
-  if (!areas.length) return null;
-  const shown = areas.sort((left, right) => countByArea[right] - countByArea[left]).slice(0, MAX_VISIBLE_AREAS);
-  return (
-    <Section title={title} count={countByArea.reduce((sum, count) => sum + count)}>
-      {shown.map((area) => {
-        let index = store.model.geometry.busStart[area];
-        while (!isMember(index)) index++;
-        return (
-          <Row
-            store={store}
-            element={{ kind: "bus", index }}
-            icon={<Marker name={marker} size={16} />}
-            detail={`area ${area}`}
-          >
-            {countByArea[area] > 1 && `and ${formatCount(countByArea[area] - 1)} more`}
-          </Row>
-        );
-      })}
-      {areas.length > shown.length && <Note>{`Further areas: ${areas.length - shown.length}`}</Note>}
-    </Section>
+function AlarmCommands({ store, alarms }: { store: Store; alarms: Alarm[] }) {
+  /** The alarms that the operator saw when the form opened. */
+  const [shelving, setShelving] = useState<Alarm[]>();
+  const [isPending, setIsPending] = useState(false);
+  const [error, setError] = useState<string>();
+  const { state } = alarms[0];
+  if (!store.canOperate || state === "closed") return null;
+  const send = (command: Promise<void>) => {
+    setIsPending(true);
+    setError(undefined);
+    command
+      .then(
+        () => setShelving(undefined),
+        (failure: Error) => setError(`Not confirmed: ${failure.message}`),
+      )
+      .finally(() => setIsPending(false));
+  };
+  const renderButton = (title: string, onClick: () => void) => (
+    <button type="button" class="small" aria-disabled={isPending} onClick={() => isPending || onClick()}>
+      {title}
+    </button>
   );
-}
-
-export function AlarmPanel(view: ViewProps) {
-  const { store, picture } = view;
-  const { summary, violations, state } = picture;
-  // The order is held while the pointer is on the list, so that a row cannot move away from a click.
-  const heldOrder = useRef<Violation[]>(undefined);
-  const shown = (heldOrder.current ?? violations.items).slice(0, MAX_VISIBLE_VIOLATIONS);
-  const uncheckedCount = summary.voltageLabelCounts[Label.unknown];
+  const suffix = alarms.length > 1 ? " all" : "";
   return (
     <>
-      <Section title="Coverage">
-        <table class="numbers">
-          <thead>
-            <tr>
-              <td />
-              <th>observed</th>
-              <th>inferred</th>
-              <th>unknown</th>
-            </tr>
-          </thead>
-          <tbody>
-            {Object.entries({ Voltages: summary.voltageLabelCounts, Breakers: summary.breakerLabelCounts }).map(
-              ([name, counts]) => (
-                <tr>
-                  <th>{name}</th>
-                  <td>{formatCount(counts[Label.observed])}</td>
-                  <td>{formatCount(counts[Label.inferred])}</td>
-                  <td class={counts[Label.unknown] ? "unknown" : undefined}>{formatCount(counts[Label.unknown])}</td>
-                </tr>
-              ),
-            )}
-          </tbody>
-        </table>
-      </Section>
-      <BusGroupSection
-        {...view}
-        title="De-energized buses"
-        marker="deadBus"
-        countByArea={summary.deEnergizedCountByArea}
-        isMember={(bus) => state.isDeEnergized(bus)}
-      />
-      <BusGroupSection
-        {...view}
-        title="Unknown voltages"
-        marker="unknownBus"
-        countByArea={summary.unknownBusCountByArea}
-        isMember={(bus) => state.buses.label[bus] === Label.unknown && !state.isDeEnergized(bus)}
-      />
-      {summary.conflictBreakers.length > 0 && (
-        <Section title="Breakers that contradict flows" count={summary.conflictBreakers.length}>
-          {summary.conflictBreakers.slice(0, MAX_VISIBLE_CONFLICTS).map((index) => {
-            const breaker = state.getBreaker(index, store.ageS);
-            return (
-              <Row
-                store={store}
-                element={{ kind: "breaker", index }}
-                icon={<Marker name="conflict" size={16} />}
-                detail={`reports ${POSITION_NAMES[breaker.lastReportPosition]}`}
-              >
-                {describePosition(breaker.position)}
-                <small>{LABEL_NAMES[breaker.label]}</small>
-              </Row>
-            );
-          })}
-          <Remainder count={summary.conflictBreakers.length} shownCount={MAX_VISIBLE_CONFLICTS} />
-        </Section>
+      <span class="alarm-commands">
+        {alarms.some(needsAcknowledgement) &&
+          renderButton(`Ack${suffix}`, () => send(store.alarms.acknowledge(alarms)))}
+        {state === "shelved"
+          ? renderButton(`Unshelve${suffix}`, () => send(store.alarms.shelve(alarms, "", 0)))
+          : renderButton("Shelve…", () => setShelving(alarms))}
+      </span>
+      {shelving && !isPending && (
+        <ShelfForm
+          onSubmit={(reason, durationS) => send(store.alarms.shelve(shelving, reason, durationS))}
+          onClose={() => setShelving(undefined)}
+        />
       )}
-      <Section title="Limit violations" count={violations.count}>
-        <div
-          onPointerEnter={() => (heldOrder.current = violations.items)}
-          onPointerLeave={() => (heldOrder.current = undefined)}
-        >
-          {shown.map((violation) => (
-            <ViolationRow {...view} violation={violation} />
-          ))}
-        </div>
-        <Remainder count={violations.count} shownCount={shown.length} />
-        {!violations.count && <Note>No known value is beyond its limit.</Note>}
-        {uncheckedCount > 0 && (
-          <Note>{`Unknown voltages, which cannot be checked: ${formatCount(uncheckedCount)}`}</Note>
-        )}
-      </Section>
+      {error && <Note isError>{error}</Note>}
     </>
   );
 }
 
-export function AreaPanel({ store, picture }: ViewProps) {
-  const { busStart } = store.model.geometry;
-  const tiles = Array.from(picture.summary.unknownBusCountByArea, (unknownCount, area) => {
-    const isStale = store.isAreaStale(area);
-    const currency = isStale ? "stale" : picture.mode.kind === "live" ? "current" : "not live";
-    const description = `Area ${area}: ${currency}, ${unknownCount} of ${busStart[area + 1] - busStart[area]} voltages unknown`;
-    return (
-      <button
-        type="button"
-        class={isStale ? "stale" : unknownCount ? "unknown" : undefined}
-        title={description}
-        aria-label={description}
-        onClick={() => store.reveal({ kind: "area", index: area })}
-      >
-        {`${isStale ? "⚠" : unknownCount ? "?" : ""}${area}`}
-      </button>
-    );
-  });
+function AlarmRow({ store, alarm, hasCommands = true }: { store: Store; alarm: Alarm; hasCommands?: boolean }) {
+  const reveal = () => {
+    const element = store.model.findElement(alarm.element_kind, alarm.element_id);
+    if (element) store.reveal(element);
+    else store.update({ error: `The grid model of the displayed version has no ${alarm.name}.` });
+  };
   return (
-    <Section title="Areas" count={tiles.length}>
-      <Note>⚠ marks a stale area, and ? one with unknown voltages. The others are as old as the version.</Note>
-      <div class="tiles">{tiles}</div>
-    </Section>
+    <div class={`alarm-row ${alarm.state}`} role="listitem">
+      <PriorityMark alarm={alarm} />
+      <button type="button" class="alarm-text" title={`${alarm.name}. Probable cause: ${alarm.cause}`} onClick={reveal}>
+        <span class="alarm-title">{alarm.name}</span>
+        <span>{describeCondition(alarm)}</span>
+        <small>
+          {alarm.is_unknown && !alarm.ended_at && <span class="unknown">now unknown, </span>}
+          {describeProgress(store, alarm)}
+        </small>
+      </button>
+      {hasCommands && <AlarmCommands store={store} alarms={[alarm]} />}
+    </div>
+  );
+}
+
+function describeMembers(alarms: Alarm[]): string {
+  const counts = new Map<Alarm["kind"], number>();
+  for (const { kind } of alarms) counts.set(kind, (counts.get(kind) ?? 0) + 1);
+  return [...counts].map(([kind, count]) => `${formatCount(count)} × ${KIND_TEXTS[kind]}`).join(", ");
+}
+
+function AlarmMembers({ store, alarms }: { store: Store; alarms: Alarm[] }) {
+  const [limit, setLimit] = useState(INITIAL_MEMBER_COUNT);
+  return (
+    <div class="alarm-members">
+      <HeldOrder items={alarms.slice(0, limit)} getKey={({ id }) => id}>
+        {(alarm) => <AlarmRow key={alarm.id} store={store} alarm={alarm} />}
+      </HeldOrder>
+      <More count={alarms.length} shownCount={limit} onClick={() => setLimit(growLimit(limit))} />
+    </div>
+  );
+}
+
+function GroupRow({ store, group: { alarms } }: { store: Store; group: AlarmGroup }) {
+  const [isOpen, setIsOpen] = useState(false);
+  const [first] = alarms;
+  if (alarms.length === 1) return <AlarmRow key={first.id} store={store} alarm={first} />;
+  const [newCount, activeCount] = [needsAcknowledgement, (alarm: Alarm) => !alarm.ended_at].map((isMatch) =>
+    formatCount(alarms.filter(isMatch).length),
+  );
+  return (
+    <div role="listitem">
+      <div class={`alarm-row ${first.state}`}>
+        <PriorityMark alarm={first} />
+        <button type="button" class="alarm-text" aria-expanded={isOpen} onClick={() => setIsOpen(!isOpen)}>
+          <span class="alarm-title" title={first.cause}>{`${isOpen ? "▾" : "▸"} ${first.cause}`}</span>
+          <span>{describeMembers(alarms)}</span>
+          <small>{`${activeCount} active, ${newCount} unacknowledged`}</small>
+        </button>
+        <AlarmCommands store={store} alarms={alarms} />
+      </div>
+      {isOpen && <AlarmMembers store={store} alarms={alarms} />}
+    </div>
+  );
+}
+
+function GroupList({ store, groups }: { store: Store; groups: AlarmGroup[] }) {
+  const [limit, setLimit] = useState(INITIAL_GROUP_COUNT);
+  return (
+    <div role="list">
+      <HeldOrder items={groups.slice(0, limit)} getKey={({ id }) => id}>
+        {(group) => <GroupRow key={group.id} store={store} group={group} />}
+      </HeldOrder>
+      <More count={groups.length} shownCount={limit} onClick={() => setLimit(growLimit(limit))} />
+    </div>
+  );
+}
+
+function ClosedAlarms({ store, page }: { store: Store; page?: number }) {
+  const [isContinued, setIsContinued] = useState(false);
+  const loaded = useLoaded(
+    "history",
+    () => store.api.getJson<{ alarms: Alarm[]; next_page: number | null }>("/v1/alarms/history", { page }),
+    page === undefined && !isContinued ? HISTORY_POLL_INTERVAL_MS : 0,
+  );
+  return (
+    <LoadedContent loaded={loaded} subject="The closed alarms">
+      {({ alarms, next_page }) => (
+        <div role="list">
+          <List items={alarms} limit={INITIAL_GROUP_COUNT}>
+            {(alarm) => <AlarmRow key={alarm.id} store={store} alarm={alarm} />}
+          </List>
+          {!alarms.length && next_page === null && <Note>No alarm has closed yet.</Note>}
+          {next_page !== null &&
+            (isContinued ? (
+              <ClosedAlarms store={store} page={next_page} />
+            ) : (
+              <button type="button" onClick={() => setIsContinued(true)}>
+                Earlier alarms
+              </button>
+            ))}
+        </div>
+      )}
+    </LoadedContent>
+  );
+}
+
+export function AlarmPanel({ store, picture }: ViewProps) {
+  const [view, setView] = useState<"Open" | "Shelved" | "Closed">("Open");
+  const { summary, isStale, asOfMs, error } = store.alarms;
+  const groups = view === "Shelved" ? summary?.shelvedGroups : summary?.groups;
+  // The same element is not rendered again, so thousands of alarms cost nothing for each version.
+  const list = useMemo(() => groups && <GroupList key={view} store={store} groups={groups} />, [groups]);
+  const counts = { Open: summary?.count, Shelved: summary?.shelvedCount, Closed: undefined };
+  return (
+    <>
+      <Section title="Newest unacknowledged">
+        <div class={isStale ? "newest outdated" : "newest"} role="list">
+          {summary?.newest ? (
+            <AlarmRow store={store} alarm={summary.newest} hasCommands={false} />
+          ) : (
+            <Note>{isStale ? "Not known." : "Every alarm is acknowledged."}</Note>
+          )}
+        </div>
+      </Section>
+      <Section title="Alarms">
+        <div class="segmented" role="group">
+          {(["Open", "Shelved", "Closed"] as const).map((name) => (
+            <button type="button" aria-pressed={name === view} onClick={() => setView(name)}>
+              {counts[name] === undefined ? name : `${name} ${formatCount(counts[name])}`}
+            </button>
+          ))}
+        </div>
+        {isStale && (summary || error) && (
+          <p class="callout alarm" role="alert">
+            {`Alarms may be missing: ${asOfMs ? `the list is from ${formatDateTime(asOfMs)}` : "no version has been checked"}. ${error ?? ""}`}
+          </p>
+        )}
+        {picture.mode.kind !== "live" && (
+          <Note>These are the alarms of the present, not of the displayed version.</Note>
+        )}
+        {view === "Closed" ? (
+          <ClosedAlarms store={store} />
+        ) : (
+          <div class={isStale ? "outdated" : undefined}>{list}</div>
+        )}
+        {view !== "Closed" && !isStale && !groups?.length && <Note>{`No alarm is ${view.toLowerCase()}.`}</Note>}
+      </Section>
+    </>
   );
 }

@@ -2,11 +2,12 @@
 
 import type { ComponentType } from "preact";
 import { useState } from "preact/hooks";
-import type { Store, Tab } from "../store";
-import { AlarmPanel, AreaPanel } from "./Alarms";
+import { type Store, type Tab, TAB_TITLES } from "../store";
+import { AlarmPanel } from "./Alarms";
 import { Note, type ViewProps } from "./common";
 import { Diagram } from "./Diagram";
 import { EventPanel } from "./Events";
+import { AreaPanel, GridPanel } from "./Grid";
 import { Banners, getStatus, Header } from "./Header";
 import { HistoryPanel } from "./History";
 import { Inspector } from "./Inspector";
@@ -15,32 +16,59 @@ import { OverridePanel } from "./Overrides";
 import { TelemetryPanel } from "./Telemetry";
 import { WhatIfPanel } from "./WhatIf";
 
-const TABS: Record<Tab, { title: string; Panel: ComponentType<ViewProps> }> = {
-  alarms: { title: "Alarms", Panel: AlarmPanel },
-  events: { title: "Events", Panel: EventPanel },
-  telemetry: { title: "Telemetry", Panel: TelemetryPanel },
-  areas: { title: "Areas", Panel: AreaPanel },
-  overrides: { title: "Overrides", Panel: OverridePanel },
-  whatif: { title: "What-if", Panel: WhatIfPanel },
-  history: { title: "History", Panel: HistoryPanel },
+const PANELS: Record<Tab, ComponentType<ViewProps>> = {
+  alarms: AlarmPanel,
+  grid: GridPanel,
+  telemetry: TelemetryPanel,
+  areas: AreaPanel,
+  events: EventPanel,
+  overrides: OverridePanel,
+  whatif: WhatIfPanel,
+  history: HistoryPanel,
 };
 
-const WATERMARKS: Record<string, string> = { stale: "STALE", history: "HISTORY", simulation: "SIMULATION" };
+const WATERMARKS: Record<string, string> = {
+  stale: "STALE",
+  "no-telemetry": "NO TELEMETRY",
+  history: "HISTORY",
+  simulation: "SIMULATION",
+};
+
+function getBadge(store: Store, tab: Tab): { count: number | "?"; isUrgent?: boolean } {
+  const { picture, alarms } = store;
+  if (tab === "alarms") {
+    const newCount = alarms.summary?.unacknowledgedCount ?? 0;
+    return alarms.isStale
+      ? { count: "?", isUrgent: true }
+      : { count: newCount || alarms.summary!.count, isUrgent: newCount > 0 };
+  }
+  if (tab === "whatif") return { count: store.whatIfActions.length };
+  if (!picture) return { count: 0 };
+  const { header, summary, mode } = picture;
+  if (tab === "grid") {
+    const deadCount = summary.deEnergizedCountByArea.reduce((sum, count) => sum + count);
+    return { count: picture.violations.count + summary.conflictBreakers.length + deadCount };
+  }
+  const [silentCount, staleCount] =
+    mode.kind === "live" ? [header.silent_gateway_count, header.stale_areas.length] : [0, 0];
+  if (tab === "telemetry") return { count: silentCount || picture.rejections.count, isUrgent: silentCount > 0 };
+  return { count: tab === "areas" ? staleCount + store.silentAreas.length : 0, isUrgent: true };
+}
+
+function TabButton({ store, tab }: { store: Store; tab: Tab }) {
+  const { count, isUrgent } = getBadge(store, tab);
+  return (
+    <button type="button" role="tab" aria-selected={tab === store.tab} onClick={() => store.update({ tab })}>
+      {TAB_TITLES[tab]}
+      {count !== 0 && <span class={isUrgent ? "count urgent" : "count"}>{Number(count) > 99 ? "99+" : count}</span>}
+    </button>
+  );
+}
 
 export function App({ store }: { store: Store }) {
-  const { picture, selection, diagramSubstation, tab } = store;
-  const { Panel } = TABS[tab];
+  const { picture, selection, diagramSubstation, tab, model } = store;
+  const Panel = PANELS[tab];
   const status = getStatus(store);
-  const counts: Partial<Record<Tab, number>> = picture
-    ? {
-        alarms:
-          picture.violations.count +
-          picture.summary.conflictBreakers.length +
-          picture.summary.deEnergizedCountByArea.filter(Boolean).length,
-        telemetry: picture.rejections.count,
-        areas: picture.mode.kind === "live" ? picture.header.stale_areas.length : 0,
-      }
-    : {};
   return (
     <div class="app" data-status={status}>
       <Header store={store} />
@@ -48,11 +76,8 @@ export function App({ store }: { store: Store }) {
       <main>
         <aside class="sidebar">
           <nav role="tablist">
-            {(Object.keys(TABS) as Tab[]).map((name) => (
-              <button type="button" role="tab" aria-selected={name === tab} onClick={() => store.update({ tab: name })}>
-                {TABS[name].title}
-                {counts[name] ? <span class="count">{counts[name] > 99 ? "99+" : counts[name]}</span> : null}
-              </button>
+            {(Object.keys(TAB_TITLES) as Tab[]).map((name) => (
+              <TabButton store={store} tab={name} />
             ))}
           </nav>
           <div class="panel" role="tabpanel" key={tab}>
@@ -71,7 +96,12 @@ export function App({ store }: { store: Store }) {
           )}
         </div>
         {picture && selection && (
-          <Inspector key={`${selection.kind} ${selection.index}`} store={store} picture={picture} element={selection} />
+          <Inspector
+            key={`${selection.kind} ${model.getId(selection)}`}
+            store={store}
+            picture={picture}
+            element={selection}
+          />
         )}
       </main>
     </div>

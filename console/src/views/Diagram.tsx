@@ -1,7 +1,7 @@
 /** A substation's one-line diagram. */
 
 import type { ComponentChildren } from "preact";
-import { useMemo } from "preact/hooks";
+import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import { BranchKind, type ElementRef } from "../data/model";
 import { type Analog, BranchColumn, BusColumn, getAnalog, Label, LABEL_NAMES, Position } from "../data/state";
 import { formatNumber, type Unit } from "../format";
@@ -9,6 +9,11 @@ import { BreakerSymbol, describePosition, Marker, type ViewProps } from "./commo
 import { type Bay, BREAKER_OFFSET, type Busbar, FEEDER_LENGTH, layOutSubstation } from "./diagramLayout";
 
 const MAX_NAME_LENGTH = 19;
+const MAX_FITTED_SCALE = 1.35;
+const MAX_SCALE = 3;
+const ZOOM_FACTOR = 1.4;
+/** Indexed by label. */
+const LABEL_PREFIXES = ["", "●", "○", "◆", "was"];
 
 function shortenName(name: string): string {
   return name.length > MAX_NAME_LENGTH ? `${name.slice(0, 7)}…${name.slice(8 - MAX_NAME_LENGTH)}` : name;
@@ -28,11 +33,13 @@ function ValueText({
   isAlarm?: boolean;
 }) {
   const isUnknown = analog.label === Label.unknown;
-  const text = isUnknown
-    ? `? ${unit}`
-    : `${analog.label === Label.observed ? "●" : "○"} ${formatNumber(analog.value, unit)} ${unit}`;
+  const text = isUnknown ? `? ${unit}` : `${LABEL_PREFIXES[analog.label]} ${formatNumber(analog.value, unit)} ${unit}`;
   return (
-    <text x={x} y={y} class={isUnknown ? "unknown" : isAlarm ? "alarm" : undefined}>
+    <text
+      x={x}
+      y={y}
+      class={isUnknown ? "unknown" : isAlarm && analog.label !== Label.before ? "alarm" : LABEL_NAMES[analog.label]}
+    >
       {isAlarm ? `${text} !` : text}
     </text>
   );
@@ -50,7 +57,11 @@ function Target(props: ViewProps & { element: ElementRef; description?: string; 
       tabindex={0}
       aria-label={name}
       onClick={select}
-      onKeyDown={(event) => event.key === "Enter" && select()}
+      onKeyDown={(event) => {
+        if (event.key !== "Enter" && event.key !== " ") return;
+        event.preventDefault();
+        select();
+      }}
     >
       <title>{name}</title>
       {props.children}
@@ -90,7 +101,7 @@ function BusbarSymbol({ busbar: { bus, x, y, width }, ...view }: ViewProps & { b
           {shortenName(model.getName({ kind: "bus", index: bus }))}
         </text>
         {isDead ? (
-          <text x={labelX} y={y + 4} class="name">
+          <text x={labelX} y={y + 4} class={state.energized.label[bus] === Label.simulated ? "name simulated" : "name"}>
             ✕ de-energized
           </text>
         ) : (
@@ -209,7 +220,29 @@ export function Diagram({ substation, ...view }: ViewProps & { substation: numbe
   const { store } = view;
   const { model } = store;
   const element: ElementRef = { kind: "substation", index: substation };
-  const { width, height, busbars, bays, links } = useMemo(() => layOutSubstation(model, substation), [substation]);
+  const { width, height, busbars, bays, links } = useMemo(
+    () => layOutSubstation(model, substation),
+    [model, substation],
+  );
+  const frame = useRef<HTMLDivElement>(null);
+  const [frameSize, setFrameSize] = useState([width, height]);
+  /** Relative to the scale at which the whole diagram fits. */
+  const [zoom, setZoom] = useState(1);
+  const fittedScale = Math.min(frameSize[0] / width, frameSize[1] / height, MAX_FITTED_SCALE);
+  const scale = fittedScale * zoom;
+  const zoomBy = (factor: number) => setZoom(Math.max(1, Math.min(zoom * factor, MAX_SCALE / fittedScale)));
+  useLayoutEffect(() => {
+    // The offset size includes the scroll bars, which come and go with the zoom.
+    const observer = new ResizeObserver(() =>
+      setFrameSize([frame.current!.offsetWidth - 2, frame.current!.offsetHeight - 2]),
+    );
+    observer.observe(frame.current!);
+    return () => observer.disconnect();
+  }, []);
+  useLayoutEffect(() => setZoom(1), [substation]);
+  useLayoutEffect(() => {
+    frame.current!.querySelector(".target.selected")?.scrollIntoView({ block: "center", inline: "center" });
+  }, [store.focus, scale]);
   const area = model.getArea(element);
   return (
     <section class="diagram-view" aria-label="One-line diagram">
@@ -221,12 +254,28 @@ export function Diagram({ substation, ...view }: ViewProps & { substation: numbe
         <span class={store.isAreaStale(area) ? "tag alarm" : "muted"}>
           {`Area ${area}${store.isAreaStale(area) ? " is stale" : ""}`}
         </span>
+        <div class="segmented map-zoom">
+          <button type="button" aria-label="Zoom in" onClick={() => zoomBy(ZOOM_FACTOR)}>
+            +
+          </button>
+          <button type="button" aria-label="Zoom out" onClick={() => zoomBy(1 / ZOOM_FACTOR)}>
+            −
+          </button>
+          <button type="button" onClick={() => setZoom(1)}>
+            Fit
+          </button>
+        </div>
       </div>
-      <div class="diagram">
-        <svg
-          viewBox={`0 0 ${width} ${height}`}
-          style={{ minWidth: `${0.8 * width}px`, maxWidth: `${(height > 500 ? 1 : 1.35) * width}px` }}
-        >
+      <div
+        class="diagram"
+        ref={frame}
+        onWheel={(event) => {
+          if (!event.ctrlKey) return;
+          event.preventDefault();
+          zoomBy(ZOOM_FACTOR ** -Math.sign(event.deltaY));
+        }}
+      >
+        <svg viewBox={`0 0 ${width} ${height}`} width={Math.floor(scale * width)} height={Math.floor(scale * height)}>
           {links.map(({ branch, path, x, y }) => (
             <>
               <Conductor {...view} branch={branch} path={path} />
@@ -266,6 +315,7 @@ export function Diagram({ substation, ...view }: ViewProps & { substation: numbe
         </li>
         <li>● observed value</li>
         <li>○ inferred value</li>
+        {view.picture.stepCount > 0 && <li>◆ and green: simulated</li>}
         <li>Positive flows leave the busbar; a positive injection feeds it</li>
       </ul>
     </section>

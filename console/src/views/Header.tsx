@@ -1,23 +1,25 @@
 /** The bar and banners that say whether to trust the screen. */
 
-import { useMemo, useState } from "preact/hooks";
 import { closeSession } from "../data/api";
-import type { ElementRef } from "../data/model";
+import { getJobPath, type Job } from "../data/simulation";
 import { formatClock, formatCount, formatDateTime, formatDuration } from "../format";
 import type { Store } from "../store";
 import type { ViewProps } from "./common";
+import { LoadError, useLoaded } from "./loading";
+import { Search } from "./Search";
 
-const MAX_SEARCH_RESULTS = 12;
+const WARNING_POLL_INTERVAL_MS = 3000;
 const MAX_NAMED_AREAS = 12;
 
-export function getStatus(store: Store): "connecting" | "live" | "stale" | "history" | "simulation" {
-  return store.isStale ? "stale" : (store.picture?.mode.kind ?? "connecting");
+export function getStatus(store: Store): keyof typeof STATUS_TEXTS {
+  return store.isStale ? "stale" : store.isTelemetryLost ? "no-telemetry" : (store.picture?.mode.kind ?? "connecting");
 }
 
 const STATUS_TEXTS = {
   connecting: "○ NO DATA",
   live: "● LIVE",
   stale: "⚠ STALE",
+  "no-telemetry": "⚠ NO TELEMETRY",
   history: "◀◀ HISTORY",
   simulation: "◆ SIMULATION",
 };
@@ -33,56 +35,18 @@ function Field({ name, value, isAbnormal }: { name: string; value: string; isAbn
   );
 }
 
-function Search({ store }: { store: Store }) {
-  const [query, setQuery] = useState("");
-  const [activeIndex, setActiveIndex] = useState(0);
-  const { model } = store;
-  const results = useMemo(() => model.search(query, MAX_SEARCH_RESULTS), [query]);
-  const choose = (element?: ElementRef) => {
-    if (!element) return;
-    setQuery("");
-    store.reveal(element);
-  };
-  const handleKey = (event: KeyboardEvent) => {
-    const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
-    if (step && results.length) setActiveIndex((activeIndex + step + results.length) % results.length);
-    else if (event.key === "Enter") choose(results[activeIndex]);
-    else if (event.key === "Escape") setQuery("");
-    else return;
-    event.preventDefault();
-  };
-  return (
-    <div class="search">
-      <input
-        type="search"
-        aria-label="Search"
-        placeholder="Find a substation, bus, line or breaker"
-        value={query}
-        onInput={(event) => {
-          setQuery(event.currentTarget.value);
-          setActiveIndex(0);
-        }}
-        onKeyDown={handleKey}
-      />
-      {query.trim() && (
-        <ul role="listbox" aria-label="Search results">
-          {results.map((element, index) => (
-            <li role="option" aria-selected={index === activeIndex} onClick={() => choose(element)}>
-              <span>{model.getName(element)}</span>
-              <small>{element.kind === "substation" ? "substation" : `${element.kind} ${model.getId(element)}`}</small>
-            </li>
-          ))}
-          {!results.length && <li>Nothing matches.</li>}
-        </ul>
-      )}
-    </div>
-  );
-}
-
 export function Header({ store }: { store: Store }) {
   const { picture, model, api } = store;
   const status = getStatus(store);
   const staleCount = store.isStale ? model.areaCount : (picture?.header.stale_areas.length ?? 0);
+  const silentCount = store.silentAreas.length;
+  const [areaCount, areaState] = staleCount
+    ? [staleCount, "stale"]
+    : silentCount
+      ? [silentCount, "silent"]
+      : [model.areaCount, "current"];
+  const gatewayCount = formatCount(model.document.gateway_ids.length);
+  const silentGatewayCount = picture?.header.silent_gateway_count ?? 0;
   const asOfMs = (picture?.header.as_of_us ?? 0) / 1000;
   return (
     <header>
@@ -97,8 +61,13 @@ export function Header({ store }: { store: Store }) {
           <Field name="Age" value={formatDuration(store.ageS)} isAbnormal={store.isStale} />
           <Field
             name="Areas"
-            value={`${formatCount(staleCount || model.areaCount)} of ${model.areaCount} ${staleCount ? "stale" : "current"}`}
-            isAbnormal={staleCount > 0}
+            value={`${areaCount} of ${model.areaCount} ${areaState}`}
+            isAbnormal={areaState !== "current"}
+          />
+          <Field
+            name="Silent gateways"
+            value={store.isStale ? "?" : `${formatCount(silentGatewayCount)} of ${gatewayCount}`}
+            isAbnormal={store.isStale || silentGatewayCount > 0}
           />
         </>
       )}
@@ -115,6 +84,32 @@ export function Header({ store }: { store: Store }) {
   );
 }
 
+function AreaBanner({ store, areas, state, text }: { store: Store; areas: number[]; state: string; text: string }) {
+  if (!areas.length) return null;
+  const names = areas.slice(0, MAX_NAMED_AREAS).join(", ") + (areas.length > MAX_NAMED_AREAS ? ", …" : "");
+  return (
+    <div class="banner partly-stale" role="alert">
+      <strong>{`⚠ ${areas.length} ${state} ${areas.length > 1 ? "AREAS" : "AREA"}`}</strong>
+      <span>{`Area ${names}: ${text}`}</span>
+      <button type="button" onClick={() => store.update({ tab: "areas" })}>
+        Show areas
+      </button>
+    </div>
+  );
+}
+
+/** What has happened since a what-if's version, which keeps changing while its result is on the screen. */
+function SimulationWarnings({ store, job }: { store: Store; job: Job }) {
+  const loaded = useLoaded(job.id, () => store.api.getJson<Job>(getJobPath(job.id)), WARNING_POLL_INTERVAL_MS);
+  const { warnings } = loaded.value ?? job;
+  return (
+    <div class={warnings.some((text) => text.includes("topology")) ? "banner failure" : "banner"} role="status">
+      <span>{warnings.join(" ") || "No breaker is known to have operated since the version."}</span>
+      <LoadError loaded={loaded} subject="This check" />
+    </div>
+  );
+}
+
 function ModeBanner({ store, picture: { mode, header } }: ViewProps) {
   const asOf = formatDateTime(header.as_of_us / 1000);
   if (mode.kind !== "live") {
@@ -128,7 +123,7 @@ function ModeBanner({ store, picture: { mode, header } }: ViewProps) {
         <span>
           {mode.kind === "history"
             ? `The grid at ${asOf}, ${knowledge}.`
-            : `Simulated outages are drawn over version ${header.version} of ${asOf}. Values are from before them.`}
+            : `A what-if on version ${header.version} of ${asOf}. Green is simulated; “was” marks a value from before the actions.`}
         </span>
         <button type="button" onClick={() => store.showLive()}>
           Return to live
@@ -144,17 +139,24 @@ function ModeBanner({ store, picture: { mode, header } }: ViewProps) {
       </div>
     );
   }
-  const areas = header.stale_areas;
-  if (!areas.length) return null;
-  const names = areas.slice(0, MAX_NAMED_AREAS).join(", ") + (areas.length > MAX_NAMED_AREAS ? ", …" : "");
+  if (store.isTelemetryLost) {
+    return (
+      <div class="banner stale" role="alert">
+        <strong>⚠ NO TELEMETRY</strong>
+        <span>{`${header.silent_areas.length} of ${store.model.areaCount} areas have lost their telemetry. What is unknown may be live or dead, open or closed.`}</span>
+      </div>
+    );
+  }
   return (
-    <div class="banner partly-stale" role="alert">
-      <strong>{`⚠ ${areas.length} STALE ${areas.length > 1 ? "AREAS" : "AREA"}`}</strong>
-      <span>{`No current telemetry for area ${names}. The other areas are current.`}</span>
-      <button type="button" onClick={() => store.update({ tab: "areas" })}>
-        Show areas
-      </button>
-    </div>
+    <>
+      <AreaBanner store={store} areas={header.stale_areas} state="STALE" text="no current estimate." />
+      <AreaBanner
+        store={store}
+        areas={header.silent_areas}
+        state="SILENT"
+        text="most gateways are silent, or no voltage is known."
+      />
+    </>
   );
 }
 
@@ -162,6 +164,9 @@ export function Banners({ store }: { store: Store }) {
   return (
     <div class="banners">
       {store.picture && <ModeBanner store={store} picture={store.picture} />}
+      {store.picture?.mode.kind === "simulation" && (
+        <SimulationWarnings store={store} job={store.picture.mode.simulation.job} />
+      )}
       {store.loading && <div class="banner" role="status">{`${store.loading}…`}</div>}
       {store.error && (
         <div class="banner failure" role="alert">

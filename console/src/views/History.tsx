@@ -2,10 +2,11 @@
 
 import { useState } from "preact/hooks";
 import type { Difference } from "../data/analysis";
-import { showHistory, showTime } from "../data/history";
+import { showHistory, showTime } from "../actions/history";
 import { type Analog, BranchColumn, BusColumn, getAnalog, Label, LABEL_NAMES } from "../data/state";
 import { formatNumber } from "../format";
-import { describePosition, Marker, Note, Remainder, Row, Section, type ViewProps } from "./common";
+import { describePosition, Marker, Note, Row, Section, type ViewProps } from "./common";
+import { MoreRanked } from "./lists";
 
 const TIME_STEPS = { "−10 min": -600, "−1 min": -60, "−10 s": -10, "+10 s": 10, "+1 min": 60 };
 
@@ -166,9 +167,11 @@ export function HistoryPanel(view: ViewProps) {
           {differences.items.map((difference) => (
             <DifferenceRow {...view} difference={difference} />
           ))}
-          <Remainder count={differences.count} shownCount={differences.items.length} />
+          <MoreRanked store={store} ranking={differences} />
+          {!differences.count && <Note>No late reading has changed anything.</Note>}
           <Note>
-            Compared: breaker positions, and voltages and active flows that moved by over 3 sigma or became known.
+            Listed is what new evidence changed: breaker positions, and voltages and active flows that moved by over 3
+            sigma or became known.
           </Note>
         </Section>
       )}

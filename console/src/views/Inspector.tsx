@@ -1,17 +1,7 @@
 /** Everything that the displayed version says about the selected element, and what can be done with it. */
 
-import { BRANCH_KIND_NAMES, type ElementRef } from "../data/model";
-import {
-  type Analog,
-  BranchColumn,
-  BusColumn,
-  Flag,
-  getAnalog,
-  Label,
-  LABEL_NAMES,
-  Position,
-  POSITION_NAMES,
-} from "../data/state";
+import type { ElementRef } from "../data/model";
+import { type Analog, BranchColumn, BusColumn, Flag, getAnalog, Label, Position, POSITION_NAMES } from "../data/state";
 import { EVIDENCE_TEXTS, formatDateTime, formatDuration, formatNumber, REASON_TEXTS, type Unit } from "../format";
 import {
   AnalogValue,
@@ -20,18 +10,19 @@ import {
   LabelBadge,
   Marker,
   Note,
-  Row,
   Section,
   type ViewProps,
 } from "./common";
+import { BusRow, type DetailProps, EndRow } from "./elementRows";
+import { GatewayDetails } from "./Gateway";
 import { CrewReportSection, SensorSection } from "./Overrides";
 import { ProvenanceSection } from "./Provenance";
+import { SettingSection } from "./Settings";
+import { TrendSection } from "./Trend";
 import { WhatIfButtons } from "./WhatIf";
 
 /** A flow beyond this many sigma shows that a branch end is closed. */
 const FLOW_SIGNIFICANCE = 4;
-
-type DetailProps = ViewProps & { index: number };
 
 function ValueTable({ rows }: { rows: [name: string, analog: Analog, unit: Unit][] }) {
   const unknown = rows.find(([, analog]) => analog.label === Label.unknown);
@@ -56,43 +47,6 @@ function ValueTable({ rows }: { rows: [name: string, analog: Analog, unit: Unit]
       {unknown && <Note>{`${unknown[0]} is unknown because ${REASON_TEXTS[unknown[1].reason]}.`}</Note>}
       {hasCritical && <Note>† Rests on one sensor that no other reading can check.</Note>}
     </>
-  );
-}
-
-function BusRow({ store, picture: { state }, index }: DetailProps) {
-  const voltage = getAnalog(state.buses, index, BusColumn.voltage);
-  const detail = `bus ${store.model.document.buses.id[index]}${state.isDeEnergized(index) ? ", de-energized" : ""}`;
-  return (
-    <Row store={store} element={{ kind: "bus", index }} detail={detail}>
-      <AnalogValue analog={voltage} unit="pu" />
-      <small>{LABEL_NAMES[voltage.label]}</small>
-    </Row>
-  );
-}
-
-/** One end of a branch: its breaker, if it has one, and its active flow. */
-function EndRow({ store, picture: { state }, index: end, title }: DetailProps & { title: string }) {
-  const { endBreaker, isEndClosedInModel } = store.model.geometry;
-  const breaker = endBreaker[end] < 0 ? undefined : state.getBreaker(endBreaker[end], store.ageS);
-  const flow = getAnalog(state.branches, end >> 1, end & 1 ? BranchColumn.pTo : BranchColumn.pFrom);
-  const detail = breaker
-    ? `breaker ${describePosition(breaker.position)}${breaker.label ? `, ${LABEL_NAMES[breaker.label]}` : ""}`
-    : `no breaker, ${isEndClosedInModel[end] ? "closed" : "open"} in the model`;
-  return (
-    <Row
-      store={store}
-      element={breaker ? { kind: "breaker", index: endBreaker[end] } : { kind: "branch", index: end >> 1 }}
-      title={title}
-      detail={detail}
-      icon={
-        <svg width="22" height="22" viewBox="-14 -14 28 28" aria-hidden="true">
-          {breaker && <BreakerSymbol breaker={breaker} />}
-        </svg>
-      }
-    >
-      <AnalogValue analog={flow} unit="MW" />
-      <small>{LABEL_NAMES[flow.label]}</small>
-    </Row>
   );
 }
 
@@ -196,7 +150,8 @@ function BreakerDetails({ index, ...view }: DetailProps) {
   const [p, q] = columns.map((column) => getAnalog(picture.state.branches, end >> 1, column));
   const verdict = judgeFlows(breaker.position, breaker.flags, [p, q]);
   const isOverride = (breaker.flags & Flag.override) !== 0;
-  const gatewayId = model.document.gateway_ids[model.document.breakers.gateway_index[index]];
+  const gateway: ElementRef = { kind: "gateway", index: model.document.breakers.gateway_index[index] };
+  const isSimulated = breaker.label === Label.simulated;
   const hasAged = breaker.label === Label.unknown && picture.state.breakers.label[index] !== Label.unknown;
   return (
     <>
@@ -209,7 +164,7 @@ function BreakerDetails({ index, ...view }: DetailProps) {
           <LabelBadge label={breaker.label} />
           {isOverride && <span class="tag manual">Crew report</span>}
         </p>
-        <dl>
+        <dl hidden={isSimulated}>
           <dt>Because</dt>
           <dd>{REASON_TEXTS[breaker.reason]}</dd>
           <dt>Evidence age</dt>
@@ -225,7 +180,12 @@ function BreakerDetails({ index, ...view }: DetailProps) {
                   : "other sensors"}
           </dd>
           <dt>Sensor</dt>
-          <dd>{`${model.getId({ kind: "breaker", index })} on gateway ${gatewayId}`}</dd>
+          <dd>
+            {`${model.getId({ kind: "breaker", index })} on gateway `}
+            <button type="button" class="link" onClick={() => store.reveal(gateway)}>
+              {model.getName(gateway)}
+            </button>
+          </dd>
           <dt>Telemetry</dt>
           <dd>{hasAged ? "expired" : EVIDENCE_TEXTS[breaker.evidence]}</dd>
           <dt>Last report</dt>
@@ -237,7 +197,7 @@ function BreakerDetails({ index, ...view }: DetailProps) {
         </dl>
       </Section>
       <Section title="Flows through it">
-        <p class={verdict.isWarning ? "callout warning" : "callout"}>{verdict.text}</p>
+        {!picture.stepCount && <p class={verdict.isWarning ? "callout warning" : "callout"}>{verdict.text}</p>}
         <ValueTable
           rows={[
             ["P", p, "MW"],
@@ -250,7 +210,7 @@ function BreakerDetails({ index, ...view }: DetailProps) {
         <EndRow {...view} index={end ^ 1} title="Other end of the branch" />
         <BusRow {...view} index={model.geometry.endBus[end ^ 1]} />
       </Section>
-      <CrewReportSection store={store} breaker={index} />
+      <CrewReportSection {...view} breaker={index} />
     </>
   );
 }
@@ -263,7 +223,13 @@ function AreaDetails({ store, picture, index }: DetailProps) {
       <dl>
         <dt>Status</dt>
         <dd>
-          {store.isAreaStale(index) ? "stale" : isLive ? `current, ${formatDuration(store.ageS)} old` : "not live"}
+          {store.isAreaStale(index)
+            ? "stale"
+            : store.silentAreas.includes(index)
+              ? "no telemetry"
+              : isLive
+                ? `current, ${formatDuration(store.ageS)} old`
+                : "not live"}
         </dd>
         <dt>Buses</dt>
         <dd>{busStart[index + 1] - busStart[index]}</dd>
@@ -288,6 +254,7 @@ const DETAIL_VIEWS = {
   bus: BusDetails,
   branch: BranchDetails,
   breaker: BreakerDetails,
+  gateway: GatewayDetails,
   area: AreaDetails,
   substation: SubstationDetails,
 };
@@ -298,14 +265,13 @@ export function Inspector({ element, ...view }: ViewProps & { element: ElementRe
   const { kind, index } = element;
   const Details = DETAIL_VIEWS[kind];
   const [area, substation] = [model.getArea(element), model.getSubstation(element)];
-  const kindName = kind === "branch" ? BRANCH_KIND_NAMES[model.document.branches.kind[index]] : kind;
-  const hasValues = kind !== "area" && kind !== "substation";
+  const hasValues = kind === "bus" || kind === "branch" || kind === "breaker";
   return (
     <aside class="inspector" aria-label="Selected element">
       <div class="inspector-head">
         <div>
           <small>
-            <span class="kind">{kindName}</span>
+            {model.getKindName(element)}
             {hasValues && ` ${model.getId(element)}`}
             {kind !== "area" && ` in area ${area}`}
           </small>
@@ -316,8 +282,14 @@ export function Inspector({ element, ...view }: ViewProps & { element: ElementRe
         </button>
       </div>
       {store.isAreaStale(area) && <p class="callout alarm">⚠ These values are stale.</p>}
-      {view.picture.mode.kind !== "live" && <p class="callout past">These values are not live.</p>}
-      {kind !== "area" && (
+      {view.picture.mode.kind !== "live" && (
+        <p class="callout past">
+          {view.picture.stepCount
+            ? `Step ${view.picture.stepCount} of a simulation. A value with “was” is from before the actions.`
+            : "These values are not live."}
+        </p>
+      )}
+      {(hasValues || kind === "substation") && (
         <div class="actions">
           {store.diagramSubstation !== substation && (
             <button type="button" onClick={() => store.update({ diagramSubstation: substation })}>
@@ -328,8 +300,10 @@ export function Inspector({ element, ...view }: ViewProps & { element: ElementRe
         </div>
       )}
       <Details {...view} index={index} />
+      <SettingSection {...view} element={element} />
+      {hasValues && <TrendSection {...view} element={element} />}
       {hasValues && <SensorSection {...view} element={element} />}
-      {hasValues && <ProvenanceSection {...view} element={element} />}
+      {hasValues && !view.picture.stepCount && <ProvenanceSection {...view} element={element} />}
     </aside>
   );
 }

@@ -57,6 +57,10 @@ function placeNames(view: View, model: GridModel, ranked: Int32Array, selected?:
 
 function Tooltip({ store, picture, element, x, y }: ViewProps & { element: ElementRef; x: number; y: number }) {
   const { state } = picture;
+  // It extends towards the map's centre, so that no edge cuts a number.
+  const [offsetX, offsetY] = [x, y].map((position, axis) =>
+    2 * position < store.mapRenderer.shownView!.size[axis] ? `${position + 14}px` : `calc(${position - 14}px - 100%)`,
+  );
   const values =
     element.kind === "bus"
       ? ([[getAnalog(state.buses, element.index, BusColumn.voltage), "pu"]] as const)
@@ -65,7 +69,7 @@ function Tooltip({ store, picture, element, x, y }: ViewProps & { element: Eleme
           [getAnalog(state.branches, element.index, BranchColumn.loading), "%"],
         ] as const);
   return (
-    <div class="tooltip" style={{ transform: `translate(${x + 14}px, ${y + 14}px)` }}>
+    <div class="tooltip" style={{ transform: `translate(${offsetX}, ${offsetY})` }}>
       <strong>{store.model.getName(element)}</strong>
       {element.kind === "bus" && state.isDeEnergized(element.index) && <div>de-energized</div>}
       {values.map(([analog, unit]) => (
@@ -109,9 +113,9 @@ export function MapView({ store }: { store: Store }) {
   const view = mapRenderer.shownView;
   const surface = useRef<HTMLDivElement>(null);
   const [viewport, setViewport] = useState<Viewport>();
-  const [hover, setHover] = useState<{ element: ElementRef; x: number; y: number }>();
+  const [hover, setHover] = useState<{ model: GridModel; element: ElementRef; x: number; y: number }>();
   const pickElement = (x: number, y: number) =>
-    mapRenderer.shownView && findElementAt(model, mapRenderer.shownView, x, y);
+    mapRenderer.shownView && findElementAt(store.model, mapRenderer.shownView, x, y);
   useLayoutEffect(() => {
     surface.current!.append(mapRenderer.canvas);
     const created = new Viewport(surface.current!, model, {
@@ -128,14 +132,22 @@ export function MapView({ store }: { store: Store }) {
     if (focus) viewport?.showBounds(getElementBounds(model, focus));
   }, [viewport, focus]);
 
-  const ranked = useMemo(() => rankSubstations(model), []);
-  const substation = selection && selection.kind !== "area" ? model.getSubstation(selection) : undefined;
-  const names = useMemo(() => view && <div>{placeNames(view, model, ranked, substation)}</div>, [view, substation]);
+  const ranked = useMemo(() => rankSubstations(model), [model]);
+  const substation =
+    selection && selection.kind !== "area" && selection.kind !== "gateway" ? model.getSubstation(selection) : undefined;
+  const names = useMemo(
+    () => view && <div>{placeNames(view, model, ranked, substation)}</div>,
+    [view, substation, model],
+  );
   const mode = picture?.mode;
   const isSimulation = mode?.kind === "simulation";
   const isComparison = mode?.kind === "history" && mode.baseline !== undefined;
   const legend = useMemo(
-    () => createLegend(layer, isSimulation ? ["simulatedLoss", "simulatedTrip"] : isComparison ? ["revised"] : []),
+    () =>
+      createLegend(
+        layer,
+        isSimulation ? ["simulatedLoss", "simulatedTrip", "earlierBus"] : isComparison ? ["revised"] : [],
+      ),
     [layer, isSimulation, isComparison],
   );
   const position =
@@ -172,13 +184,13 @@ export function MapView({ store }: { store: Store }) {
           onPointerLeave={() => setHover(undefined)}
           onPointerMove={({ offsetX: x, offsetY: y, buttons }) => {
             const element = buttons ? undefined : pickElement(x, y);
-            setHover(element && { element, x, y });
+            setHover(element && { model, element, x, y });
           }}
         />
         <div class="map-overlay">
           {names}
           {ring && <span class="ring" style={{ transform: `translate(${ring[0]}px, ${ring[1]}px)` }} />}
-          {hover && picture && <Tooltip store={store} picture={picture} {...hover} />}
+          {hover?.model === model && picture && <Tooltip store={store} picture={picture} {...hover} />}
           {!picture && <p class="placeholder">Waiting for the first version…</p>}
           {mapRenderer.hasFailed && (
             <p class="placeholder">The map needs WebGL 2. Search, lists and diagrams work without it.</p>

@@ -1,11 +1,13 @@
 /** Entering, listing and withdrawing crew reports and sensor suppressions. */
 
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import type { ElementRef } from "../data/model";
+import { fetchSensors, findSensorElement, type SensorInfo } from "../data/sensors";
+import { Evidence, Flag, Label, POSITION_NAMES } from "../data/state";
 import { formatCode, formatDateTime, REJECTION_TEXTS } from "../format";
 import type { Store } from "../store";
-import { type Loaded, LoadStatus, Note, Section, useLoaded, type ViewProps } from "./common";
-import { findSensorElement, type SensorInfo } from "./Telemetry";
+import { Note, Section, type ViewProps } from "./common";
+import { type Loaded, LoadedContent, LoadError, useLoaded } from "./loading";
 
 const POLL_INTERVAL_MS = 3000;
 const DURATIONS = { "15 minutes": 900, "1 hour": 3600, "4 hours": 14_400, "12 hours": 43_200, "24 hours": 86_400 };
@@ -20,7 +22,9 @@ interface Override {
   position: "open" | "closed" | null;
   author: string;
   reason: string;
+  created_at: string;
   expires_at: string;
+  overruled_at: string | null;
 }
 
 function useOverrides(store: Store): Loaded<Override[]> {
@@ -38,17 +42,25 @@ interface FormProps {
   store: Store;
   kind: OverrideKind;
   sensorId: string;
+  /** The override that is in force. The form refers to the one that was when it opened. */
+  current?: Override;
   isWithdrawal?: boolean;
   onClose(): void;
 }
 
-function OverrideForm({ store, kind, sensorId, isWithdrawal, onClose }: FormProps) {
+function OverrideForm({ store, kind, sensorId, current, isWithdrawal, onClose }: FormProps) {
   const [error, setError] = useState<string>();
-  const [isPending, setIsPending] = useState(false);
+  // A request that has been sent cannot be recalled, so Cancel is offered only before.
+  const [phase, setPhase] = useState<"editing" | "preparing" | "sent">("editing");
+  const isCancelled = useRef(false);
+  const [seen, setSeen] = useState(current);
+  const newer = phase === "editing" && current?.created_at !== seen?.created_at ? current : undefined;
   const [duration, setDuration] = useState(String(DEFAULT_DURATION_S));
   const isReport = kind === "breaker_position" && !isWithdrawal;
   const submit = async (form: FormData) => {
     const { time } = await store.api.getJson<{ time: string }>("/v1/time");
+    if (isCancelled.current) return;
+    setPhase("sent");
     await store.api.sendJson("POST", "/v1/overrides", {
       kind,
       sensor_id: sensorId,
@@ -56,6 +68,7 @@ function OverrideForm({ store, kind, sensorId, isWithdrawal, onClose }: FormProp
       reason: form.get("reason"),
       duration_s: Number(form.get("duration")),
       created_at: time,
+      replaces: seen?.created_at ?? null,
     });
   };
   return (
@@ -63,10 +76,14 @@ function OverrideForm({ store, kind, sensorId, isWithdrawal, onClose }: FormProp
       class="form callout manual"
       onSubmit={(event) => {
         event.preventDefault();
-        setIsPending(true);
+        if (phase !== "editing" || newer) return;
+        setPhase("preparing");
         submit(new FormData(event.currentTarget))
-          .then(onClose, (failure: Error) => setError(`Not confirmed: ${failure.message}`))
-          .finally(() => setIsPending(false));
+          .then(
+            () => isCancelled.current || onClose(),
+            (failure: Error) => setError(`Not confirmed: ${failure.message}`),
+          )
+          .finally(() => setPhase("editing"));
       }}
     >
       {isReport && (
@@ -93,11 +110,32 @@ function OverrideForm({ store, kind, sensorId, isWithdrawal, onClose }: FormProp
           </select>
         </label>
       )}
+      {newer && (
+        <p class="callout warning" role="alert">
+          {`${newer.author} has entered a newer override meanwhile: ${newer.position ?? "suppressed"}, “${newer.reason}”. `}
+          <button type="button" class="link" onClick={() => setSeen(newer)}>
+            {isWithdrawal ? "Withdraw that one instead" : "Replace it"}
+          </button>
+        </p>
+      )}
       <div class="actions">
-        <button class="primary" disabled={isPending}>
-          {isWithdrawal ? "Log withdrawal" : isReport ? "Log report" : "Log suppression"}
+        <button class="primary" aria-disabled={phase !== "editing" || Boolean(newer)}>
+          {phase !== "editing"
+            ? "Saving…"
+            : isWithdrawal
+              ? "Log withdrawal"
+              : isReport
+                ? "Log report"
+                : "Log suppression"}
         </button>
-        <button type="button" onClick={onClose}>
+        <button
+          type="button"
+          disabled={phase === "sent"}
+          onClick={() => {
+            isCancelled.current = true;
+            onClose();
+          }}
+        >
           Cancel
         </button>
       </div>
@@ -107,9 +145,32 @@ function OverrideForm({ store, kind, sensorId, isWithdrawal, onClose }: FormProp
   );
 }
 
-function OverrideCard({ store, override, onChange }: { store: Store; override: Override; onChange(): void }) {
+/** Says what the displayed version has made of an override. */
+function describeEffect({ store, picture }: ViewProps, override: Override): [tag: string, explanation?: string] {
+  const { kind, sensor, position, overruled_at } = override;
+  if (overruled_at)
+    return [
+      "overruled",
+      `The flows contradicted it at ${formatDateTime(Date.parse(overruled_at))}. It never applies again.`,
+    ];
+  if (kind === "suppression") return ["applied"];
+  const element = findSensorElement(store.model, sensor);
+  if (element?.kind !== "breaker") return ["not applied", "The grid model has no such breaker."];
+  const { label, flags, evidence, lastReportPosition } = picture.state.getBreaker(element.index, store.ageS);
+  if (evidence === Evidence.override && flags & Flag.conflict) return ["overruled", "The flows contradict it."];
+  if (label !== Label.unknown && flags & Flag.override) return ["applied"];
+  const reported = POSITION_NAMES[lastReportPosition];
+  if (evidence === Evidence.conflict)
+    return ["disputed", `The sensor reports ${reported}, so only the flows can decide.`];
+  if (evidence !== Evidence.fresh) return ["not applied", "The displayed version does not use it."];
+  return [reported === position ? "confirmed" : "not applied", `The sensor has since reported ${reported}.`];
+}
+
+function OverrideCard({ override, onChange, ...view }: ViewProps & { override: Override; onChange(): void }) {
+  const { store } = view;
+  const [effect, explanation] = describeEffect(view, override);
   const [isWithdrawing, setIsWithdrawing] = useState(false);
-  const { kind, sensor, position, author, reason, expires_at } = override;
+  const { kind, sensor, position, author, reason, created_at, expires_at } = override;
   const close = () => {
     setIsWithdrawing(false);
     onChange();
@@ -118,9 +179,13 @@ function OverrideCard({ store, override, onChange }: { store: Store; override: O
     <>
       <div class="item callout manual">
         <div>
-          <strong>{position ? `Crew report: ${position.toUpperCase()}` : `Suppressed: ${sensor.sensor_id}`}</strong>
+          <strong>
+            {position ? `Crew report: ${position.toUpperCase()}` : `Suppressed: ${sensor.sensor_id}`}{" "}
+            <span class={effect === "applied" ? "tag manual" : "tag warning"}>{effect}</span>
+          </strong>
           <span>{reason}</span>
-          <small>{`by ${author}, until ${formatDateTime(Date.parse(expires_at))}`}</small>
+          <small>{`by ${author} at ${formatDateTime(Date.parse(created_at))}, until ${formatDateTime(Date.parse(expires_at))}`}</small>
+          {explanation && <span>{explanation}</span>}
         </div>
         {canOverride(store) && !isWithdrawing && (
           <button type="button" class="small" onClick={() => setIsWithdrawing(true)}>
@@ -129,13 +194,21 @@ function OverrideCard({ store, override, onChange }: { store: Store; override: O
         )}
       </div>
       {isWithdrawing && (
-        <OverrideForm store={store} kind={kind} sensorId={sensor.sensor_id} isWithdrawal onClose={close} />
+        <OverrideForm
+          store={store}
+          kind={kind}
+          sensorId={sensor.sensor_id}
+          current={override}
+          isWithdrawal
+          onClose={close}
+        />
       )}
     </>
   );
 }
 
-export function CrewReportSection({ store, breaker }: { store: Store; breaker: number }) {
+export function CrewReportSection({ breaker, ...view }: ViewProps & { breaker: number }) {
+  const { store } = view;
   const [isEditing, setIsEditing] = useState(false);
   const overrides = useOverrides(store);
   const breakerId = store.model.getId({ kind: "breaker", index: breaker });
@@ -146,14 +219,15 @@ export function CrewReportSection({ store, breaker }: { store: Store; breaker: n
     setIsEditing(false);
     overrides.reload();
   };
-  if (!report && !canOverride(store)) return null;
+  if (!report && !overrides.error && !canOverride(store)) return null;
   return (
     <Section title="Crew report">
-      {report && <OverrideCard store={store} override={report} onChange={overrides.reload} />}
-      {report && <Note>A report applies only while no newer reading of the breaker is fresh.</Note>}
+      <LoadedContent loaded={overrides} subject="The crew reports">
+        {() => report && <OverrideCard {...view} override={report} onChange={overrides.reload} />}
+      </LoadedContent>
       {canOverride(store) &&
         (isEditing ? (
-          <OverrideForm store={store} kind="breaker_position" sensorId={breakerId} onClose={close} />
+          <OverrideForm store={store} kind="breaker_position" sensorId={breakerId} current={report} onClose={close} />
         ) : (
           <button type="button" onClick={() => setIsEditing(true)}>
             Enter a crew report
@@ -174,11 +248,11 @@ export function SensorSection({ store, picture, element }: ViewProps & { element
   const { model, api } = store;
   const [editedId, setEditedId] = useState<string>();
   const overrides = useOverrides(store);
-  const sensors = useLoaded("sensors", async () => {
-    if (element.kind === "bus") return api.getJson<SensorInfo[]>("/v1/sensors", { bus_id: model.getId(element) });
+  const sensors = useLoaded(model.document.model_hash, async () => {
+    if (element.kind === "bus") return fetchSensors(api, model, { bus_id: model.getId(element) });
     const end = element.kind === "breaker" ? model.getBreakerEnd(element.index) : undefined;
     const branch_id = model.document.branches.id[end === undefined ? element.index : end >> 1];
-    const all = await api.getJson<SensorInfo[]>("/v1/sensors", { branch_id });
+    const all = await fetchSensors(api, model, { branch_id });
     return all.filter(({ side }) => end === undefined || side === (end & 1 ? "to" : "from"));
   });
   const close = () => {
@@ -190,7 +264,15 @@ export function SensorSection({ store, picture, element }: ViewProps & { element
       (item) => item.kind === "suppression" && item.sensor.sensor_id === sensor_id,
     );
     if (suppression)
-      return <OverrideCard key={sensor_id} store={store} override={suppression} onChange={overrides.reload} />;
+      return (
+        <OverrideCard
+          key={sensor_id}
+          store={store}
+          picture={picture}
+          override={suppression}
+          onChange={overrides.reload}
+        />
+      );
     const reason = findRejectionReason(picture.rejectionPairs, sensor_index);
     return (
       <div key={sensor_id}>
@@ -220,8 +302,10 @@ export function SensorSection({ store, picture, element }: ViewProps & { element
   };
   return (
     <Section title="Sensors" count={sensors.value?.length}>
-      <LoadStatus loaded={sensors} />
-      {sensors.value?.map(renderSensor)}
+      <LoadError loaded={overrides} subject="The suppressions" />
+      <LoadedContent loaded={sensors} subject="The sensors">
+        {(items) => items.map(renderSensor)}
+      </LoadedContent>
     </Section>
   );
 }
@@ -237,18 +321,23 @@ export function OverridePanel({ store, picture }: ViewProps) {
   }
   return (
     <Section title="Overrides in force" count={overrides.value?.length}>
-      <LoadStatus loaded={overrides} />
-      {overrides.value?.map((override) => {
-        const element = findSensorElement(store.model, override.sensor)!;
-        return (
-          <div class="form" key={`${override.kind} ${override.sensor.sensor_id}`}>
-            <button type="button" class="link" onClick={() => store.reveal(element)}>
-              {store.model.getName(element)}
-            </button>
-            <OverrideCard store={store} override={override} onChange={overrides.reload} />
-          </div>
-        );
-      })}
+      <LoadedContent loaded={overrides} subject="The overrides">
+        {(items) =>
+          items.map((override) => {
+            const element = findSensorElement(store.model, override.sensor);
+            return (
+              <div class="form" key={`${override.kind} ${override.sensor.sensor_id}`}>
+                {element && (
+                  <button type="button" class="link" onClick={() => store.reveal(element)}>
+                    {store.model.getName(element)}
+                  </button>
+                )}
+                <OverrideCard store={store} picture={picture} override={override} onChange={overrides.reload} />
+              </div>
+            );
+          })
+        }
+      </LoadedContent>
       <Note>To enter a crew report, select its breaker. To suppress a sensor, select its bus or branch.</Note>
     </Section>
   );

@@ -1,12 +1,18 @@
 /** The readings behind the selected element's values, and the late readings behind a revision. */
 
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { formatMicroseconds } from "../data/history";
 import type { ElementRef } from "../data/model";
+import { STALE_AFTER_S } from "../data/update";
 import { formatCode, formatDuration } from "../format";
-import { LoadStatus, Note, Remainder, Section, useLoaded, type ViewProps } from "./common";
+import { Note, Section, type ViewProps } from "./common";
+import { growLimit, More } from "./lists";
+import { LoadedContent, useLoaded } from "./loading";
 
-const MAX_LATE_READINGS = 15;
+const INITIAL_LATE_READING_COUNT = 15;
+/** The API's limit. */
+const MAX_LATE_READING_COUNT = 2000;
+const POLL_INTERVAL_MS = 2000;
 
 interface Reading {
   sensor_id: string;
@@ -18,15 +24,20 @@ interface Reading {
 }
 
 interface Provenance {
+  version: number;
+  as_of: string;
   readings: Reading[];
   adjacent_readings: Reading[];
   silent_sensor_ids: string[];
 }
 
-function renderReading({ sensor_id, kind, value, age_s, residual_sigmas, status }: Reading) {
-  const details = [formatCode(kind), `${formatDuration(age_s)} old`, ...(status ? [formatCode(status)] : [])];
+/** `elapsedS` has passed since the as-of time at which the reading had its age and its status. */
+function renderReading({ sensor_id, kind, value, age_s, residual_sigmas, status }: Reading, elapsedS: number) {
+  const isPast = elapsedS > STALE_AFTER_S;
+  const details = [formatCode(kind), `${formatDuration(age_s + elapsedS)} old`];
+  if (status) details.push(`${isPast ? "was " : ""}${formatCode(status)}`);
   return (
-    <div class="item">
+    <div key={sensor_id} class={isPast || (status && status !== "used") ? "item outdated" : "item"}>
       <div>
         <span>{sensor_id}</span>
         <small>{details.join(", ")}</small>
@@ -39,21 +50,29 @@ function renderReading({ sensor_id, kind, value, age_s, residual_sigmas, status 
   );
 }
 
-function ReadingList({ store, element, version }: ViewProps & { element: ElementRef; version: number }) {
-  const query = { version, [`${element.kind}_id`]: store.model.getId(element) };
-  const loaded = useLoaded(String(version), () => store.api.getJson<Provenance>("/v1/provenance", query));
-  if (!loaded.value) return <LoadStatus loaded={loaded} />;
-  const { readings, adjacent_readings, silent_sensor_ids } = loaded.value;
+function ReadingList({ store, picture: { header, mode }, element }: ViewProps & { element: ElementRef }) {
+  const isLive = mode.kind === "live";
+  const query = { version: header.version, [`${element.kind}_id`]: store.model.getId(element) };
+  const load = () => store.api.getJson<Provenance>("/v1/provenance", query);
+  const loaded = useLoaded(String(isLive || header.version), load, isLive ? POLL_INTERVAL_MS : 0);
   return (
-    <>
-      {readings.map(renderReading)}
-      {!readings.length && <Note>No recent reading measures this element directly.</Note>}
-      {silent_sensor_ids.length > 0 && <Note>{`No recent reading: ${silent_sensor_ids.join(", ")}`}</Note>}
-      <details>
-        <summary>{`Readings on connected elements: ${adjacent_readings.length}`}</summary>
-        {adjacent_readings.map(renderReading)}
-      </details>
-    </>
+    <LoadedContent loaded={loaded} subject="The readings">
+      {({ version, as_of, readings, adjacent_readings, silent_sensor_ids }) => {
+        const elapsedS = isLive ? Math.max(0, store.nowMs - Date.parse(as_of)) / 1000 : 0;
+        return (
+          <>
+            <Note>{`From version ${version}${isLive ? `, which is ${formatDuration(elapsedS)} old` : ""}.`}</Note>
+            {readings.map((reading) => renderReading(reading, elapsedS))}
+            {!readings.length && <Note>No recent reading measures this element directly.</Note>}
+            {silent_sensor_ids.length > 0 && <Note>{`No recent reading: ${silent_sensor_ids.join(", ")}`}</Note>}
+            <details>
+              <summary>{`Readings on connected elements: ${adjacent_readings.length}`}</summary>
+              {adjacent_readings.map((reading) => renderReading(reading, elapsedS))}
+            </details>
+          </>
+        );
+      }}
+    </LoadedContent>
   );
 }
 
@@ -63,41 +82,51 @@ function LateReadingSection({
   area,
   shownVersion,
 }: ViewProps & { area: number; shownVersion: number }) {
+  const [limit, setLimit] = useState(INITIAL_LATE_READING_COUNT);
   const query = {
     time: formatMicroseconds(header.as_of_us),
     from_version: shownVersion,
     to_version: header.version,
     areas: area,
-    limit: MAX_LATE_READINGS,
   };
   const loaded = useLoaded(JSON.stringify(query), () =>
-    store.api.getJson<{ late_reading_count: number; late_readings: Reading[] }>("/v1/history/changes", query),
+    store.api.getJson<{ late_reading_count: number; late_readings: Reading[] }>("/v1/history/changes", {
+      ...query,
+      limit,
+    }),
   );
+  useEffect(() => void (limit > INITIAL_LATE_READING_COUNT && loaded.reload()), [limit]);
   return (
     <Section title={`Late readings in area ${area}`} count={loaded.value?.late_reading_count}>
-      <LoadStatus loaded={loaded} />
-      {loaded.value?.late_readings.map(renderReading)}
-      <Remainder count={loaded.value?.late_reading_count ?? 0} shownCount={MAX_LATE_READINGS} />
+      <LoadedContent loaded={loaded} subject="The late readings">
+        {({ late_readings, late_reading_count }) => (
+          <>
+            {late_readings.map((reading) => renderReading(reading, 0))}
+            <More
+              count={Math.min(late_reading_count, MAX_LATE_READING_COUNT)}
+              shownCount={late_readings.length}
+              onClick={() => setLimit(Math.min(growLimit(limit), MAX_LATE_READING_COUNT))}
+            />
+            {late_reading_count > MAX_LATE_READING_COUNT && <Note>The 2,000 most significant can be listed.</Note>}
+          </>
+        )}
+      </LoadedContent>
     </Section>
   );
 }
 
-/** The readings are fetched on request and name their version, because the live picture moves on meanwhile. */
 export function ProvenanceSection({ element, ...view }: ViewProps & { element: ElementRef }) {
-  const [version, setVersion] = useState<number>();
-  const { header, mode } = view.picture;
+  const [isOpen, setIsOpen] = useState(false);
+  const { mode } = view.picture;
   if (mode.kind === "history" && mode.baseline) {
     return <LateReadingSection {...view} area={view.store.model.getArea(element)} shownVersion={mode.shownVersion} />;
   }
-  const isShown = version !== undefined && (mode.kind === "live" || version === header.version);
   return (
-    <Section title={isShown ? `Readings behind version ${version}` : "Readings behind these values"}>
-      {version !== header.version && (
-        <button type="button" onClick={() => setVersion(header.version)}>
-          {isShown ? "Refresh for the displayed version" : "Show readings and residuals"}
-        </button>
-      )}
-      {isShown && <ReadingList {...view} element={element} version={version} />}
+    <Section title="Readings">
+      <button type="button" aria-expanded={isOpen} onClick={() => setIsOpen(!isOpen)}>
+        {isOpen ? "Hide the readings" : "Show readings and residuals"}
+      </button>
+      {isOpen && <ReadingList {...view} element={element} />}
     </Section>
   );
 }

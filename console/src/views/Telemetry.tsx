@@ -1,141 +1,132 @@
 /** Silent gateways, replay progress and rejected sensors. */
 
-import { useRef } from "preact/hooks";
-import type { ElementRef, GridModel } from "../data/model";
+import { useEffect, useRef, useState } from "preact/hooks";
+import {
+  fetchSensors,
+  findSensorElement,
+  type GatewayInfo,
+  type GatewayReport,
+  type SensorInfo,
+} from "../data/sensors";
 import { formatClock, formatCode, formatCount, formatDuration, REJECTION_TEXTS } from "../format";
 import type { Store } from "../store";
-import { LoadStatus, Note, Remainder, Row, Section, useLoaded, type ViewProps } from "./common";
+import { Note, Row, Section, type ViewProps } from "./common";
+import { growLimit, More, MoreRanked } from "./lists";
+import { LoadedContent, LoadError, useLoaded } from "./loading";
 
-const POLL_INTERVAL_MS = 2000;
-const MAX_ROWS = 25;
+export const GATEWAY_POLL_INTERVAL_MS = 2000;
+const INITIAL_ROW_COUNT = 25;
+const SENSOR_POLL_INTERVAL_MS = 500;
+/** The API's limit. */
+const MAX_SENSOR_REQUEST_COUNT = 500;
 
-export interface SensorInfo {
-  sensor_id: string;
-  sensor_index: number;
-  gateway_id: string;
-  kind: string;
-  element_id: number;
-  side: "from" | "to" | null;
+function describeCompletion(store: Store, time: string | null): string {
+  return time ? `${formatDuration(Math.max(0, Date.parse(time) - store.nowMs) / 1000)} left` : "";
 }
 
-interface GatewayInfo {
-  gateway_id: string;
-  area: number;
-  status: "unknown" | "silent" | "replaying" | "reporting";
-  is_connected: boolean;
-  reported_until: string | null;
-  backlog_reading_count: number;
-  expected_completion: string | null;
+export function describeGateway(store: Store, gateway: GatewayInfo): string {
+  const { status, reported_until, expected_completion, backlog_reading_count } = gateway;
+  if (status === "unknown") return "status unknown";
+  if (status === "reporting") return status;
+  if (status === "replaying")
+    return describeCompletion(store, expected_completion) || `${formatCount(backlog_reading_count)} to go`;
+  return reported_until ? `${formatDuration((store.nowMs - Date.parse(reported_until)) / 1000)} silent` : "not heard";
 }
 
-interface GatewayReport {
-  time: string;
-  counts: Record<GatewayInfo["status"], number>;
-  backlog_reading_count: number;
-  expected_completion: string | null;
-  gateways: GatewayInfo[];
+function GatewayRow({ store, gateway }: { store: Store; gateway: GatewayInfo }) {
+  const detail = `area ${gateway.area}, ${gateway.is_connected ? "connected" : "disconnected"}`;
+  return (
+    <Row
+      store={store}
+      element={store.model.findElement("gateway", gateway.gateway_id)}
+      title={gateway.gateway_id}
+      detail={detail}
+    >
+      {describeGateway(store, gateway)}
+    </Row>
+  );
 }
 
-export function findSensorElement(model: GridModel, sensor: SensorInfo): ElementRef | undefined {
-  const element = model.findElement(sensor.side ? "branch" : "bus", sensor.element_id);
-  if (!element || sensor.kind !== "breaker") return element;
-  return { kind: "breaker", index: model.geometry.endBreaker[2 * element.index + Number(sensor.side === "to")] };
+/** Without a `status`, the gateways that are silent or unknown come first. */
+function useGateways(store: Store, status?: string) {
+  const [limit, setLimit] = useState(INITIAL_ROW_COUNT);
+  const load = () => store.api.getJson<GatewayReport>("/v1/gateways", { status, limit });
+  const loaded = useLoaded("gateways", load, GATEWAY_POLL_INTERVAL_MS);
+  useEffect(() => void (limit > INITIAL_ROW_COUNT && loaded.reload()), [limit]);
+  const renderRows = (gateways: GatewayInfo[], count: number) => (
+    <>
+      {gateways.slice(0, count).map((gateway) => (
+        <GatewayRow key={gateway.gateway_id} store={store} gateway={gateway} />
+      ))}
+      <More count={count} shownCount={gateways.length} onClick={() => setLimit(growLimit(limit))} />
+    </>
+  );
+  return { loaded, renderRows };
 }
 
-function locateGateway(model: GridModel, { gateway_id, area }: GatewayInfo): ElementRef {
-  const { gateway_ids, breakers, areas } = model.document;
-  const gateway = gateway_ids.indexOf(gateway_id, areas.gateway_start[area]);
-  const breaker = breakers.gateway_index.slice(...areas.breaker_start.slice(area, area + 2)).indexOf(gateway);
-  if (breaker < 0) return { kind: "area", index: area };
-  return {
-    kind: "substation",
-    index: model.getSubstation({ kind: "breaker", index: areas.breaker_start[area] + breaker }),
-  };
+function SilentSection({ store }: { store: Store }) {
+  const { loaded, renderRows } = useGateways(store);
+  const count = loaded.value && loaded.value.counts.silent + loaded.value.counts.unknown;
+  return (
+    <Section title="Silent gateways" count={count}>
+      <LoadedContent loaded={loaded} subject="The gateways">
+        {({ counts, time, gateways }) => (
+          <>
+            <Note>{`${formatCount(counts.reporting + counts.replaying)} of ${formatCount(store.model.document.gateway_ids.length)} gateways were reporting at ${formatClock(Date.parse(time))} UTC.`}</Note>
+            {renderRows(gateways, count!)}
+          </>
+        )}
+      </LoadedContent>
+    </Section>
+  );
 }
 
-function GatewaySections({
-  store,
-  silent,
-  replaying,
-}: {
-  store: Store;
-  silent: GatewayReport;
-  replaying: GatewayReport;
-}) {
-  const { model } = store;
-  const getSecondsUntil = (time: string) => (Date.parse(time) - Date.parse(silent.time)) / 1000;
-  const describeCompletion = (time: string | null) =>
-    time ? `${formatDuration(Math.max(0, getSecondsUntil(time)))} left` : "";
-  const backlogCount = replaying.backlog_reading_count;
+function ReplaySection({ store }: { store: Store }) {
+  const { loaded, renderRows } = useGateways(store, "replaying");
+  const backlogCount = loaded.value?.backlog_reading_count ?? 0;
   const peakBacklog = useRef(0);
   peakBacklog.current = backlogCount ? Math.max(peakBacklog.current, backlogCount) : 0;
-  const renderRow = (gateway: GatewayInfo, text: string) => {
-    const element = locateGateway(model, gateway);
-    const detail = `${model.getName(element)}, ${gateway.is_connected ? "connected" : "disconnected"}`;
-    return (
-      <Row key={gateway.gateway_id} store={store} element={element} title={gateway.gateway_id} detail={detail}>
-        {text}
-      </Row>
-    );
-  };
-  const silentCount = silent.counts.silent + silent.counts.unknown;
-  const silentGateways = silent.gateways.slice(0, silentCount);
   return (
-    <>
-      <Section title="Silent gateways" count={silentCount}>
-        <Note>{`${formatCount(silent.counts.reporting + silent.counts.replaying)} of ${formatCount(model.document.gateway_ids.length)} gateways are reporting at ${formatClock(Date.parse(silent.time))} UTC.`}</Note>
-        {silentGateways.map((gateway) =>
-          renderRow(
-            gateway,
-            gateway.status === "unknown"
-              ? "status unknown"
-              : gateway.reported_until
-                ? `${formatDuration(-getSecondsUntil(gateway.reported_until))} silent`
-                : "not heard",
-          ),
-        )}
-        <Remainder count={silentCount} shownCount={silentGateways.length} />
-      </Section>
-      <Section title="Replay" count={replaying.counts.replaying}>
-        {backlogCount ? (
-          <>
-            <progress
-              aria-label="Replay progress"
-              max={peakBacklog.current}
-              value={peakBacklog.current - backlogCount}
-            />
-            <p>{`${formatCount(backlogCount)} readings to go. ${describeCompletion(replaying.expected_completion)}`}</p>
-          </>
-        ) : (
-          <Note>No gateway has a backlog.</Note>
-        )}
-        {replaying.gateways.map((gateway) =>
-          renderRow(
-            gateway,
-            describeCompletion(gateway.expected_completion) || formatCount(gateway.backlog_reading_count),
-          ),
-        )}
-        <Remainder count={replaying.counts.replaying} shownCount={replaying.gateways.length} />
-      </Section>
-    </>
+    <Section title="Replay" count={loaded.value?.counts.replaying}>
+      <LoadedContent loaded={loaded} subject="The replay's progress">
+        {({ counts, expected_completion, gateways }) =>
+          backlogCount ? (
+            <>
+              <progress
+                aria-label="Replay progress"
+                max={peakBacklog.current}
+                value={peakBacklog.current - backlogCount}
+              />
+              <p>{`${formatCount(backlogCount)} readings to go. ${describeCompletion(store, expected_completion)}`}</p>
+              {renderRows(gateways, counts.replaying)}
+            </>
+          ) : (
+            <Note>No gateway has a backlog.</Note>
+          )
+        }
+      </LoadedContent>
+    </Section>
   );
 }
 
 function RejectionSection({ store, picture: { rejections } }: ViewProps) {
-  const shown = rejections.items.slice(0, MAX_ROWS);
   // Only the static descriptions are fetched; which sensors are rejected comes from the displayed version.
-  const descriptions = useRef(new Map<number, SensorInfo>());
+  const descriptions = useRef(new Map<number, SensorInfo>()).current;
   const loadDescriptions = async () => {
-    const indices = shown.map(({ sensorIndex }) => sensorIndex);
-    if (indices.every((index) => descriptions.current.has(index))) return;
-    const sensors = await store.api.getJson<SensorInfo[]>("/v1/sensors", { indices: indices.join() });
-    descriptions.current = new Map(indices.map((index, row) => [index, sensors[row]]));
+    const shown = new Set(rejections.items.map(({ sensorIndex }) => sensorIndex));
+    for (const index of descriptions.keys()) if (!shown.has(index)) descriptions.delete(index);
+    const missing = [...shown].filter((index) => !descriptions.has(index)).slice(0, MAX_SENSOR_REQUEST_COUNT);
+    if (!missing.length) return;
+    for (const sensor of await fetchSensors(store.api, store.model, { indices: missing.join() })) {
+      descriptions.set(sensor.sensor_index, sensor);
+    }
   };
-  useLoaded("descriptions", loadDescriptions, 500);
+  const loaded = useLoaded("descriptions", loadDescriptions, SENSOR_POLL_INTERVAL_MS);
   return (
     <Section title="Rejected sensors" count={rejections.count}>
-      {shown.map(({ sensorIndex, sinceMs, reason }) => {
-        const sensor = descriptions.current.get(sensorIndex);
+      <LoadError loaded={loaded} subject="The sensors' names" />
+      {rejections.items.map(({ sensorIndex, sinceMs, reason }) => {
+        const sensor = descriptions.get(sensorIndex);
         return (
           <Row
             key={sensorIndex}
@@ -148,20 +139,8 @@ function RejectionSection({ store, picture: { rejections } }: ViewProps) {
           </Row>
         );
       })}
-      <Remainder count={rejections.count} shownCount={shown.length} />
+      <MoreRanked store={store} ranking={rejections} />
       {!rejections.count && <Note>No sensor is rejected.</Note>}
-    </Section>
-  );
-}
-
-function LiveGateways({ store }: { store: Store }) {
-  const fetchReport = (status?: string) =>
-    store.api.getJson<GatewayReport>("/v1/gateways", { status, limit: MAX_ROWS });
-  const reports = useLoaded("gateways", () => Promise.all([fetchReport(), fetchReport("replaying")]), POLL_INTERVAL_MS);
-  if (reports.value) return <GatewaySections store={store} silent={reports.value[0]} replaying={reports.value[1]} />;
-  return (
-    <Section title="Gateways">
-      <LoadStatus loaded={reports} />
     </Section>
   );
 }
@@ -170,13 +149,16 @@ export function TelemetryPanel(view: ViewProps) {
   return (
     <>
       {view.picture.mode.kind === "live" ? (
-        <LiveGateways store={view.store} />
+        <>
+          <SilentSection store={view.store} />
+          <ReplaySection store={view.store} />
+        </>
       ) : (
         <Section title="Gateways">
           <Note>Gateway health is shown only in the live view.</Note>
         </Section>
       )}
-      <RejectionSection {...view} />
+      <RejectionSection key={view.picture.header.model_hash} {...view} />
     </>
   );
 }

@@ -1,15 +1,17 @@
 /** Composing a what-if from selected elements, and stepping through its result. */
 
-import { useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { cancelJob, runWhatIf, showStep } from "../actions/whatIf";
 import type { ElementKind, ElementRef, GridModel } from "../data/model";
 import { Position } from "../data/state";
-import { type Action, cancelJob, type Job, runWhatIf, showStep, type Simulation } from "../data/whatIf";
+import type { Action, Job, Simulation } from "../data/simulation";
 import { formatCode, formatCount, formatDuration, formatNumber } from "../format";
 import type { Store } from "../store";
-import { Marker, Note, Remainder, Row, Section, type ViewProps } from "./common";
+import { Marker, Note, Row, Section, type ViewProps } from "./common";
 import { ShareLink } from "./History";
+import { List } from "./lists";
 
-const MAX_ROWS = 30;
+const INITIAL_ROW_COUNT = 10;
 
 function describeAction(model: GridModel, { type, id }: Action): string {
   const [verb, kind] = type.split("_");
@@ -64,14 +66,17 @@ function ActionSection({ store, picture: { header, mode: pictureMode } }: ViewPr
   const { whatIfActions: actions, pendingJob, model } = store;
   // A revised past is not a published version, so a what-if cannot run on it.
   const isRevised = pictureMode.kind === "history" && pictureMode.shownVersion !== header.version;
+  const anchor = useRef<HTMLDivElement>(null);
+  useLayoutEffect(() => void anchor.current!.parentElement!.scrollIntoView({ block: "nearest" }), [actions]);
   return (
     <Section title="New what-if">
+      <div ref={anchor} hidden />
       {!store.canOperate && <Note>Running a what-if requires the operator role.</Note>}
       {store.canOperate && !actions.length && (
         <Note>Select a breaker, branch, bus or substation, then choose “What if…”. Actions can be combined.</Note>
       )}
       {actions.map((action) => (
-        <div class="item">
+        <div class="item" key={`${action.type} ${action.id}`}>
           {describeAction(model, action)}
           <button
             type="button"
@@ -100,6 +105,9 @@ function ActionSection({ store, picture: { header, mode: pictureMode } }: ViewPr
             <option value="ac">AC</option>
             <option value="dc">DC (faster)</option>
           </select>
+          <button type="button" onClick={() => store.update({ whatIfActions: [] })}>
+            Clear
+          </button>
         </div>
       )}
       {actions.length > 0 && (
@@ -154,17 +162,16 @@ function OutcomeSection({ store, simulation: { job, result } }: { store: Store; 
           </ul>
         </details>
       )}
-      {[...job.warnings, ...result.warnings].map((warning) => (
+      {result.warnings.map((warning) => (
         <p class="callout warning">{warning}</p>
       ))}
       <details>
         <summary>{`Assumptions about unknown inputs: ${formatCount(result.assumptions.length)}`}</summary>
         <ul>
-          {result.assumptions.slice(0, MAX_ROWS).map((assumption) => (
+          {result.assumptions.map((assumption) => (
             <li>{assumption}</li>
           ))}
         </ul>
-        <Remainder count={result.assumptions.length} shownCount={MAX_ROWS} />
       </details>
     </Section>
   );
@@ -176,13 +183,17 @@ function StepSection({ store, simulation }: { store: Store; simulation: Simulati
   return (
     <Section title="Spread" count={steps.length}>
       <div class="item">
-        <button type="button" disabled={stepCount <= 0} onClick={() => showStep(store, simulation, stepCount - 1)}>
+        <button
+          type="button"
+          aria-disabled={stepCount <= 0}
+          onClick={() => showStep(store, simulation, Math.max(0, stepCount - 1))}
+        >
           ◀ Back
         </button>
         <output aria-label="Step">{stepCount ? `Step ${stepCount} of ${steps.length}` : "Before the actions"}</output>
         <button
           type="button"
-          disabled={stepCount >= steps.length}
+          aria-disabled={stepCount >= steps.length}
           onClick={() => showStep(store, simulation, stepCount + 1)}
         >
           Next ▶
@@ -215,20 +226,42 @@ function StepSection({ store, simulation }: { store: Store; simulation: Simulati
 function ViolationSection({ store, simulation: { result } }: { store: Store; simulation: Simulation }) {
   return (
     <Section title="New violations at the end" count={result.violations.length}>
-      {result.violations.slice(0, MAX_ROWS).map(({ kind, element_id, value }) => {
-        const isOverload = kind === "overload";
-        return (
+      <List items={result.violations} limit={INITIAL_ROW_COUNT}>
+        {({ kind, element_id, value }) => {
+          const isOverload = kind === "overload";
+          return (
+            <Row
+              store={store}
+              element={store.model.findElement(isOverload ? "branch" : "bus", element_id)}
+              detail={formatCode(kind)}
+            >
+              {isOverload ? `${formatNumber(value, "%")} %` : `${formatNumber(value, "pu")} pu`}
+              <small>simulated</small>
+            </Row>
+          );
+        }}
+      </List>
+    </Section>
+  );
+}
+
+function FlowSection({ store, simulation: { result } }: { store: Store; simulation: Simulation }) {
+  return (
+    <Section title="Changed flows at the end" count={result.flow_changes.length}>
+      <List items={result.flow_changes} limit={INITIAL_ROW_COUNT}>
+        {({ branch_id, base_p_from_mw, base_label, p_from_mw, loading_percent }) => (
           <Row
+            key={branch_id}
             store={store}
-            element={store.model.findElement(isOverload ? "branch" : "bus", element_id)}
-            detail={formatCode(kind)}
+            element={store.model.findElement("branch", branch_id)}
+            detail={`was ${base_p_from_mw === null ? "" : `${formatNumber(base_p_from_mw, "MW")} MW, `}${base_label}`}
           >
-            {isOverload ? `${formatNumber(value, "%")} %` : `${formatNumber(value, "pu")} pu`}
+            {`${formatNumber(p_from_mw, "MW")} MW${typeof loading_percent === "number" ? `, ${formatNumber(loading_percent, "%")} %` : ""}`}
             <small>simulated</small>
           </Row>
-        );
-      })}
-      <Remainder count={result.violations.length} shownCount={MAX_ROWS} />
+        )}
+      </List>
+      <Note>The map, diagrams and values show these flows at the last step.</Note>
     </Section>
   );
 }
@@ -238,15 +271,16 @@ export function WhatIfPanel(view: ViewProps) {
   const simulation = picture.mode.kind === "simulation" ? picture.mode.simulation : undefined;
   return (
     <>
+      <ActionSection {...view} />
       {simulation && (
         <>
           <OutcomeSection store={store} simulation={simulation} />
           {simulation.result.steps.length > 0 && <StepSection store={store} simulation={simulation} />}
           {simulation.result.violations.length > 0 && <ViolationSection store={store} simulation={simulation} />}
+          {simulation.result.flow_changes.length > 0 && <FlowSection store={store} simulation={simulation} />}
           <ShareLink />
         </>
       )}
-      <ActionSection {...view} />
     </>
   );
 }

@@ -1,7 +1,7 @@
 /** Small components and hooks that several views use. Names are always rendered as text nodes. */
 
 import type { ComponentChildren } from "preact";
-import { useEffect, useMemo, useRef, useState } from "preact/hooks";
+import { useMemo } from "preact/hooks";
 import type { ElementRef } from "../data/model";
 import { type Analog, type Breaker, Flag, Label, LABEL_NAMES, Position } from "../data/state";
 import { formatCount, formatNumber, formatSigma, REASON_TEXTS, type Unit } from "../format";
@@ -31,8 +31,11 @@ const LABEL_MARKERS: MarkerName[] = ["unknownBus", "observedBus", "inferredBus"]
 
 export function LabelBadge({ label, reason }: { label: number; reason?: number }) {
   return (
-    <span class={`label ${LABEL_NAMES[label]}`} title={reason === undefined ? undefined : REASON_TEXTS[reason]}>
-      <Marker name={LABEL_MARKERS[label]} size={label === Label.unknown ? 13 : 10} />
+    <span
+      class={`label ${LABEL_NAMES[label]}`}
+      title={reason === undefined || label > Label.inferred ? undefined : REASON_TEXTS[reason]}
+    >
+      {label in LABEL_MARKERS && <Marker name={LABEL_MARKERS[label]} size={label === Label.unknown ? 13 : 10} />}
       {LABEL_NAMES[label]}
     </span>
   );
@@ -40,6 +43,12 @@ export function LabelBadge({ label, reason }: { label: number; reason?: number }
 
 export function AnalogValue({ analog, unit }: { analog: Analog; unit: Unit }) {
   if (analog.label === Label.unknown) return <span class="value unknown">?</span>;
+  if (analog.label > Label.inferred) {
+    const prefix = analog.label === Label.before ? "was " : "";
+    return (
+      <span class={`value ${LABEL_NAMES[analog.label]}`}>{`${prefix}${formatNumber(analog.value, unit)} ${unit}`}</span>
+    );
+  }
   return (
     <span class="value">
       {unit === "pu" && analog.sigma < 5e-4 ? analog.value.toFixed(4) : formatNumber(analog.value, unit)}{" "}
@@ -57,7 +66,7 @@ export function BreakerSymbol({ breaker }: { breaker: Breaker }) {
   const isKnown = breaker.label !== Label.unknown;
   const badge = breaker.flags & Flag.conflict ? "conflict" : breaker.flags & Flag.override ? "override" : undefined;
   return (
-    <g class="breaker">
+    <g class={breaker.label === Label.simulated ? "breaker simulated" : "breaker"}>
       {isKnown ? (
         <rect x="-8" y="-8" width="16" height="16" class={breaker.position === Position.open ? "open" : "closed"} />
       ) : (
@@ -95,10 +104,6 @@ export function Note({ children, isError }: { children: ComponentChildren; isErr
   );
 }
 
-export function Remainder({ count, shownCount }: { count: number; shownCount: number }) {
-  return count > shownCount ? <Note>{`and ${formatCount(count - shownCount)} more`}</Note> : null;
-}
-
 interface RowProps {
   store: Store;
   element?: ElementRef;
@@ -124,44 +129,4 @@ export function Row({ store, element, icon, title, detail, children }: RowProps)
       <span class="row-end">{children}</span>
     </button>
   );
-}
-
-export interface Loaded<T> {
-  value?: T;
-  error?: string;
-  reload(): void;
-}
-
-/**
- * Calls `load` whenever `key` changes, and again `intervalMs` after each result. A failure discards the value, so
- * that an old list is never mistaken for a current one.
- */
-export function useLoaded<T>(key: string, load: () => Promise<T>, intervalMs?: number): Loaded<T> {
-  const [result, setResult] = useState<{ key?: string; value?: T; error?: string }>({});
-  const [reloadCount, setReloadCount] = useState(0);
-  const latestLoad = useRef(load);
-  latestLoad.current = load;
-  useEffect(() => {
-    let [isCancelled, timer] = [false, 0];
-    const poll = async () => {
-      const outcome = await latestLoad.current().then(
-        (value) => ({ value }),
-        (error: Error) => ({ error: error.message }),
-      );
-      if (isCancelled) return;
-      setResult({ key, ...outcome });
-      if (intervalMs) timer = window.setTimeout(poll, intervalMs);
-    };
-    void poll();
-    return () => {
-      isCancelled = true;
-      clearTimeout(timer);
-    };
-  }, [key, reloadCount, intervalMs]);
-  return { ...(result.key === key ? result : {}), reload: () => setReloadCount((count) => count + 1) };
-}
-
-export function LoadStatus({ loaded }: { loaded: Loaded<unknown> }) {
-  if (loaded.error) return <Note isError>{loaded.error}</Note>;
-  return loaded.value === undefined ? <Note>Loading…</Note> : null;
 }

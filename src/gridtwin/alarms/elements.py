@@ -33,7 +33,7 @@ def describe_elements(system: System, model: GridModel) -> dict[str, Elements]:
     gateway_ids, areas = model.gateway_ids, range(area_count)
     return {
         "bus": locate("bus", model.buses.id, model.buses.id, np.arange(len(bus_areas), dtype=np.int32)),
-        "branch": locate("branch", model.branches.id, model.branches.id, branches.from_bus_index),
+        "branch": locate("branch", model.branches.key, model.branches.id, branches.from_bus_index),
         "breaker": locate("breaker", model.breakers.id, model.breakers.id, breaker_buses),
         "gateway": Elements(gateway_ids, gateway_ids, gateway_ids, get_gateway_areas(system)),
         "area": Elements(areas, areas, [f"Area {area}" for area in areas], np.array(areas, np.int32)),

@@ -47,6 +47,7 @@ def describe_model(system: System) -> wire.GridModel:
         _select_columns(wire.GeneratorColumns, grid.generators),
         _select_columns(wire.SubstationColumns, grid.substations),
         _decode_texts(sensors.gateway_id),
+        _select_columns(wire.ShuntColumns, grid.shunt_steps, id=grid.shunt_steps.shunt_id),
     )
 
 

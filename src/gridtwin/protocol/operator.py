@@ -97,6 +97,13 @@ class GeneratorColumns(msgspec.Struct):
     bus_index: list[int]
 
 
+class ShuntColumns(msgspec.Struct):
+    """A row for each step of each switched shunt."""
+
+    id: list[int] = []
+    bus_index: list[int] = []
+
+
 class SubstationColumns(msgspec.Struct):
     name: list[str]
     x_km: list[float]
@@ -114,6 +121,7 @@ class GridModel(msgspec.Struct):
     generators: GeneratorColumns
     substations: SubstationColumns
     gateway_ids: list[str]
+    shunts: ShuntColumns = msgspec.field(default_factory=ShuntColumns)
 
     @property
     def area_count(self) -> int:

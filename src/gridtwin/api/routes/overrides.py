@@ -6,7 +6,7 @@ from gridtwin.api.limits import WRITE
 from gridtwin.api.routing import Call, RouteTable
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.system import System
-from gridtwin.model.times import format_time, parse_time
+from gridtwin.model.times import format_optional_time, format_time, parse_time
 from gridtwin.protocol.operator import OverrideInfo, OverrideRequest
 from gridtwin.protocol.sensor_info import describe_sensor
 from gridtwin.telemetry.overrides import Override
@@ -26,6 +26,7 @@ def _describe_override(system: System, override: Override) -> OverrideInfo:
         reason=override.reason,
         created_at=format_time(override.created_at_us),
         expires_at=format_time(override.expires_at_us),
+        overruled_at=format_optional_time(override.overruled_at_us or None),
     )
 
 

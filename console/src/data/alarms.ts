@@ -1,0 +1,178 @@
+/** The page's copy of the server's alarm list. The types mirror gridtwin.protocol.alarms. */
+
+import type { Api } from "./api";
+import type { ElementKind } from "./model";
+import { CurrencyClaim, readMonotonicClockS } from "./update";
+
+const POLL_INTERVAL_MS = 700;
+const MAX_COMMAND_ALARM_COUNT = 2000;
+export const PRIORITY_RANKS = { high: 0, medium: 1, low: 2 };
+
+export interface Alarm {
+  id: number;
+  kind:
+    | "overload"
+    | "undervoltage"
+    | "overvoltage"
+    | "breaker_conflict"
+    | "loss_of_supply"
+    | "silent_gateway"
+    | "unknown_region";
+  priority: keyof typeof PRIORITY_RANKS;
+  state: "unacknowledged" | "acknowledged" | "returned" | "shelved" | "closed";
+  element_kind: ElementKind;
+  element_id: number | string;
+  name: string;
+  group: string;
+  cause: string;
+  started_at: string;
+  ended_at: string | null;
+  is_unknown: boolean;
+  worst: { value: number; sigma: number; label: string; limit: number } | null;
+  revision: number;
+  annunciated_revision: number;
+  occurrence_count: number;
+  acknowledged_by: string | null;
+  shelved_by: string | null;
+  shelved_until: string | null;
+  shelf_reason: string | null;
+}
+
+interface AlarmList {
+  revision: number;
+  as_of: string | null;
+  age_s: number | null;
+  is_complete: boolean;
+  alarms: Alarm[];
+}
+
+/** The alarms of one probable cause, the most urgent first. */
+export interface AlarmGroup {
+  id: string;
+  alarms: Alarm[];
+}
+
+export interface AlarmSummary {
+  groups: AlarmGroup[];
+  shelvedGroups: AlarmGroup[];
+  count: number;
+  shelvedCount: number;
+  unacknowledgedCount: number;
+  /** The unacknowledged alarm that was annunciated last. */
+  newest?: Alarm;
+}
+
+export function needsAcknowledgement({ state }: Alarm): boolean {
+  return state === "unacknowledged" || state === "returned";
+}
+
+const STATE_RANKS = { unacknowledged: 0, acknowledged: 2, returned: 1, shelved: 3, closed: 3 };
+
+function compareUrgency(left: Alarm, right: Alarm): number {
+  return (
+    STATE_RANKS[left.state] - STATE_RANKS[right.state] ||
+    PRIORITY_RANKS[left.priority] - PRIORITY_RANKS[right.priority] ||
+    right.annunciated_revision - left.annunciated_revision ||
+    left.id - right.id
+  );
+}
+
+function groupAlarms(sorted: Alarm[]): AlarmGroup[] {
+  const groups = new Map<string, AlarmGroup>();
+  for (const alarm of sorted) {
+    if (!groups.has(alarm.group)) groups.set(alarm.group, { id: alarm.group, alarms: [] });
+    groups.get(alarm.group)!.alarms.push(alarm);
+  }
+  return [...groups.values()];
+}
+
+function summarizeAlarms(alarms: Alarm[]): AlarmSummary {
+  alarms.sort(compareUrgency);
+  const [listed, shelved] = [false, true].map((is) => alarms.filter(({ state }) => (state === "shelved") === is));
+  const unacknowledged = listed.filter(needsAcknowledgement);
+  let newest: Alarm | undefined;
+  for (const alarm of unacknowledged) {
+    if (!newest || alarm.annunciated_revision > newest.annunciated_revision) newest = alarm;
+  }
+  return {
+    groups: groupAlarms(listed),
+    shelvedGroups: groupAlarms(shelved),
+    count: listed.length,
+    shelvedCount: shelved.length,
+    unacknowledgedCount: unacknowledged.length,
+    newest,
+  };
+}
+
+export class AlarmFeed {
+  /** Undefined until the first list has arrived; replaced whenever an alarm changes. */
+  summary?: AlarmSummary;
+  /** The as-of time of the newest version that the server has evaluated. */
+  asOfMs?: number;
+  error?: string;
+  private readonly alarms = new Map<number, Alarm>();
+  private revision?: number;
+  private claim?: CurrencyClaim;
+  private isClosed = false;
+
+  constructor(
+    private readonly api: Api,
+    private readonly onChange: () => void,
+  ) {}
+
+  /** Whether alarms may be missing. Like a version's staleness, this needs no message from the server. */
+  get isStale(): boolean {
+    return !this.claim || this.claim.getRemainingS() < 0;
+  }
+
+  async follow(): Promise<void> {
+    while (!this.isClosed) {
+      await this.refresh();
+      await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+    }
+  }
+
+  close(): void {
+    this.isClosed = true;
+  }
+
+  acknowledge(alarms: Alarm[]): Promise<void> {
+    return this.sendCommands("acknowledge", alarms.filter(needsAcknowledgement), {});
+  }
+
+  /** A `durationS` of 0 takes the alarms off the shelf. */
+  shelve(alarms: Alarm[], reason: string, durationS: number): Promise<void> {
+    return this.sendCommands("shelve", alarms, { reason, duration_s: durationS });
+  }
+
+  private async sendCommands(verb: string, alarms: Alarm[], fields: object): Promise<void> {
+    for (let start = 0; start < alarms.length; start += MAX_COMMAND_ALARM_COUNT) {
+      const chunk = alarms.slice(start, start + MAX_COMMAND_ALARM_COUNT);
+      const revision = Math.max(...chunk.map((alarm) => alarm.revision));
+      await this.api.sendJson("POST", `/v1/alarms/${verb}`, { ...fields, ids: chunk.map(({ id }) => id), revision });
+    }
+    await this.refresh();
+  }
+
+  private async refresh(): Promise<void> {
+    const [after, requestedAtS] = [this.revision, readMonotonicClockS()];
+    try {
+      const list = await this.api.getJson<AlarmList>("/v1/alarms", { after });
+      // Another request has been answered meanwhile, and the next poll continues from it.
+      if (after !== this.revision) return;
+      if (list.is_complete) this.alarms.clear();
+      for (const alarm of list.alarms) {
+        if (alarm.state === "closed") this.alarms.delete(alarm.id);
+        else this.alarms.set(alarm.id, alarm);
+      }
+      if (list.is_complete || list.alarms.length) this.summary = summarizeAlarms([...this.alarms.values()]);
+      this.revision = list.revision;
+      this.asOfMs = list.as_of ? Date.parse(list.as_of) : undefined;
+      this.claim = list.age_s === null ? undefined : new CurrencyClaim(requestedAtS, list.age_s);
+      this.error = undefined;
+    } catch (error) {
+      this.error = (error as Error).message;
+    }
+    this.onChange();
+  }
+}

@@ -1,0 +1,52 @@
+/** Sensors and gateways, as the API describes them. */
+
+import type { Api } from "./api";
+import type { ElementRef, GridModel } from "./model";
+
+export interface SensorInfo {
+  sensor_id: string;
+  sensor_index: number;
+  gateway_id: string;
+  kind: string;
+  element_id: number;
+  side: "from" | "to" | null;
+}
+
+export interface GatewayInfo {
+  gateway_id: string;
+  area: number;
+  status: "unknown" | "silent" | "replaying" | "reporting";
+  is_connected: boolean;
+  reported_until: string | null;
+  backlog_reading_count: number;
+  expected_completion: string | null;
+}
+
+export interface GatewayReport {
+  time: string;
+  counts: Record<GatewayInfo["status"], number>;
+  backlog_reading_count: number;
+  expected_completion: string | null;
+  gateways: GatewayInfo[];
+}
+
+export function fetchSensors(
+  api: Api,
+  model: GridModel,
+  query: Record<string, string | number>,
+): Promise<SensorInfo[]> {
+  return api.getJson("/v1/sensors", { ...query, model_hash: model.document.model_hash });
+}
+
+/** Returns the element that shows what the sensor measures. For a generator or a shunt, that is its bus. */
+export function findSensorElement(model: GridModel, { kind, side, element_id }: SensorInfo): ElementRef | undefined {
+  if (kind === "generator_status" || kind === "shunt_step") {
+    const table = kind === "shunt_step" ? model.document.shunts : model.document.generators;
+    const row = table.id.indexOf(element_id);
+    return row < 0 ? undefined : { kind: "bus", index: table.bus_index[row] };
+  }
+  const element = model.findElement(side || kind === "tap_position" ? "branch" : "bus", element_id);
+  if (!element || kind !== "breaker") return element;
+  const index = model.geometry.endBreaker[2 * element.index + Number(side === "to")];
+  return index < 0 ? element : { kind: "breaker", index };
+}

@@ -1,0 +1,133 @@
+/** What-if jobs, and what each step of a result changes. */
+
+import type { ElementKind, GridModel } from "./model";
+import type { SimulatedChanges } from "./simulatedState";
+import { BranchColumn, Position } from "./state";
+
+export interface Action {
+  type: "open_breaker" | "close_breaker" | "lose_branch" | "lose_generator" | "lose_substation";
+  id: string | number;
+}
+
+export interface Step {
+  time_s: number;
+  cause: string;
+  opened_branch_ids: number[];
+  lost_bus_ids: number[];
+  lost_mw: number;
+}
+
+export interface FlowChange {
+  branch_id: number;
+  base_p_from_mw: number | null;
+  base_label: string;
+  p_from_mw: number;
+  q_from_mvar?: number | null;
+  p_to_mw?: number | null;
+  q_to_mvar?: number | null;
+  loading_percent?: number | null;
+}
+
+export interface Result {
+  steps: Step[];
+  /** These three are null with `cannot_answer`. */
+  lost_mw: number | null;
+  lost_bus_count: number | null;
+  island_count: number | null;
+  violations: { kind: string; element_id: number; value: number }[];
+  flow_changes: FlowChange[];
+  assumptions: string[];
+  warnings: string[];
+  outcome_range: {
+    min_lost_mw: number;
+    max_lost_mw: number;
+    variants: { description: string; lost_mw: number | null }[];
+  } | null;
+  cannot_answer: string | null;
+}
+
+export interface Job {
+  id: string;
+  status: "queued" | "running" | "done" | "failed" | "cancelled";
+  error: string | null;
+  version: number;
+  mode: "ac" | "dc";
+  actions: Action[];
+  step_count: number;
+  /** About what has happened since the version. */
+  warnings: string[];
+  result: Result | null;
+}
+
+export interface Simulation {
+  /** That of the job's version. */
+  model: GridModel;
+  job: Job;
+  result: Result;
+  /** The rows of the branches that open, and of the buses that lose supply, in each step. */
+  outages: { branches: number[]; buses: number[] }[];
+}
+
+export function getJobPath(id: string): string {
+  return `/v1/what-ifs/${encodeURIComponent(id)}`;
+}
+
+function findRows(model: GridModel, kind: ElementKind, ids: (number | string)[]): number[] {
+  return ids.flatMap((id) => model.findElement(kind, id)?.index ?? []);
+}
+
+export function createSimulation(model: GridModel, job: Job, result: Result): Simulation {
+  const outages = result.steps.map((step) => ({
+    branches: findRows(model, "branch", step.opened_branch_ids),
+    buses: findRows(model, "bus", step.lost_bus_ids),
+  }));
+  return { model, job, result, outages };
+}
+
+/** A breaker action moves one end of its branch; every other outage opens both. */
+function listEndPositions({ model, job, outages }: Simulation, stepCount: number): SimulatedChanges["endPositions"] {
+  const findTargets = (type: Action["type"], kind: ElementKind) =>
+    findRows(
+      model,
+      kind,
+      job.actions.flatMap((action) => (action.type === type ? [action.id] : [])),
+    );
+  const findEnds = (type: Action["type"]) => findTargets(type, "breaker").map((row) => model.getBreakerEnd(row));
+  const [openedEnds, lostBranches] = [findEnds("open_breaker"), findTargets("lose_branch", "branch")];
+  const isSwitched = (branch: number) => openedEnds.some((end) => end >> 1 === branch);
+  const tripped = outages
+    .slice(0, stepCount)
+    .flatMap(({ branches }, step) => branches.filter((branch) => step > 0 || !isSwitched(branch)));
+  const trippedEnds = [...tripped, ...lostBranches].flatMap((branch) => [2 * branch, 2 * branch + 1]);
+  return [
+    ...findEnds("close_breaker").map((end): [number, number] => [end, Position.closed]),
+    ...[...openedEnds, ...trippedEnds].map((end): [number, number] => [end, Position.open]),
+  ];
+}
+
+/** Returns what the first `stepCount` steps change. A result has flows and voltages only for its last step. */
+export function collectChanges(simulation: Simulation, stepCount: number): SimulatedChanges | undefined {
+  const { model, result } = simulation;
+  const steps = simulation.outages.slice(0, stepCount);
+  if (!steps.length) return undefined;
+  const changes: SimulatedChanges = {
+    openedBranches: steps.flatMap((step) => step.branches),
+    endPositions: listEndPositions(simulation, stepCount),
+    lostBuses: steps.flatMap((step) => step.buses),
+    branchValues: [],
+    voltages: [],
+  };
+  if (stepCount < result.steps.length) return changes;
+  for (const flow of result.flow_changes) {
+    const [branch] = findRows(model, "branch", [flow.branch_id]);
+    [flow.p_from_mw, flow.q_from_mvar, flow.p_to_mw, flow.q_to_mvar, flow.loading_percent].forEach((value, column) => {
+      if (typeof value === "number") changes.branchValues.push([branch, column, value]);
+    });
+  }
+  for (const { kind, element_id, value } of result.violations) {
+    const [row] = findRows(model, kind === "overload" ? "branch" : "bus", [element_id]);
+    if (kind === "overload") changes.branchValues.push([row, BranchColumn.loading, value]);
+    else changes.voltages.push([row, value]);
+  }
+  return changes;
+}
