@@ -23,7 +23,7 @@ from gridtwin.estimation.publication import relaxation
 from gridtwin.estimation.publication.settings import SettingLabeller
 from gridtwin.estimation.publication.states import StateBuilder
 from gridtwin.estimation.rounds import Change, Round
-from gridtwin.estimation.solver import convergence, critical, sparse
+from gridtwin.estimation.solver import convergence, critical, sparse, starts
 from gridtwin.estimation.solver.structure_cache import StructureCache
 from gridtwin.estimation.solver.variances import Variances
 from gridtwin.model.frame import NO_AGE_US, Frame
@@ -168,7 +168,12 @@ class Area:
         is_needed |= breakers.start_tests(tables, False, keeps_proofs and is_live)
         is_needed |= breakers.assign_modes(tables, True)
         is_estimated = False
-        if is_needed or self._needs_screening:
+        if self._is_flat and not starts.can_solve_alone(tables):
+            islands.repair_start(tables, True)
+            tables.estimate_point[:] = tables.point
+            breakers.settle_tests(tables, True)
+            self._is_flat = False
+        elif is_needed or self._needs_screening:
             is_estimated = self._screening.run(self._is_flat, self._rejects_bad_data, budget)
             self._has_failed = self._is_flat = not self._screening.is_trusted
             is_estimated &= not self._has_failed
@@ -252,14 +257,19 @@ class Area:
             return Change.NONE
         sparse.import_boundary(structure, self._offsets, self.block.result, self.block.has_new_covariance)
         sparse.substitute_backward(structure)
-        self._variances.update_rows(structure)
+        are_variances_new = self._variances.update_rows(structure)
         sparse.project_solution(tables, structure)
         was_weak = self._relaxation.was_weak
-        self._is_relaxation_pending = self._relaxation.relax_branches(tie_table)
         # The last step is never shortened: all areas must publish the same boundary voltages.
         fraction = physics.take_step(tables, structure, current.remaining_count > 0)
         physics.evaluate_rows(tables, structure, False)
         error, step, residual = convergence.measure_step(tables)
+        # Far from the solution, the losses' share of the information says nothing about the solution's.
+        is_near = not self._is_cold or (error < DISTORTION_SIGMAS and current.is_settled)
+        is_near |= current.index >= starts.MAX_APPROACH_ROUND_COUNT
+        self._is_relaxation_pending = self._relaxation.relax_branches(
+            tie_table, structure, are_variances_new and is_near
+        )
         # Another round delays the whole grid, so a warm live attempt leaves local problems to the next attempt.
         may_defer = self._is_next_attempt_near and fraction == 1 and error < DISTORTION_SIGMAS
         if self._is_relaxation_pending and current.remaining_count > 0 and not (may_defer and was_weak):

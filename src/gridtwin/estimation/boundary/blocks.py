@@ -13,7 +13,7 @@ from gridtwin.model.sensors import SensorKind
 from gridtwin.model.system import System
 
 MAX_CONDITIONAL_SIGMA = 0.03
-"""A voltage or angle that is less certain than this, given all later variables, is treated as undetermined."""
+"""The scale of a voltage or angle that damping and the rank threshold refer to."""
 
 
 class Boundary:

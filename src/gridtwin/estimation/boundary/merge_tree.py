@@ -11,6 +11,7 @@ from gridtwin.errors import InvalidInputError
 from gridtwin.estimation.boundary.blocks import Attempt, Boundary, BoundaryBlock
 from gridtwin.estimation.boundary.exchange import create_tag
 from gridtwin.estimation.boundary.fronts import Front, eliminate_front, solve_front
+from gridtwin.estimation.measurements.parameters import RANK_PIVOT_RATIO
 from gridtwin.estimation.network.layout import SIDE_COUNT
 from gridtwin.estimation.solver.blas import MAX_DIMENSION
 
@@ -35,7 +36,7 @@ class MergeTreeSolver:
 
     def __init__(self, boundary: Boundary) -> None:
         self._area_count = boundary.area_count
-        self._threshold = boundary.voltage_pivot
+        self._threshold = RANK_PIVOT_RATIO * boundary.voltage_pivot
         self._children = dict(enumerate(boundary.merge_children.tolist(), boundary.area_count))
         self._parent = {child: node for node, children in self._children.items() for child in children}
         self._variables = [boundary.get_variables(area) for area in range(boundary.area_count)]

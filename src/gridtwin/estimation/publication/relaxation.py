@@ -2,18 +2,28 @@
 
 The loss is quadratic in the flow. Where the flow is uncertain, the linearization therefore has an arbitrary rank, a
 second solution and slow convergence. A *relaxed* branch has a free flow at each end instead, which is linear: whatever
-rested on its equations becomes undetermined. Its currents are unused. See journal/observability.md.
+rested on its equations becomes undetermined. Its currents are unused. A flow that the readings determine without the
+losses keeps its equations, however imprecise it is. See journal/observability.md.
 """
 
 import math
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, IndexArray, RecordArray
+from gridtwin.arrays import BoolArray, FloatArray, IndexArray, RecordArray
 from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper
 from gridtwin.estimation.explanations.bad_data import MIN_REDUNDANCY
-from gridtwin.estimation.measurements.readings import is_observed, is_usable
-from gridtwin.estimation.network.layout import LIVE, MODE_SERIES, MODE_SHORT, UNREPORTED, Tables
+from gridtwin.estimation.measurements.parameters import (
+    MAX_TEST_COUNT,
+    MIN_ANISOTROPY,
+    MIN_CORRELATION,
+    MIN_WEAKNESS,
+    ROOT_SIGMAS,
+    SHARE_TOLERANCE,
+)
+from gridtwin.estimation.measurements.readings import is_determined, is_observed, is_usable
+from gridtwin.estimation.network.layout import LIVE, MODE_SERIES, MODE_SHORT, UNREPORTED, Structure, Tables
+from gridtwin.estimation.solver.sparse import multiply_covariance
 from gridtwin.model.sensors import MAX_READING_AGE_US
 
 RETRY_INTERVAL_US = 1_000_000
@@ -24,48 +34,76 @@ RETURN_DURATION_US = 2_000_000
 MIN_RETURNED_SHARE = 0.8
 WEAK_VOLTAGE_SIGMA = 0.003
 """In per unit or radians."""
-MIN_FLOW_SIGMAS = 1.0
-"""A flow with a smaller sigma, in the area's typical sensor sigmas, is never weak."""
 COARSE_FLOW_SIGMAS = 5.0
-"""A flow with a smaller sigma is weak only if the branch's own loss suffices to determine it."""
-MAX_CURVATURE_SIGMAS = 0.3
-"""The limit on the loss that an error of one sigma in the flow causes by itself, in typical sensor sigmas."""
-MIN_ANISOTROPY = 3.0
-MAX_LOSS_SHARE = 0.3
-"""A component whose sigma is MIN_ANISOTROPY times the other's may cause this share of the other's, through the loss."""
+"""In the area's typical sensor sigmas. These two limits apply only in an attempt that has no round left to relax."""
 
 
 @compile_helper
-def _is_weak(tables: Tables, index: int, part: int) -> bool:
-    """Return whether the branch equations are far from linear within the uncertainty of end `index`'s P or Q."""
+def _score_weakness(tables: Tables, index: int, part: int) -> float:
+    """Return how far the loss can move within one sigma of end `index`'s P or Q, in sigmas of the other component."""
     rows, row_index = tables.rows, 2 * (tables.flow_start + index) + part
     row, other = rows[row_index], rows[row_index ^ 1]
-    if is_observed(row) or is_observed(rows[2 * (tables.flow_start + (index ^ 1)) + part]):
-        return False
     impedance, sigma = tables.branches[index // 2].impedance, math.sqrt(row.variance + row.excess)
-    is_coarse = sigma > COARSE_FLOW_SIGMAS * tables.typical_sigma
-    if is_coarse and abs(impedance) * sigma**2 > MAX_CURVATURE_SIGMAS * tables.typical_sigma:
-        return True
     # P changes the reactive loss through the reactance, and Q the active loss through the resistance.
     slope = 2 * abs((impedance.real if part else impedance.imag) * tables.values[row_index])
-    other_sigma = max(math.sqrt(other.variance + other.excess), 0.5 * tables.typical_sigma)
-    return bool(
-        sigma > MIN_ANISOTROPY * other_sigma and slope * sigma > (MAX_LOSS_SHARE if is_coarse else 1.0) * other_sigma
-    )
+    other_sigma = min(math.sqrt(other.variance + other.excess), sigma / MIN_ANISOTROPY)
+    return float((slope + abs(impedance) * sigma) * sigma / max(other_sigma, 0.5 * tables.typical_sigma))
 
 
-@compile_entry
-def _mark_weak_branches(tables: Tables) -> bool:
+@compile_helper
+def _measure_loss_dependence(tables: Tables, response: FloatArray, variance: float) -> tuple[float, float]:
+    """Return the share of a flow's information that passes through losses, and its bias at one sigma, in sigmas.
+
+    `response` is each row's covariance with the flow, whose own is `variance`. Along that direction the weighted
+    squares of the readings' changes sum to `variance`; the share is the part that changes of losses contribute.
+    """
+    rows, linear, quadratic = tables.rows, 0.0, 0.0
+    for index in range(len(tables.ends)):
+        end, flow = tables.ends[index], 2 * (tables.flow_start + index)
+        if end.is_own and end.mode in (MODE_SERIES, MODE_SHORT):
+            injection, impedance = 2 * (tables.injection_start + end.bus), tables.branches[index // 2].impedance
+            far_flow, magnitude = 2 * (tables.flow_start + (index ^ 1)), tables.point[end.bus, 1]
+            square = (response[flow] ** 2 + response[flow + 1] ** 2) / magnitude**2
+            for part in range(2):
+                influence = 0.5 * rows[flow + part].weight * response[flow + part]
+                influence += 0.5 * rows[injection + part].weight * response[injection + part]
+                linear += influence * (response[flow + part] + response[far_flow + part])
+                quadratic += influence * square * (impedance.imag if part else impedance.real)
+    return linear / variance, abs(quadratic) / variance**1.5
+
+
+@compile_allocating
+def _mark_weak_branches(tables: Tables, structure: Structure, are_variances_new: bool) -> bool:
     """Set `is_relaxed` on the closed branches that the latest solve shows to be weak. Return whether there is any."""
     rows, ends, is_found = tables.rows, tables.ends, False
-    min_variance = (MIN_FLOW_SIGMAS * tables.typical_sigma) ** 2
-    for row_index in range(2 * tables.flow_start, 2 * tables.current_start):
-        if rows[row_index].variance + rows[row_index].excess > min_variance:
-            index = row_index // 2 - tables.flow_start
-            end = ends[index]
-            is_closed = end.mode in (MODE_SERIES, MODE_SHORT) and end.is_own and tables.buses[end.bus].is_solved
-            if is_closed and _is_weak(tables, index, row_index % 2):
+    first_row = 2 * tables.flow_start
+    scores = np.zeros(2 * len(ends))
+    for offset in range(len(scores)):
+        row, index = rows[first_row + offset], offset // 2
+        if row.weight > 0 or rows[first_row + (offset ^ 2)].weight > 0:
+            continue
+        end = ends[index]
+        if end.mode in (MODE_SERIES, MODE_SHORT) and end.is_own and tables.buses[end.bus].is_solved:
+            if is_determined(row):
+                scores[offset] = _score_weakness(tables, index, offset % 2) if are_variances_new else 0.0
+            elif _score_weakness(tables, index, offset % 2) > MIN_WEAKNESS:
                 tables.branches[index // 2].is_relaxed = is_found = True
+    for _ in range(MAX_TEST_COUNT if are_variances_new and len(scores) else 0):
+        offset = np.argmax(scores)
+        if scores[offset] < MIN_WEAKNESS:
+            break
+        factors, response = np.zeros(len(rows)), np.zeros(len(rows))
+        factors[first_row + offset], scores[offset] = 1.0, 0.0
+        multiply_covariance(structure, factors, response)
+        variance = response[first_row + offset]
+        share, bias = _measure_loss_dependence(tables, response, variance)
+        is_weak = variance > 0 and abs(1 - share) < SHARE_TOLERANCE + (ROOT_SIGMAS * bias) ** 2
+        for other in range(len(scores)):
+            covariance, row = response[first_row + other], rows[first_row + other]
+            if other == offset or (scores[other] > 0 and covariance**2 > MIN_CORRELATION**2 * variance * row.variance):
+                tables.branches[other // 4].is_relaxed |= is_weak and (other == offset or scores[other] > MIN_WEAKNESS)
+                scores[other] = 0.0
+        is_found |= is_weak
     # P, Q and a critical current determine a voltage. A reused variance can give a leverage above 1.
     for element in range(tables.current_start, tables.link_start):
         if abs(rows[2 * element].weight * rows[2 * element].variance - 1) < MIN_REDUNDANCY:
@@ -133,9 +171,9 @@ class Relaxation:
         self._has_relaxed = self._is_retry_due = False
         self._own_count = self._far_count = self._period = self._restored_at_us = 0
 
-    def relax_branches(self, tie_table: RecordArray) -> bool:
+    def relax_branches(self, tie_table: RecordArray, structure: Structure, are_variances_new: bool) -> bool:
         """Relax the branches that the latest solve shows to be weak. Return whether there is any."""
-        if not _mark_weak_branches(self._tables):
+        if not _mark_weak_branches(self._tables, structure, are_variances_new):
             return False
         self._has_relaxed = True
         self._own_count, self._far_count = count_evidence(self._tables, tie_table)

@@ -18,6 +18,7 @@ from gridtwin.estimation.compilation import (
     compile_inline,
     make_unsigned,
 )
+from gridtwin.estimation.measurements.parameters import RANK_PIVOT_RATIO
 from gridtwin.estimation.network.layout import CRITICAL_SIDE, PROBE_COUNT, SIDE_COUNT, Structure, Tables
 
 REMOVED_WEIGHT_RATIO = 0.15
@@ -125,7 +126,7 @@ def factorize_gain(tables: Tables, structure: Structure, damping: float) -> floa
 
         threshold = tables.min_pivots[structure.variable_slot[column]]
         shift = damping * threshold
-        threshold = max(threshold if damping == 0.0 else 0.0, ROUNDING_RATIO * scale)
+        threshold = max(RANK_PIVOT_RATIO * threshold if damping == 0.0 else 0.0, ROUNDING_RATIO * scale)
         major = 0 if factor[diagonal, 0] >= factor[diagonal, 3] else 1
         minor = 1 - major
         major_pivot, coupling = factor[diagonal, 3 * major] + shift, factor[diagonal, 2]

@@ -52,9 +52,9 @@ class Variances:
         if self._has_critical:
             critical.add_critical_errors(self._tables, structure, self._critical_errors)
 
-    def update_rows(self, structure: Structure) -> None:
-        """Compute the variances after a solve if they are due."""
-        if self._block.has_new_covariance or self._needs_variances:
+    def update_rows(self, structure: Structure) -> bool:
+        """Compute the variances after a solve if they are due, and return whether they were."""
+        if is_due := self._block.has_new_covariance or self._needs_variances:
             sparse.compute_variances(self._tables, structure, True)
             self._has_critical, has_new_critical = critical.draw_critical_errors(self._tables, self._critical_errors)
             self.has_new_critical |= has_new_critical
@@ -62,6 +62,7 @@ class Variances:
         is_current = self._block.needs_covariance and self._block.has_new_covariance
         self._tables.variance_error[0] = 0.0 if is_current else VARIANCE_ERROR
         self._block.needs_covariance &= not is_current
+        return is_due
 
     def finish_attempt(self, structure: Structure) -> None:
         if self.has_new_critical:
