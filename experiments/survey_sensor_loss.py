@@ -52,9 +52,10 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed-count", type=int, default=60)
     parser.add_argument("--jobs", type=int, default=1)
+    parser.add_argument("--patterns", nargs="+", default=PATTERNS)
     arguments = parser.parse_args()
     with ProcessPoolExecutor(arguments.jobs) as executor:
-        for pattern in PATTERNS:
+        for pattern in arguments.patterns:
             trials = list(executor.map(run_trial, itertools.product([pattern], range(arguments.seed_count))))
             total = sum(trials, Counter())
             failed_seeds = [seed for seed, counts in enumerate(trials) if counts["leaking"] or counts["over_6_sigma"]]

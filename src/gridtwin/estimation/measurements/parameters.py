@@ -8,6 +8,10 @@ ROOT_SIGMAS = 5.0
 """Derived: the readings must contradict a flow's second solution by this many sigmas, so that noise never picks it."""
 SHARE_TOLERANCE = 0.03
 """Fitted: the error of a share of information that is computed with the covariances of an earlier attempt."""
+MAX_LOSS_SHARE = 0.5
+"""Derived: where losses give most of the information, the misfit has a second minimum in which a solve can end."""
+MAX_VISIBLE_LOSS_SHARE = 0.75
+"""Fitted: the same limit where other areas contribute information."""
 MIN_WEAKNESS = 0.3
 MIN_ANISOTROPY = 3.0
 """Fitted. They only select the flows that are tested: losses cannot determine a flow that hardly moves them."""

@@ -14,7 +14,9 @@ from gridtwin.arrays import BoolArray, FloatArray, IndexArray, RecordArray
 from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper
 from gridtwin.estimation.explanations.bad_data import MIN_REDUNDANCY
 from gridtwin.estimation.measurements.parameters import (
+    MAX_LOSS_SHARE,
     MAX_TEST_COUNT,
+    MAX_VISIBLE_LOSS_SHARE,
     MIN_ANISOTROPY,
     MIN_CORRELATION,
     MIN_WEAKNESS,
@@ -51,25 +53,35 @@ def _score_weakness(tables: Tables, index: int, part: int) -> float:
 
 
 @compile_helper
-def _measure_loss_dependence(tables: Tables, response: FloatArray, variance: float) -> tuple[float, float]:
-    """Return the share of a flow's information that passes through losses, and its bias at one sigma, in sigmas.
+def _rests_on_losses(tables: Tables, response: FloatArray, variance: float, flow_part: int) -> bool:
+    """Return whether the readings would fit a second value of a flow, because they know it only from losses.
 
-    `response` is each row's covariance with the flow, whose own is `variance`. Along that direction the weighted
-    squares of the readings' changes sum to `variance`; the share is the part that changes of losses contribute.
+    `response` is each row's covariance with the flow, whose own is `variance`. Along that direction, the weighted
+    squares of all readings' changes sum to `variance`. Of this information, `loss_share` comes from changes of losses,
+    and `direct_share` from readings of the flow's own component. `bias` is what the losses' curvature adds to the
+    flow at one sigma, in sigmas; the second solution is 1 / `bias` sigmas away.
     """
-    rows, linear, quadratic = tables.rows, 0.0, 0.0
+    rows, loss_share, bias, direct_share, own_share = tables.rows, 0.0, 0.0, 0.0, 0.0
     for index in range(len(tables.ends)):
         end, flow = tables.ends[index], 2 * (tables.flow_start + index)
         if end.is_own and end.mode in (MODE_SERIES, MODE_SHORT):
             injection, impedance = 2 * (tables.injection_start + end.bus), tables.branches[index // 2].impedance
             far_flow, magnitude = 2 * (tables.flow_start + (index ^ 1)), tables.point[end.bus, 1]
-            square = (response[flow] ** 2 + response[flow + 1] ** 2) / magnitude**2
+            square = (response[flow] ** 2 + response[flow + 1] ** 2) / (magnitude**2 * math.sqrt(variance))
+            # Each end accounts for half of the loss. The influence at a tie's far end is taken to equal this one.
+            fraction = (0.5 if tables.ends[index ^ 1].is_own else 1.0) / variance
             for part in range(2):
-                influence = 0.5 * rows[flow + part].weight * response[flow + part]
-                influence += 0.5 * rows[injection + part].weight * response[injection + part]
-                linear += influence * (response[flow + part] + response[far_flow + part])
-                quadratic += influence * square * (impedance.imag if part else impedance.real)
-    return linear / variance, abs(quadratic) / variance**1.5
+                influence = fraction * rows[flow + part].weight * response[flow + part]
+                influence += fraction * rows[injection + part].weight * response[injection + part]
+                loss_share += influence * (response[flow + part] + response[far_flow + part])
+                bias += influence * square * (impedance.imag if part else impedance.real)
+    for index in range(2 * tables.current_start):
+        share = rows[index].weight * response[index] ** 2 / variance
+        own_share, direct_share = own_share + share, direct_share + share * (index % 2 == flow_part)
+    required_share = SHARE_TOLERANCE + (ROOT_SIGMAS * bias) ** 2
+    # Readings in other areas are not visible here, and may be direct ones.
+    limit = MAX_LOSS_SHARE if own_share > 1 - SHARE_TOLERANCE else MAX_VISIBLE_LOSS_SHARE
+    return bool(abs(1 - loss_share) < required_share or (loss_share > limit and direct_share < required_share))
 
 
 @compile_allocating
@@ -96,8 +108,7 @@ def _mark_weak_branches(tables: Tables, structure: Structure, are_variances_new:
         factors[first_row + offset], scores[offset] = 1.0, 0.0
         multiply_covariance(structure, factors, response)
         variance = response[first_row + offset]
-        share, bias = _measure_loss_dependence(tables, response, variance)
-        is_weak = variance > 0 and abs(1 - share) < SHARE_TOLERANCE + (ROOT_SIGMAS * bias) ** 2
+        is_weak = variance > 0 and _rests_on_losses(tables, response, variance, offset % 2)
         for other in range(len(scores)):
             covariance, row = response[first_row + other], rows[first_row + other]
             if other == offset or (scores[other] > 0 and covariance**2 > MIN_CORRELATION**2 * variance * row.variance):
