@@ -10,6 +10,7 @@ from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.sensors import Readings, SensorKind
 from gridtwin.model.state import Label, Reason, ValueFlag
 from gridtwin.telemetry.offline import build_frames
+from tests.estimation.sensor_plans import create_plan_case, find_withheld_values
 from tests.estimation.support import (
     POWER_KINDS,
     assert_power_balances,
@@ -201,3 +202,23 @@ def test_a_large_flow_is_not_inferred_from_its_reactive_loss():
     case.is_present[case.find_sensors(range(4), 399)] = case.is_present[case.find_sensors(range(4, 7), 478)] = False
     state = case.estimate()
     assert list(state.branches["label"][branch, :4]) == [Label.UNKNOWN, Label.OBSERVED] * 2
+
+
+@pytest.mark.parametrize("area_count", [1, 8, 24])
+@pytest.mark.parametrize(
+    ("name", "plan", "sigma_scale"),
+    [
+        *(("case118", plan, 1) for plan in ("injections", "flows", "both", "source")),
+        ("case118", "injections", 3),
+        ("case145", "flows", 1),
+        ("case_ACTIVSg500", "injections", 1),
+        ("case141", "pseudo", 1),
+    ],
+)
+def test_every_determined_value_is_published_for_any_partition(name, plan, sigma_scale, area_count):
+    case = create_plan_case(name, plan, area_count, sigma_scale=sigma_scale)
+    state = case.estimate()
+    is_determined, is_withheld = find_withheld_values(state, case.estimate_reference())
+    assert is_determined.mean() > 0.5
+    assert not is_withheld.any()
+    assert get_errors(case, state).max() < 5

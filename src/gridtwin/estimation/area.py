@@ -294,7 +294,7 @@ class Area:
         self._is_unsettled = score > 0 or not is_converged
         self._has_suspicious_rows = score > 0
         self.block.needs_covariance |= self._is_unsettled
-        is_new_problem = self._is_relaxation_pending or not self._was_unsettled
+        is_new_problem = self._relaxation.has_new_relaxation or not self._was_unsettled
         if self._is_unsettled and may_defer and is_new_problem and max(score, error) < GROSS_ERROR_SIGMAS:
             change = Change.NONE
         elif self._is_unsettled:

@@ -4,6 +4,8 @@
 
 RANK_PIVOT_RATIO = 0.01
 """Derived: with it, only a voltage or angle with a conditional sigma over 0.3, its whole range, is undetermined."""
+MAX_DROP_SIGMA = 0.03
+"""Derived: if a voltage drop is less certain, one end has a sigma over the limit of 0.02 per unit."""
 ROOT_SIGMAS = 5.0
 """Derived: the readings must contradict a flow's second solution by this many sigmas, so that noise never picks it."""
 SHARE_TOLERANCE = 0.03

@@ -14,6 +14,7 @@ from gridtwin.arrays import BoolArray, FloatArray, IndexArray, RecordArray
 from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper
 from gridtwin.estimation.explanations.bad_data import MIN_REDUNDANCY
 from gridtwin.estimation.measurements.parameters import (
+    MAX_DROP_SIGMA,
     MAX_LOSS_SHARE,
     MAX_TEST_COUNT,
     MAX_VISIBLE_LOSS_SHARE,
@@ -37,7 +38,7 @@ MIN_RETURNED_SHARE = 0.8
 WEAK_VOLTAGE_SIGMA = 0.003
 """In per unit or radians."""
 COARSE_FLOW_SIGMAS = 5.0
-"""In the area's typical sensor sigmas. These two limits apply only in an attempt that has no round left to relax."""
+"""In the area's typical sensor sigmas."""
 
 
 @compile_helper
@@ -96,12 +97,14 @@ def _mark_weak_branches(tables: Tables, structure: Structure, are_variances_new:
             continue
         end = ends[index]
         if end.mode in (MODE_SERIES, MODE_SHORT) and end.is_own and tables.buses[end.bus].is_solved:
-            if is_determined(row):
+            drop_sigma = abs(tables.branches[index // 2].impedance) * math.sqrt(row.variance)
+            is_coarse = row.variance + row.excess > (COARSE_FLOW_SIGMAS * tables.typical_sigma) ** 2
+            if is_determined(row) and not (is_coarse and drop_sigma > MAX_DROP_SIGMA):
                 scores[offset] = _score_weakness(tables, index, offset % 2) if are_variances_new else 0.0
-            elif _score_weakness(tables, index, offset % 2) > MIN_WEAKNESS:
+            elif is_coarse or _score_weakness(tables, index, offset % 2) > MIN_WEAKNESS:
                 tables.branches[index // 2].is_relaxed = is_found = True
     for _ in range(MAX_TEST_COUNT if are_variances_new and len(scores) else 0):
-        offset = np.argmax(scores)
+        offset = int(np.argmax(scores))
         if scores[offset] < MIN_WEAKNESS:
             break
         factors, response = np.zeros(len(rows)), np.zeros(len(rows))
@@ -179,6 +182,8 @@ class Relaxation:
         self._last_absence_us = self._weak_at_us = 0
         self.was_weak = False
         """Whether any branch has been relaxed recently."""
+        self.has_new_relaxation = False
+        """Whether a branch has been relaxed in this attempt."""
         self._has_relaxed = self._is_retry_due = False
         self._own_count = self._far_count = self._period = self._restored_at_us = 0
 
@@ -186,12 +191,13 @@ class Relaxation:
         """Relax the branches that the latest solve shows to be weak. Return whether there is any."""
         if not _mark_weak_branches(self._tables, structure, are_variances_new):
             return False
-        self._has_relaxed = True
+        self._has_relaxed = self.has_new_relaxation = True
         self._own_count, self._far_count = count_evidence(self._tables, tie_table)
         return True
 
     def restore_branches(self, as_of_us: int, tie_table: RecordArray, is_live: bool) -> bool:
         """Call this after loading a frame. Return whether equations were restored, which requires screening."""
+        self.has_new_relaxation = False
         previous_period, self._period = self._period, as_of_us // RETRY_INTERVAL_US
         self._weak_at_us = as_of_us if self._has_relaxed else self._weak_at_us
         self.was_weak = as_of_us - self._weak_at_us < RETRY_INTERVAL_US
