@@ -31,6 +31,10 @@ class PermissionDeniedError(GridtwinError):
     code = "permission_denied"
 
 
+class HistoryChangedError(GridtwinError):
+    """The cluster's data was erased after this client had connected, so its version numbers mean other content."""
+
+
 class UnavailableError(GridtwinError):
     """The operation cannot be served now; the caller may retry after `retry_after_s`."""
 

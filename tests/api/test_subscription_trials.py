@@ -13,7 +13,7 @@ class DiscardingSocket:
 
 
 async def create_subscription(node_count):
-    subscription = Subscription(SimpleNamespace(urls=[""] * node_count), None)
+    subscription = Subscription(SimpleNamespace(history_id=None, urls=[""] * node_count), None)
     subscription._connections = {index: _Connection(DiscardingSocket()) for index in range(node_count)}
     await subscription._activate(0)
     return subscription, list(subscription._connections.values())

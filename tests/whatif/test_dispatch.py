@@ -5,6 +5,8 @@ import inspect
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
+import pytest
+
 from gridtwin.errors import UnavailableError
 from gridtwin.protocol.what_if import Action, WhatIfRequest
 from gridtwin.whatif.dispatch import WhatIfDispatcher
@@ -95,3 +97,11 @@ async def test_stored_request_is_not_read_back():
     await dispatcher.store_request(REQUEST)
     assert await dispatcher.read_request(REQUEST.compute_id()) == REQUEST
     answers.get_answer.assert_not_called()
+
+
+async def test_a_finished_job_whose_result_is_lost_is_forgotten_instead_of_staying_done():
+    worker = create_worker(WhatIfProgress(None, 0))
+    dispatcher = create_dispatcher(worker, answers=AsyncMock(get_answer=AsyncMock(return_value=None)))
+    with pytest.raises(UnavailableError, match="was lost"):
+        await dispatcher.read_finished_result("id")
+    assert worker.call.call_args.args[0].is_result_lost

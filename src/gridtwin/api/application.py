@@ -24,6 +24,7 @@ from gridtwin.api.services import Services
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.model.times import format_time
 from gridtwin.protocol.operator import AuditRecord, ErrorDetail, ErrorResponse
+from gridtwin.protocol.subscription import HISTORY_ID_HEADER
 from gridtwin.runtime.http_listener import HttpListener
 from gridtwin.runtime.rate_limits import RateLimitedError, RateLimiter
 
@@ -179,8 +180,12 @@ def create_application(
                 await asyncio.sleep(limits.REFUSAL_DELAY_S)
         return response
 
+    async def add_history_id(request: web.Request, response: web.StreamResponse) -> None:
+        if (manifest := services.reader.newest_manifest) is not None:
+            response.headers[HISTORY_ID_HEADER] = manifest.history_id
+
     application = web.Application(middlewares=[translate_errors], client_max_size=MAX_BODY_BYTES)
-    application.on_response_prepare.append(services.access.add_response_headers)
+    application.on_response_prepare.extend((services.access.add_response_headers, add_history_id))
     application[CPU_SHARES_KEY] = CpuShares()
     limiter = RateLimiter()
     for table in load_route_tables() if tables is None else tables:

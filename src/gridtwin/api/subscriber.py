@@ -26,14 +26,16 @@ class Subscriber:
         self.needs_head = False
         self._currency = currency
         self._min_version = 0
+        self._history_id: str | None = None
         self._sent_version = 0
         self._request_id = 0
         self._present_at_request_us = 0
         self._unacknowledged_versions: deque[int] = deque()
         self._keyframe_ids: dict[int, Hashable] = {}
 
-    def subscribe(self, request_id: int, areas: Sequence[int], min_version: int) -> None:
+    def subscribe(self, request_id: int, areas: Sequence[int], min_version: int, history_id: str | None = None) -> None:
         self.areas = areas
+        self._history_id = history_id
         self.generation += 1
         self.needs_head = True
         # The version that was sent last may be sent again, because the areas may differ.
@@ -57,6 +59,9 @@ class Subscriber:
     def create_update(self, snapshot: Snapshot) -> bytes | None:
         """Return the message for `snapshot` and count it as sent, or None if it must not be sent now."""
         manifest = snapshot.manifest
+        if self._history_id not in (None, manifest.history_id):
+            # The update tells the client that the cluster was erased.
+            self._history_id, self._min_version = None, self._sent_version
         is_window_full = len(self._unacknowledged_versions) >= MAX_UNACKNOWLEDGED_UPDATES
         if not self.areas or self.needs_head or is_window_full or manifest.version < self._min_version:
             return None
@@ -80,6 +85,7 @@ class Subscriber:
             self._present_at_request_us - manifest.as_of_us,
             self._currency.find_stale_areas(has_frame),
             *summarize_silence([snapshot.records[area] for area in self.areas]),
+            history_id=manifest.history_id,
         )
         return encode_update(header, entries)
 

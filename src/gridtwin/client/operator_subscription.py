@@ -46,6 +46,8 @@ class _Connection:
     """One open WebSocket with the requests and keyframes that are specific to it."""
 
     def __init__(self, socket: aiohttp.ClientWebSocketResponse) -> None:
+        self.history_id: str | None = None
+        """Of the last update."""
         self.is_active = False
         self.requested_at_s = 0.0
         self._socket = socket
@@ -54,9 +56,9 @@ class _Connection:
         self._received_version = 0
         self._keyframes: dict[int, EncodedKeyframe] = {}
 
-    async def activate(self, areas: list[int] | None, min_version: int) -> None:
+    async def activate(self, areas: list[int] | None, min_version: int, history_id: str | None) -> None:
         self.is_active = True
-        await self._send(Subscribe(self._create_request_id(), areas, min_version))
+        await self._send(Subscribe(self._create_request_id(), areas, min_version, history_id))
 
     async def pause(self) -> None:
         self.is_active = False
@@ -67,7 +69,7 @@ class _Connection:
 
     def decode(self, message: bytes, fetched_hashes: Collection[str] = ()) -> Update:
         header, keyframes, deltas = decode_update(message)
-        self._received_version = header.version
+        self._received_version, self.history_id = header.version, header.history_id
         if keyframes:
             # Earlier updates keep the previous dictionary.
             self._keyframes = self._keyframes | {area: EncodedKeyframe(data) for area, data in keyframes.items()}
@@ -97,7 +99,7 @@ class Subscription:
     """An async iterator of `Update`s with increasing versions. A slow consumer skips to the newest.
 
     Use it as an async context manager. Iteration continues through any failure of nodes, and raises only if the
-    credential or the request is refused.
+    credential or the request is refused, or the cluster's data was erased.
     """
 
     def __init__(self, transport: OperatorTransport, areas: Sequence[int] | None) -> None:
@@ -166,7 +168,8 @@ class Subscription:
 
     async def _activate(self, index: int) -> None:
         self._next_node_index = index + 1
-        await self._connections[index].activate(self._areas, self.latest.version + 1 if self.latest else 0)
+        min_version = self.latest.version + 1 if self.latest else 0
+        await self._connections[index].activate(self._areas, min_version, self._transport.history_id)
 
     async def _activate_standby(self) -> _Connection | None:
         node_count = len(self._transport.urls)
@@ -238,6 +241,7 @@ class Subscription:
             await self._activate(index)
         while (message := await socket.receive()).type is aiohttp.WSMsgType.BINARY:
             update = connection.decode(message.data, self._transport.fetched_model_hashes)
+            self._transport.check_history_id(connection.history_id)
             if self.latest is None or update.version > self.latest.version:
                 self.latest = update
                 self._has_news.set()

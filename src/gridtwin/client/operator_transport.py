@@ -11,8 +11,9 @@ import aiohttp
 import msgspec
 
 from gridtwin.client.operator_addresses import ApiNodeList
-from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError, create_error
+from gridtwin.errors import GridtwinError, HistoryChangedError, InvalidInputError, UnavailableError, create_error
 from gridtwin.protocol.operator import API_NODES_HEADER
+from gridtwin.protocol.subscription import HISTORY_ID_HEADER
 from gridtwin.runtime.config import Address
 from gridtwin.runtime.profile import ConnectionProfile, load_profile
 
@@ -69,6 +70,8 @@ class OperatorTransport:
         self.timeout_s = timeout_s
         self.highest_version = 0
         """The highest version that this client has returned as the latest; subscriptions skip lower ones."""
+        self.history_id: str | None = None
+        """Of the versions that this client has seen."""
         self.fetched_model_hashes: set[str] = set()
         self._credential = profile.credential
         self._ssl_context = next(filter(None, map(profile.get_ssl_context, profile.addresses)), None)
@@ -98,6 +101,15 @@ class OperatorTransport:
         self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
         await self.close()
+
+    def check_history_id(self, history_id: str | None) -> None:
+        """Raise HistoryChangedError if a node reports another `history_id` than this client has seen."""
+        if history_id is not None and self.history_id not in (None, history_id):
+            raise HistoryChangedError(
+                f"the cluster has {history_id=}; expected {self.history_id!r}. Its data was erased, so discard the "
+                "version numbers that this client has returned, and create a new client"
+            )
+        self.history_id = history_id or self.history_id
 
     async def get_typed(self, path: str, parameters: Parameters, result_type: type[Result]) -> Result:
         return msgspec.json.decode((await self.request("GET", path, parameters)).body, type=result_type)
@@ -180,6 +192,7 @@ class OperatorTransport:
                 body = await response.read()
         except (aiohttp.ClientError, OSError) as error:
             raise UnavailableError(str(error) or type(error).__name__, RETRY_DELAY_S) from error
+        self.check_history_id(response.headers.get(HISTORY_ID_HEADER))
         if not response.ok:
             raise parse_error(response.status, body)
         return Response(body, response.headers)

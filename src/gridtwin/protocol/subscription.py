@@ -15,6 +15,7 @@ import msgspec
 from gridtwin.errors import InvalidInputError
 
 SUBSCRIPTION_PATH = "/v1/subscribe"
+HISTORY_ID_HEADER = "Gridtwin-History-Id"
 FORMAT_VERSION = 1
 MAX_UNACKNOWLEDGED_UPDATES = 4
 """The server skips versions while this many updates await an acknowledgement, which bounds memory and queueing."""
@@ -38,6 +39,8 @@ class Subscribe(msgspec.Struct, tag="subscribe"):
     areas: list[Unsigned] | None = None
     """None selects every area."""
     min_version: Unsigned = 0
+    history_id: str | None = None
+    """Of the updates that `min_version` stems from. If the cluster has another, `min_version` is ignored."""
 
 
 class Acknowledge(msgspec.Struct, tag="acknowledge"):
@@ -71,6 +74,8 @@ class UpdateHeader(msgspec.Struct):
     silent_areas: list[int] = []
     """The subscribed areas in which most gateways are silent, or no voltage is known."""
     silent_gateway_count: int = 0
+    history_id: str | None = None
+    """Version numbers are comparable only within one history."""
 
 
 def is_telemetry_lost(silent_area_count: int, area_count: int) -> bool:

@@ -1,6 +1,7 @@
 """The only writer of the head. All safety of versions rests on its compare-and-swap."""
 
 import asyncio
+import secrets
 
 import structlog
 from msgspec.structs import replace
@@ -68,7 +69,7 @@ class HeadWriter:
         """
         parent = self.head.manifest
         if parent is None:
-            manifest = Manifest(1, as_of_us, time_us, model_hash, parts, ())
+            manifest = Manifest(1, as_of_us, time_us, model_hash, parts, (), history_id=secrets.token_hex(8))
         else:
             assert as_of_us > parent.as_of_us
             if self._manifest_blob is None:
@@ -77,7 +78,7 @@ class HeadWriter:
             ancestors = create_ancestors(parent, await self._manifest_blob)
             version = parent.version + (2 if self.head.is_successor_lost else 1)
             time_us = max(time_us, parent.committed_at_us + 1)
-            manifest = Manifest(version, as_of_us, time_us, model_hash, parts, ancestors)
+            manifest = Manifest(version, as_of_us, time_us, model_hash, parts, ancestors, history_id=parent.history_id)
         if record is not None:
             manifest = replace(manifest, activation=Activation(model_hash, manifest.version, as_of_us, record))
         elif parent is not None:

@@ -70,6 +70,9 @@ class Manifest(msgspec.Struct, frozen=True):
     manifest is therefore at most log2(version) reads away, with no other index."""
     activation: Activation | None = None
     """None until the cluster's first model has been stored in the log."""
+    history_id: str = "0"
+    """Random at version 1, and inherited. It tells a cluster from its successor after an erasure; "0" if that version
+    was published by 0.2.0 or earlier."""
 
 
 class Head(msgspec.Struct, frozen=True, omit_defaults=True):

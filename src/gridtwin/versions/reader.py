@@ -139,6 +139,8 @@ class VersionReader:
         ]
 
     def _observe(self, manifest: Manifest) -> None:
+        if self._newest is not None and manifest.history_id != self._newest.history_id:
+            raise UnavailableError("the cluster's data was erased while this node was running; restart it", 5.0)
         if self._newest is None or manifest.version > self._newest.version:
             self._newest = manifest
             self._advanced.set()

@@ -18,6 +18,7 @@ from gridtwin.log.client import ShardClient
 from gridtwin.rollout.activation import ChangeTracker, store_initial_model
 from gridtwin.rollout.records import ActivateModel, ModelChange
 from gridtwin.runtime.context import NodeContext
+from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.head import HeadWriter, TermLostError
 from gridtwin.versions.lateness import LagController
 from gridtwin.versions.links import check_worker_links
@@ -352,5 +353,10 @@ class Sequencer:
 
 async def run_node(context: NodeContext) -> None:
     home_worker = assign_areas(context.system.partition, len(context.config.get_nodes("worker"))).tolist()
-    sequencer = Sequencer(context, BlobStore(ShardClient(context)), home_worker, random.Random())
-    await asyncio.gather(sequencer.run(), store_initial_model(context, sequencer.changes, sequencer.get_led_manifest))
+    blob_store = BlobStore(ShardClient(context))
+    sequencer = Sequencer(context, blob_store, home_worker, random.Random())
+    await asyncio.gather(
+        sequencer.run(),
+        store_initial_model(context, sequencer.changes, sequencer.get_led_manifest),
+        AnswerStore(context.metadata, blob_store).run_sweeps(),
+    )

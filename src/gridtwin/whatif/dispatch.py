@@ -92,6 +92,13 @@ class WhatIfDispatcher:
         data = await self._answers.get_answer(get_result_key(job_id))
         return None if data is None else zstandard.decompress(data)
 
+    async def read_finished_result(self, job_id: str) -> bytes:
+        """Return the result of a job that a worker reports as done. If it is lost, a retry runs the job again."""
+        if (result := await self.read_result(job_id)) is None:
+            await self._ask_workers(ForgetWhatIf(job_id, is_result_lost=True))
+            raise UnavailableError(f"the result of what-if id={job_id!r} was lost with the metadata store")
+        return result
+
     async def wait_for_job(self, request: WhatIfRequest, owner: str, wait_s: float) -> WhatIfProgress:
         """Return the job's progress once it has ended, or after `wait_s`."""
         deadline_s, job_id = time.monotonic() + wait_s, request.compute_id()

@@ -31,6 +31,8 @@ class ForgetWhatIf(msgspec.Struct):
     """Removes the record of a cancelled or failed job, because another worker runs it again."""
 
     job_id: str
+    is_result_lost: bool = False
+    """Also forget the job if it is done."""
 
 
 class WhatIfProgress(msgspec.Struct):

@@ -186,7 +186,8 @@ class WhatIfWorker:
         return self._get_progress(job.id)
 
     def _forget_job(self, message: ForgetWhatIf) -> WhatIfProgress:
-        if self._get_progress(message.job_id).is_aborted:
+        progress = self._get_progress(message.job_id)
+        if progress.is_aborted or (message.is_result_lost and progress.status == "done"):
             del self._jobs[message.job_id]
         return self._get_progress(message.job_id)
 

@@ -65,7 +65,7 @@ class _Connection:
                 elif isinstance(message, Subscribe):
                     change_bucket.take_token()
                     areas = self._services.resolve_areas(message.areas)
-                    self._subscriber.subscribe(message.request_id, areas, message.min_version)
+                    self._subscriber.subscribe(message.request_id, areas, message.min_version, message.history_id)
                     feed.add_listener(wake_sender)
                 else:
                     self._subscriber.pause()

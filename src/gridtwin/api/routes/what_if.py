@@ -32,7 +32,7 @@ async def _describe_job(
     assert progress.status is not None
     job_id = request.compute_id()
     if result is None and progress.status == "done":
-        result = await call.services.what_ifs.read_result(job_id)
+        result = await call.services.what_ifs.read_finished_result(job_id)
     stored_result: Any = result and msgspec.Raw(result)
     return WhatIfJob(
         id=job_id,
