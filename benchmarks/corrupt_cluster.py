@@ -117,10 +117,6 @@ def is_catalog_intact(directory):
         try:
             with contextlib.closing(Catalog(next(directory.glob("shard-*/catalog.sqlite")))) as catalog:
                 catalog.check_integrity()
-                for row in catalog.list_streams():
-                    index = 0
-                    while index < row.sealed_count:
-                        index = catalog.find_segment(row.stream_id, index).end_index
         except GridtwinError:
             return False
     return True

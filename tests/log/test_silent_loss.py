@@ -1,6 +1,7 @@
 """Disks that lose entries without a trace, and catalogs with flipped bits."""
 
 import asyncio
+import contextlib
 import os
 import random
 import shutil
@@ -9,11 +10,11 @@ import sqlite3
 import pytest
 
 from gridtwin.errors import UnavailableError
-from gridtwin.log.catalog import MAX_TIME_US
+from gridtwin.log.catalog import MAX_TIME_US, Catalog, CorruptCatalogError
 from gridtwin.log.entries import Entry
 from gridtwin.log.membership import fetch_membership
 from gridtwin.log.recovery import open_store
-from gridtwin.log.segment import BLOCK_BYTES
+from gridtwin.log.segment import BLOCK_BYTES, EntryLocation, Segment
 from tests.log.harness import LogCluster, flip_byte, retry_call, wait_until
 from tests.log.test_recovery import (
     NAMES,
@@ -160,3 +161,15 @@ async def test_any_flipped_bit_of_a_catalog_gives_a_complete_scan_or_a_refusal_a
         rebuild_count += bool(reports)
         await asyncio.sleep(0)
     assert rebuild_count > 100
+
+
+def test_the_integrity_check_reads_the_disk_and_not_the_cached_pages(tmp_path):
+    path, segment = tmp_path / "catalog.sqlite", Segment(4, 0, [EntryLocation(0, 0x55667788, 1, 2)])
+    with contextlib.closing(Catalog(path)) as catalog:
+        catalog.store_segment(segment, 0)
+    with contextlib.closing(Catalog(path)) as catalog:
+        assert catalog.find_segment(4, 0) == segment
+        flip_byte(path, path.read_bytes().index(bytes.fromhex("55667788")))
+        with pytest.raises(CorruptCatalogError):
+            catalog.check_integrity()
+        assert catalog.is_corrupt

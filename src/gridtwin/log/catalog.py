@@ -234,10 +234,14 @@ class Catalog:
         return int(self._query(statement, sealed_before_us)[0][0])
 
     def check_integrity(self) -> None:
-        """Check every page and index. It uses its own connection, so other calls do not wait for it."""
+        """Check every page, index and row. Its own connection reads the disk, and other calls do not wait for it."""
         with self._translate_errors(), closing(Catalog(self._path)) as reopened:
             ((result,),) = reopened._query("PRAGMA integrity_check(1)")
             reopened.find_overlapping_segments(MIN_TIME_US, MAX_TIME_US)
+            for row in reopened.list_streams():
+                index = 0
+                while (segment := reopened.find_segment(row.stream_id, index)) is not None:
+                    index = segment.end_index
         if result != "ok":
             raise self.report_corruption(result)
 

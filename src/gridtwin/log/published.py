@@ -22,4 +22,5 @@ async def fetch_published_entries(metadata: MetadataStore, shard: int, shard_cou
     cuts = {cut for part in manifest.parts for area, cut in part.get_area_cuts().items() if area % shard_count == shard}
     blobs = [blob for part in manifest.parts for blob in (part.blob, part.keyframe_blob)]
     blobs += [ancestor.blob for ancestor in manifest.ancestors]
+    blobs += [manifest.activation.record] if manifest.activation else []
     return PublishedEntries(list(cuts), [EntryId(ref.stream_id, ref.index) for ref in blobs if ref.shard == shard])
