@@ -1,5 +1,7 @@
 """Live versions while gateways are late or silent, so that a frame mixes readings from before and after an event."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -44,18 +46,24 @@ def estimate_after_operation(case, estimator, branch, side):
     return [estimate_frames(case.system, frames, case.as_of_us, estimator, is_live=True) for _ in range(2)]
 
 
+def declare_flush_interval(system, interval_s):
+    intervals_s = np.full(len(system.sensors.gateway_id), interval_s)
+    return replace(system, sensors=replace(system.sensors, gateway_flush_interval_s=intervals_s))
+
+
 @pytest.mark.parametrize(
-    ("silence_s", "has_voltages", "has_positions"), [(0.9, True, True), (1.9, False, True), (2.1, False, False)]
+    ("interval_s", "silence_s", "is_published"),
+    [(0.1, 0.9, True), (0.1, 1.2, False), (2.0, 2.9, True), (2.0, 3.1, False), (np.nan, 2.2, True)],
 )
-def test_a_live_version_withholds_what_a_silent_gateway_no_longer_confirms(silence_s, has_voltages, has_positions):
-    case = create_case(create_system(300, 4))
+def test_a_live_version_withholds_what_a_silent_gateway_no_longer_confirms(interval_s, silence_s, is_published):
+    case = create_case(declare_flush_interval(create_system(300, 4), interval_s))
     sensors = case.system.sensors
     is_silent = sensors.gateway_index == 7
     case.time_us[is_silent] -= round(silence_s * 1e6)
     state, buses = case.estimate(is_live=True), np.unique(case.home_bus[is_silent]).tolist()
-    assert np.flatnonzero(state.buses["label"][:, 0] == Label.UNKNOWN).tolist() == ([] if has_voltages else buses)
-    assert np.flatnonzero(state.energized["label"] == Label.UNKNOWN).tolist() == ([] if has_positions else buses)
-    is_withheld = is_silent[case.system.breakers.sensor_index] & (not has_positions)
+    assert np.flatnonzero(state.buses["label"][:, 0] == Label.UNKNOWN).tolist() == ([] if is_published else buses)
+    assert np.flatnonzero(state.energized["label"] == Label.UNKNOWN).tolist() == ([] if is_published else buses)
+    is_withheld = is_silent[case.system.breakers.sensor_index] & (not is_published)
     np.testing.assert_array_equal(state.breakers["label"] == Label.UNKNOWN, is_withheld)
     assert (state.breakers["position"][is_withheld] == 0).all()
     offline_state = case.estimate()
@@ -65,7 +73,7 @@ def test_a_live_version_withholds_what_a_silent_gateway_no_longer_confirms(silen
 
 def test_a_de_energized_bus_of_a_silent_gateway_may_have_been_restored(system):
     bus, branch, side = find_leaf(create_case(system), [SensorKind.BREAKER])
-    case = create_case(system, open_ends=[(branch, side)])
+    case = create_case(declare_flush_interval(system, 0.1), open_ends=[(branch, side)])
     case.time_us[system.sensors.gateway_index == get_breaker_gateway(case, branch, side)] -= 1_500_000
     assert case.estimate(is_live=True).buses["reason"][bus, 0] == Reason.NO_EVIDENCE
 

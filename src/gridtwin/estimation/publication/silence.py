@@ -8,18 +8,15 @@ import math
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, RecordArray
+from gridtwin.arrays import BoolArray, ByteArray, RecordArray
 from gridtwin.estimation.compilation import compile_allocating, compile_helper, compile_inline, widen_integer
 from gridtwin.estimation.measurements.readings import SILENT_GATEWAY_AGE_US, is_outdated
 from gridtwin.estimation.network.layout import DISCOUNTED, Tables
 from gridtwin.model.frame import NO_AGE_US
-from gridtwin.model.sensors import MAX_READING_AGE_US
+from gridtwin.model.gateways import GatewayStatus
 from gridtwin.model.state import Label, Reason
 
-MAX_VOLTAGE_SILENCE_US = 1_000_000
-MAX_POSITION_SILENCE_US = 2_000_000
-MAX_INFERENCE_SILENCE_US = 3_000_000
-"""Readings then begin to expire, so that powers follow from loops of branches whose breakers have not reported."""
+_LATE, _SILENT, _EXPIRED = int(GatewayStatus.LATE), int(GatewayStatus.SILENT), int(GatewayStatus.EXPIRED)
 _UNKNOWN, _INFERRED = int(Label.UNKNOWN), int(Label.INFERRED)
 _NO_EVIDENCE, _OVERRIDE = int(Reason.NO_EVIDENCE), int(Reason.OVERRIDE)
 
@@ -61,41 +58,45 @@ def _withhold_inferred_powers(tables: Tables, index: int, buses: RecordArray, br
 @compile_allocating
 def withhold_unconfirmed_values(
     tables: Tables,
+    gateway_status: ByteArray,
     gateway_age_us: RecordArray,
     buses: RecordArray,
     energized: RecordArray,
     breakers: RecordArray,
     branches: RecordArray,
 ) -> None:
-    """Withhold values of gateways that have been silent for long or superseded."""
-    is_silent = (gateway_age_us > SILENT_GATEWAY_AGE_US) & (gateway_age_us <= MAX_READING_AGE_US)
-    if not is_silent.any():
+    """Withhold the values of silent gateways, and of late ones that newer evidence has superseded.
+
+    A superseded gateway that is current loses only its inferred powers, which could mix two states of the grid.
+    """
+    is_behind = (gateway_age_us > SILENT_GATEWAY_AGE_US) & (gateway_status != _EXPIRED)
+    if not is_behind.any():
         return
     is_superseded = np.zeros(len(gateway_age_us), np.bool_)
     _find_superseded_gateways(tables, gateway_age_us, is_superseded)
+    is_superseded &= is_behind
+    is_withheld = (gateway_status == _SILENT) | (is_superseded & (gateway_status == _LATE))
     for index in range(tables.own_count):
-        gateway = tables.buses[index].gateway
-        if gateway < 0 or not is_silent[gateway]:
-            continue
-        for column in range(2 if is_superseded[gateway] or gateway_age_us[gateway] > MAX_VOLTAGE_SILENCE_US else 0):
-            _withhold_value(buses[index, column])
-        if is_superseded[gateway] or gateway_age_us[gateway] > MAX_INFERENCE_SILENCE_US:
-            _withhold_inferred_powers(tables, index, buses, branches)
-        # A neighbour's injection can be the sum of this gateway's old flow and of newer ones.
         bus = tables.buses[index]
-        for position in range(bus.incident_start, bus.incident_stop if is_superseded[gateway] else 0):
+        if bus.gateway < 0 or not (is_withheld[bus.gateway] or is_superseded[bus.gateway]):
+            continue
+        if is_withheld[bus.gateway]:
+            for column in range(2):
+                _withhold_value(buses[index, column])
+            energized[index].value, energized[index].label, energized[index].reason = 0, _UNKNOWN, _NO_EVIDENCE
+        _withhold_inferred_powers(tables, index, buses, branches)
+        # A neighbour's injection can be the sum of this gateway's old flow and of newer ones.
+        for position in range(bus.incident_start, bus.incident_stop if is_superseded[bus.gateway] else 0):
             far_bus = widen_integer(tables.ends[tables.incident_ends[position]].far_bus)
             if far_bus < tables.own_count:
                 _withhold_inferred_powers(tables, far_bus, buses, branches)
-        if is_superseded[gateway] or gateway_age_us[gateway] > MAX_POSITION_SILENCE_US:
-            energized[index].value, energized[index].label, energized[index].reason = 0, _UNKNOWN, _NO_EVIDENCE
     for index in range(len(tables.ends)):
         end = tables.ends[index]
-        if end.breaker < 0 or not is_silent[end.gateway]:
+        if end.breaker < 0 or not is_withheld[end.gateway]:
             continue
         breaker = breakers[end.breaker]
-        limit_us = SILENT_GATEWAY_AGE_US if is_superseded[end.gateway] else MAX_POSITION_SILENCE_US
-        is_old = min(breaker.evidence_age_us, gateway_age_us[end.gateway]) > limit_us
+        # A position that other gateways' newer readings determine stays.
+        is_old = breaker.evidence_age_us >= gateway_age_us[end.gateway]
         if is_old and breaker.label != _UNKNOWN and breaker.reason != _OVERRIDE:
             breaker.position, breaker.label, breaker.reason, breaker.flags = 0, _UNKNOWN, _NO_EVIDENCE, 0
             breaker.evidence_age_us = NO_AGE_US

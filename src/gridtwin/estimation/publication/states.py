@@ -12,6 +12,7 @@ from gridtwin.estimation.network.tables import TableBuilder
 from gridtwin.estimation.publication import agreement, labels, silence
 from gridtwin.estimation.publication.rejections import SensorIndex, list_rejections
 from gridtwin.model.frame import Frame, RejectionReason
+from gridtwin.model.gateways import GatewayMonitor
 from gridtwin.model.state import (
     ANALOG_DTYPE,
     BRANCH_COLUMNS,
@@ -37,9 +38,12 @@ class StateBuilder:
         self._branch_count, self._breaker_count = (int(start[area + 1] - start[area]) for start in starts)
         self.row_counts = tables.own_count, self._branch_count, self._breaker_count
         self._sensor_index = _create_sensor_index(system, builder, area, len(quantity_map))
+        gateways = slice(*system.partition.gateway_start[area : area + 2])
+        self._flush_interval_s = system.sensors.gateway_flush_interval_s[gateways]
         self.clear_history()
 
     def clear_history(self) -> None:
+        self._gateways = GatewayMonitor(self._flush_interval_s)
         self._rejections = np.zeros(0, REJECTION_DTYPE)
         self._history_s, self._published_at_us = 0.0, 0
 
@@ -63,6 +67,7 @@ class StateBuilder:
     def describe_sensors(self, frame: Frame, tie_table: RecordArray, as_of_us: int) -> RecordArray:
         """Update the list of rejected sensors, and return the labelled breakers."""
         tables = self._tables
+        self._gateways.update_status(as_of_us, frame.gateway_age_us)
         breaker_states = np.zeros(self._breaker_count, BREAKER_DTYPE)
         labels.label_breakers(tables, tie_table, frame.breakers, breaker_states)
         self._rejections = list_rejections(
@@ -76,7 +81,13 @@ class StateBuilder:
         state.buses["reason"] = state.branches["reason"] = state.energized["reason"] = Reason.NOT_CONVERGED
         if is_live:
             silence.withhold_unconfirmed_values(
-                tables, frame.gateway_age_us, state.buses, state.energized, breaker_states, state.branches
+                tables,
+                self._gateways.status,
+                frame.gateway_age_us,
+                state.buses,
+                state.energized,
+                breaker_states,
+                state.branches,
             )
         return replace(state, breakers=breaker_states, rejections=self._rejections)
 
@@ -97,7 +108,7 @@ class StateBuilder:
         agreement.withhold_disagreeing_ties(tables, tie_table, self._base_mva, branches)
         if is_live:
             silence.withhold_unconfirmed_values(
-                tables, frame.gateway_age_us, buses, energized, breaker_states, branches
+                tables, self._gateways.status, frame.gateway_age_us, buses, energized, breaker_states, branches
             )
         return State(buses, energized, branches, breaker_states, self._rejections)
 
