@@ -138,6 +138,7 @@ def format_row(name, results):
         f"{100 * sum(r.rejected_good_count for r in results) / max(sum(r.good_count for r in results), 1):.2f}",
         max(result.rejected_good_count for result in results),
         f"{add_sums('false_value_count') / max(add_sums('checked_value_count'), 1):.0e}",
+        sum(bool(result.sums.get("exempt_false_value_count")) for result in results),
         count_failures("exception"),
     ]
     return f"{name:24}" + "".join(f"{cell:>8}" for cell in cells)
@@ -146,8 +147,8 @@ def format_row(name, results):
 def print_report(results):
     """A row of one fault has the instances with only that fault."""
     print(f"{'':32}{'instances with a failure':^40}{'5 s after the fault':^48}")
-    names = "count false>1s brkr>5s enrg>5s past cov<.95 cover 3sigma 1sigma ratio good% goodmax false crash"
-    print(f"{'':24}" + "".join(f"{name:>8}" for name in names.replace("false>1s", "fals>1s").split()))
+    names = "count fals>1s brkr>5s enrg>5s past cov<.95 cover 3sigma 1sigma ratio good% goodmax false exempt crash"
+    print(f"{'':24}" + "".join(f"{name:>8}" for name in names.split()))
     groups = {name: [result for result in results if result.faults == (name,)] for name in FAULTS}
     groups["two faults"] = [result for result in results if len(result.faults) > 1]
     for name in TIMINGS:

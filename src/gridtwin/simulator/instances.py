@@ -96,6 +96,7 @@ FAULTS: dict[str, Callable[[float], Tables]] = {
     "reversed_gateway": _create_corruption("reversed", scope="gateway"),
     "misscaled": _create_corruption("misscaled"),
     "misscaled_critical": _create_corruption("misscaled", scope="critical_sensor", factor=1000.0),
+    "misscaled_critical_10": _create_corruption("misscaled", scope="critical_sensor", factor=10.0),
     "swapped": _create_corruption("swapped"),
     "noisy_gateways": _create_corruption("noisy", scope="gateway", count=2),
     "noise_bursts": lambda _: {"impairments": {"fraction": 0.07, "kinds": ["noisy"], "noise_factor": 12.0}},
@@ -117,7 +118,7 @@ FAULTS: dict[str, Callable[[float], Tables]] = {
 class InstanceSpace:
     """What an instance is drawn from. Consecutive seeds take their first fault from `faults` in turn."""
 
-    faults: Sequence[str] = tuple(name for name in FAULTS if not name.endswith(("_reported", "_stuck")))
+    faults: Sequence[str] = tuple(FAULTS)
     fault_counts: Sequence[int] = (1, 2)
     networks: Sequence[str] = NETWORKS["development"]
     sensor_densities: Sequence[int] = SENSOR_DENSITIES
