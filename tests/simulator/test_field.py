@@ -14,6 +14,7 @@ from gridtwin.simulator.instances import FAULTS, InstanceSpace, create_instance
 from gridtwin.simulator.scenario import load_scenario
 from gridtwin.simulator.simulation import CorruptionKind
 from gridtwin.simulator.tables import GridChangeKind
+from gridtwin.verification.check_state import Observable
 from tests.simulator.builders import GRID, START_US, collect_offers, create_scenario, create_simulation, get_true_values
 
 QUIET = {"load_steps_per_s": 0, "breaker_operations_per_s": 0}
@@ -180,6 +181,10 @@ def test_position_sensor_follows_its_equipment_unless_it_is_stuck(kind, is_stuck
     )
     assert np.array_equal(after, np.round(after))
     assert (before != after).sum() == (not is_stuck)
+    is_setting = np.isin(simulation.system.sensors.kind, SETTING_KINDS)
+    observable = Observable(simulation.system, is_setting)
+    assert not observable.buses.any()
+    assert not observable.branches.any()
 
 
 def test_unmetered_buses_have_only_breaker_sensors_and_sigmas_follow_the_values():

@@ -81,7 +81,7 @@ def measure_detection(
 ) -> None:
     """Count the analog sensors that are detectably corrupt for their first 10 s, and those flagged by then."""
     corruptions, sensors = simulation.get_corruptions(), simulation.system.sensors
-    is_eligible = sensors.kind[corruptions["sensor_index"]] != SensorKind.BREAKER
+    is_eligible = sensors.kind[corruptions["sensor_index"]] < SensorKind.BREAKER
     is_eligible &= corruptions["end_us"] - corruptions["start_us"] >= DETECTION_TIMEOUT_US
     for start_us in np.unique(corruptions["start_us"][is_eligible]).tolist():
         rows = np.flatnonzero(is_eligible & (corruptions["start_us"] == start_us))

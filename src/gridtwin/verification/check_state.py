@@ -23,7 +23,8 @@ class Observable:
     def __init__(self, system: System, has_evidence: BoolArray) -> None:
         grid, is_breaker = system.grid, system.sensors.kind == SensorKind.BREAKER
         has_reading = np.zeros(get_kind_offsets(grid)[-1])
-        has_reading[get_sensor_rows(grid, system.sensors, np.flatnonzero(has_evidence & ~is_breaker))] = 1.0
+        is_analog = system.sensors.kind < SensorKind.BREAKER
+        has_reading[get_sensor_rows(grid, system.sensors, np.flatnonzero(has_evidence & is_analog))] = 1.0
         self.buses = get_bus_table(grid, has_reading) > 0
         self.branches = np.pad(get_branch_table(grid, has_reading) > 0, ((0, 0), (0, 1)))
         self.breakers = np.zeros(len(system.breakers), bool)
