@@ -24,7 +24,7 @@ from tests.api.harness import create_system
 
 VERSION_COUNT = 72_000
 VERSION_INTERVAL_US = 50_000
-WORKER_COUNT = 8
+WORKER_COUNT = 6
 VERSIONS_PER_PART = 40
 
 
@@ -39,7 +39,7 @@ async def store_versions(connections, system):
     for version in range(1, VERSION_COUNT + 1):
         if version % VERSIONS_PER_PART == 1:
             references = await blobs.put(deltas), await blobs.put(keyframes)
-            ranges = (range(start, min(start + count, AREA_COUNT)) for start in range(0, AREA_COUNT, count))
+            ranges = (range(start, start + count) for start in range(0, AREA_COUNT, count))
             parts = tuple(PartRef(tuple(areas), *references, (bytes(64),) * 4, (0,) * len(areas)) for areas in ranges)
         ancestors = create_ancestors(manifest, await blobs.put(encode_record(manifest))) if manifest else ()
         time_us = start_us + version * VERSION_INTERVAL_US

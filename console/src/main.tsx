@@ -71,6 +71,10 @@ function runConsole(api: Api, model: GridModel): void {
   );
   const subscription = new Subscription(api.urls, api.session.credential, {
     onVersion: (version) => store.receive(version),
+    onHistoryChange: () => {
+      subscription.close();
+      location.replace(location.pathname);
+    },
     onRefusal: () =>
       api.getJson("/v1/session").catch((error: ApiError) => {
         if (error.status !== 401 || !isRunning) return;

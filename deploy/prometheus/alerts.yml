@@ -128,3 +128,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} uses more than 2 GiB."
+
+      - alert: GridtwinTelemetryLost
+        expr: >-
+          max(gridtwin_telemetry_lost) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Most areas have lost their telemetry."
+
+      - alert: GridtwinAlarmsStale
+        expr: >-
+          min(gridtwin_alarm_age_seconds) > 5
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No API node evaluates alarms, so operators may miss some."

@@ -60,6 +60,22 @@ def test_refuted_crew_report_never_returns_and_the_loss_of_telemetry_is_announce
     wait_until(lambda: "gridtwin_telemetry_lost 1.0" in page.request.get(metrics_url, headers=headers).text())
 
 
+def test_report_that_only_the_status_disputes_leaves_the_position_unknown(page, field, system):
+    branch = find_branch(system, TRIGGER_NAME)
+    field.open_branches([branch])
+    select_element(page, get_breaker_id(system, branch))
+    position = get_section(page, "Position")
+    expect(position).to_contain_text("OPENobserved")
+    report = fill_crew_report(page, "closed", "seen on site")
+    click_button(report, "Log report")
+    expect(report).to_contain_text("CLOSED disputed")
+    expect(position).to_contain_text(re.compile("UNKNOWN.*Last reportopen"))
+    click_button(report, "Withdraw")
+    report.get_by_label("Reason").fill("wrong bay")
+    click_button(report, "Log withdrawal")
+    expect(position).to_contain_text("OPENobserved")
+
+
 def test_ages_advance_and_failed_polls_show_an_error_and_keep_drafts(page, field, system):
     branch = find_branch(system, TRIGGER_NAME)
     breaker_id = get_breaker_id(system, branch)

@@ -76,6 +76,15 @@ def test_wrong_clock_has_no_effect_and_waking_from_sleep_is_stale(open_page, fie
     expect(get_status(page)).to_contain_text("LIVE")
 
 
+def test_page_starts_afresh_when_the_cluster_has_another_history(page):
+    with page.expect_event("load"):
+        page.evaluate("""() => {
+            const parse = JSON.parse;
+            JSON.parse = (text) => parse(text.replace(/"history_id":"/, '$&other'));
+        }""")
+    expect(get_status(page)).to_contain_text("LIVE")
+
+
 def test_page_fails_over_when_its_api_node_is_killed(page, supervisor, system):
     name = supervisor.config.get_nodes("api")[0].name
     supervisor.kill_node(name, restart=False)
@@ -262,7 +271,7 @@ def test_crew_report_is_marked_never_observed_and_part_of_history(page, field, s
     report.get_by_label("Reason").fill(MARKUP_NAME)
     click_button(report, "Log report")
     expect(position).to_contain_text("OPENinferredCrew report")
-    expect(report).to_contain_text(f"{MARKUP_NAME}by operator at")
+    expect(report).to_contain_text(f"OPEN applied{MARKUP_NAME}by operator at")
     freeze_version(page, lambda: "Crew report" in position.inner_text())
     link = page.get_by_label("Link to this view").input_value()
     click_button(page, "Return to live")

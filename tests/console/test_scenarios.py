@@ -12,15 +12,16 @@ import pytest
 from playwright.sync_api import expect
 
 from gridtwin.model.assembly import build_system
+from gridtwin.model.sensors import SensorKind
 from gridtwin.runtime.launcher import bind_to_parent, get_module_command
 from gridtwin.simulator.preparation import load_scenario_system
 from gridtwin.simulator.scenario import load_scenario
-from tests.console.pages import get_alarm, get_section, open_tab
+from tests.console.pages import get_alarm, get_section, open_tab, select_element
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
-GRID = {"bus_count": 200, "sensor_count": 3000, "gateway_count": 12, "area_count": 4}
+GRID = {"bus_count": 200, "sensor_count": 3000, "gateway_count": 12, "area_count": 4, "setting_sensor_fraction": 0.5}
 MIN_VOLTAGE_PU = 1.2
-"""One bus has this limit, which no scenario's voltages reach."""
+"""The slack bus has this limit, which no scenario's voltages reach."""
 
 
 def write_scenario(directory, **sections):
@@ -44,11 +45,10 @@ def read_item(scenario_name, section, kind, **changes):
 def system(tmp_path_factory):
     system = load_scenario_system(load_scenario(write_scenario(tmp_path_factory.mktemp("scenario"))), 1)
     buses = system.grid.buses
-    is_limited = buses.is_slack
     buses = dataclasses.replace(
         buses,
-        min_voltage_pu=np.where(is_limited, MIN_VOLTAGE_PU, buses.min_voltage_pu),
-        max_voltage_pu=np.where(is_limited, 1.3, buses.max_voltage_pu),
+        min_voltage_pu=np.where(buses.is_slack, MIN_VOLTAGE_PU, buses.min_voltage_pu),
+        max_voltage_pu=np.where(buses.is_slack, 1.3, buses.max_voltage_pu),
     )
     return build_system(dataclasses.replace(system.grid, buses=buses), system.sensors, GRID["area_count"])
 
@@ -67,7 +67,7 @@ def start_scenario(supervisor, tmp_path):
         process.wait()
 
 
-def test_blackout_chatter_and_low_voltage_have_rows(start_scenario, open_page):
+def test_blackout_chatter_low_voltage_and_settings_have_rows(start_scenario, open_page, system):
     start_scenario(
         region_events=[read_item("islanding", "region_events", "blackout", size_fraction=0.05)],
         corruptions=[read_item("bad_telemetry", "corruptions", "chatter", count=2)],
@@ -81,6 +81,14 @@ def test_blackout_chatter_and_low_voltage_have_rows(start_scenario, open_page):
     expect(page.get_by_label("Selected element")).to_contain_text("DE-ENERGIZED")
     open_tab(page, "Events")
     expect(get_section(page, "Breaker events")).to_contain_text(re.compile(r"chatter \d+ changes"))
+
+    branch = system.sensors.element_index[system.sensors.kind == SensorKind.TAP_POSITION][0]
+    taps = system.grid.taps
+    (position,) = taps.position[(taps.branch_index == branch) & taps.is_initial]
+    select_element(page, f"Transformer {system.grid.branches.id[branch]}")
+    expect(get_section(page, "Settings")).to_contain_text(
+        f"Tap position{position} observed".replace("-", "\N{MINUS SIGN}")
+    )
 
 
 def test_replay_after_a_reconnection_has_rows(start_scenario, open_page):

@@ -1,6 +1,7 @@
 """Alarms, navigation, search and trends, as a shift uses them."""
 
 import re
+import subprocess
 
 import numpy as np
 import pyarrow.csv
@@ -8,6 +9,8 @@ import pyarrow.parquet
 from playwright.sync_api import expect
 
 from gridtwin.model.sensors import FIRST_BRANCH_KIND
+from gridtwin.runtime.launcher import get_module_command
+from gridtwin.verification.model_edits import EditedModel
 from tests.console.field import MARKUP_NAME, PARALLEL_NAME, TRIGGER_NAME, WEAK_NAME, find_branch
 from tests.console.pages import (
     click_button,
@@ -23,6 +26,7 @@ from tests.console.pages import (
     wait_until_known,
 )
 from tests.polling import wait_until
+from tests.rollout.support import save_model
 
 
 def test_alarm_is_shared_outlasts_an_outage_and_leaves_a_trace(page, field, system, open_page):
@@ -195,3 +199,32 @@ def test_what_if_survives_the_loss_of_its_api_node(page, supervisor):
     finally:
         supervisor.start_node(api_name)
         supervisor.wait_until_ready()
+
+
+def test_page_and_alarms_follow_a_change_of_the_model(page, supervisor, system, tmp_path):
+    """This is the module's last test, because the cluster keeps the new model."""
+    old_id = int(system.grid.branches.id[find_branch(system, MARKUP_NAME)])
+    freeze_normal_version(page)
+    past_link = page.url
+    click_button(page, "Return to live")
+    inspector = select_element(page, f"branch {old_id}")
+    open_tab(page, "Alarms")
+    alarm = get_alarm(page, f"{MARKUP_NAME}overload")
+    click_button(alarm, "Ack")
+    expect(alarm).to_contain_text("acknowledged by operator")
+    progress = alarm.locator("small").inner_text()
+
+    bus_id = int(system.grid.buses.id[0])
+    model = EditedModel(system.grid, system.sensors).change_branch(old_id, name=b"Renamed line")
+    model = model.add_bus(9001, bus_id).add_open_line(0, bus_id, 9001).renumber_branches()
+    arguments = ("model", "apply", supervisor.config_path, "--model", save_model(model, tmp_path / "model"))
+    subprocess.run(get_module_command("gridtwin", *arguments), check=True)
+    expect(inspector).to_contain_text(f"Line {old_id + 1} in area")
+    expect(inspector.get_by_role("heading", level=2)).to_have_text("Renamed line")
+    expect(inspector.get_by_role("row", name="Loading")).to_contain_text(re.compile(r"11\d ±"))
+    expect(get_alarm(page, "Renamed lineoverload").locator("small")).to_have_text(progress)
+    expect(get_status(page)).to_contain_text("LIVE")
+
+    page.goto(past_link)
+    expect(get_status(page)).to_contain_text("HISTORY")
+    expect(select_element(page, f"branch {old_id}").get_by_role("heading", level=2)).to_have_text(MARKUP_NAME)

@@ -4,11 +4,12 @@ import numpy as np
 import pandapower
 import pytest
 
+from gridtwin.cli.whatif import _format_job
 from gridtwin.errors import InvalidInputError, NotFoundError, UnavailableError
 from gridtwin.model.importers import load_model
 from gridtwin.model.sensors import Position
 from gridtwin.model.state import Label, create_unknown_state
-from gridtwin.protocol.what_if import Action
+from gridtwin.protocol.what_if import Action, WhatIfJob
 from gridtwin.simulator.synthetic import create_synthetic_grid
 from gridtwin.whatif import variants
 from gridtwin.whatif.actions import ActionResolver
@@ -107,6 +108,9 @@ def test_restored_load_is_assumed_and_not_zero(create_parallel_system):
     )
     assert [(item.bus_id, item.p_injection_mw) for item in result.assumed_injections] == [(2, -60)]
     assert (result.flow_changes[0].p_from_mw, result.restored_mw) == pytest.approx((60, 60), abs=0.01)
+    assert result.flow_changes[0].p_to_mw == pytest.approx(-60, abs=0.01)
+    job = WhatIfJob(id="", link="", status="done", version=1, as_of="", mode="ac", actions=[], result=result)
+    assert any(line.startswith("Final flow in branch") and "-> 60.0 MW" in line for line in _format_job(job))
     assert result.outcome_range is not None
 
 

@@ -26,6 +26,8 @@ interface Listener {
   onVersion(version: LiveVersion): void;
   /** The credential may be invalid; a browser does not reveal why a handshake failed. */
   onRefusal(): void;
+  /** The cluster's data has been erased, so the version numbers that the page holds mean nothing. */
+  onHistoryChange(): void;
 }
 
 class Connection {
@@ -46,10 +48,10 @@ class Connection {
     return this.socket.readyState === WebSocket.OPEN;
   }
 
-  activate(minVersion: number): void {
+  activate(minVersion: number, historyId?: string | null): void {
     this.isActive = true;
     this.heardAtS = readMonotonicClockS();
-    this.sendRequest({ type: "subscribe", min_version: minVersion });
+    this.sendRequest({ type: "subscribe", min_version: minVersion, history_id: historyId });
   }
 
   pause(): void {
@@ -82,6 +84,7 @@ export class Subscription {
   private readonly connections: Connection[] = [];
   private readonly watchdog = setInterval(() => this.checkProgress(), WATCHDOG_INTERVAL_MS);
   private version = 0;
+  private historyId?: string | null;
   private nextIndex = 0;
   private progressAtS = readMonotonicClockS();
   private trial: Connection | undefined;
@@ -135,6 +138,8 @@ export class Subscription {
   private receive(connection: Connection, buffer: ArrayBuffer): void {
     const received = connection.parse(buffer);
     connection.acknowledge();
+    const { history_id } = received.encoded.header;
+    if ((this.historyId ??= history_id) !== history_id && history_id) return this.listener.onHistoryChange();
     if (received.encoded.header.version <= this.version) return;
     this.version = received.encoded.header.version;
     if (connection.isActive) this.keepConnection(connection, received.claim.getAgeS() >= LAGGING_AGE_S);
@@ -159,7 +164,7 @@ export class Subscription {
       const index = (this.nextIndex + offset) % this.urls.length;
       if (this.connections[index].isOpen && !this.connections[index].isActive) {
         this.nextIndex = index + 1;
-        this.connections[index].activate(this.version + 1);
+        this.connections[index].activate(this.version + 1, this.historyId);
         return this.connections[index];
       }
     }

@@ -6,6 +6,7 @@ export const STALE_AFTER_S = 5;
 export interface UpdateHeader {
   format_version: number;
   model_hash: string;
+  history_id: string | null;
   version: number;
   as_of_us: number;
   request_id: number;

@@ -28,6 +28,7 @@ TAKEOVER_TIMEOUT_S = 2.0
 """A node starts to evaluate when no other has committed an evaluation for this long."""
 CATCH_UP_FRACTION = 0.05
 """After an interruption, each evaluation advances by at least this fraction of the lag, so a long one is sampled."""
+WARNING_INTERVAL_S = 10.0
 MAX_COMMIT_CONDITION_COUNT = 500
 """A flood is committed in pieces, each of which holds the event loop for a few milliseconds."""
 
@@ -58,7 +59,7 @@ class AlarmService:
             await self._renderer.close()
 
     async def _keep_evaluating(self) -> None:
-        seen_progress, seen_at_s = None, time.monotonic()
+        seen_progress, seen_at_s, next_warning_s = None, time.monotonic(), time.monotonic() + WARNING_INTERVAL_S
         while True:
             started_at_s, is_behind = time.monotonic(), False
             try:
@@ -73,8 +74,12 @@ class AlarmService:
                         await self.store.commit_alarms(partial(AlarmTable.plan_expiry, now_us=now_us))
                     is_behind = await self._evaluate_next_version()
                     await self.store.archive_page()
-            except (GridtwinError, EvaluationLostError) as error:
-                logger.debug("alarm_evaluation_failed", error=repr(error))
+            except EvaluationLostError:
+                logger.info("alarm_evaluation_moved")
+            except GridtwinError as error:
+                if started_at_s >= next_warning_s:
+                    logger.warning("alarm_evaluation_failed", error=str(error))
+                    next_warning_s = started_at_s + WARNING_INTERVAL_S
             await asyncio.sleep(0 if is_behind else started_at_s + EVALUATION_INTERVAL_S - time.monotonic())
 
     def _export_metrics(self, table: AlarmTable) -> None:

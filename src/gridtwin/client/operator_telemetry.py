@@ -82,8 +82,11 @@ class TelemetryClient(OperatorTransport):
     async def suppress_sensor(self, sensor_id: str, *, reason: str, duration_s: float) -> wire.OverrideInfo:
         return await self._submit_override("suppression", sensor_id, reason, duration_s)
 
-    async def withdraw_override(self, kind: wire.OverrideKind, sensor_id: str, *, reason: str) -> wire.OverrideInfo:
-        return await self._submit_override(kind, sensor_id, reason, 0)
+    async def withdraw_override(
+        self, kind: wire.OverrideKind, sensor_id: str, *, reason: str, created_at: str | None = None
+    ) -> wire.OverrideInfo:
+        """With the `created_at` of a listed override, this is refused if another has replaced it."""
+        return await self._submit_override(kind, sensor_id, reason, 0, replaces=created_at or msgspec.UNSET)
 
     async def _submit_override(
         self,
@@ -92,10 +95,17 @@ class TelemetryClient(OperatorTransport):
         reason: str,
         duration_s: float,
         position: Literal["open", "closed"] | None = None,
+        replaces: str | msgspec.UnsetType = msgspec.UNSET,
     ) -> wire.OverrideInfo:
         now = await self.get_typed("/v1/time", {}, wire.ClusterTime)
         body = wire.OverrideRequest(
-            kind=kind, sensor_id=sensor_id, reason=reason, duration_s=duration_s, position=position, created_at=now.time
+            kind=kind,
+            sensor_id=sensor_id,
+            reason=reason,
+            duration_s=duration_s,
+            position=position,
+            created_at=now.time,
+            replaces=replaces,
         )
         response = await self.request("POST", "/v1/overrides", body=body)
         return msgspec.json.decode(response.body, type=wire.OverrideInfo)
