@@ -13,8 +13,8 @@ def find_sensors(system, kind, branch, side=0):
     return np.flatnonzero((sensors.kind == kind) & (sensors.element_index == branch) & (sensors.side == side)).tolist()
 
 
-def get_breaker_id(system, branch):
-    return system.sensors.id[find_sensors(system, SensorKind.BREAKER, branch)[0]].decode()
+def get_breaker_id(system, branch, side=0):
+    return system.sensors.id[find_sensors(system, SensorKind.BREAKER, branch, side)[0]].decode()
 
 
 def get_section(page, name):

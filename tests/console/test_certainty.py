@@ -61,9 +61,10 @@ def test_refuted_crew_report_never_returns_and_the_loss_of_telemetry_is_announce
 
 
 def test_report_that_only_the_status_disputes_leaves_the_position_unknown(page, field, system):
-    branch = find_branch(system, TRIGGER_NAME)
+    # Both sides of this breaker are dead, so no flow depends on its position.
+    branch, _ = find_radial_branch(system)
     field.open_branches([branch])
-    select_element(page, get_breaker_id(system, branch))
+    select_element(page, get_breaker_id(system, branch, side=1))
     position = get_section(page, "Position")
     expect(position).to_contain_text("OPENobserved")
     report = fill_crew_report(page, "closed", "seen on site")
