@@ -93,7 +93,10 @@ def import_model(
     from gridtwin.model.storage import save_system
     from gridtwin.rollout.guard import refuse_cluster_directory
 
-    system = import_system(model, sensors, areas, frequency_hz)
+    notes: list[str] = []
+    system = import_system(model, sensors, areas, frequency_hz, notes)
+    for note in notes:
+        typer.echo(note, err=True)
     refuse_cluster_directory(output, system)
     save_system(system, output)
     typer.echo(

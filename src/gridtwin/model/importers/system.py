@@ -31,13 +31,22 @@ def read_model_with_sensors(model_path: Path, sensors_path: Path | None, frequen
 
 
 def import_system(
-    model_path: Path, sensors_path: Path | None, area_count: int | None, frequency_hz: float | None = None
+    model_path: Path,
+    sensors_path: Path | None,
+    area_count: int | None,
+    frequency_hz: float | None = None,
+    notes: list[str] | None = None,
 ) -> System:
-    """Build a system. A system directory is used unchanged unless there are other sensors or an `area_count`."""
+    """Build a system. A system directory is used unchanged unless there are other sensors or an `area_count`.
+
+    Messages for the user about skipped rows are appended to `notes`.
+    """
     if model_path.is_dir() and sensors_path is None and area_count is None:
         return load_system(model_path)
     model = read_model_with_sensors(model_path, sensors_path, frequency_hz)
     assert model.sensors is not None
+    if notes is not None:
+        notes += model.notes
     if model.is_frequency_assumed:
         raise InvalidInputError(f"{model_path} states no frequency, and lines have capacitance; pass --frequency-hz")
     if len(model.sensors) == 0:
