@@ -49,6 +49,7 @@ class StateDocument(msgspec.Struct, kw_only=True):
     buses: list[dict[str, Any]]
     branches: list[dict[str, Any]]
     breakers: list[dict[str, Any]]
+    settings: list[dict[str, Any]] = []
 
 
 class AreaColumns(msgspec.Struct):
