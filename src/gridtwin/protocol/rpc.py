@@ -28,12 +28,14 @@ from gridtwin.protocol.rpc_framing import (
     encode_frame,
 )
 from gridtwin.runtime.config import Address
+from gridtwin.runtime.connection_limits import ConnectionLimiter, compute_connection_limit
 
 Request = TypeVar("Request", bound=msgspec.Struct)
 Response = TypeVar("Response")
 
 CONNECT_TIMEOUT_S = 5.0
 RECONNECT_DELAY_S = 0.05
+MAX_UNAUTHENTICATED_COUNT = 4096
 MAX_QUEUED_BYTES = 32 << 20
 """A connection that has this much unsent data accepts no more, so a paused peer costs bounded memory."""
 UNACKNOWLEDGED_DATA_TIMEOUT_MS = 4000
@@ -102,11 +104,14 @@ class _ServerConnection(_Connection):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self._server.connections.add(self)
+        host = (transport.get_extra_info("peername") or [""])[0]
+        self._server.unauthenticated.add_connection(self, host, self.transport.abort)
         self._hello_timer = asyncio.get_running_loop().call_later(2 * CONNECT_TIMEOUT_S, self.transport.abort)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._hello_timer.cancel()
         self._server.connections.discard(self)
+        self._server.unauthenticated.remove_connection(self)
 
     def handle_frame(self, frame: RpcFrame) -> None:
         if not self._is_authenticated:
@@ -134,6 +139,7 @@ class _ServerConnection(_Connection):
         if not any(hmac.compare_digest(frame.body, token) for token in self._server.security.accepted_node_tokens):
             raise AuthenticationError("the node token does not match this cluster's")
         self._is_authenticated = True
+        self._server.unauthenticated.remove_connection(self)
         self._hello_timer.cancel()
         self.parser.max_body_bytes = MAX_BODY_BYTES
 
@@ -170,6 +176,7 @@ class RpcServer:
         self.security = security
         self.handlers: dict[bytes, tuple[Callable[[memoryview], Any], Callable[[Any], Any]]] = {}
         self.connections: set[_ServerConnection] = set()
+        self.unauthenticated = ConnectionLimiter("rpc", compute_connection_limit(MAX_UNAUTHENTICATED_COUNT, 0.125))
         self.tasks: set[asyncio.Future[Any]] = set()
         self._listener: asyncio.Server | None = None
 
