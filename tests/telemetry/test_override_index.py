@@ -37,5 +37,7 @@ def test_the_index_equals_a_sort_of_all_overrides_in_any_order_of_arrival():
         newest = {item.sensor_index: item for item in ordered if item.created_at_us <= as_of_us}
         expected = {item for item in newest.values() if as_of_us < item.expires_at_us}
         assert set(index.select_active(as_of_us)) == expected
+        rows = index.select_active_rows(as_of_us)[["sensor_index", "created_at_us"]].tolist()
+        assert sorted(rows) == sorted((item.sensor_index, item.created_at_us) for item in expected)
         active_count += len(expected)
     assert active_count > 100

@@ -6,9 +6,11 @@ An override is a log entry of its own, so a cut determines which overrides a fra
 from typing import Literal
 
 import msgspec
+import numpy as np
 
+from gridtwin.arrays import RecordArray
 from gridtwin.errors import InvalidInputError
-from gridtwin.model.sensors import SensorKind
+from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.system import System
 from gridtwin.protocol.batch import FORMAT_VERSION
 from gridtwin.protocol.gateway import PREFIX
@@ -17,7 +19,18 @@ OVERRIDE_MESSAGE_TYPE = 128
 MAX_OVERRIDE_DURATION_US = 7 * 86_400_000_000
 MAX_TEXT_LENGTH = 500
 
-_PRUNE_INTERVAL_US = 1_000_000
+SUPPRESSION, NO_POSITION = -1, -2
+OVERRIDE_DTYPE = np.dtype(
+    [
+        ("created_at_us", "<i8"),
+        ("expires_at_us", "<i8"),
+        ("overruled_at_us", "<i8"),
+        ("sensor_index", "<i4"),
+        ("position", "<i4"),  # A Position, SUPPRESSION or NO_POSITION.
+    ]
+)
+
+_FORGET_INTERVAL_US = 86_400_000_000
 
 OverrideKind = Literal["breaker_position", "suppression"]
 _Target = tuple[OverrideKind, int]
@@ -92,8 +105,16 @@ def _is_newer(override: Override, other: Override | None) -> bool:
     return msgspec.json.encode(override) > msgspec.json.encode(other)
 
 
+def _create_row(override: Override) -> tuple[int, int, int, int, int]:
+    if override.kind == "suppression":
+        position = SUPPRESSION
+    else:
+        position = NO_POSITION if override.position is None else Position[override.position.upper()]
+    return override.created_at_us, override.expires_at_us, override.overruled_at_us, override.sensor_index, position
+
+
 class OverrideIndex:
-    """The overrides in force from a horizon on. Those that have ended before it add no work to `select_active`."""
+    """The overrides in force from a horizon on. Only those created after it cost a frame any work in Python."""
 
     def __init__(self, horizon_us: int) -> None:
         self._horizon_us = horizon_us
@@ -101,37 +122,61 @@ class OverrideIndex:
         """Created after the horizon."""
         self._newest: dict[_Target, Override] = {}
         """Up to the horizon. One that has ended stays while an earlier one, arriving late, could be in force."""
-        self._unexpired: dict[_Target, Override] = {}
-        """The part of `_newest` that was in force when it was last pruned or added."""
-        self._prune_time_us = self._forget_time_us = horizon_us
+        self._rows: RecordArray = np.zeros(0, OVERRIDE_DTYPE)
+        """Starts with a row for each of `_targets`: the part of `_newest` that is in force at the horizon."""
+        self._targets: list[_Target] = []
+        self._row_indices: dict[_Target, int] = {}
+        self._forget_time_us = horizon_us
 
     def add_override(self, override: Override) -> None:
         target = (override.kind, override.sensor_index)
         if override.created_at_us > self._horizon_us:
             self._pending.add(override)
         elif _is_newer(override, self._newest.get(target)):
-            self._newest[target] = self._unexpired[target] = override
-            if override.expires_at_us <= self._horizon_us:
-                del self._unexpired[target]
+            self._newest[target] = override
+            self._remove_row(target)
+            if override.expires_at_us > self._horizon_us:
+                index = self._row_indices[target] = len(self._targets)
+                self._targets.append(target)
+                if index == len(self._rows):
+                    self._rows = np.resize(self._rows, 2 * index + 1)
+                self._rows[index] = _create_row(override)
 
     def advance_horizon(self, horizon_us: int) -> None:
-        """Declare that no later call of `select_active` has an as-of time before `horizon_us`."""
+        """Declare that no later selection has an as-of time before `horizon_us`."""
         self._horizon_us = horizon_us = max(self._horizon_us, horizon_us)
         pending, self._pending = self._pending, set()
         for override in pending:
             self.add_override(override)
-        if horizon_us - self._prune_time_us > _PRUNE_INTERVAL_US:
-            self._prune_time_us = horizon_us
-            self._unexpired = {key: item for key, item in self._unexpired.items() if item.expires_at_us > horizon_us}
-        if horizon_us - self._forget_time_us > MAX_OVERRIDE_DURATION_US // 7:
+        for index in np.flatnonzero(self._rows["expires_at_us"][: len(self._targets)] <= horizon_us)[::-1].tolist():
+            self._remove_row(self._targets[index])
+        if horizon_us - self._forget_time_us > _FORGET_INTERVAL_US:
             self._forget_time_us, oldest_us = horizon_us, horizon_us - MAX_OVERRIDE_DURATION_US
             self._newest = {key: item for key, item in self._newest.items() if item.created_at_us > oldest_us}
 
     def select_active(self, as_of_us: int) -> list[Override]:
         """Return the overrides that are in force at `as_of_us`, in no defined order."""
-        newest = self._unexpired.copy()
+        newest = {target: self._newest[target] for target in self._targets} | self._select_pending(as_of_us)
+        return [override for override in newest.values() if override.created_at_us <= as_of_us < override.expires_at_us]
+
+    def select_active_rows(self, as_of_us: int) -> RecordArray:
+        """Return `select_active` as OVERRIDE_DTYPE, for an `as_of_us` at or after the horizon."""
+        rows = self._rows[: len(self._targets)]
+        if pending := self._select_pending(as_of_us):
+            rows = np.append(rows, np.array([*map(_create_row, pending.values())], OVERRIDE_DTYPE))
+            rows["expires_at_us"][[self._row_indices[target] for target in pending if target in self._row_indices]] = 0
+        return np.compress(as_of_us < rows["expires_at_us"], rows)
+
+    def _select_pending(self, as_of_us: int) -> dict[_Target, Override]:
+        newest: dict[_Target, Override] = {}
         for override in self._pending:
             target = (override.kind, override.sensor_index)
             if override.created_at_us <= as_of_us and _is_newer(override, newest.get(target)):
                 newest[target] = override
-        return [override for override in newest.values() if override.created_at_us <= as_of_us < override.expires_at_us]
+        return newest
+
+    def _remove_row(self, target: _Target) -> None:
+        """The last row takes its index."""
+        if (index := self._row_indices.pop(target, None)) is not None and (last := self._targets.pop()) != target:
+            self._rows[index] = self._rows[len(self._targets)]
+            self._targets[index], self._row_indices[last] = last, index

@@ -7,13 +7,13 @@ import numpy as np
 from gridtwin.arrays import IndexArray, Int64Array, RecordArray
 from gridtwin.errors import UnavailableError
 from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, NO_AGE_US, QUANTITY_DTYPE, Evidence, Frame
-from gridtwin.model.sensors import Position, Readings
+from gridtwin.model.sensors import Readings
 from gridtwin.protocol.batch import HEADER_SIZE
 from gridtwin.telemetry import apply, noise, voting
 from gridtwin.telemetry.columns import FrameColumns, split_frames
 from gridtwin.telemetry.evidence import collect_evidence
 from gridtwin.telemetry.layout import INTERVAL_COUNT, TableLayout
-from gridtwin.telemetry.overrides import Override, OverrideIndex, decode_override, is_override
+from gridtwin.telemetry.overrides import SUPPRESSION, OverrideIndex, decode_override, is_override
 
 
 class TelemetryTable:
@@ -103,7 +103,7 @@ class TelemetryTable:
         apply.find_reported_intervals(
             self.intervals, layout.gateway_start, area_index, as_of_us, self._reported_from_us, self._reported_until_us
         )
-        overrides = self.overrides.select_active(as_of_us)
+        overrides = self.overrides.select_active_rows(as_of_us)
         quantities, excluded = self._fuse_quantities(area_index, as_of_us, overrides)
         breakers = self._collect_evidence(area_index, as_of_us, overrides)
         is_requested = np.zeros(len(self.area_as_of_us), np.bool_)
@@ -130,10 +130,10 @@ class TelemetryTable:
         )
 
     def _fuse_quantities(
-        self, areas: IndexArray, as_of_us: int, overrides: list[Override]
+        self, areas: IndexArray, as_of_us: int, overrides: RecordArray
     ) -> tuple[RecordArray, RecordArray]:
         layout = self.layout
-        suppressed = np.array([item.sensor_index for item in overrides if item.kind == "suppression"], np.int32)
+        suppressed = overrides["sensor_index"][overrides["position"] == SUPPRESSION]
         excluded_count = voting.exclude_unusable_readings(
             self._voting,
             self.arrays.marks,
@@ -156,7 +156,7 @@ class TelemetryTable:
         np.take(self._excluded, np.argsort(self._excluded["sensor_index"][:excluded_count]), out=excluded, mode="clip")
         return quantities, excluded
 
-    def _collect_evidence(self, areas: IndexArray, as_of_us: int, overrides: list[Override]) -> RecordArray:
+    def _collect_evidence(self, areas: IndexArray, as_of_us: int, overrides: RecordArray) -> RecordArray:
         layout = self.layout
         breakers = np.zeros(_count_rows(layout.breaker_start, areas), BREAKER_EVIDENCE_DTYPE)
         collect_evidence(
@@ -173,22 +173,31 @@ class TelemetryTable:
             as_of_us,
             breakers,
         )
-        for override in overrides:
-            area = layout.gateway_area[layout.sensor_gateway[override.sensor_index]]
-            if override.position is None or area not in areas or 0 < override.overruled_at_us <= as_of_us:
-                continue
-            index_in_area = layout.system.sensor_target_index[override.sensor_index] - layout.breaker_start[area]
-            row = breakers[_count_rows(layout.breaker_start, areas[areas < area]) + index_in_area]
-            position = row["override_position"] = Position[override.position.upper()]
-            if row["evidence"] == Evidence.FRESH:
-                row["evidence"] = Evidence.FRESH if row["position"] == position else Evidence.CONFLICT
-                continue
-            if row["position"] != position:
-                row["change_age_us"] = NO_AGE_US
-            row["position"] = position
-            row["evidence"] = Evidence.OVERRIDE
-            row["evidence_age_us"] = min(as_of_us - override.created_at_us, NO_AGE_US)
+        if len(overrides):
+            self._apply_crew_reports(breakers, areas, as_of_us, overrides)
         return breakers
+
+    def _apply_crew_reports(
+        self, breakers: RecordArray, areas: IndexArray, as_of_us: int, overrides: RecordArray
+    ) -> None:
+        layout = self.layout
+        is_overruled = (overrides["overruled_at_us"] > 0) & (overrides["overruled_at_us"] <= as_of_us)
+        reports = overrides[(overrides["position"] >= 0) & ~is_overruled]
+        report_areas = layout.gateway_area[layout.sensor_gateway[reports["sensor_index"]]]
+        is_requested = np.isin(report_areas, areas)
+        reports, report_areas = reports[is_requested], report_areas[is_requested]
+        row_ends = np.cumsum(layout.breaker_start[areas + 1] - layout.breaker_start[areas])
+        rows = row_ends[np.searchsorted(areas, report_areas)] - layout.breaker_start[report_areas + 1]
+        rows += layout.system.sensor_target_index[reports["sensor_index"]]
+        is_fresh = breakers["evidence"][rows] == Evidence.FRESH
+        is_different = breakers["position"][rows] != reports["position"]
+        breakers["override_position"][rows] = reports["position"]
+        breakers["evidence"][rows[is_fresh & is_different]] = Evidence.CONFLICT
+        breakers["change_age_us"][rows[~is_fresh & is_different]] = NO_AGE_US
+        rows, reports = rows[~is_fresh], reports[~is_fresh]
+        breakers["position"][rows] = reports["position"]
+        breakers["evidence"][rows] = Evidence.OVERRIDE
+        breakers["evidence_age_us"][rows] = np.minimum(as_of_us - reports["created_at_us"], NO_AGE_US)
 
 
 def _count_rows(start: IndexArray, areas: IndexArray) -> int:
