@@ -24,6 +24,8 @@ from gridtwin.simulator.simulation import load_scenario_system
 from gridtwin.verification.overrides import apply_overrides
 
 MAX_FRESHNESS_RATIO = 1.25
+START_DELAY_S = 2.0
+"""About how long the benchmark lets its gateways connect before the warm-up."""
 REPORT_KEYS = ("freshness_p50_ms", "freshness_p99_ms", "max_version_gap_ms", "coverage", "violation_count")
 
 
@@ -35,7 +37,9 @@ def measure_run(arguments, scenario, specification, directory):
     # The flood is no part of the scenario, so reading it back would be reported as invented readings.
     command = [*create_bench_command(arguments), f"--config={config_path}", "--read-back-fraction=0"]
     client = multiprocessing.get_context("spawn").Process(
-        target=run_client, args=(config_path, specification, scenario.length_us / 1e6), daemon=True
+        target=run_client,
+        args=(config_path, specification, scenario.warmup_s + START_DELAY_S, scenario.duration_s),
+        daemon=True,
     )
     with Supervisor(config_path) as supervisor:
         supervisor.wait_until_ready()

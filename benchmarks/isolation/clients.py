@@ -26,7 +26,7 @@ CONNECTIONS_PER_NODE = 8
 SOCKETS_PER_NODE = 256
 REQUESTS_IN_FLIGHT = 16
 """For each route and API node."""
-PHASE_S = 8.0
+PHASE_S = 6.0
 LIVE_AGE_US = 4_800_000
 """The flood is still evidence by its age, but older than the gateway's real readings, which the checks rely on."""
 
@@ -166,7 +166,7 @@ class Operator(Viewer):
         return random.choice(["POST", "DELETE"]), "/v1/session", None
 
 
-def run_client(config_path, specification, duration_s):
+def run_client(config_path, specification, delay_s, duration_s):
     raise_open_file_limit()
     config = load_config(config_path)
     system = load_system(config.model_path)
@@ -178,6 +178,7 @@ def run_client(config_path, specification, duration_s):
         client = {"viewer": Viewer, "operator": Operator}[role](system, create_profile(config, credential))
 
     async def send_until_timeout():
+        await asyncio.sleep(delay_s)  # The burst that each limit permits must not fall into the warm-up.
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(client.run(behaviours.split("+") if behaviours else client.behaviours), duration_s)
 
