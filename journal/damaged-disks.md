@@ -29,6 +29,14 @@ not make those entries any more readable. Instead a removal no longer discards a
 disk, and members take entries from anyone. That is safe because a position has one content forever; fencing concerns only
 who counts for an acknowledgement.
 
+A replica with *known* damage at first kept needing both peers. Detecting truncation then made things worse: with one member gone
+for good, a shard whose survivors held everything never resumed. It now relies on the head too, but only after `replace_after_s`,
+because the absent member would give the exact answer and usually returns sooner.
+
+`experiments/lose_second_copy.py` repeats the original failure with default timeouts. 0.2.0 answered with 1,625 of 39,644 readings,
+also after the holder had returned. Now the shard is `incomplete`, refuses, and keeps its members; all 38,709 readings of that run were
+back 2.5 s after the holder's process was started.
+
 ## What the simulation found
 
 The old simulation drew only images with an outdated token, one disk at a time, and never during a replacement: exactly the
@@ -58,3 +66,16 @@ SQLite has no page checksums, and Python's build has no `cksumvfs`.
 A corrupt catalog used to send the whole directory aside, which discards intact copies. It is now rebuilt from its intact rows
 and the raw files. The migration from format 1 is the same rebuild, and so drops a phantom stream that 0.2.0 had stored.
 A flip in the format version used to look like a newer release and stopped the node for good; the application ID now repeats it.
+
+## Corruptions under load
+
+`benchmarks/corrupt_cluster.py`, 300 buses, 21,000 readings/s, a scrub every 10 s, on a busy machine:
+
+| Seeds | Flips | Violations | Not healed | Longest gap between versions |
+|---|---|---|---|---|
+| 1 to 3 | 241 | 0 | 1 | 2.4 s |
+| 3 to 5, after the fix | 240 | 0 | 0 | 0.84 s |
+
+The one failure was a flipped row that the scrub read from SQLite's page cache, again and again. It now uses a new connection.
+In the 2.4 s gap one etcd member had damage that nothing had read yet, and the campaign stopped another: two faults, so no two
+members agreed. Damage in etcd's write-ahead log stays unnoticed in the same way until that member restarts.

@@ -23,6 +23,9 @@ Reading the second member at the *first* one's revision looked right and is wron
 revision that stands still, and the others agree with it about that revision. A reply is pinned only once its revision is at
 least that of another member's reply.
 
+It costs one more round trip. `experiments/etcd_failover/measure.py`, one run of each at the same time on an overloaded machine: a write's
+median went from 6.1 to 9.7 ms and its p99 from 26 to 29 ms. The longest gap after a fault of the leader was 611 ms before and 637 ms after.
+
 The checksum stays, since it names the damaged member and protects a snapshot that a damaged leader sends. It occupies half of
 the former random write ID, with a marker in the top bytes of the replaced revision, so that 0.2.0 reads new values during an
 upgrade.

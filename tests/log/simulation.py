@@ -1,7 +1,7 @@
 """A seeded, deterministic simulation of one shard that runs the real protocol code on simulated disks and networks.
 
 Time is counted in heartbeat intervals. Invariants are checked on every acknowledgement, publication and claim of
-completeness. An entry that a disk lost without a trace, and that no version had named, may be missing from a complete
+completeness. An entry that a disk lost, and that no version had named, may be missing from a complete
 replica only until its other holder is back. A failure names its seed: `run_schedule(seed)` repeats it exactly.
 """
 
@@ -104,7 +104,7 @@ class Simulation:
         self.head_counts = {}
         """The cut of the newest version."""
         self.excused = set()
-        """Lost without a trace before any version named them, and the other holder was out of contact or removed."""
+        """Lost before any version named them, and the other holder was out of contact or removed."""
         self.event_counts = Counter()
         self._events = []
         self._event_number = 0
@@ -375,7 +375,10 @@ class Simulation:
             else:
                 self.schedule(0.05, self._apply_notice, node, process, action.membership)
         if core.is_in_standing and node.lost_keys:
-            if core.membership.is_replacing_member or (core.is_disk_confirmed and core.has_silent_peer(self.now_s)):
+            is_holder_absent = (
+                core.has_silent_peer(self.now_s) if core.is_disk_confirmed else core.get_suspects(self.now_s)
+            )
+            if core.membership.is_replacing_member or is_holder_absent:
                 self.excused |= {key for key in node.lost_keys if key[1] >= self.head_counts.get(key[0], 0)}
                 self.event_counts["unnoticed_loss"] += 1
             node.lost_keys = set()

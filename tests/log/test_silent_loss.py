@@ -111,6 +111,16 @@ async def test_a_truncation_below_the_recorded_committed_count_costs_the_standin
         await cluster["a0"].wait_until_complete(2.0)
 
 
+async def test_survivors_that_hold_the_published_cut_resume_although_one_has_lost_its_disk(cluster):
+    await append_payloads(cluster)
+    await cluster.publish_cut(await cluster["c0"].wait_until_complete(60))
+    await cluster.stop(*NAMES)
+    cluster.wipe("a0")
+    await cluster.start("a0", "c0", "s0")
+    assert set(await asyncio.wait_for(cluster.read_payloads("a0"), 60)) == PAYLOADS
+    await wait_until(lambda: has_members(cluster, "s0", {"a0", "c0", "s0"}))
+
+
 async def test_a_flipped_stream_id_in_the_catalog_does_not_spread(cluster):
     await append_payloads(cluster)
     await cluster.wait_until_replicated(*NAMES)

@@ -7,7 +7,7 @@ Rules (docs/log.md gives the reasons):
 3. A peer's reports count only while it is a member and until another incarnation of it is accepted.
 4. A replica is in good standing if every acknowledged entry that it lacks is on both other members. It is so once every
    member has found its own entries on two members after seeing it restart. Only while a member is out of contact does
-   it rely on its own disk, and then it also requires the entries that the newest version names.
+   it rely on the entries that the newest version names instead; after known damage, only once that member is suspect.
 5. A replica stores nothing until it has confirmed its epoch, with the metadata store or with every peer.
 
 The caller passes monotonic times, calls `handle_tick` after the delay that it last returned, and executes
@@ -76,6 +76,7 @@ class ReplicationCore:
         """The caller sets this too, after it has read the membership from the metadata store and applied it."""
         self.is_draining = False
         self.disk_state = DiskState.NORMAL
+        self._has_required_entries = False
         self._random = random_source
         self._incarnation = random_source.randrange(1, 2**63)
         self._sequence = 0
@@ -134,6 +135,7 @@ class ReplicationCore:
 
     def require_entries(self, counts: Mapping[int, int]) -> None:
         """Note that the entries below `counts` are committed. The replica is not complete until it shows them."""
+        self._has_required_entries |= bool(counts)
         for stream_id, count in counts.items():
             self._update_stream(self._get_stream(stream_id), count)
 
@@ -465,7 +467,9 @@ class ReplicationCore:
     def _update_standing(self, now_s: float) -> None:
         statuses = self.get_current_statuses(now_s)
         if len(statuses) < len(self.peers):
-            self.is_in_standing |= self.is_disk_confirmed and self.has_published_entries and self.has_silent_peer(now_s)
+            is_given_up = self._has_required_entries and bool(self.get_suspects(now_s))
+            is_trusted = self.is_disk_confirmed and self.has_silent_peer(now_s)
+            self.is_in_standing |= self.has_published_entries and (is_trusted or is_given_up)
             return
         self.is_epoch_confirmed = True
         if self.membership.is_replacing_member and not self.has_published_entries:
