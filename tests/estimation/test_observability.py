@@ -222,3 +222,17 @@ def test_every_determined_value_is_published_for_any_partition(name, plan, sigma
     assert is_determined.mean() > 0.5
     assert not is_withheld.any()
     assert get_errors(case, state).max() < 5
+
+
+def test_the_labels_around_an_unobservable_region_do_not_change_every_second():
+    *_, case = expire_region(1)
+    estimator, labels = Estimator(case.system), []
+    is_voltage = case.is_present & (case.system.sensors.kind == SensorKind.VOLTAGE_PU)
+    sigma = case.estimate().buses["sigma"][case.home_bus, 0]
+    sensor = np.where(is_voltage, sigma / case.system.sensors.sigma, np.inf).argmin()
+    for step in range(150):
+        case.time_us[:] = case.as_of_us = case.as_of_us + 100_000
+        case.is_present[case.find_sensors(SensorKind.VOLTAGE_PU, case.home_bus[sensor])] = step % 7 > 0
+        labels.append(flatten_state(case.estimate(estimator, is_live=step > 0), "label") != Label.UNKNOWN)
+    assert not labels[-1].all()
+    assert np.diff(labels[30:], axis=0).any(axis=1).sum() <= 4

@@ -365,6 +365,7 @@ class Area:
         breakers.settle_tests(tables, True)
         bad_data.reject_rows(tables, structure, MIN_SCORE_RATIO)
         relaxation.count_evidence(tables, tie_table)
+        relaxation.count_undetermined_rows(tables)
         relaxation.exclude_weak_rows(tables)
         relaxation.relax_unmeasured_branches(tables, np.zeros(self._gateway_count, np.bool_))
         critical.add_critical_errors(tables, structure, np.zeros(len(tables.rows)))

@@ -30,7 +30,9 @@ from gridtwin.estimation.solver.sparse import multiply_covariance
 from gridtwin.model.sensors import MAX_READING_AGE_US
 
 RETRY_INTERVAL_US = 1_000_000
-"""Evidence far away can determine a flow too, so all equations are restored this often."""
+"""For RETURN_DURATION_US after a change, all equations are restored this often: the cause may have been transient."""
+STEADY_RETRY_INTERVAL_US = 10_000_000
+"""Later they are restored this often, by all areas together: a retry can withhold nearby values for a version."""
 MIN_RESTORATION_INTERVAL_US = 250_000
 """A returning gateway adds evidence in every live attempt, for as long as its sensors' period."""
 RETURN_DURATION_US = 2_000_000
@@ -173,6 +175,16 @@ def count_evidence(tables: Tables, tie_table: RecordArray) -> tuple[int, int]:
     return own_count, far_count
 
 
+@compile_entry
+def count_undetermined_rows(tables: Tables) -> tuple[int, int]:
+    """Count the rows that the latest solve left undetermined, and those of them that now have a usable reading."""
+    row_count = reading_count = 0
+    for index in range(2 * tables.current_start):
+        if not is_determined(tables.rows[index]):
+            row_count, reading_count = row_count + 1, reading_count + is_usable(tables.rows[index])
+    return row_count, reading_count
+
+
 class Relaxation:
     """Keeps an area's branches relaxed over attempts, until their flows may have become determinable."""
 
@@ -185,30 +197,63 @@ class Relaxation:
         self.has_new_relaxation = False
         """Whether a branch has been relaxed in this attempt."""
         self._has_relaxed = self._is_retry_due = False
-        self._own_count = self._far_count = self._period = self._restored_at_us = 0
+        self._own_count = self._far_count = self._report_count = self._undetermined_count = 0
+        self._loaded_at_us = self._restored_at_us = self._changed_at_us = 0
+        self._timed_retry_at_us = 0
+        self._was_relaxed: BoolArray | None = None
+        """The branches that were restored for the present solve."""
 
     def relax_branches(self, tie_table: RecordArray, structure: Structure, are_variances_new: bool) -> bool:
         """Relax the branches that the latest solve shows to be weak. Return whether there is any."""
+        was_relaxed, self._was_relaxed = self._was_relaxed, None
         if not _mark_weak_branches(self._tables, structure, are_variances_new):
             return False
+        is_relaxed = self._tables.branches["is_relaxed"]
+        if was_relaxed is not None and (is_relaxed & was_relaxed).any():
+            is_relaxed &= was_relaxed  # The others only seem weak in the solve with these branches' equations.
         self._has_relaxed = self.has_new_relaxation = True
+        if not self._follows_timed_retry():
+            self._changed_at_us = self._loaded_at_us
+        self._report_count = int(np.count_nonzero(self._tables.ends["report"]))
         self._own_count, self._far_count = count_evidence(self._tables, tie_table)
         return True
 
     def restore_branches(self, as_of_us: int, tie_table: RecordArray, is_live: bool) -> bool:
         """Call this after loading a frame. Return whether equations were restored, which requires screening."""
-        self.has_new_relaxation = False
-        previous_period, self._period = self._period, as_of_us // RETRY_INTERVAL_US
+        was_solve_final, self.has_new_relaxation = not self.has_new_relaxation, False
+        previous_us, self._loaded_at_us = self._loaded_at_us, as_of_us
         self._weak_at_us = as_of_us if self._has_relaxed else self._weak_at_us
         self.was_weak = as_of_us - self._weak_at_us < RETRY_INTERVAL_US
         if not self._has_relaxed:
             return False
-        previous_count, self._own_count = self._own_count, count_evidence(self._tables, tie_table)[0]
-        self._is_retry_due |= self._own_count > previous_count or self._period != previous_period
-        if self._is_retry_due and not (is_live and 0 <= as_of_us - self._restored_at_us < MIN_RESTORATION_INTERVAL_US):
-            self._restored_at_us = as_of_us
+        self._is_retry_due |= self._has_gained_evidence(tie_table, was_solve_final)
+        is_steady = is_live and as_of_us - self._changed_at_us > RETURN_DURATION_US
+        interval_us = STEADY_RETRY_INTERVAL_US if is_steady else RETRY_INTERVAL_US
+        if is_timed := as_of_us // interval_us != previous_us // interval_us and not self._is_retry_due:
+            self._timed_retry_at_us, self.was_weak = as_of_us, not is_steady
+        is_too_soon = is_live and 0 <= as_of_us - self._restored_at_us < MIN_RESTORATION_INTERVAL_US
+        if is_timed or (self._is_retry_due and not is_too_soon):
+            self._was_relaxed = self._tables.branches["is_relaxed"].copy() if is_timed else None
+            self._restored_at_us, self._undetermined_count = as_of_us, 0
             self._tables.branches["is_relaxed"] = self._has_relaxed = self._is_retry_due = False
         return not self._has_relaxed
+
+    def _follows_timed_retry(self) -> bool:
+        return self._loaded_at_us - self._timed_retry_at_us < 2 * MIN_RESTORATION_INTERVAL_US
+
+    def _has_gained_evidence(self, tie_table: RecordArray, was_solve_final: bool) -> bool:
+        """Return whether a report has returned, an undetermined row has a new reading, or fewer rows are undetermined.
+
+        The last shows evidence in other areas. A reading of a row that is determined already cannot add to the rank.
+        """
+        previous = self._own_count, self._report_count, self._undetermined_count
+        undetermined_count, reading_count = count_undetermined_rows(self._tables)
+        self._own_count = count_evidence(self._tables, tie_table)[0]
+        self._report_count = int(np.count_nonzero(self._tables.ends["report"]))
+        self._undetermined_count = undetermined_count if was_solve_final else 0
+        has_new_reading = self._own_count > previous[0] and reading_count > 0
+        has_new_rank = undetermined_count < previous[2] and not self._follows_timed_retry()
+        return has_new_reading or has_new_rank or self._report_count > previous[1]
 
     def relax_returning_gateways(self, as_of_us: int, gateway_age_us: IndexArray) -> None:
         """Relax unmeasured branches in advance at gateways whose readings are still arriving after an outage."""
