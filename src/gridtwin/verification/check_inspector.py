@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 
@@ -15,7 +16,7 @@ from gridtwin.verification.check_state import Observable, StateChecker
 from gridtwin.verification.check_subscribers import check_subscriber, measure_max_gap
 from gridtwin.verification.exemptions import CONTRADICTION_SIGMAS
 from gridtwin.verification.false_values import check_versions
-from gridtwin.verification.records import InspectorRecord, StateSample
+from gridtwin.verification.records import InspectorRecord
 from gridtwin.verification.summary import Findings
 
 COVERAGE_TARGET = 0.99
@@ -120,17 +121,13 @@ def check_inspector(simulation: Simulation, record: InspectorRecord, findings: F
     check_subscriber(simulation, record.subscriber, findings)
     measure_covered_gap(simulation, record, findings)
     measure_false_flags(simulation, record, findings)
-    check_versions(simulation, record.errors, findings)
+    # A Simulation generates readings in buffers of its own, so threads cannot share one.
+    copy_simulation = partial(Simulation, simulation.scenario, simulation.seed, simulation.start_time_us)
+    check_versions(simulation, record.errors, findings, copy_simulation)
     if skips_accuracy or not record.samples:
         return
-
-    def evaluate_sample(sample: StateSample) -> SampleEvaluation:
-        # A Simulation generates readings in buffers of its own, so threads cannot share one.
-        own = Simulation(simulation.scenario, simulation.seed, simulation.start_time_us)
-        return SampleEvaluation(own, sample)
-
     with ThreadPoolExecutor(get_core_count()) as executor:
-        evaluations = list(executor.map(evaluate_sample, record.samples))
+        evaluations = list(executor.map(lambda sample: SampleEvaluation(copy_simulation(), sample), record.samples))
     for evaluation in evaluations:
         findings.merge(check_observed_labels(simulation, evaluation))
         evaluation.check_inferred_labels(findings)

@@ -1,6 +1,7 @@
 """P5 against ground truth, on every version and on past states: false values, wrong breakers, wrong energization."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache
 from itertools import groupby
 
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from gridtwin.arrays import BoolArray, FloatArray, Int64Array, RecordArray
 from gridtwin.model.sensors import MAX_READING_AGE_US, SensorKind
 from gridtwin.model.state import Label, State
+from gridtwin.runtime.process import get_core_count
 from gridtwin.verification.clock import format_offset
 from gridtwin.verification.exemptions import Pocket, PublishedTopology, get_row_buses
 from gridtwin.verification.field import Field, flatten_tables
@@ -23,6 +25,7 @@ MIN_FALSE_ERRORS = np.array([0.01, np.inf, 5.0, 5.0, 5.0, 5.0, np.inf])
 MAX_DURATIONS_S = {"false_value": 1.0, "wrong_breaker": 5.0, "wrong_energization": 5.0}
 EXEMPTION_INTERVAL_US = 500_000
 """The versions of one such interval share one decision on exemptions, which needs a solve."""
+MAX_THREAD_COUNT = 16
 MAX_STORED_ERROR_COUNT = 20_000_000
 
 
@@ -141,13 +144,25 @@ def _check_durations(
         findings.add_violation("P5", evidence, len(violating))
 
 
-def check_versions(field: Field, versions: Sequence[VersionErrors], findings: Findings) -> list[VersionErrors]:
-    """Add the figures and violations of consecutive `versions` to `findings`, and return their non-exempt errors."""
+def check_versions(
+    field: Field,
+    versions: Sequence[VersionErrors],
+    findings: Findings,
+    copy_field: Callable[[], Field] | None = None,
+) -> list[VersionErrors]:
+    """Add the figures and violations of consecutive `versions` to `findings`, and return their non-exempt errors.
+
+    With `copy_field`, exemptions are decided in threads, each on a Field of its own.
+    """
     findings.mark_checked("P5")
+    groups = [list(group) for _, group in groupby(versions, lambda item: item.as_of_us // EXEMPTION_INTERVAL_US)]
+    with ThreadPoolExecutor(min(get_core_count(), MAX_THREAD_COUNT) if copy_field else 1) as executor:
+        exemptions = list(
+            executor.map(lambda group: find_exemptions(copy_field() if copy_field else field, group), groups)
+        )
     remaining = []
-    for _, group in groupby(versions, lambda version: version.as_of_us // EXEMPTION_INTERVAL_US):
-        members = list(group)
-        for version, masks in zip(members, find_exemptions(field, members), strict=True):
+    for members, group_masks in zip(groups, exemptions, strict=True):
+        for version, masks in zip(members, group_masks, strict=True):
             values, breakers, buses = (table[~mask] for table, mask in zip(version.tables, masks, strict=True))
             remaining.append(replace(version, values=values, breakers=breakers, buses=buses))
             findings.add_sum("checked_value_count", version.value_count)
