@@ -13,7 +13,7 @@ from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.assembly import build_system, choose_area_count
 from gridtwin.model.importers.measurements import CurrentPhasors
 from gridtwin.model.importers.system import read_model_with_sensors
-from gridtwin.model.sensors import MAX_READING_AGE_US, Quality, Readings, Sensors
+from gridtwin.model.sensors import Quality, Readings, Sensors, compute_max_reading_age_us
 from gridtwin.model.state import BUS_COLUMNS, State
 from gridtwin.model.system import System
 from gridtwin.model.tables import find_rows, select_rows
@@ -31,7 +31,7 @@ class Estimate:
     state: State
     as_of_us: int
     expired_sensor_count: int
-    """Sensors that have readings, but none in the 5 s up to the as-of time. On-change sensors do not count."""
+    """Sensors that have readings, but none that counts at the as-of time. On-change sensors do not count."""
     notes: list[str]
     """For the user: what was skipped or assumed."""
 
@@ -96,7 +96,8 @@ def _count_expired_sensors(sensors: Sensors, readings: Readings, as_of_us: int) 
     age_us = as_of_us - readings.event_time_us
     is_expired = np.zeros(len(sensors), np.bool_)
     is_expired[readings.sensor_index] = True
-    is_expired[readings.sensor_index[(age_us >= 0) & (age_us <= MAX_READING_AGE_US)]] = False
+    is_fresh = (age_us >= 0) & (age_us <= compute_max_reading_age_us(sensors)[readings.sensor_index])
+    is_expired[readings.sensor_index[is_fresh]] = False
     return int(np.count_nonzero(is_expired & ~sensors.is_on_change))
 
 

@@ -321,6 +321,14 @@ def test_a_change_that_a_stall_made_old_is_repeated_in_the_batch_that_claims_its
     assert recent[0].base_time_us == NOW_US + 6_000_000
 
 
+def test_an_analog_report_that_a_stall_made_old_is_in_the_batch_that_claims_its_time():
+    buffer = ReadingBuffer(SensorTable(["p"], [], []), NOW_US)
+    for offset_us, value in ((-5, 1.0), (2, 3.0), (1, 2.0)):
+        buffer.add_reading("p", value, NOW_US + offset_us, 0, NOW_US + 2)
+    recent, other = buffer.take_batches(NOW_US + 6_000_000, NOW_US)
+    assert [np.frombuffer(batch.body, READING_DTYPE)["value"].tolist() for batch in recent + other] == [[3], [1, 2]]
+
+
 async def test_only_the_newest_batches_are_resent_after_leaving_a_slow_replica(shard, monkeypatch):
     monkeypatch.setattr("gridtwin.client.gateway_delivery.MAX_LIVE_AGE_S", TIMEOUT_S)
     for log in shard.logs:

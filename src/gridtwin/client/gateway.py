@@ -199,7 +199,8 @@ class GatewayClient:
     def flush(self) -> None:
         """Send the reported readings now, or a heartbeat if there are none."""
         now_us = self._clock()
-        recent, other = self._buffer.take_batches(now_us) if self._buffer is not None else ([], [])
+        claimed_us = self._reported_until_us or now_us
+        recent, other = self._buffer.take_batches(now_us, claimed_us) if self._buffer is not None else ([], [])
         for batch in other:
             self._delivery.submit_replay(batch)
         if not recent and self._delivery.live.can_send(time.monotonic()):

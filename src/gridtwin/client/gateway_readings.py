@@ -88,8 +88,12 @@ class ReadingBuffer:
     def forget_positions(self) -> None:
         self._positions.clear()
 
-    def take_batches(self, now_us: int) -> tuple[list[Batch], list[Batch]]:
-        """Empty the buffer, and return the batches of recent readings and those of all other readings."""
+    def take_batches(self, now_us: int, reported_until_us: int = MAX_EVENT_TIME_US) -> tuple[list[Batch], list[Batch]]:
+        """Empty the buffer, and return the batches of recent readings and those of all other readings.
+
+        The first claim the time after `reported_until_us`, so they also have each analog sensor's newest reading of
+        that time: it may be a report on change.
+        """
         # After a stall of the process, a buffered change is not recent, and so not in the batch that claims its time.
         self.is_integrity_due |= self._oldest_change_us < now_us - MAX_READING_AGE_US
         self._oldest_change_us = MAX_EVENT_TIME_US
@@ -105,6 +109,12 @@ class ReadingBuffer:
         columns = [np.array(column) for column in zip(*self._readings, strict=True)]
         self._readings = []
         is_recent = (columns[1] >= now_us - MAX_READING_AGE_US) & (columns[1] <= now_us + MAX_CLOCK_LEAD_US)
+        overdue = np.flatnonzero((columns[1] > reported_until_us) & (columns[1] < now_us - MAX_READING_AGE_US))
+        if len(overdue):
+            covered = np.union1d(columns[0][is_recent], list(self._breakers | self._on_change_breakers))
+            overdue = overdue[~np.isin(columns[0][overdue], covered)]
+            overdue = overdue[np.argsort(-columns[1][overdue], kind="stable")]
+            is_recent[overdue[np.unique(columns[0][overdue], return_index=True)[1]]] = True
         recent, other = (create_batches(*(column[mask] for column in columns)) for mask in (is_recent, ~is_recent))
         return recent, other
 

@@ -10,7 +10,7 @@ from gridtwin.arrays import RecordArray
 from gridtwin.history.messages import Element
 from gridtwin.history.values import describe_reading, describe_settings, describe_values, get_element_id, locate_element
 from gridtwin.model.elements import ElementIndex
-from gridtwin.model.frame import Evidence, Frame, RejectionReason
+from gridtwin.model.frame import Evidence, Frame, QuantityFlag, RejectionReason
 from gridtwin.model.sensors import FIRST_BRANCH_KIND, IS_DISCRETE, MAX_READING_AGE_US, QUANTITY_KINDS, SensorKind
 from gridtwin.model.state import Reason, State
 from gridtwin.model.system import System
@@ -119,6 +119,9 @@ class ProvenanceSources:
             if len(reasons := table["reason"][table["sensor_index"] == sensor]):
                 return RejectionReason(reasons[0]).name.lower()
         if system.sensors.kind[sensor] != SensorKind.BREAKER:
+            quantity = frame.quantities[system.sensor_target_index[sensor] - system.partition.quantity_start[area]]
+            if system.sensors.is_on_change[sensor] and not quantity["flags"] & QuantityFlag.ON_CHANGE:
+                return "expired"
             return "not_converged" if area_reason == Reason.NOT_CONVERGED else "used"
         breaker = frame.breakers[system.sensor_target_index[sensor] - system.partition.breaker_start[area]]
         if age_us > MAX_READING_AGE_US and not system.sensors.is_on_change[sensor]:
