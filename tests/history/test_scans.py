@@ -7,6 +7,7 @@ from collections import defaultdict
 import pytest
 from msgspec.structs import replace
 
+from gridtwin.cli.history import _format_events
 from gridtwin.compaction import reader, sections
 from gridtwin.compaction.codec import ParquetCodec
 from gridtwin.compaction.writer import compact_payloads
@@ -243,6 +244,7 @@ def test_a_late_report_splits_a_run_and_chatter_is_grouped(log):
     assert report.events[-1].event_time.endswith(":05.000Z")
     assert report.events[-1].earliest_time.endswith(":02.000Z")
     assert report.groups[-1].positions == ["open", "closed"]
+    assert "closed -> open -> closed (2 changes since" in list(_format_events(report))[-1]
 
 
 @pytest.mark.parametrize("is_compacted", [False, True])

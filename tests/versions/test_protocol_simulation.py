@@ -203,6 +203,10 @@ def test_reader_finds_every_version_by_number_and_time():
             assert await reader.get_manifest(manifest.version) == manifest
             assert await reader.find_version_at(manifest.committed_at_us) == manifest
             assert await reader.find_version_at(successor.committed_at_us - 1) == manifest
+            time_us, head = successor.committed_at_us - 1, await reader.get_head()
+            assert await reader.find_version_near(time_us, 0, head) == manifest
+            near = await reader.find_version_near(time_us, 10**6, head)
+            assert near == manifest or time_us - 10**6 <= near.committed_at_us <= time_us
         with pytest.raises(NotFoundError, match="expected 1 to"):
             await reader.get_manifest(10**9)
         with pytest.raises(NotFoundError, match="or later"):

@@ -1,13 +1,11 @@
 """One value of one element over a time range."""
 
 import asyncio
-import contextlib
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 
-from gridtwin.errors import NotFoundError
 from gridtwin.history.messages import Element, GetSeries
 from gridtwin.history.states import PastStates
 from gridtwin.history.values import describe_values, get_element_id, locate_element
@@ -22,7 +20,7 @@ from gridtwin.versions.manifest import Manifest
 from gridtwin.versions.reader import VersionReader
 
 CONCURRENT_POINT_COUNT = 8
-"""A published point is a chain of about ten dependent reads of the log, so its time is mostly latency."""
+"""A published point is a chain of dependent reads of the log, so its time is mostly latency."""
 
 
 class _Locator:
@@ -83,18 +81,21 @@ class SeriesReader:
         self, query: GetSeries, locator: _Locator, manifest: Manifest, times_us: list[int]
     ) -> list[SeriesPoint]:
         head = await self._reader.get_head()
+        tolerance_us = (times_us[-1] - times_us[0]) // (2 * len(times_us))
         points: dict[int, SeriesPoint] = {}
 
         async def read_range(range_times_us: list[int]) -> None:
             for time_us in range_times_us:
-                with contextlib.suppress(NotFoundError):
-                    source = await self._reader.find_version_at(time_us, head)
-                    if source.model_hash not in locator.locations:
-                        locator.locate_element(await self._models.load_model(source))
-                    if source.version not in points and (location := locator.locations[source.model_hash]):
-                        area, row = location
-                        (state,) = await self._reader.read_states(source, [area])
-                        points[source.version] = _create_point(query, state, row, source.version, source.as_of_us)
+                is_end = time_us in (times_us[0], times_us[-1])
+                source = await self._reader.find_version_near(time_us, 0 if is_end else tolerance_us, head)
+                if source is None:
+                    continue
+                if source.model_hash not in locator.locations:
+                    locator.locate_element(await self._models.load_model(source))
+                if source.version not in points and (location := locator.locations[source.model_hash]):
+                    area, row = location
+                    (state,) = await self._reader.read_states(source, [area])
+                    points[source.version] = _create_point(query, state, row, source.version, source.as_of_us)
 
         # Neighbouring times share manifests and keyframes, which the reader caches.
         size = -(-len(times_us) // CONCURRENT_POINT_COUNT)

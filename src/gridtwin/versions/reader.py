@@ -75,9 +75,9 @@ class VersionReader:
             raise NotFoundError(f"version={version} was skipped when the metadata store was restored")
         return manifest
 
-    async def find_version_at(self, time_us: int, head: Manifest | None = None) -> Manifest:
-        """Return the version that was the newest at cluster time `time_us`, up to `head` if that is given."""
-        head = head or await self.get_head()
+    async def find_version_at(self, time_us: int) -> Manifest:
+        """Return the version that was the newest at cluster time `time_us`."""
+        head = await self.get_head()
         if head.committed_at_us <= time_us:
             return head
         successor = await self._find_oldest(head, lambda ancestor: ancestor.committed_at_us > time_us)
@@ -87,6 +87,21 @@ class VersionReader:
                 f"expected {format_time(successor.committed_at_us)} or later"
             )
         return await self._read_record(successor.ancestors[0].blob, Manifest)
+
+    async def find_version_near(self, time_us: int, tolerance_us: int, head: Manifest) -> Manifest | None:
+        """Return a version that was the newest at some time from `tolerance_us` before `time_us` up to it, if any.
+
+        The search ends at the first that qualifies, which saves the lowest levels of the tree of ancestors.
+        """
+        manifest = head
+        while manifest.committed_at_us > time_us:
+            later = [ancestor for ancestor in manifest.ancestors if ancestor.committed_at_us > time_us]
+            earlier = manifest.ancestors[len(later) :]
+            is_found = bool(earlier) and (not later or earlier[0].committed_at_us >= time_us - tolerance_us)
+            if not is_found and not later:
+                return None
+            manifest = await self._read_record((earlier[0] if is_found else later[-1]).blob, Manifest)
+        return manifest
 
     async def follow(self) -> AsyncIterator[Manifest]:
         """Yield committed manifests in increasing order, skipping those that a slow caller missed."""
