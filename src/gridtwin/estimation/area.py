@@ -170,6 +170,7 @@ class Area:
         is_estimated = False
         if self._is_flat and not starts.can_solve_alone(tables):
             islands.repair_start(tables, True)
+            starts.spread_phase_shifts(tables)
             tables.estimate_point[:] = tables.point
             breakers.settle_tests(tables, True)
             self._is_flat = False

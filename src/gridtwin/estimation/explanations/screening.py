@@ -14,7 +14,7 @@ from gridtwin.estimation.measurements import readings
 from gridtwin.estimation.measurements.expiry import GatewayExpiry
 from gridtwin.estimation.network import breakers, islands, physics
 from gridtwin.estimation.network.layout import ACCEPTED, COMPONENT_DTYPE, DISCOUNTED, QUARANTINED, Structure, Tables
-from gridtwin.estimation.solver import convergence, sparse
+from gridtwin.estimation.solver import convergence, sparse, starts
 
 DAMPING = 0.3
 """In units of the pivot threshold. A damped step is the shortest one where the readings leave a choice."""
@@ -132,6 +132,8 @@ class Screening:
         self._structure = self._get_structure()
         islands.summarize_components(tables, self._components)
         islands.repair_start(tables, is_flat)
+        if is_flat:
+            starts.spread_phase_shifts(tables)
         return self._fit()
 
     def _solve(self, damping: float) -> None:

@@ -1,10 +1,32 @@
-"""Decides whether a solve of one area by itself gives a better first linearization point than a flat start."""
+"""The first linearization point of an area without an estimate."""
+
+import numpy as np
 
 from gridtwin.estimation.measurements.parameters import MIN_MEASURED_SHARE
-from gridtwin.estimation.network.layout import Tables
+from gridtwin.estimation.network.layout import MODE_SERIES, MODE_SHORT, Tables
 
 MAX_APPROACH_ROUND_COUNT = 6
 """Fitted. A flat start that has not settled after this many rounds is tested for weak branches anyway."""
+MAX_START_FLOW_PU = 20.0
+"""Fitted. A larger flow at the first point has a reactive loss that makes Gauss-Newton collapse the voltages."""
+MAX_SUSCEPTANCE_PU = 1e5
+
+
+def spread_phase_shifts(tables: Tables) -> None:
+    """Call this after a flat start. Distribute each loop's phase shift over its branches, as a DC power flow does."""
+    ends, angle = tables.ends[::2], tables.point[: tables.own_count, 0]
+    is_closed = ((ends["mode"] == MODE_SERIES) | (ends["mode"] == MODE_SHORT)) & ~tables.branches["is_tie"]
+    near, far = ends["bus"][is_closed], ends["far_bus"][is_closed]
+    susceptance = 1 / np.maximum(np.abs(tables.branches["impedance"][is_closed]), 1 / MAX_SUSCEPTANCE_PU)
+    mismatch = np.angle(ends["drop_offset"][is_closed] * np.exp(1j * (angle[near] - angle[far])))
+    if np.abs(susceptance * mismatch).max(initial=0.0) < MAX_START_FLOW_PU:
+        return
+    from scipy import sparse  # Few grids get here, and the import takes longer than their estimate.
+
+    rows = np.tile(np.arange(len(near)), 2)
+    incidence = sparse.csr_array((np.repeat([-1.0, 1.0], len(near)), (rows, np.r_[near, far])), (len(near), len(angle)))
+    laplacian = incidence.T @ sparse.diags_array(susceptance) @ incidence + 1e-6 * sparse.eye_array(len(angle))
+    angle += sparse.linalg.spsolve(laplacian.tocsc(), incidence.T @ (susceptance * mismatch))
 
 
 def can_solve_alone(tables: Tables) -> bool:
