@@ -100,3 +100,39 @@ The rest are three small trips whose effect on the old readings stays within the
 An area can solve for the effect of its own critical sensors, but a neighbour needs that effect at all of its boundary buses.
 It now travels as a fourth right-hand side. Hiding it in the two probes was rejected: near an unobservable region their
 rounding noise is as large as the effect.
+
+## Rank, not precision
+
+Independent tests found nearly every angle withheld on grids with V, P and Q at each bus and no flow sensors, and results that depended
+on the number of areas. `experiments/survey_observability.py` reproduces this on 53 MATPOWER cases of up to 1,500 buses, with 1, 8 and
+many areas (133 estimates for each plan). The table has the values withheld, of about 170,000 that the reference determines within the limits.
+
+| Change, cumulative | Injections | Flows | Both | Injections and one voltage | The same at 10% (of 110,000) |
+|---|---|---|---|---|---|
+| Before | 42,865 | 237 | 12 | 54,945 | 15,627 |
+| Relax a determined flow only if losses give over half of its information | 15,128 | 615 | 0 | 28,595 | 8,913 |
+| Only if the rest cannot exclude the second root | 4,649 | 615 | 0 | 18,266 | 8,509 |
+| A pivot threshold 100 times lower | 4,657 | 0 | 0 | 15,839 | 3,899 |
+| No isolated solve of an area without flow sensors; test only near the solution | 0 | 0 | 0 | 6,605 | 3,568 |
+| Also relax a voltage drop with a sigma over 0.03 | 0 | 0 | 0 | 8,331 | 4,558 |
+
+The old test compared a flow's sigma with the area's typical sensor, so one coarse generator relaxed a branch, which made its neighbours
+undetermined, and so on. The new one asks where the information comes from. One product with the global covariance gives every row's
+response to the flow, and from that the share that passes through losses. It is 1 for a flow that only losses determine, at any scale of
+the sigmas. A second factorization of a lossless model would be exact, but costs every area a round whenever an outage changes.
+
+What failed:
+
+- **The share alone.** Losses often give most of the information on a generator's flow, although its own coarse sensor fixes the sign.
+- **Ignoring the direct readings.** With random loss of sensors, a radial 450 MW generator then settled at -212 ± 57 MW in 2 of 120 cases.
+  Doubling the share of a flow that crosses a tie withheld 16,666 values again. Now a share above one half relaxes a branch if no reading of the
+  same component responds.
+- **A threshold 10,000 times lower** gained nothing more.
+
+`experiments/survey_sensor_loss.py`, with single quantities lost in 500 cases: 4.6% withheld and none over 6 sigma before; 2.5% withheld and one
+case with a wrong root after, in which a good reading had been rejected. The last two columns still lose values on case59, case145, case300 and
+others, where sigmas of tens of MW make the linearization invalid.
+
+Two more causes showed only on large grids and in replay. A stiff phase shifter started flat with 425 per unit of flow, and the voltages of
+the RTE cases collapsed; the shift is now spread over its loop first. And the retry of relaxed branches, once per second, withheld a third of a
+feeder's voltages for one version each time. It now follows new rank, and otherwise runs every 10 s.

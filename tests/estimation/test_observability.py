@@ -236,3 +236,8 @@ def test_the_labels_around_an_unobservable_region_do_not_change_every_second():
         labels.append(flatten_state(case.estimate(estimator, is_live=step > 0), "label") != Label.UNKNOWN)
     assert not labels[-1].all()
     assert np.diff(labels[30:], axis=0).any(axis=1).sum() <= 4
+
+
+def test_a_flat_start_converges_with_stiff_phase_shifters():
+    case = create_plan_case("case6470rte", "both", 1)
+    assert get_coverage(case.estimate()) > 0.99

@@ -4,9 +4,7 @@ A first pass detects bursts. In a strong burst it is biased twice: residuals are
 residual of a noisy one. Variance-component estimation then refines the factors. See journal/measurement-model.md.
 """
 
-from typing import Any
-
-from gridtwin.arrays import RecordArray
+from gridtwin.arrays import FloatArray, RecordArray
 from gridtwin.jit import compile_inline_kernel, compile_leaf_kernel
 from gridtwin.telemetry.voting import (
     MAX_NOISE_SIGMAS,
@@ -18,9 +16,11 @@ from gridtwin.telemetry.voting import (
 
 MIN_SAMPLE_COUNT = 8
 """Fitted: with fewer residuals, one faulty sensor looks like a burst."""
-MIN_REFINED_FACTOR = 12.0
+MIN_REFINED_FACTOR = 9.0
 """Fitted: up to three times the stated sigma, the first pass is accurate enough."""
 REFINEMENT_COUNT = 3
+NEIGHBOUR_SAMPLE_COUNT = 0.25
+"""Fitted: an adjacent period counts as one residual of two equal sensors."""
 MAX_REFINED_SIGMAS = 60.0
 """Derived: five sigmas of the strongest burst of the field conditions. A larger residual is a fault or a change."""
 MAX_REFINED_SQUARE = 16.0
@@ -28,10 +28,9 @@ MAX_REFINED_SQUARE = 16.0
 
 
 @compile_inline_kernel
-def _is_noisy(scatter: Any) -> bool:
+def _is_noisy(square_sum: float, count: float) -> bool:
     """Whether a chi-square sum exceeds its mean by eight standard deviations, plus a margin for its skew."""
-    count = scatter["count"]
-    return bool(count >= MIN_SAMPLE_COUNT and scatter["square_sum"] > count + 8.0 * (2.0 * count) ** 0.5 + 15.0)
+    return bool(count >= MIN_SAMPLE_COUNT and square_sum > count + 8.0 * (2.0 * count) ** 0.5 + 15.0)
 
 
 @compile_leaf_kernel
@@ -84,16 +83,30 @@ def _add_factor_estimates(arrays: VotingArrays, count: int) -> None:
 
 
 @compile_leaf_kernel
-def _update_factors(arrays: VotingArrays, gateway: int, is_refinement: bool) -> bool:
-    """Derive the gateway's noise factors from its scatters, and clear those. Return whether a factor is large."""
-    max_factor = 1.0
+def _detect_bursts(scatters: RecordArray, factors: FloatArray) -> bool:
+    """Set the factors of one gateway's noisy periods. Return whether up to three periods are a strong burst."""
+    is_strong = False
     for period in range(NOISE_PERIOD_COUNT):
-        scatter = arrays.period_scatter[gateway, period]
-        if scatter["count"] > 0 and (is_refinement or _is_noisy(scatter)):
-            arrays.noise_factor[gateway, period] = max(scatter["square_sum"] / scatter["count"], 1.0)
-        max_factor = max(max_factor, arrays.noise_factor[gateway, period])
-        scatter["square_sum"] = scatter["count"] = 0.0
-    return max_factor >= MIN_REFINED_FACTOR
+        square_sum = count = 0.0
+        for offset in range(3):
+            scatter = scatters[(period + offset) % NOISE_PERIOD_COUNT]
+            square_sum, count = square_sum + scatter["square_sum"], count + scatter["count"]
+            if _is_noisy(square_sum, count):
+                factors[period] = square_sum / count if offset == 0 else factors[period]
+                is_strong |= square_sum >= MIN_REFINED_FACTOR * count
+    return is_strong
+
+
+@compile_leaf_kernel
+def _refine_factors(scatters: RecordArray, factors: FloatArray) -> None:
+    """Set the factors of one gateway. A period with few residuals leans on the two beside it."""
+    for period in range(NOISE_PERIOD_COUNT):
+        square_sum, count = float(scatters[period]["square_sum"]), float(scatters[period]["count"])
+        for offset in (1, NOISE_PERIOD_COUNT - 1):
+            scatter = scatters[(period + offset) % NOISE_PERIOD_COUNT]
+            share = NEIGHBOUR_SAMPLE_COUNT / max(scatter["count"], NEIGHBOUR_SAMPLE_COUNT)
+            square_sum, count = square_sum + share * scatter["square_sum"], count + share * scatter["count"]
+        factors[period] = max(square_sum / count, 1.0) if count > 0 else 1.0
 
 
 @compile_leaf_kernel
@@ -113,5 +126,12 @@ def estimate_noise(arrays: VotingArrays, review_count: int, as_of_us: int, quant
                 elif count > 1:
                     _add_factor_estimates(arrays, count)
         for gateway in range(first_gateway, last_gateway + 1):
-            if is_selected[gateway]:
-                is_selected[gateway] = _update_factors(arrays, gateway, pass_index > 0) or pass_index > 0
+            if not is_selected[gateway]:
+                continue
+            scatters, factors = arrays.period_scatter[gateway], arrays.noise_factor[gateway]
+            if pass_index == 0:
+                is_selected[gateway] = _detect_bursts(scatters, factors)
+            else:
+                _refine_factors(scatters, factors)
+            for period in range(NOISE_PERIOD_COUNT):
+                scatters[period]["square_sum"] = scatters[period]["count"] = 0.0
