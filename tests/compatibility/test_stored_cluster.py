@@ -18,6 +18,8 @@ from gridtwin.cluster.supervisor import Supervisor
 from gridtwin.compaction.index import VERSION_KEY
 from gridtwin.log.entries import StreamKind
 from gridtwin.log.segment import read_record, recover_segment
+from gridtwin.model.sensors import SensorKind
+from gridtwin.model.storage import load_system
 from gridtwin.model.times import parse_time
 from gridtwin.protocol.packing import unpack_payload
 from gridtwin.runtime.certificates import create_secrets
@@ -25,8 +27,10 @@ from gridtwin.runtime.config import ClusterConfig
 from gridtwin.runtime.config_file import save_config
 from gridtwin.runtime.credentials import Principal
 from gridtwin.runtime.files import read_toml
+from gridtwin.verification.model_edits import EditedModel
 from tests.compatibility.write_cluster_fixture import LAYOUT
 from tests.polling import TIMEOUT_S
+from tests.rollout.support import run_command, save_model
 
 ARCHIVE_NAMES = ["cluster-0.1.0.tar.xz", "cluster-0.2.0.tar.xz"]
 
@@ -52,6 +56,7 @@ def cluster(request, tmp_path_factory):
         credential = supervisor.security.credentials.sign(Principal("viewer", "viewer"))
         yield SimpleNamespace(
             config=supervisor.config,
+            config_path=config_path,
             profile=create_profile(supervisor.config, credential),
             **json.loads((directory / "expected.json").read_text()),
         )
@@ -129,6 +134,23 @@ async def test_new_versions_continue_the_stored_ones(cluster, client):
             await asyncio.sleep(0.1)
     assert update.version > cluster.state["version"]
     assert set(get_voltages(await client.get_state(version=update.version))) == {None}
+
+
+async def test_stored_data_is_unchanged_after_a_model_change(cluster, client, tmp_path):
+    system = load_system(cluster.config.model_path)
+    model = EditedModel(system.grid, system.sensors).add_open_line(0, *system.grid.buses.id[:2].tolist())
+    model = model.renumber_branches().add_sensor(
+        "v-new", "gw-new", SensorKind.VOLTAGE_PU, system.grid.buses.id[0], 0.01
+    )
+    path = save_model(model.remove_sensors(model.sensors.id == system.sensors.id[0]), tmp_path)
+    status, output = await run_command("model", "apply", cluster.config_path, "--model", path)
+    assert status == 0, output
+    await test_every_acknowledged_reading_is_read_back(cluster, client)
+    await test_a_stored_version_is_unchanged(cluster, client)
+    expected, time_us = cluster.past_state, parse_time(cluster.past_state["as_of"])
+    assert_contains(json.loads(await client.export_past_state(time_us, expected["version"])), expected)
+    revised = json.loads(await client.export_past_state(time_us))
+    assert get_voltages(revised) == pytest.approx(get_voltages(expected), abs=0.005)
 
 
 def get_voltages(state):

@@ -2,8 +2,12 @@
 
 import asyncio
 import json
+import os
+import re
 import shutil
+import subprocess
 import sys
+from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
@@ -25,6 +29,7 @@ from tests.polling import TIMEOUT_S
 from tests.rollout.support import SteadyField, run_command, save_model, wait_until
 
 NEW_BUS_ID = 9000
+SCENARIO_PATH = Path(__file__).parents[2] / "scenarios" / "model_changes_smoke.toml"
 
 
 @pytest.fixture
@@ -217,3 +222,16 @@ async def test_no_interruption_import_or_restart_gives_a_node_another_model(clus
         after = await wait_for_known_state(cluster)
         assert (await client.get_version(after["version"])).model_hash == model_hash
         assert await client.get_state(version=before["version"]) == before
+
+
+def test_the_checker_passes_ten_changes_and_finds_a_planted_bug(tmp_path):
+    reports = []
+    for python_path in ([], [str(Path(__file__).with_name("planted_bug"))]):
+        environment = {**os.environ, "PYTHONPATH": os.pathsep.join([*python_path, *sys.path])}
+        command = [sys.executable, "-m", "gridtwin", "bench", str(SCENARIO_PATH), f"--data-directory={tmp_path}"]
+        options = [f"--output={tmp_path / 'report.json'}", "--skip-accuracy", "--skip-compaction"]
+        subprocess.run([*command, *options], env=environment, timeout=800, check=False)
+        reports.append(json.loads((tmp_path / "report.json").read_text()))
+    assert "P13" in reports[0]["checked_promises"]
+    assert reports[0]["violations"] == []
+    assert any(re.match("P13 .*after a model change", violation) for violation in reports[1]["violations"])

@@ -1,0 +1,143 @@
+"""Keys keep their meaning from one model to the next."""
+
+import random
+
+import numpy as np
+import pytest
+
+from gridtwin.errors import InvalidInputError
+from gridtwin.ingest.points import GatewayPoints
+from gridtwin.model.assembly import build_system
+from gridtwin.model.catalog import PointCatalog, get_keys
+from gridtwin.model.sensors import SensorKind
+from gridtwin.model.storage import load_system, save_system
+from gridtwin.model.system import get_gateway_areas
+from gridtwin.protocol.sensor_table import create_sensor_table
+from gridtwin.rollout.difference import compare_models, format_differences
+from gridtwin.rollout.successor import build_successor
+from gridtwin.verification.model_edits import EditedModel
+from gridtwin.verification.model_plan import plan_changes
+
+
+def build_next(system, model):
+    return build_successor(system, model.grid, model.sensors)
+
+
+def describe_points(system):
+    """Return the meaning of each stored (gateway key, wire index), and of each sensor key."""
+    catalog = PointCatalog(system)
+    points = np.arange(len(catalog))
+    gateway_key = catalog.get_gateway_keys(points)
+    columns = (
+        catalog.sensor_key,
+        catalog.get_column("id"),
+        catalog.get_column("kind"),
+        catalog.gateways.id[gateway_key],
+    )
+    meanings = zip(*(column.tolist() for column in (*columns, catalog.gateways.area[gateway_key])), strict=True)
+    return dict(
+        zip(
+            zip(gateway_key.tolist(), (points - catalog.point_start[gateway_key]).tolist(), strict=True),
+            meanings,
+            strict=True,
+        )
+    )
+
+
+def get_branch_key(system, branch_id):
+    return get_keys(system).branch_key[system.grid.branches.id == branch_id].item()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_sequence_of_models_changes_a_point_or_invalidates_a_table(small_system, seed, tmp_path):
+    models = [change.model for change in plan_changes(small_system, seed)]
+    system, known, tables = small_system, describe_points(small_system), set()
+    for model in [*models, *random.Random(seed).choices(models, k=10)]:
+        catalog = PointCatalog(system)
+        tables |= {
+            (name, create_sensor_table(catalog, key).compute_hash())
+            for name, key in catalog.newest_gateway_keys.items()
+        }
+        save_system(build_next(system, model), tmp_path)
+        system = load_system(tmp_path)
+        points, gateway_points = describe_points(system), GatewayPoints(system)
+        assert points.items() >= known.items()
+        assert sorted(meaning[0] for meaning in points.values()) == list(range(len(points)))
+        assert sorted(system.sensors.id.tolist()) == sorted(model.sensors.id.tolist())
+        keys = get_keys(system)
+        assert [
+            points[key][1]
+            for key in zip(
+                keys.gateway_key[system.sensors.gateway_index].tolist(), keys.wire_index.tolist(), strict=True
+            )
+        ] == system.sensors.id.tolist()
+        np.testing.assert_array_equal(keys.gateways.area[keys.gateway_key], get_gateway_areas(system))
+        for name, table_hash in tables:
+            is_current = table_hash == gateway_points.get_table_hash(gateway_points.gateway_keys[name])
+            assert is_current or gateway_points.is_earlier_table(name, table_hash)
+        known = points
+    undone = build_next(system, models[-1])
+    assert compare_models(small_system, undone) == []
+    np.testing.assert_array_equal(undone.keys.sensor_key, np.arange(len(small_system.sensors)))
+    np.testing.assert_array_equal(undone.keys.branch_key, np.arange(len(small_system.grid.branches)))
+
+
+def test_a_sensor_with_another_meaning_gets_another_wire_index(small_system):
+    sensors, model = small_system.sensors, EditedModel(small_system.grid, small_system.sensors)
+    row = int(np.flatnonzero(sensors.kind == SensorKind.P_FLOW_MW)[0])
+    sensor_id, wire_index = sensors.id[row].decode(), get_keys(small_system).wire_index[row]
+    changed = build_next(small_system, model.change_sensor(sensor_id, kind=SensorKind.Q_FLOW_MVAR))
+    ids = create_sensor_table(PointCatalog(changed), sensors.gateway_index[row]).ids
+    assert (ids[wire_index], ids[-1]) == ("", sensor_id)
+    assert f"  ~ {sensor_id}: kind 'p_flow_mw' -> 'q_flow_mvar'" in format_differences(
+        compare_models(small_system, changed)
+    )
+    ids = create_sensor_table(PointCatalog(build_next(changed, model)), sensors.gateway_index[row]).ids
+    assert (ids[wire_index], ids[-1]) == (sensor_id, "")
+
+
+def create_parallel_lines(system, reactances_pu):
+    """Return a model whose first rows are lines between the same two buses, numbered as in a MATPOWER case."""
+    model, bus_ids = EditedModel(system.grid, system.sensors), system.grid.buses.id[[0, -1]].tolist()
+    for index, reactance_pu in enumerate(reactances_pu):
+        model = model.add_open_line(index - len(reactances_pu), *bus_ids, reactance_pu)
+    return model.renumber_branches()
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "expected_rows"),
+    [
+        ([0.1, 0.2], [0.2, 0.1], [2, 1]),
+        ([0.1, 0.2], [0.1, 0.25], [1, 2]),
+        ([0.1, 0.2], [0.2], [2]),
+        ([0.1, 0.2], [0.3, 0.1, 0.2], [None, 1, 2]),
+    ],
+)
+def test_parallel_circuits_keep_their_keys_when_rows_move(small_system, before, after, expected_rows):
+    model = create_parallel_lines(small_system, before)
+    old = build_system(model.grid, model.sensors, 4)
+    new = build_next(old, create_parallel_lines(small_system, after))
+    expected = [len(old.grid.branches) if row is None else get_branch_key(old, row) for row in expected_rows]
+    assert [get_branch_key(new, row + 1) for row in range(len(after))] == expected
+    assert get_branch_key(new, len(after) + 1) == get_branch_key(old, len(before) + 1)
+
+
+def test_removing_one_of_two_equal_circuits_needs_a_sensor_that_tells_which(small_system):
+    twins, single = create_parallel_lines(small_system, [0.1, 0.1]), create_parallel_lines(small_system, [0.1])
+    with pytest.raises(InvalidInputError, match=r"are ambiguous: branches \[1, 2\] of the present model became \[1\]"):
+        build_next(build_system(twins.grid, twins.sensors, 4), single)
+    twins = twins.add_sensor("p-second", "gw-new", SensorKind.P_FLOW_MW, 2, 1.0)
+    old = build_system(twins.grid, twins.sensors, 4)
+    new = build_next(old, single.add_sensor("p-second", "gw-new", SensorKind.P_FLOW_MW, 1, 1.0))
+    assert get_branch_key(new, 1) == get_branch_key(old, 2)
+    assert not len(new.keys.retired)
+
+
+def test_an_area_that_loses_all_buses_gets_others(small_system):
+    model, partition = EditedModel(small_system.grid, small_system.sensors), small_system.partition
+    bus_ids = small_system.grid.buses.id.tolist()
+    for row in range(partition.bus_start[1], partition.bus_start[2]):
+        model = model.add_open_line(10**6 + row, bus_ids[0], bus_ids[row], reactance_pu=1e-5)
+    for row in range(1, partition.bus_start[1]):
+        model = model.add_open_line(10**6 + row, bus_ids[0], bus_ids[row], reactance_pu=1e-5)
+    assert np.diff(build_next(small_system, model).partition.bus_start).min() > 0

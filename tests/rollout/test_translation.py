@@ -1,0 +1,81 @@
+"""A stored reading reaches its own sensor in every model, or none."""
+
+import numpy as np
+import pytest
+
+from gridtwin.history import summaries
+from gridtwin.history.breaker_index import BreakerIndex
+from gridtwin.history.indexer import Indexer
+from gridtwin.history.tables import read_past_table
+from gridtwin.ingest.points import GatewayPoints
+from gridtwin.ingest.validation import RESULT_DTYPE, validate_batches
+from gridtwin.model.catalog import PointCatalog, get_keys
+from gridtwin.model.sensors import SensorKind
+from gridtwin.protocol.batch import create_batches, encode_batch
+from gridtwin.protocol.gateway import ACKNOWLEDGEMENT
+from gridtwin.protocol.packing import BatchPacker
+from gridtwin.rollout.successor import build_successor
+from gridtwin.telemetry.layout import TableLayout
+from gridtwin.verification.model_plan import plan_changes
+from tests.history.test_scans import STREAM_IDS, Log
+from tests.telemetry.support import get_time_us
+
+
+def create_entry(system, time_s):
+    """Return a run of readings from each point, as the gateway port stores it. A value is its sensor's key."""
+    points = GatewayPoints(system)
+    catalog, messages, keys = points.catalog, [], list(points.gateway_keys.values())
+    for key in keys:
+        rows = catalog.get_points(key)
+        values = np.where(points.is_breaker[rows], 2, catalog.sensor_key[rows])
+        times_us = get_time_us(time_s) - np.arange(5)[:, None]
+        columns = np.broadcast_arrays(np.arange(len(values)), times_us, values)
+        (batch,) = create_batches(*(column.ravel() for column in columns))
+        messages.append(encode_batch(batch, 0, get_time_us(time_s)))
+    payload, results = bytearray().join(messages), np.zeros(len(keys), RESULT_DTYPE)
+    data, acknowledgements = np.frombuffer(payload, np.uint8), np.zeros(len(keys) * ACKNOWLEDGEMENT.size, np.uint8)
+    tables = catalog.point_start, points.is_breaker, points.is_on_change
+    validate_batches(data, np.array(keys, np.int32), *tables, get_time_us(time_s), results, acknowledgements)
+    points.mark_batches(data, results)
+    return BatchPacker().pack_batches(payload, results["offset"].copy())
+
+
+@pytest.fixture(scope="module")
+def systems(small_system):
+    result = [small_system]
+    for change in plan_changes(small_system, 1):
+        result.append(build_successor(result[-1], change.model.grid, change.model.sensors))
+    return result
+
+
+@pytest.mark.parametrize("storage", ["raw", "summarized", "compacted"])
+def test_every_model_reads_the_entries_of_earlier_and_later_models(systems, storage, tmp_path, monkeypatch):
+    monkeypatch.setattr(summaries, "MIN_BLOCK_BYTES", 0)
+    log, areas = Log(tmp_path), list(range(systems[0].partition.area_count))
+    for index, writer in enumerate([*systems, systems[-1]]):
+        time_s = 6 * index
+        log.append_entry(STREAM_IDS[0], create_entry(writer, time_s), (time_s - 0.001, time_s), starts_segment=True)
+    if storage == "compacted":
+        # The compactor's model is behind some of the entries.
+        monkeypatch.setattr("tests.history.test_scans.create_system", lambda: systems[5])
+        log.compact_segments()
+    cuts = dict.fromkeys(areas, log.get_cuts()[0])
+    for reader in systems:
+        layout, keys = TableLayout(reader), get_keys(reader)
+        cache = summaries.SummaryCache(layout, log.view, areas)
+        if storage == "summarized":
+            list(Indexer(log.view, cache, BreakerIndex(layout, log.view)).index_segments(get_time_us(0)))
+            assert cache._summaries
+        for index, writer in enumerate(systems):
+            for delay_s in (0, 1.5):
+                slots = read_past_table(layout, log.view, cache, cuts, get_time_us(6 * index + delay_s)).arrays.slots
+                catalog = PointCatalog(writer)
+                sent = np.concatenate(
+                    [catalog.sensor_key[catalog.get_points(key)] for key in catalog.newest_gateway_keys.values()]
+                )
+                is_sent = np.isin(keys.sensor_key, sent)
+                np.testing.assert_array_equal(slots["stamp"] >> 8 == get_time_us(6 * index), is_sent)
+                expected = np.where(reader.sensors.kind == SensorKind.BREAKER, 2, keys.sensor_key)
+                np.testing.assert_array_equal(slots["value"][is_sent], expected[is_sent])
+    log.view.catalog.close()
+    log.store.close()
