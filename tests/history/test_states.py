@@ -145,10 +145,10 @@ async def test_one_person_stores_a_limited_number_of_new_states(small_system, mo
     monkeypatch.setattr("gridtwin.history.states.NEW_STATES", RateLimit("new_past_states", 1e-9, 2))
     case, answers = create_case(small_system), StoredAnswers()
 
-    async def fetch_frames(manifest, time_us, areas):
+    async def fetch_frames(model_hash, manifest, time_us, areas):
         return dict(enumerate(case.get_frames())), None
 
-    states = PastStates(small_system, EmptyReader(), answers, SimpleNamespace(fetch_frames=fetch_frames))
+    states = PastStates(small_system, EmptyReader(small_system), answers, SimpleNamespace(fetch_frames=fetch_frames))
 
     def read_state(owner, time_us):
         return states.read_encoded_areas(owner, SimpleNamespace(version=1, as_of_us=10**6, model_hash=""), time_us, [0])

@@ -61,7 +61,7 @@ async def test_a_machine_with_another_model_cannot_join_before_the_first_version
     def create_follower(name, edited):
         node = NodeConfig(name, "log", 1, shard=0)
         path = save_model(edited, tmp_path / name / "model")
-        config = ClusterConfig(1, (node,), str(path), data_directory=str(tmp_path / name))
+        config = ClusterConfig(1, (node,) * 3, str(path), data_directory=str(tmp_path / name))
         server = SimpleNamespace(register=lambda *_: None)
         return ModelFollower(
             SimpleNamespace(
@@ -76,7 +76,8 @@ async def test_a_machine_with_another_model_cannot_join_before_the_first_version
 
     first = create_follower("a", model)
     task = asyncio.create_task(first.run())
-    await first.is_started.wait()
+    await asyncio.wait([task, asyncio.create_task(first.is_started.wait())], return_when=asyncio.FIRST_COMPLETED)
+    assert not task.done(), task.exception()
     task.cancel()
     with pytest.raises(InvalidInputError, match=f"the cluster has model_hash={first.system.content_hash}"):
         await create_follower("b", model.change_branch(1, rating_mva=1.0)).run()

@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 
 from gridtwin.history import summaries
-from gridtwin.history.breaker_index import BreakerIndex
 from gridtwin.history.indexer import Indexer
+from gridtwin.history.messages import POSITION_CHANGE_DTYPE, ScanBreakerChanges
+from gridtwin.history.scanner import Scanner
 from gridtwin.history.tables import read_past_table
 from gridtwin.ingest.points import GatewayPoints
 from gridtwin.ingest.validation import RESULT_DTYPE, validate_batches
@@ -21,13 +22,17 @@ from tests.history.test_scans import STREAM_IDS, Log
 from tests.telemetry.support import get_time_us
 
 
+def get_position(time_s):
+    return 1 + time_s // 6 % 2
+
+
 def create_entry(system, time_s):
     """Return a run of readings from each point, as the gateway port stores it. A value is its sensor's key."""
     points = GatewayPoints(system)
     catalog, messages, keys = points.catalog, [], list(points.gateway_keys.values())
     for key in keys:
         rows = catalog.get_points(key)
-        values = np.where(points.is_breaker[rows], 2, catalog.sensor_key[rows])
+        values = np.where(points.is_breaker[rows], get_position(time_s), catalog.sensor_key[rows])
         times_us = get_time_us(time_s) - np.arange(5)[:, None]
         columns = np.broadcast_arrays(np.arange(len(values)), times_us, values)
         (batch,) = create_batches(*(column.ravel() for column in columns))
@@ -51,6 +56,7 @@ def systems(small_system):
 @pytest.mark.parametrize("storage", ["raw", "summarized", "compacted"])
 def test_every_model_reads_the_entries_of_earlier_and_later_models(systems, storage, tmp_path, monkeypatch):
     monkeypatch.setattr(summaries, "MIN_BLOCK_BYTES", 0)
+    monkeypatch.setattr("gridtwin.history.scanner.QUERY_INDEX_TIME_S", np.inf)
     log, areas = Log(tmp_path), list(range(systems[0].partition.area_count))
     for index, writer in enumerate([*systems, systems[-1]]):
         time_s = 6 * index
@@ -60,12 +66,18 @@ def test_every_model_reads_the_entries_of_earlier_and_later_models(systems, stor
         monkeypatch.setattr("tests.history.test_scans.create_system", lambda: systems[5])
         log.compact_segments()
     cuts = dict.fromkeys(areas, log.get_cuts()[0])
-    for reader in systems:
+    layout = TableLayout(systems[0])
+    cache = summaries.SummaryCache(layout, log.view, areas)
+    scanner = Scanner(layout, log.view, cache)
+    # The caches are filled while the models are new, and then serve the earlier ones.
+    for reader in [*systems, *systems[::-1]]:
         layout, keys = TableLayout(reader), get_keys(reader)
-        cache = summaries.SummaryCache(layout, log.view, areas)
+        scanner.set_model(layout)
         if storage == "summarized":
-            list(Indexer(log.view, cache, BreakerIndex(layout, log.view)).index_segments(get_time_us(0)))
-            assert cache._summaries
+            list(Indexer(log.view, cache, scanner._breakers).index_segments(get_time_us(0)))
+        scan = ScanBreakerChanges(cuts, get_time_us(0), get_time_us(6 * len(systems) - 1), None)
+        changes = np.frombuffer(scanner._run_scan(scan), POSITION_CHANGE_DTYPE)
+        assert np.bincount(changes["breaker_index"]).tolist() == [len(systems) - 1] * len(reader.breakers)
         for index, writer in enumerate(systems):
             for delay_s in (0, 1.5):
                 slots = read_past_table(layout, log.view, cache, cuts, get_time_us(6 * index + delay_s)).arrays.slots
@@ -75,7 +87,8 @@ def test_every_model_reads_the_entries_of_earlier_and_later_models(systems, stor
                 )
                 is_sent = np.isin(keys.sensor_key, sent)
                 np.testing.assert_array_equal(slots["stamp"] >> 8 == get_time_us(6 * index), is_sent)
-                expected = np.where(reader.sensors.kind == SensorKind.BREAKER, 2, keys.sensor_key)
+                expected = np.where(reader.sensors.kind == SensorKind.BREAKER, get_position(6 * index), keys.sensor_key)
                 np.testing.assert_array_equal(slots["value"][is_sent], expected[is_sent])
+    assert (len(cache._summaries) >= len(systems)) == (storage == "summarized")
     log.view.catalog.close()
     log.store.close()

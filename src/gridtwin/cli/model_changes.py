@@ -23,19 +23,22 @@ def apply_model(
     """Change the model of a running cluster at one version boundary. Applying the old files undoes a change."""
     import asyncio
 
-    from gridtwin.model.importers.system import import_system
+    from gridtwin.model.importers.system import read_cluster_model
     from gridtwin.rollout.apply import ModelRollout
     from gridtwin.rollout.difference import compare_models, format_differences
     from gridtwin.rollout.successor import build_successor
     from gridtwin.runtime.config_file import load_config
 
     config = load_config(config_path)
-    imported = import_system(model, sensors, 1, frequency_hz)
+    notes: list[str] = []
+    grid, sensor_table = read_cluster_model(model, sensors, frequency_hz, notes)
+    for note in notes:
+        typer.echo(note, err=True)
 
     async def change_model(cluster: Connections) -> None:
         rollout = ModelRollout(create_context(cluster), timeout_s, print_progress)
         base, previous = await rollout.read_active_model()
-        system = await asyncio.to_thread(build_successor, previous, imported.grid, imported.sensors)
+        system = await asyncio.to_thread(build_successor, previous, grid, sensor_table)
         if not (differences := await asyncio.to_thread(compare_models, previous, system)):
             typer.echo(f"No difference from the active model {previous.content_hash}")
             return

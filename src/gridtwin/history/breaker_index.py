@@ -19,10 +19,11 @@ from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.history.claims import extract_claims, find_confirmed_times, merge_claims
 from gridtwin.history.log_view import LogView, StreamCounts
 from gridtwin.history.messages import POSITION_CHANGE_DTYPE
-from gridtwin.history.summaries import translate_entries
+from gridtwin.history.point_layout import PointLayout
 from gridtwin.history.summary_kernels import CLAIM_DTYPE
 from gridtwin.jit import compile_kernel, compile_leaf_kernel
 from gridtwin.log.segment import Segment
+from gridtwin.model.catalog import get_sensor_keys
 from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_OFFSET_US, MAX_READING_COUNT, READING_DTYPE
 from gridtwin.protocol.packing import count_readings, decode_newest_readings
 from gridtwin.telemetry.layout import STATUS_LOOKBACK_US, TableLayout
@@ -45,7 +46,10 @@ class _Block:
     first_index: int
     end_index: int
     runs: RecordArray
+    """Like `claims`, it holds permanent keys, and so serves every model."""
     claims: RecordArray
+    is_partial: bool
+    """Some of its points were of a model that this process had not seen."""
 
     @property
     def size_bytes(self) -> int:
@@ -61,7 +65,14 @@ class BreakerIndex:
         self._blocks: OrderedDict[BlockKey, _Block] = OrderedDict()
         self._cache_bytes = 0
         self._deadline_s = 0.0
-        self._sensor_area = layout.gateway_area[layout.sensor_gateway]
+        self._points = PointLayout(layout.catalog)
+
+    def set_model(self, layout: TableLayout, points: PointLayout) -> None:
+        """Select the model of later queries. `points` only grows."""
+        if points is not self._points:
+            for key in [key for key, block in self._blocks.items() if block.is_partial]:
+                self._cache_bytes -= self._blocks.pop(key).size_bytes
+        self._layout, self._points = layout, points
 
     def index_segment(self, stream_id: int, first_index: int) -> None:
         self._deadline_s = math.inf
@@ -87,7 +98,8 @@ class BreakerIndex:
             if not is_expandable.any():
                 break
             for number in np.unique(block_numbers[is_expandable]).tolist():
-                self._expand_runs(blocks[number], runs["sensor_index"][is_expandable & (block_numbers == number)])
+                sensors = runs["sensor_index"][is_expandable & (block_numbers == number)]
+                self._expand_runs(blocks[number], get_sensor_keys(system, sensors))
         # What still overlaps is one identity with two positions, of which neither is trusted.
         runs = runs[~is_interrupted]
         changes = _list_changes(layout, runs, self._select_claims(blocks, counts, runs["sensor_index"]))
@@ -119,9 +131,9 @@ class BreakerIndex:
         if key not in self._blocks:
             segment = self._view.find_segment(*key[:2])
             end_index = key[2] or segment.end_index
-            reports, claims = self._read_reports(segment, key[1], end_index, self._layout.is_breaker)
+            reports, claims, is_partial = self._read_reports(segment, key[1], end_index, self._points.is_breaker)
             block = self._blocks[key] = _Block(
-                key[0], key[1], end_index, summarize_reports(reports), merge_claims(claims)
+                key[0], key[1], end_index, summarize_reports(reports), merge_claims(claims), is_partial
             )
             self._cache_bytes += block.size_bytes
         self._blocks.move_to_end(key)
@@ -129,56 +141,66 @@ class BreakerIndex:
             self._cache_bytes -= self._blocks.popitem(last=False)[1].size_bytes
         return self._blocks[key]
 
-    def _expand_runs(self, block: _Block, sensors: IndexArray) -> None:
-        is_selected = np.zeros(len(self._layout.is_breaker), np.bool_)
-        is_selected[sensors] = True
+    def _expand_runs(self, block: _Block, sensor_keys: IndexArray) -> None:
+        is_selected = np.zeros(len(self._points.catalog), np.bool_)
+        is_selected[self._points.catalog.point_index[sensor_keys]] = True
         segment = self._view.find_segment(block.stream_id, block.first_index)
-        reports, _ = self._read_reports(segment, block.first_index, block.end_index, is_selected)
-        block.runs = np.concatenate([block.runs[~is_selected[block.runs["sensor_index"]]], reports])
+        reports, _, _ = self._read_reports(segment, block.first_index, block.end_index, is_selected)
+        block.runs = np.concatenate([block.runs[~np.isin(block.runs["sensor_index"], sensor_keys)], reports])
         self._cache_bytes = sum(cached.size_bytes for cached in self._blocks.values())
 
     def _read_reports(
         self, segment: Segment, first_index: int, end_index: int, is_selected: BoolArray
-    ) -> tuple[RecordArray, RecordArray]:
-        """Return the selected sensors' readings of good quality, each as a run of its own, and the batches' claims."""
+    ) -> tuple[RecordArray, RecordArray, bool]:
+        """Return the selected points' good readings, each as a run of its own, the claims, and `_Block.is_partial`."""
         if time.monotonic() >= self._deadline_s:
             raise UnavailableError("the breaker reports of this range are being indexed; a retry continues", 0.05)
         selection = RowSelection(lambda group: group.has_breakers)
         entries = self._view.read_selection(segment, range(first_index, end_index), None, selection)
-        entries = translate_entries(self._layout, entries)
-        payloads = (np.frombuffer(entry.payload, np.uint8) for entry in entries if not is_override(entry.payload))
-        reports, claims = bytearray(), bytearray()
-        for payload in payloads:
-            reports += extract_reports(payload, self._layout.gateway_sensor_start, is_selected).data
+        reports, claims, catalog, is_partial = bytearray(), bytearray(), self._points.catalog, False
+        for stored in (entry.payload for entry in entries if not is_override(entry.payload)):
+            known = self._points.filter.translate_batches(stored)
+            payload, is_partial = np.frombuffer(known, np.uint8), is_partial or known is not stored
+            reports += extract_reports(payload, catalog.point_start, is_selected).data
             claims += extract_claims(payload).data
-        return np.frombuffer(reports, RUN_DTYPE), np.frombuffer(claims, CLAIM_DTYPE)
+        runs = np.frombuffer(reports, RUN_DTYPE)
+        runs["sensor_index"] = catalog.sensor_key[runs["sensor_index"]]
+        return runs, np.frombuffer(claims, CLAIM_DTYPE), is_partial
 
     def _select_claims(self, blocks: list[_Block], counts: StreamCounts, sensors: IndexArray) -> RecordArray:
         """Return the merged claims of the gateways of `sensors`."""
-        gateway_area = self._layout.gateway_area
+        catalog, gateway_area = self._layout.catalog, self._points.catalog.gateways.area
         is_selected = np.zeros(len(gateway_area), np.bool_)
-        is_selected[self._layout.sensor_gateway[sensors]] = True
+        is_selected[catalog.gateway_key[self._layout.sensor_gateway[sensors]]] = True
         parts = [np.zeros(0, CLAIM_DTYPE)]
         for block in blocks:
             claims = block.claims[is_selected[block.claims["gateway_index"]]]
             parts.append(claims[counts[block.stream_id][gateway_area[claims["gateway_index"]]] >= block.end_index])
-        return merge_claims(np.concatenate(parts))
+        claims = np.concatenate(parts)
+        claims["gateway_index"] = catalog.gateway_index[claims["gateway_index"]]
+        return merge_claims(claims)
 
     def _select_runs(
         self, blocks: list[_Block], counts: StreamCounts, start_us: int, end_us: int, breaker_index: int | None
     ) -> tuple[RecordArray, IndexArray]:
         """Return the runs of the breakers that have several positions, by sensor and time, and each one's block."""
-        breaker = self._layout.system.sensor_target_index
-        seen = np.zeros(len(breaker), np.uint8)
+        layout, catalog = self._layout, self._layout.catalog
+        seen = np.zeros(len(self._points.catalog), np.uint8)
         for block in blocks:
             mark_positions(block.runs, start_us, end_us, seen)
-        is_selected = (seen & (seen - 1)) != 0
+        keys = np.flatnonzero((seen & (seen - 1))[: len(catalog)])
+        rows = catalog.sensor_index[catalog.point_index[keys]]
+        is_requested = rows >= 0
         if breaker_index is not None:
-            is_selected &= breaker == breaker_index
+            is_requested &= layout.system.sensor_target_index[np.maximum(rows, 0)] == breaker_index
+        is_selected = np.zeros(len(seen), np.bool_)
+        is_selected[keys[is_requested]] = True
         parts = [np.zeros(0, RUN_DTYPE)]
         for block in blocks:
             runs = block.runs[is_selected[block.runs["sensor_index"]]]
-            is_known = counts[block.stream_id][self._sensor_area[runs["sensor_index"]]] >= block.end_index
+            runs["sensor_index"] = rows[np.searchsorted(keys, runs["sensor_index"])]
+            areas = layout.gateway_area[layout.sensor_gateway[runs["sensor_index"]]]
+            is_known = counts[block.stream_id][areas] >= block.end_index
             parts.append(runs[is_known & (runs["last_us"] >= start_us) & (runs["first_us"] <= end_us)])
         runs = np.concatenate(parts)
         block_numbers = np.repeat(np.arange(len(blocks), dtype=np.int32), [len(part) for part in parts[1:]])

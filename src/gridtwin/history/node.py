@@ -46,7 +46,6 @@ class HistoryWorker:
         self._reader = VersionReader(context, blobs)
         self._scans = ScanClient(shards)
         self._states = PastStates(context.system, self._reader, AnswerStore(context.metadata, blobs), self._scans)
-        context.models.add_consumer(self._states.estimators)
         self._open_query_counts: Counter[str] = Counter()
         context.server.register(messages.GetHistoryLoad, self._get_load)
         self._register(messages.GetPastState, self._read_state)
@@ -57,7 +56,9 @@ class HistoryWorker:
         context.add_status("history", lambda: {"queued_state_count": self._states.open_count})
 
     async def run(self) -> None:
-        await asyncio.gather(*map(self._keep_indexing, range(self._context.config.shard_count)))
+        await asyncio.gather(
+            self._states.release_spares_forever(), *map(self._keep_indexing, range(self._context.config.shard_count))
+        )
 
     async def _keep_indexing(self, shard: int) -> None:
         while True:

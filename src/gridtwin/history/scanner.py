@@ -16,6 +16,7 @@ from gridtwin.history import messages
 from gridtwin.history.breaker_index import BreakerIndex
 from gridtwin.history.indexer import Indexer
 from gridtwin.history.log_view import LogView
+from gridtwin.history.point_layout import PointLayout
 from gridtwin.history.scanner_process import ScanJob, ScannerSettings, ScanResult
 from gridtwin.history.summaries import MAX_CACHE_BYTES, SummaryCache
 from gridtwin.history.tables import find_late_readings, read_past_table
@@ -46,6 +47,15 @@ class Scanner:
         self._indexer = Indexer(view, summaries, self._breakers)
         self._index_time_us: int | None = None
         self._job_duration_s = 0.0
+        self._points: PointLayout | None = None
+
+    def set_model(self, layout: TableLayout) -> None:
+        """A model has every point of the models before it, so the one with the most points reads all entries."""
+        if self._points is None or len(layout.catalog) > len(self._points.catalog):
+            self._points = PointLayout(layout.catalog)
+        self._layout = layout
+        self._summaries.set_model(layout, self._points)
+        self._breakers.set_model(layout, self._points)
 
     def run_job(self, job: ScanJob) -> ScanResult:
         self._view.set_open_segments(job.open_segments)
@@ -91,31 +101,29 @@ class Scanner:
         return messages.ScannedLateReadings(len(late), get_array_bytes(late[: scan.limit]))
 
 
-class _ModelScanners:
-    """Summaries and indexes hold the rows of one model, so each recently used model has its own."""
+class _Layouts:
+    """Holds the layouts of the models that were used last."""
 
-    def __init__(self, settings: ScannerSettings, view: LogView) -> None:
-        self._settings, self._view = settings, view
-        self._scanners: dict[str, tuple[Scanner, float]] = {}
+    def __init__(self) -> None:
+        self._layouts: dict[str, tuple[TableLayout, float]] = {}
         """With the time of the last use, most recent last."""
 
-    def get_scanner(self, model: ModelLocation) -> Scanner:
-        now_s, entry = time.monotonic(), self._scanners.pop(model.model_hash, None)
-        others = list(self._scanners.items())
-        kept = [item for item in others[1 - MAX_MODEL_COUNT :] if item[1][1] > now_s - SPARE_LIFETIME_S]
-        self._scanners, is_released = dict(kept), len(kept) < len(others)
-        del others
-        if is_released:
+    def get_layout(self, model: ModelLocation) -> TableLayout:
+        now_s, entry = time.monotonic(), self._layouts.pop(model.model_hash, None)
+        count, kept = len(self._layouts), list(self._layouts.items())[1 - MAX_MODEL_COUNT :]
+        self._layouts = {name: item for name, item in kept if item[1] > now_s - SPARE_LIFETIME_S}
+        if len(self._layouts) < count:
+            del kept
             release_freed_memory()
-        scanner = entry[0] if entry else self._create_scanner(model)
-        self._scanners[model.model_hash] = scanner, now_s
-        return scanner
+        layout = entry[0] if entry else TableLayout(model.load_system())
+        self._layouts[model.model_hash] = layout, now_s
+        return layout
 
-    def _create_scanner(self, model: ModelLocation) -> Scanner:
-        settings, layout = self._settings, TableLayout(model.load_system())
-        areas = list(range(settings.shard, layout.system.partition.area_count, settings.shard_count))
-        max_bytes = MAX_CACHE_BYTES if settings.max_data_bytes is None else settings.max_data_bytes // 50
-        return Scanner(layout, self._view, SummaryCache(layout, self._view, areas, min(max_bytes, MAX_CACHE_BYTES)))
+
+def _create_scanner(settings: ScannerSettings, view: LogView, layout: TableLayout) -> Scanner:
+    areas = list(range(settings.shard, layout.system.partition.area_count, settings.shard_count))
+    max_bytes = MAX_CACHE_BYTES if settings.max_data_bytes is None else settings.max_data_bytes // 50
+    return Scanner(layout, view, SummaryCache(layout, view, areas, min(max_bytes, MAX_CACHE_BYTES)))
 
 
 def serve_jobs(settings: ScannerSettings) -> None:
@@ -124,14 +132,15 @@ def serve_jobs(settings: ScannerSettings) -> None:
     if settings.archive is not None:
         objects = open_object_store(settings.archive, settings.archive_endpoint_url)
         archive = Archive(objects, settings.shard, directory / "history-archive-cache")
-    scanners = _ModelScanners(settings, LogView(directory, ParquetCodec(), archive))
+    view, layouts, scanner = LogView(directory, ParquetCodec(), archive), _Layouts(), None
     warm_up_kernels()
     raise_open_file_limit()
     with contextlib.suppress(EOFError, BrokenPipeError):
         while True:
             job = msgspec.msgpack.decode(read_message(sys.stdin.buffer), type=ScanJob)
             assert job.model is not None
-            scanner = scanners.get_scanner(job.model)
+            scanner = scanner or _create_scanner(settings, view, layouts.get_layout(job.model))
+            scanner.set_model(layouts.get_layout(job.model))
             write_message(replies, msgspec.msgpack.encode(scanner.run_job(job)))
             scanner.run_background_work(lambda: bool(select.select([sys.stdin], [], [], 0)[0]))
 

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import gc
 import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import fields
 from functools import partial
+from typing import Any
 
 import numpy as np
 import structlog
@@ -24,7 +26,8 @@ from gridtwin.model.sensors import Position
 from gridtwin.model.settings import find_setting_starts
 from gridtwin.model.state import State, concatenate_states
 from gridtwin.model.system import System
-from gridtwin.rollout.per_model import PerModel
+from gridtwin.rollout.per_model import SPARE_LIFETIME_S
+from gridtwin.runtime.process import release_freed_memory
 from gridtwin.runtime.rate_limits import RateLimit, RateLimiter
 from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.codec import decode_keyframe, decode_state, encode_delta, encode_keyframe
@@ -37,6 +40,8 @@ NEW_STATES = RateLimit("new_past_states", 0.05, 500, "states")
 """For each person and history node, because every new state is stored for ever. Stored ones have no such limit."""
 MAX_STARTED_STATE_COUNT = 2
 """The frames of one state are read while another is estimated."""
+MAX_ESTIMATOR_COUNT = 2
+"""For different models. Each takes up to 800 MiB at 38,000 buses."""
 MAX_QUEUE_WAIT_S = 10.0
 """A state that waited longer is refused, because its caller may have gone. A caller that has not asks again."""
 RETRY_DELAY_S = 2.0
@@ -55,10 +60,12 @@ class PastEstimator:
     def __init__(self, system: System) -> None:
         self._system = system
         self._estimator = Estimator(system, is_exact=False)
-        self._estimator.prepare(range(system.partition.area_count))
-        # These build the matrix structures of a silent and of the normal grid, so that time and memory are level.
+
+    def prepare(self) -> None:
+        """Build the matrix structures of a silent and of the normal grid, so that time and memory are level."""
+        self._estimator.prepare(range(self._system.partition.area_count))
         for evidence in (Evidence.NONE, Evidence.FRESH):
-            self.estimate_state(_create_normal_frames(system, evidence), 1)
+            self.estimate_state(_create_normal_frames(self._system, evidence), 1)
 
     def estimate_state(
         self, frames: dict[int, Frame], time_us: int, published: Sequence[list[AreaRecord]] = ()
@@ -79,6 +86,35 @@ class PastEstimator:
         return answer
 
 
+class _Estimators:
+    """The estimators of the models that were used last. Only one thread may use it."""
+
+    def __init__(self, system: System) -> None:
+        self._estimators = {system.content_hash: PastEstimator(system)}
+        """Most recently used last."""
+        self._estimators[system.content_hash].prepare()
+        self._switched_at_s = 0.0
+
+    def estimate_state(self, system: System, *arguments: Any) -> EncodedAreas:
+        """`arguments` are those of `PastEstimator.estimate_state`."""
+        if system.content_hash != next(reversed(self._estimators)):
+            self._switched_at_s = time.monotonic()
+            if system.content_hash not in self._estimators:
+                self._evict_estimators(MAX_ESTIMATOR_COUNT - 1)
+            estimator = self._estimators.pop(system.content_hash, None) or PastEstimator(system)
+            self._estimators[system.content_hash] = estimator
+        return self._estimators[system.content_hash].estimate_state(*arguments)
+
+    def release_spares(self) -> None:
+        if len(self._estimators) > 1 and time.monotonic() > self._switched_at_s + SPARE_LIFETIME_S:
+            self._evict_estimators(1)
+            release_freed_memory()
+
+    def _evict_estimators(self, kept_count: int) -> None:
+        self._estimators = dict(list(self._estimators.items())[-kept_count:])
+        gc.collect()
+
+
 class PastStates:
     def __init__(self, system: System, reader: VersionReader, answers: AnswerStore, scans: ScanClient) -> None:
         self._area_count = system.partition.area_count
@@ -86,9 +122,7 @@ class PastStates:
         self._answers = answers
         self._scans = scans
         self._executor = ThreadPoolExecutor(1, "history-estimator")
-        self.estimators = PerModel(
-            system, PastEstimator(system), lambda other: asyncio.to_thread(PastEstimator, other), spare_count=2
-        )
+        self._estimators = _Estimators(system)
         self._semaphore = asyncio.Semaphore(MAX_STARTED_STATE_COUNT)
         self._tasks: dict[str, asyncio.Task[bytes]] = {}
         self._owner_counts: Counter[str] = Counter()
@@ -97,6 +131,11 @@ class PastStates:
     @property
     def open_count(self) -> int:
         return len(self._tasks)
+
+    async def release_spares_forever(self) -> None:
+        while True:
+            await asyncio.sleep(SPARE_LIFETIME_S / 4)
+            await asyncio.get_running_loop().run_in_executor(self._executor, self._estimators.release_spares)
 
     def is_computing(self, version: int, time_us: int) -> bool:
         return _get_key(version, time_us) in self._tasks
@@ -142,14 +181,15 @@ class PastStates:
                 message = f"the past state was queued for {wait_s:.1f} s; expected at most {MAX_QUEUE_WAIT_S:g} s"
                 raise UnavailableError(message, RETRY_DELAY_S)
             system = await self._reader.load_model(manifest, time_us)
-            (frames, _), published, estimator = await asyncio.gather(
+            (frames, _), published = await asyncio.gather(
                 self._scans.fetch_frames(system.content_hash, manifest, time_us, range(self._area_count)),
                 self._read_published_versions(system.content_hash, manifest, time_us),
-                self.estimators.prepare(system),
             )
             times_s.append(time.monotonic())
             loop = asyncio.get_running_loop()
-            answer = await loop.run_in_executor(self._executor, estimator.estimate_state, frames, time_us, published)
+            answer = await loop.run_in_executor(
+                self._executor, self._estimators.estimate_state, system, frames, time_us, published
+            )
             times_s.append(time.monotonic())
         stored = await self._answers.put_answer(key, encode_record(answer))
         durations_s = dict(zip(STAGES, np.diff([*times_s, time.monotonic()]).round(3).tolist(), strict=True))

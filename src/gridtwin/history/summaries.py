@@ -22,6 +22,7 @@ from gridtwin.errors import UnavailableError
 from gridtwin.history import summary_kernels as kernels
 from gridtwin.history.claims import merge_claims
 from gridtwin.history.log_view import LogView
+from gridtwin.history.point_layout import PointLayout
 from gridtwin.log.entries import Entry, StreamKind, get_stream_kind
 from gridtwin.log.segment import HEADER_BYTES, Segment, SegmentFormat
 from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_CLOCK_LEAD_US
@@ -48,6 +49,10 @@ def get_block(segment: Segment, index: int) -> range:
 
 def get_block_bytes(segment: Segment, block: range) -> int:
     return sum(segment.locations[index - segment.first_index].payload_bytes for index in block)
+
+
+class _UnknownPointError(Exception):
+    """An entry is of a model that this process has not seen yet."""
 
 
 class Section(NamedTuple):
@@ -86,6 +91,7 @@ class Summary:
 class SummaryCache:
     def __init__(self, layout: TableLayout, view: LogView, areas: list[int], max_bytes: int = MAX_CACHE_BYTES) -> None:
         self._layout = layout
+        self._points = PointLayout(layout.catalog)
         self._view = view
         self._max_bytes = max_bytes
         self._areas = areas
@@ -94,6 +100,12 @@ class SummaryCache:
         self._size_bytes = 0
         self.missed_blocks: list[tuple[Segment, range]] = []
         """The blocks that were read without a summary. The caller clears it."""
+
+    def set_model(self, layout: TableLayout, points: PointLayout) -> None:
+        """Select the model of later reads. Summaries hold keys, so they serve every model. `points` only grows."""
+        if points is not self._points:
+            self._workspace = None
+        self._layout, self._points = layout, points
 
     def read_entries(self, segment: Segment, indexes: list[int], time_us: int, areas: list[int]) -> Iterator[Entry]:
         """Yield entries, newest first, that give the same frames at `time_us` as the whole block of `indexes`.
@@ -106,7 +118,9 @@ class SummaryCache:
         else:
             try:
                 for payload in join_payloads(self._read_summary(segment, summary, time_us, indexes)):
-                    yield Entry(segment.stream_id, block.start, 0, 0, payload)
+                    yield Entry(
+                        segment.stream_id, block.start, 0, 0, self._layout.translator.translate_batches(payload)
+                    )
                 indexes = [index for index in summary.override_indexes if index in indexes]
             except OSError:
                 # Applying a reading twice changes nothing, so the log itself can take over at any point.
@@ -124,7 +138,7 @@ class SummaryCache:
         if newest_us - oldest_us > MAX_BLOCK_SPAN_US:
             return
         first_period = ((newest_us + 2 * MAX_CLOCK_LEAD_US) >> BUCKET_SHIFT) + 1 - kernels.PERIOD_COUNT
-        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+        with contextlib.suppress(OSError, _UnknownPointError), contextlib.ExitStack() as stack:
             summary = Summary(stack.enter_context(tempfile.TemporaryFile(dir=self._view.directory)), first_period)
             self._write_summary(segment, block, summary)
             summary.file.flush()
@@ -169,11 +183,11 @@ class SummaryCache:
     def _read_spans(self, segment: Segment, spans: RecordArray) -> Iterator[bytes]:
         with self._view.open_raw_file(segment) as file:
             for section in spans[["offset", "size", "checksum"]][::-1].tolist():
-                yield self._layout.translator.translate_payload(_read_section(file.fileno(), *section))
+                yield _read_section(file.fileno(), *section)
 
     def _write_summary(self, segment: Segment, block: range, summary: Summary) -> None:
         # After an error, the workspace is not empty and is not reused.
-        workspace, self._workspace = self._workspace or kernels.Workspace(self._layout, self._areas), None
+        workspace, self._workspace = self._workspace or kernels.Workspace(self._points, self._areas), None
         accumulator = workspace.create_accumulator(summary.first_period)
         max_batch_count = get_block_bytes(segment, block) // HEADER_SIZE
         spans, claims = np.empty(max_batch_count, kernels.SPAN_DTYPE), np.empty(max_batch_count, kernels.CLAIM_DTYPE)
@@ -182,11 +196,12 @@ class SummaryCache:
             if is_override(entry.payload):
                 summary.override_indexes.append(entry.index)
                 continue
-            translated, offsets = self._layout.translator.translate_batches(entry.payload)
-            payload = np.frombuffer(translated, np.uint8)
+            if self._points.filter.translate_batches(entry.payload) is not entry.payload:
+                raise _UnknownPointError
+            payload = np.frombuffer(entry.payload, np.uint8)
             counts = kernels.accumulate_payload(accumulator, payload, spans[span_count:], claims[claim_count:])
             file_offset = segment.locations[entry.index - segment.first_index].offset + HEADER_BYTES
-            _complete_spans(spans[span_count : span_count + counts[0]], entry, file_offset, offsets)
+            _complete_spans(spans[span_count : span_count + counts[0]], entry, file_offset)
             span_count, claim_count = span_count + counts[0], claim_count + counts[1]
         summary.write_section("spans", 0, get_array_bytes(spans[:span_count]))
         summary.write_section("claims", 0, get_array_bytes(_create_claim_batches(claims[:claim_count])))
@@ -202,12 +217,7 @@ def _is_summarizable(segment: Segment) -> bool:
     return is_raw and get_stream_kind(segment.stream_id) == StreamKind.LIVE
 
 
-def _complete_spans(spans: RecordArray, entry: Entry, file_offset: int, offsets: RecordArray | None) -> None:
-    """Make `spans` refer to the stored bytes. `offsets` is from `Translator.translate_batches`."""
-    if offsets is not None:
-        first = np.searchsorted(offsets[:, 0], spans["offset"])
-        last = np.searchsorted(offsets[:, 0], spans["offset"] + spans["size"]) - 1
-        spans["offset"], spans["size"] = offsets[first, 1], offsets[last, 2] - offsets[first, 1]
+def _complete_spans(spans: RecordArray, entry: Entry, file_offset: int) -> None:
     payload, ranges = memoryview(entry.payload), zip(spans["offset"].tolist(), spans["size"].tolist(), strict=True)
     spans["checksum"] = [xxh3_64_intdigest(payload[offset : offset + size]) for offset, size in ranges]
     spans["entry_index"] = entry.index

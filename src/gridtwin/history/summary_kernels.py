@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array, RecordArray
+from gridtwin.history.point_layout import PointLayout
 from gridtwin.jit import compile_leaf_kernel
 from gridtwin.model.sensors import Position
 from gridtwin.protocol.batch import (
@@ -21,7 +22,7 @@ from gridtwin.protocol.batch import (
     READING_SIZE,
 )
 from gridtwin.protocol.packing import create_scratch, decode_newest_readings
-from gridtwin.telemetry.layout import BUCKET_SHIFT, TableLayout
+from gridtwin.telemetry.layout import BUCKET_SHIFT
 
 PERIOD_COUNT = 64
 """A set of periods is the bits of an int64."""
@@ -57,6 +58,7 @@ class Accumulator(NamedTuple):
 
     first_period: int
     gateway_sensor_start: IndexArray
+    gateway_flags: IndexArray
     gateway_status_start: IndexArray
     status_index: IndexArray
     is_breaker: BoolArray
@@ -73,23 +75,24 @@ class Accumulator(NamedTuple):
 class Workspace:
     """The memory of one accumulator at a time. Once every period has been taken, it is ready for the next."""
 
-    def __init__(self, layout: TableLayout, areas: list[int]) -> None:
+    def __init__(self, layout: PointLayout, areas: list[int]) -> None:
         self._layout = layout
-        self._status_start = np.searchsorted(np.flatnonzero(layout.is_breaker), layout.gateway_sensor_start)
+        self._status_start = np.searchsorted(np.flatnonzero(layout.is_breaker), layout.catalog.point_start)
         self._scratch = create_scratch()
-        sensor_count = int(np.diff(layout.sensor_start)[areas].sum())
+        sensor_count = int(np.diff(layout.catalog.point_start)[np.isin(layout.catalog.gateways.area, areas)].sum())
         self._newest = np.zeros((PERIOD_COUNT, 1 + sensor_count), NEWEST_DTYPE)
         self._reports = np.zeros((PERIOD_COUNT, 1 + sensor_count, 2, 2), np.int32)
         output_size = sensor_count * (HEADER_SIZE + MAX_READINGS_PER_SENSOR * READING_SIZE)
         self.outputs: ByteArray = np.zeros((len(SECTION_NAMES), 1 + output_size), np.uint8)
 
     def create_accumulator(self, first_period: int) -> Accumulator:
-        layout, gateway_count = self._layout, len(self._layout.gateway_area)
+        layout, gateway_count = self._layout, len(self._layout.catalog.gateways)
         gateway_rows = np.full((gateway_count + 1, 2), -1, np.int32)
         gateway_rows[-1] = 1, 0
         return Accumulator(
             first_period,
-            layout.gateway_sensor_start,
+            layout.catalog.point_start,
+            layout.gateway_flags,
             self._status_start.astype(np.int32),
             layout.status_index,
             layout.is_breaker,
@@ -191,7 +194,7 @@ def _write_reading(readings: RecordArray, count: int, wire_index: int, stamp: in
 
 
 @compile_leaf_kernel
-def _write_header(output: ByteArray, size: int, gateway: int, base_time_us: int, reading_count: int) -> int:
+def _write_header(output: ByteArray, size: int, gateway: int, flags: int, base_time_us: int, reading_count: int) -> int:
     """Complete the batch that starts at `size`, unless it is empty, and return the new size."""
     if not reading_count:
         return size
@@ -199,6 +202,7 @@ def _write_header(output: ByteArray, size: int, gateway: int, base_time_us: int,
     header = output[size : size + HEADER_SIZE].view(HEADER_DTYPE)[0]
     header["size"] = HEADER_SIZE + reading_count * READING_SIZE
     header["gateway_index"], header["reading_count"] = gateway, reading_count
+    header["flags"] = flags
     header["base_time_us"], header["newest_offset_us"] = base_time_us, (1 << BUCKET_SHIFT) - 1
     return size + HEADER_SIZE + reading_count * READING_SIZE
 
@@ -216,6 +220,7 @@ def take_period(accumulator: Accumulator, period: int, outputs: ByteArray) -> tu
         if not accumulator.gateway_periods[gateway] >> period & 1:
             continue
         first_sensor, end_sensor = accumulator.gateway_sensor_start[gateway : gateway + 2]
+        flags = accumulator.gateway_flags[gateway]
         newest = accumulator.newest[period, accumulator.gateway_rows[gateway, 0] :]
         # The first period has been taken, so it is empty.
         following = accumulator.newest[(period + 1) % PERIOD_COUNT, accumulator.gateway_rows[gateway, 0] :]
@@ -248,7 +253,7 @@ def take_period(accumulator: Accumulator, period: int, outputs: ByteArray) -> tu
                             if time << 8 != stamp or position != low:
                                 status_count += _write_reading(statuses, status_count, wire_index, time << 8, position)
                         times[0] = times[1] = 0
-            status_size = _write_header(status, status_size, gateway, base_time_us, status_count)
-            analog_size = _write_header(analog, analog_size, gateway, base_time_us, analog_count)
-            replaced_size = _write_header(replaced, replaced_size, gateway, base_time_us, replaced_count)
+            status_size = _write_header(status, status_size, gateway, flags, base_time_us, status_count)
+            analog_size = _write_header(analog, analog_size, gateway, flags, base_time_us, analog_count)
+            replaced_size = _write_header(replaced, replaced_size, gateway, flags, base_time_us, replaced_count)
     return status_size, analog_size, replaced_size

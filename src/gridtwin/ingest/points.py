@@ -6,7 +6,7 @@ from gridtwin.arrays import ByteArray, RecordArray
 from gridtwin.model.catalog import PointCatalog
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.system import System
-from gridtwin.protocol.batch import ADDED_POINT_SHIFT, MAX_ADDED_POINT_COUNT
+from gridtwin.protocol.batch import encode_added_counts
 from gridtwin.protocol.sensor_table import create_sensor_table, describe_table
 
 _FLAGS_OFFSET = 6
@@ -23,7 +23,7 @@ class GatewayPoints:
         self.is_on_change = np.array(catalog.get_column("is_on_change"))
         self._earlier_tables = frozenset(system.keys.earlier_tables.tolist() if system.keys else ())
         self._table_hashes: dict[int, str] = {}
-        self._flags = np.minimum(catalog.added_point_count, MAX_ADDED_POINT_COUNT) << ADDED_POINT_SHIFT
+        self._flags = encode_added_counts(catalog.added_point_count)
         self._has_added_points = bool(self._flags.any())
 
     def get_table_hash(self, gateway_key: int) -> str:

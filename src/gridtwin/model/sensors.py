@@ -121,7 +121,7 @@ class Sensors:
     sigma: FloatArray
     """NaN for a breaker sensor."""
     is_on_change: BoolArray
-    gateway_id: TextArray
+    gateway_id: TextArray = field(metadata={IS_NOT_INDEXED_BY_ROW: True})
     """Shape (gateway_count,)."""
     scan_period_s: FloatArray = field(default_factory=_create_undeclared_column)
     deadband: FloatArray = field(default_factory=_create_undeclared_column)

@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
+from gridtwin.arrays import IndexArray
 from gridtwin.errors import InvalidInputError
 
 FORMAT_VERSION = 1
@@ -82,6 +83,11 @@ class Batch(msgspec.Struct, gc=False):
     @property
     def reading_count(self) -> int:
         return len(self.body) // READING_SIZE
+
+
+def encode_added_counts(added_point_count: IndexArray) -> IndexArray:
+    """Return the header flags for each gateway."""
+    return np.minimum(added_point_count, MAX_ADDED_POINT_COUNT) << ADDED_POINT_SHIFT
 
 
 def encode_batch(batch: Batch, batch_id: int, sent_at_us: int) -> bytes:

@@ -62,6 +62,14 @@ class ModelRollout:
 
     async def _request_preparation(self, node: NodeConfig, change: ModelChange) -> None:
         client = self._context.peers.get(node.rpc_address)
+        # The replicas of a shard take turns, so that a quorum and the frames never wait for one that is preparing.
+        peers = [
+            other
+            for other in self._nodes[: self._nodes.index(node)]
+            if node.shard is not None and other.shard == node.shard
+        ]
+        while any(self._progress.get(peer, "preparing") == "preparing" for peer in peers):
+            await asyncio.sleep(POLL_INTERVAL_S / 2)
         while True:
             try:
                 self._progress[node] = await client.call(PrepareModel(change), str, REQUEST_TIMEOUT_S)
@@ -69,7 +77,7 @@ class ModelRollout:
                 self._progress[node] = "unreachable"
             except GridtwinError as error:
                 raise InvalidInputError(f"the old model stays in force: {node.name}: {error}") from error
-            await asyncio.sleep(2 * POLL_INTERVAL_S)
+            await asyncio.sleep(POLL_INTERVAL_S * (1 if self._progress[node] == "preparing" else 5))
 
     def _list_obstacles(self) -> list[str]:
         """An unreachable node catches up when it returns, but its peers must be able to serve without it."""

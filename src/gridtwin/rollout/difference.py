@@ -67,7 +67,7 @@ def _describe_tables(system: System) -> dict[str, _Table]:
     kind_names = np.array([kind.name.lower() for kind in SensorKind], np.bytes_)
     sensor_table = _describe_table(
         sensors,
-        sensors.id,
+        keys.sensor_key,
         sensors.id,
         gateway_id=sensors.gateway_id[sensors.gateway_index],
         element_id=get_element_keys(grid, sensors, keys.branch_key),
@@ -103,6 +103,11 @@ def _describe_tables(system: System) -> dict[str, _Table]:
 
 def _compare_tables(name: str, old: _Table, new: _Table) -> TableDifference:
     old_row, is_kept = find_rows(old.key, new.key)
+    if name == "sensors":  # One with another meaning has another key, and is listed as changed.
+        unmatched = np.flatnonzero(np.bincount(old_row[is_kept], minlength=len(old.key)) == 0)
+        rows, is_found = find_rows(old.name[unmatched], new.name[~is_kept])
+        added = np.flatnonzero(~is_kept)[is_found]
+        old_row[added], is_kept[added] = unmatched[rows[is_found]], True
     new_rows, old_rows = np.flatnonzero(is_kept), old_row[is_kept]
     is_removed = np.ones(len(old.key), np.bool_)
     is_removed[old_rows] = False

@@ -53,7 +53,7 @@ def build_successor(previous: System, grid: Grid, sensors: Sensors) -> System:
     wire_order = np.argsort(points.wire_index, kind="stable")
     system = assemble_system(
         grid,
-        select_rows(sensors, wire_order, gateway_id=sensors.gateway_id),
+        select_rows(sensors, wire_order),
         bus_area,
         previous.partition.merge_children,
     )

@@ -1,8 +1,10 @@
 """Turns stored entries, which hold permanent keys, into entries that hold the rows of one model."""
 
+from functools import cached_property
+
 import numpy as np
 
-from gridtwin.arrays import ByteArray, IndexArray, RecordArray
+from gridtwin.arrays import ByteArray, IndexArray
 from gridtwin.jit import compile_kernel
 from gridtwin.model.catalog import PointCatalog
 from gridtwin.protocol.batch import (
@@ -22,38 +24,34 @@ from gridtwin.telemetry.overrides import decode_override, encode_override, is_ov
 class Translator:
     """Drops what the model lacks: retired sensors and gateways, and those that a later model added."""
 
-    def __init__(self, catalog: PointCatalog) -> None:
+    def __init__(self, catalog: PointCatalog, *, keeps_keys: bool = False) -> None:
+        """With `keeps_keys`, batches keep their gateway keys and wire indices, those of retired points too."""
         system = catalog.system
-        self._catalog = catalog
+        self._catalog, self._keeps_keys = catalog, keeps_keys
         self._max_added_count = np.minimum(catalog.added_point_count, MAX_ADDED_POINT_COUNT - 1)
         """For each gateway key, up to how many added points its wire indices need no translation, or -1."""
-        if system.keys is not None:
+        if system.keys is not None and not keeps_keys:
             self._max_added_count[system.keys.retired.gateway_key] = -1
-        self._sensor_start = np.array(system.gateway_sensor_start, np.int32)
+        self._gateway_index = np.arange(len(catalog.gateways), dtype=np.int32) if keeps_keys else catalog.gateway_index
+        self._sensor_start = np.array(catalog.point_start if keeps_keys else system.gateway_sensor_start, np.int32)
+
+    @cached_property
+    def _sensor_index(self) -> IndexArray:
+        return np.arange(len(self._catalog), dtype=np.int32) if self._keeps_keys else self._catalog.sensor_index
 
     def translate_payload(self, payload: bytes) -> bytes:
         """Return `payload` itself if its keys are the model's rows."""
         if is_override(payload):
             override = convert_from_stored(self._catalog, decode_override(payload))
             return b"" if override is None else encode_override(override)
-        return self.translate_batches(payload)[0]
+        return self.translate_batches(payload)
 
-    def translate_batches(self, payload: bytes) -> tuple[bytes, RecordArray | None]:
-        """Also return, unless nothing changed, each batch's offset in the result and its start and end in `payload`."""
-        catalog, data = self._catalog, np.frombuffer(payload, np.uint8)
-        size = _measure_translation(data, catalog.gateway_index, self._max_added_count)
-        if size < 0:
-            return payload, None
-        output, offsets = _translate_batches(
-            data,
-            size,
-            catalog.gateway_index,
-            self._max_added_count,
-            catalog.point_start,
-            catalog.sensor_index,
-            self._sensor_start,
-        )
-        return output.tobytes(), offsets
+    def translate_batches(self, payload: bytes) -> bytes:
+        data, tables = np.frombuffer(payload, np.uint8), (self._gateway_index, self._max_added_count)
+        if (size := _measure_translation(data, *tables)) < 0:
+            return payload
+        points = self._catalog.point_start, self._sensor_index, self._sensor_start
+        return _translate_batches(data, size, *tables, *points).tobytes()
 
 
 @compile_kernel
@@ -83,9 +81,9 @@ def _translate_batches(
     point_start: IndexArray,
     sensor_index: IndexArray,
     gateway_sensor_start: IndexArray,
-) -> tuple[ByteArray, RecordArray]:
-    output, offsets = np.empty(max_size, np.uint8), np.empty((len(payload) // HEADER_SIZE, 3), np.int64)
-    end = size = batch_count = 0
+) -> ByteArray:
+    output = np.empty(max_size, np.uint8)
+    end = size = 0
     while end < len(payload):
         stored = payload[end : end + HEADER_SIZE].view(HEADER_DTYPE)[0]
         key, start, end = stored["gateway_index"], end, end + stored["size"]
@@ -109,10 +107,8 @@ def _translate_batches(
                     count += 1
             header["size"] = HEADER_SIZE + count * READING_SIZE
             header["reading_count"], header["format_version"] = count, FORMAT_VERSION
-        offsets[batch_count, 0], offsets[batch_count, 1], offsets[batch_count, 2] = size, start, end
-        batch_count += 1
         size += header["size"]
-    return output[:size], offsets[:batch_count]
+    return output[:size]
 
 
 def warm_up_kernels() -> None:

@@ -78,6 +78,7 @@ class ModelChanger:
     def __init__(self, simulation: Simulation, config_path: Path, changes: list[SavedChange]) -> None:
         self._simulation, self._config_path, self._changes = simulation, config_path, changes
         self._findings = Findings()
+        self._probe: _ProbeGateway | None = None
         self._answers: list[tuple[str, Callable[[], Awaitable[Any]], Any]] = []
         """A description, a request about the past, and its answer before a change."""
         self._activations: list[tuple[int, str, SavedChange]] = []
@@ -95,16 +96,18 @@ class ModelChanger:
         async with OperatorClient(get_profile_path(self._config_path, "administrator"), timeout_s=TIMEOUT_S) as client:
             watcher = asyncio.create_task(self._watch_boundaries(client))
             try:
-                probe = await self._apply_changes(client)
+                await self._apply_changes(client)
                 await sleep_until(self._simulation.end_us)
                 await self._check_activations(client)
                 await self._check_answers()
-                if probe is not None:
-                    await self._check_probe(client, probe)
+                if self._probe is not None:
+                    await self._check_probe(client, self._probe)
             except GridtwinError as error:
                 self._findings.add_violation("P13", f"a request failed: {error}")
             finally:
                 watcher.cancel()
+                if self._probe is not None:
+                    await self._probe.client.close()
         return self._findings
 
     async def _watch_boundaries(self, client: OperatorClient) -> None:
@@ -115,7 +118,7 @@ class ModelChanger:
                     self._boundaries.append((previous.version, update.version, update.model_hash))
                 previous = update
 
-    async def _apply_changes(self, client: OperatorClient) -> _ProbeGateway | None:
+    async def _apply_changes(self, client: OperatorClient) -> None:
         simulation, spec, probe, reporter = self._simulation, self._simulation.scenario.model_changes, None, None
         assert spec is not None
         async with asyncio.TaskGroup() as group:
@@ -129,12 +132,11 @@ class ModelChanger:
                 if not await self._apply_change(change):
                     break
                 if probe is None and PROBE_GATEWAY_ID.encode() in load_system(change.path).sensors.gateway_id:
-                    probe = _ProbeGateway(self._config_path)
+                    probe = self._probe = _ProbeGateway(self._config_path)
                     reporter = asyncio.create_task(probe.report_forever())
                     await probe.client.wait_until_connected(TIMEOUT_S)
         if reporter is not None:
             reporter.cancel()
-        return probe
 
     async def _apply_change(self, change: SavedChange) -> bool:
         command = [sys.executable, "-P", "-m", "gridtwin", "model", "apply", str(self._config_path)]
@@ -209,7 +211,6 @@ class ModelChanger:
     async def _check_probe(self, client: OperatorClient, probe: _ProbeGateway) -> None:
         probe.client.start()
         await probe.client.drain(TIMEOUT_S)
-        await probe.client.close()
         for sensor_id, sent in probe.sent.items():
             if len(self._activations) == len(self._changes) and not sent:
                 self._findings.add_violation("P13", f"the probe gateway never learned {sensor_id=}")

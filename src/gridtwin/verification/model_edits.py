@@ -14,13 +14,13 @@ from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, SensorKind, Senso
 from gridtwin.model.tables import concatenate_tables, encode_text, invert_permutation, join_text, select_rows
 
 
-def _create_row(table: Any, whole_columns: dict[str, Any] | None = None, /, **values: Any) -> Any:
+def _create_row(table: Any, **values: Any) -> Any:
     """Return the first row of `table` with `values`."""
     columns = {
         name: encode_text([value]) if isinstance(value, str) else np.array([value], getattr(table, name).dtype)
         for name, value in values.items()
     }
-    return select_rows(table, np.zeros(1, np.int32), **columns, **whole_columns or {})
+    return select_rows(table, np.zeros(1, np.int32), **columns)
 
 
 def _set_cell(table: Any, row: int, **values: Any) -> Any:
@@ -124,7 +124,6 @@ class EditedModel:
             )
         row = _create_row(
             sensors,
-            {"gateway_id": sensors.gateway_id},
             id=sensor_id,
             gateway_index=np.flatnonzero(sensors.gateway_id == gateway_id.encode())[0],
             kind=kind,
@@ -140,7 +139,7 @@ class EditedModel:
     def copy_sensors(self, is_copied: BoolArray) -> "EditedModel":
         """Add a second sensor like each of those selected."""
         ids = join_text(self.sensors.id[is_copied], b"-copy")
-        return self._insert_sensors(select_rows(self.sensors, is_copied, id=ids, gateway_id=self.sensors.gateway_id))
+        return self._insert_sensors(select_rows(self.sensors, is_copied, id=ids))
 
     def _insert_sensors(self, added: Sensors) -> "EditedModel":
         rest = replace(self.sensors, gateway_id=added.gateway_id[:0], gateway_flush_interval_s=np.zeros(0))
@@ -152,7 +151,7 @@ class EditedModel:
 
     def remove_sensors(self, is_removed: BoolArray) -> "EditedModel":
         """A gateway goes with its last sensor."""
-        sensors = select_rows(self.sensors, ~is_removed, gateway_id=self.sensors.gateway_id)
+        sensors = select_rows(self.sensors, ~is_removed)
         used, gateway_index = np.unique(sensors.gateway_index, return_inverse=True)
         columns = {name: getattr(sensors, name)[used] for name in ("gateway_id", "gateway_flush_interval_s")}
         return replace(self, sensors=replace(sensors, gateway_index=gateway_index.astype(np.int32), **columns))

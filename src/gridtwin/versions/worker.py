@@ -114,9 +114,11 @@ class Worker:
         return WorkerModel(system, estimator, fetcher)
 
     async def _prepare_model(self, system: System) -> WorkerModel:
-        """Build the tables of every area in the pauses between solves, each of which delays all other workers."""
+        """Build the tables of this worker's areas and its neighbours' in short slices, which delay every worker."""
         estimator = await asyncio.to_thread(Estimator, system)
-        areas = deque(range(system.partition.area_count))
+        workers = self._context.config.get_nodes("worker")
+        distance = np.abs(assign_areas(system.partition, len(workers)) - workers.index(self._context.node))
+        areas = deque(np.flatnonzero(distance <= 1).tolist())
         while areas:
             async with self._solve_lock:
                 deadline_s = time.monotonic() + PREPARATION_SLICE_S

@@ -1,13 +1,19 @@
-"""Makes the API nodes of a cluster, whose PYTHONPATH contains this directory, read every version with today's model."""
+"""Makes the API nodes of a cluster, whose PYTHONPATH contains this directory, export every version by today's model."""
 
 import sys
 
 if "gridtwin.cluster.node_process" in sys.orig_argv and sys.orig_argv[-1].startswith("api"):
-    from gridtwin.versions.reader import VersionReader
+    import msgspec
 
-    load_model = VersionReader.load_model
+    from gridtwin.api.routes import state
 
-    async def load_newest_model(reader, manifest, time_us=None):
-        return await load_model(reader, reader.newest_manifest or manifest)
+    respond = state._respond
 
-    VersionReader.load_model = load_newest_model
+    async def respond_with_active_model(call, parameters, create_job, export_format="json"):
+        def create_wrong_job(source):
+            location = call.services.context.models.locate_active_model()
+            return create_job(msgspec.structs.replace(source, model=location) if export_format == "csv" else source)
+
+        return await respond(call, parameters, create_wrong_job, export_format)
+
+    state._respond = respond_with_active_model

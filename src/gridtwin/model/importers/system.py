@@ -6,8 +6,10 @@ import numpy as np
 
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.assembly import build_system, choose_area_count
+from gridtwin.model.grid import Grid
 from gridtwin.model.importers import read_model
 from gridtwin.model.importers.measurements import Model
+from gridtwin.model.sensors import Sensors
 from gridtwin.model.storage import load_system
 from gridtwin.model.system import System
 from gridtwin.model.validation import require_rows
@@ -43,6 +45,14 @@ def import_system(
     """
     if model_path.is_dir() and sensors_path is None and area_count is None:
         return load_system(model_path)
+    grid, sensors = read_cluster_model(model_path, sensors_path, frequency_hz, notes)
+    return build_system(grid, sensors, area_count or choose_area_count(grid))
+
+
+def read_cluster_model(
+    model_path: Path, sensors_path: Path | None, frequency_hz: float | None, notes: list[str] | None
+) -> tuple[Grid, Sensors]:
+    """Read a model and its sensors, within the limits of a cluster."""
     model = read_model_with_sensors(model_path, sensors_path, frequency_hz)
     assert model.sensors is not None
     if notes is not None:
@@ -56,4 +66,4 @@ def import_system(
     require_rows(
         count <= MAX_GATEWAY_SENSOR_COUNT, "gateway", model.sensors.gateway_id, "sensor_count", count, expected
     )
-    return build_system(model.grid, model.sensors, area_count or choose_area_count(model.grid))
+    return model.grid, model.sensors
