@@ -47,6 +47,8 @@ function describeView(store: Store): URLSearchParams {
   if (tab !== getDefaultTab(fields)) fields.set("tab", tab);
   if (layer !== "voltage") fields.set("layer", layer);
   if (selection) fields.set(selection.kind, model.getId(selection));
+  // A later model may give the branch's ID to another branch.
+  if (selection?.kind === "branch") fields.set("key", String(model.document.branches.key[selection.index]));
   if (diagramSubstation !== undefined) fields.set("diagram", String(diagramSubstation));
   return fields;
 }
@@ -88,7 +90,10 @@ export function followLink(store: Store): void {
   const fields = readFragment();
   const { model } = store;
   const kind = ELEMENT_KINDS.find((name) => fields.has(name));
-  const selection = kind && model.findElement(kind, fields.get(kind)!);
+  const selection =
+    kind === "branch" && fields.has("key")
+      ? model.findBranchByKey(Number(fields.get("key")))
+      : kind && model.findElement(kind, fields.get(kind)!);
   const [layer, tab] = [fields.get("layer") ?? "", fields.get("tab") ?? ""];
   store.update({
     layer: Object.hasOwn(LAYER_TITLES, layer) ? (layer as Layer) : "voltage",

@@ -94,6 +94,6 @@ def test_blackout_chatter_low_voltage_and_settings_have_rows(start_scenario, ope
 def test_replay_after_a_reconnection_has_rows(start_scenario, open_page):
     page = open_page()
     open_tab(page, "Telemetry")
-    start_scenario(backlog={**read_section("reconnect", "backlog"), "reading_count": 40_000_000, "start_s": 4})
+    start_scenario(backlog={**read_section("reconnect", "backlog"), "start_s": 4})
     row = get_section(page, "Replay").locator(".row").first
     expect(row).to_contain_text(re.compile(r"area \d, connected.* (left|to go)"))

@@ -204,10 +204,10 @@ def test_what_if_survives_the_loss_of_its_api_node(page, supervisor):
 def test_page_and_alarms_follow_a_change_of_the_model(page, supervisor, system, tmp_path):
     """This is the module's last test, because the cluster keeps the new model."""
     old_id = int(system.grid.branches.id[find_branch(system, MARKUP_NAME)])
+    inspector = select_element(page, f"branch {old_id}")
     freeze_normal_version(page)
     past_link = page.url
     click_button(page, "Return to live")
-    inspector = select_element(page, f"branch {old_id}")
     open_tab(page, "Alarms")
     alarm = get_alarm(page, f"{MARKUP_NAME}overload")
     click_button(alarm, "Ack")
@@ -227,4 +227,4 @@ def test_page_and_alarms_follow_a_change_of_the_model(page, supervisor, system, 
 
     page.goto(past_link)
     expect(get_status(page)).to_contain_text("HISTORY")
-    expect(select_element(page, f"branch {old_id}").get_by_role("heading", level=2)).to_have_text(MARKUP_NAME)
+    expect(inspector.get_by_role("heading", level=2)).to_have_text(MARKUP_NAME)

@@ -10,6 +10,8 @@ export const PRIORITY_RANKS = { high: 0, medium: 1, low: 2 };
 
 export interface Alarm {
   id: number;
+  /** The kind and the element's permanent identity, separated by a slash. */
+  key: string;
   kind:
     | "overload"
     | "undervoltage"

@@ -213,13 +213,15 @@ export class GridModel {
     return index === undefined ? undefined : { kind, index };
   }
 
+  findBranchByKey(key: number): ElementRef | undefined {
+    const index = this.document.branches.key.indexOf(key);
+    return index < 0 ? undefined : { kind: "branch", index };
+  }
+
   /** Returns the element of this model that `element` of another model is, unless it has been removed. */
   translateElement(other: GridModel, element: ElementRef): ElementRef | undefined {
     const { kind, index } = element;
-    if (kind === "branch") {
-      const row = this.document.branches.key.indexOf(other.document.branches.key[index]);
-      return row < 0 ? undefined : { kind, index: row };
-    }
+    if (kind === "branch") return this.findBranchByKey(other.document.branches.key[index]);
     if (kind !== "substation") return this.findElement(kind, other.getId(element));
     const [bus] = other.substationBuses
       .get(index)

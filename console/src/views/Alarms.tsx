@@ -136,7 +136,11 @@ function AlarmCommands({ store, alarms }: { store: Store; alarms: Alarm[] }) {
 
 function AlarmRow({ store, alarm, hasCommands = true }: { store: Store; alarm: Alarm; hasCommands?: boolean }) {
   const reveal = () => {
-    const element = store.model.findElement(alarm.element_kind, alarm.element_id);
+    // The branch's ID may be that of another model.
+    const element =
+      alarm.element_kind === "branch"
+        ? store.model.findBranchByKey(Number(alarm.key.split("/")[1]))
+        : store.model.findElement(alarm.element_kind, alarm.element_id);
     if (element) store.reveal(element);
     else store.update({ error: `The grid model of the displayed version has no ${alarm.name}.` });
   };

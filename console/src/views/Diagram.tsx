@@ -5,7 +5,7 @@ import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import { BranchKind, type ElementRef } from "../data/model";
 import { type Analog, BranchColumn, BusColumn, getAnalog, Label, LABEL_NAMES, Position } from "../data/state";
 import { formatNumber, type Unit } from "../format";
-import { BreakerSymbol, describePosition, Marker, type ViewProps } from "./common";
+import { BreakerSymbol, describePosition, Marker, splitName, type ViewProps } from "./common";
 import { type Bay, BREAKER_OFFSET, type Busbar, FEEDER_LENGTH, layOutSubstation } from "./diagramLayout";
 
 const MAX_NAME_LENGTH = 19;
@@ -163,7 +163,10 @@ function BranchBay({ bay: { x, y, direction, isInternal }, end, ...view }: ViewP
             onClick={openRemote}
             onKeyDown={(event) => event.key === "Enter" && openRemote()}
           >
-            {shortenName(model.getName({ kind: "substation", index: remoteSubstation }))}
+            {shortenName(
+              model.getName({ kind: "substation", index: remoteSubstation }) +
+                splitName(model.getName({ kind: "branch", index: branch }))[1],
+            )}
           </text>
         </>
       )}

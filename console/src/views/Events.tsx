@@ -19,6 +19,7 @@ interface EventGroup {
   breaker_id: string;
   earliest_time: string;
   first_event_time: string;
+  last_earliest_time: string;
   last_event_time: string;
   change_count: number;
   previous_position: string;
@@ -41,9 +42,14 @@ function describeGroup(group: EventGroup): string {
 }
 
 /** Only a change that was reported as it happened has a time; any other has an interval. */
-function EventTime({ group: { earliest_time, first_event_time, last_event_time } }: { group: EventGroup }) {
+function EventTime({
+  group: { earliest_time, first_event_time, last_earliest_time, last_event_time },
+}: {
+  group: EventGroup;
+}) {
   const [earliestMs, lastMs] = [Date.parse(earliest_time), Date.parse(last_event_time)];
-  if (earliest_time === first_event_time) return <small>{formatClock(lastMs, 3)}</small>;
+  if (earliest_time === first_event_time && last_earliest_time === last_event_time)
+    return <small>{formatClock(lastMs, 3)}</small>;
   return (
     <>
       <small>{`between ${formatClock(earliestMs)}`}</small>

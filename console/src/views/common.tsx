@@ -104,6 +104,12 @@ export function Note({ children, isError }: { children: ComponentChildren; isErr
   );
 }
 
+/** Separates the ID that tells parallel circuits apart, which must stay visible when a name is shortened. */
+export function splitName(name: string): [stem: string, idSuffix: string] {
+  const idSuffix = / #\d+$/.exec(name)?.[0] ?? "";
+  return [name.slice(0, name.length - idSuffix.length), idSuffix];
+}
+
 interface RowProps {
   store: Store;
   element?: ElementRef;
@@ -117,12 +123,14 @@ interface RowProps {
 export function Row({ store, element, icon, title, detail, children }: RowProps) {
   const isSelected = element && store.selection?.kind === element.kind && store.selection.index === element.index;
   const name = title ?? (element && store.model.getName(element));
+  const [stem, idSuffix] = splitName(name ?? "");
   return (
     <button type="button" class={isSelected ? "row selected" : "row"} onClick={() => element && store.reveal(element)}>
       {icon}
       <span class="row-text">
         <span class="row-title" title={name}>
-          {name}
+          <span>{stem}</span>
+          {idSuffix}
         </span>
         <span class="row-detail">{detail}</span>
       </span>

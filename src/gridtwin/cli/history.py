@@ -271,8 +271,8 @@ def _format_events(report: wire.BreakerEventReport) -> Iterator[str]:
         line = f"{group.last_event_time:27}  {group.breaker_id}  {' -> '.join(positions)}"
         if group.change_count > 1:
             line += f" ({'chatter: ' * group.is_chatter}{group.change_count} changes since {group.first_event_time})"
-        if group.earliest_time != group.first_event_time:
-            line += f" (happened between {group.earliest_time} and {group.first_event_time})"
+        if (group.earliest_time, group.last_earliest_time) != (group.first_event_time, group.last_event_time):
+            line += f" (happened between {group.earliest_time} and {group.last_event_time})"
         yield line
 
 

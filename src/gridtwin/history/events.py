@@ -40,6 +40,7 @@ def create_event_report(
             breaker_id=first.breaker_id,
             earliest_time=first.earliest_time,
             first_event_time=first.event_time,
+            last_earliest_time=last.earliest_time,
             last_event_time=last.event_time,
             change_count=last_row - first_row + 1,
             previous_position=first.previous_position,

@@ -115,6 +115,8 @@ class BreakerEventGroup(msgspec.Struct, kw_only=True):
     earliest_time: str
     """That of the first change."""
     first_event_time: str
+    last_earliest_time: str
+    """The `earliest_time` of the last change."""
     last_event_time: str
     change_count: int
     previous_position: PositionName
