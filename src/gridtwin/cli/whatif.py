@@ -42,9 +42,10 @@ def run_what_if(
 
     async def run_job() -> WhatIfJob:
         async with OperatorClient(profile) as client:
-            model = await client.get_model()
+            info = await client.get_version((await client.get_status([0])).version if version is None else version)
+            model = await client.get_model(info.model_hash)
             actions = [_create_action(model, name, text) for name, items in texts.items() for text in items or ()]
-            job = await client.submit_what_if(actions, version=version, mode="dc" if dc else "ac")
+            job = await client.submit_what_if(actions, version=info.version, mode="dc" if dc else "ac")
             return await client.wait_for_what_if(
                 job, lambda job: typer.echo(f"{job.id}: {job.status}, {job.step_count} steps", err=True)
             )

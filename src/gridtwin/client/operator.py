@@ -10,6 +10,7 @@ from gridtwin.client.operator_telemetry import TelemetryClient
 from gridtwin.client.operator_transport import Parameters
 from gridtwin.client.operator_update import CurrencyClaim, EncodedKeyframe, Update, read_monotonic_clock_s
 from gridtwin.client.operator_what_if import WhatIfClient
+from gridtwin.model.times import format_optional_time
 from gridtwin.protocol import operator as wire
 from gridtwin.protocol.subscription import STALE_AFTER_S, decode_update
 
@@ -37,6 +38,13 @@ class OperatorClient(AlarmClient, HistoryClient, TelemetryClient, WhatIfClient):
         if model is None or model.model_hash != model_hash:
             model = self._model = await self.get_typed("/v1/model", {"model_hash": model_hash}, wire.GridModel)
             self.fetched_model_hashes.add(model.model_hash)
+        return model
+
+    async def get_past_model(self, time_us: int | None, known_at: int | None = None) -> wire.GridModel:
+        """Return the model whose IDs a history query with these arguments takes."""
+        parameters: Parameters = {"time": format_optional_time(time_us), "known_at": known_at}
+        model = await self.get_typed("/v1/model", parameters, wire.GridModel)
+        self.fetched_model_hashes.add(model.model_hash)
         return model
 
     async def get_status(self, areas: Sequence[int] | None = None) -> wire.VersionStatus:

@@ -12,11 +12,12 @@ import numpy as np
 
 from gridtwin.arrays import IndexArray
 from gridtwin.errors import InvalidInputError
-from gridtwin.model.catalog import get_keys
+from gridtwin.model.catalog import get_branch_keys, get_keys
 from gridtwin.model.grid import Grid
 from gridtwin.model.keys import BranchKeys
 from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, Sensors
 from gridtwin.model.system import System
+from gridtwin.model.tables import find_rows
 
 Ends = tuple[int, int]
 
@@ -69,7 +70,33 @@ def assign_branch_keys(previous: System, grid: Grid, sensors: Sensors) -> tuple[
             else:
                 branch_key[row] = len(key_ends)
                 key_ends.append(ends)
+    _refuse_stale_sensors(previous, grid, sensors, branch_key)
     return branch_key, BranchKeys(*np.array(key_ends, np.int64).reshape(-1, 2).T.copy())
+
+
+def _refuse_stale_sensors(previous: System, grid: Grid, sensors: Sensors, branch_key: IndexArray) -> None:
+    """Refuse a sensor list that still has the old row numbers, which would put its sensors on other branches.
+
+    Some renumbered branch then has no sensor left, although one of its sensors names the same ID as before.
+    """
+    old_sensors, old_ids = previous.sensors, previous.grid.branches.id
+    new_row, is_kept = find_rows(branch_key, get_branch_keys(previous))
+    is_on_branch = ELEMENT_TYPES[sensors.kind] == ElementType.BRANCH
+    has_sensor = np.bincount(sensors.element_index[is_on_branch], minlength=len(branch_key)) > 0
+    is_suspect = is_kept.copy()
+    is_suspect[is_kept] = (grid.branches.id[new_row[is_kept]] != old_ids[is_kept]) & ~has_sensor[new_row[is_kept]]
+    rows = np.flatnonzero(ELEMENT_TYPES[old_sensors.kind] == ElementType.BRANCH)
+    rows = rows[is_suspect[old_sensors.element_index[rows]]]
+    if not len(rows):
+        return
+    found, is_found = find_rows(sensors.id[is_on_branch], old_sensors.id[rows])
+    rows, new_ids = rows[is_found], grid.branches.id[sensors.element_index[is_on_branch][found[is_found]]]
+    if len(stale := rows[new_ids == old_ids[old_sensors.element_index[rows]]]):
+        branch = old_sensors.element_index[stale[0]]
+        raise InvalidInputError(
+            f"sensor {old_sensors.id[stale[0]].decode()!r} still has element_id={old_ids[branch]}, but its branch is "
+            f"now branch {grid.branches.id[new_row[branch]]}; expected a sensor list with the new model's branch IDs"
+        )
 
 
 def _match_circuits(old: _Circuits, new: _Circuits, ends: Ends, has_stable_ids: bool) -> dict[int, int]:

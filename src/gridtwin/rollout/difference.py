@@ -1,6 +1,6 @@
 """What one model changes in another, for an administrator to read."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, fields, replace
 from typing import Any
 
@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridtwin.model.catalog import get_element_keys, get_keys
-from gridtwin.model.sensors import ELEMENT_TYPES, SensorKind
+from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, SensorKind
 from gridtwin.model.system import System, get_gateway_areas
 from gridtwin.model.tables import find_rows, join_text
 from gridtwin.model.validation import format_value, get_element_ids
@@ -22,8 +22,8 @@ class _Table:
     key: NDArray[Any]
     name: NDArray[Any]
     columns: Mapping[str, NDArray[Any]]
-    shown_columns: Mapping[str, NDArray[Any]]
-    """What is printed in place of a column whose values are keys."""
+    formatters: Mapping[str, Callable[[int], str]]
+    """For each column whose values are keys or codes, the text of a row."""
 
 
 @dataclass(frozen=True)
@@ -62,9 +62,14 @@ def _describe_tables(system: System) -> dict[str, _Table]:
     branch_names = join_text(
         branches.id, b" (bus ", buses.id[branches.from_bus_index], b" to ", buses.id[branches.to_bus_index], b")"
     )
-    element_type = ELEMENT_TYPES[sensors.kind]
-    element_id = get_element_ids(grid, element_type, sensors.element_index)
-    kind_names = np.array([kind.name.lower() for kind in SensorKind], np.bytes_)
+
+    def format_element(row: int) -> str:
+        element_type, index = ELEMENT_TYPES[sensors.kind[[row]]], sensors.element_index[[row]]
+        if element_type[0] == ElementType.BRANCH:
+            return str(branch_names[index[0]].decode())
+        return str(get_element_ids(grid, element_type, index)[0])
+
+    formatters = {"element_id": format_element, "kind": lambda row: SensorKind(int(sensors.kind[row])).name.lower()}
     sensor_table = _describe_table(
         sensors,
         keys.sensor_key,
@@ -97,7 +102,7 @@ def _describe_tables(system: System) -> dict[str, _Table]:
             steps, *[join_text(steps.shunt_id, b" at ", steps.step)] * 2, bus=buses.id[steps.bus_index]
         ),
         "gateways": _Table(sensors.gateway_id, sensors.gateway_id, gateway_columns, {}),
-        "sensors": replace(sensor_table, shown_columns={"element_id": element_id, "kind": kind_names[sensors.kind]}),
+        "sensors": replace(sensor_table, formatters=formatters),
     }
 
 
@@ -115,7 +120,6 @@ def _compare_tables(name: str, old: _Table, new: _Table) -> TableDifference:
     for column, values in new.columns.items():
         before, after = old.columns[column][old_rows], values[new_rows]
         is_different[column] = (before != after) & ((before == before) | (after == after))
-    # Without coordinates in the file, every position follows from the topology, so it would hide the other changes.
     is_moved = is_different.pop("position", np.zeros(0, np.bool_))
     changed = np.flatnonzero(np.logical_or.reduce(list(is_different.values())))
     # A renumbered branch is listed after the branches whose properties changed.
@@ -146,4 +150,4 @@ def _format_name(table: _Table, row: int) -> str:
 
 
 def _format_cell(table: _Table, column: str, row: int) -> str:
-    return format_value(table.shown_columns.get(column, table.columns[column])[row])
+    return table.formatters[column](row) if column in table.formatters else format_value(table.columns[column][row])

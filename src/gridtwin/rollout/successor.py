@@ -22,6 +22,7 @@ from gridtwin.model.validation import find_home_buses, require_rows, validate_gr
 from gridtwin.protocol.sensor_table import create_sensor_table, describe_table
 from gridtwin.rollout.areas import assign_bus_areas
 from gridtwin.rollout.branches import assign_branch_keys
+from gridtwin.rollout.positions import keep_positions
 
 _IDENTITY_COLUMNS = ("id", "gateway_key", "kind", "element_key", "side")
 
@@ -30,7 +31,7 @@ def build_successor(previous: System, grid: Grid, sensors: Sensors) -> System:
     """Return `grid` and `sensors` as the next model of a cluster that has `previous`."""
     validate_grid(grid)
     validate_sensors(grid, sensors)
-    sensors = _drop_unused_gateways(sensors)
+    grid, sensors = keep_positions(previous.grid, grid), _drop_unused_gateways(sensors)
     catalog, old_keys = PointCatalog(previous), get_keys(previous)
     branch_key, branch_keys = assign_branch_keys(previous, grid, sensors)
     bus_area = assign_bus_areas(catalog, grid, sensors)

@@ -10,6 +10,7 @@ from aiohttp import hdrs, web
 from gridtwin.api.limits import BULK
 from gridtwin.api.routing import Call, Parameters, RouteTable
 from gridtwin.errors import InvalidInputError, NotFoundError
+from gridtwin.model.times import parse_time
 from gridtwin.protocol.operator import GridModel, SensorInfo
 from gridtwin.protocol.sensor_info import describe_sensor
 
@@ -23,6 +24,8 @@ ModelHash = Annotated[str | None, msgspec.Meta(description="The model of any ver
 
 class ModelParameters(Parameters):
     model_hash: ModelHash = None
+    time: Annotated[str | None, msgspec.Meta(description="Instead, the model in force at this event time.")] = None
+    known_at: Annotated[int | None, msgspec.Meta(description="Instead, as this version knows it.")] = None
 
 
 class SensorParameters(Parameters):
@@ -41,7 +44,14 @@ async def get_model(call: Call, parameters: ModelParameters) -> web.StreamRespon
     Rows are in the order of the rows of the updates that have this `model_hash`.
     """
     request, services = call.request, call.services
-    model = await services.find_model(parameters.model_hash)
+    if parameters.time is None and parameters.known_at is None:
+        model = await services.find_model(parameters.model_hash)
+    elif parameters.model_hash is None:
+        time_us = None if parameters.time is None else parse_time(parameters.time, "time")
+        system = await services.reader.load_model(await services.find_manifest(parameters.known_at), time_us)
+        model = await services.models.prepare(system)
+    else:
+        raise InvalidInputError("expected either model_hash, or time and known_at")
     entity_tag = f'W/"{model.system.content_hash}"'
     headers: dict[str, str] = {hdrs.ETAG: entity_tag, hdrs.CACHE_CONTROL: "private, no-cache"}
     if request.headers.get(hdrs.IF_NONE_MATCH) == entity_tag:
