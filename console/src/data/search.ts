@@ -1,7 +1,8 @@
 /** Finds elements by whatever the console prints for them: a name, an ID, or a kind and an ID. */
 
-import { type ElementKind, type ElementRef, type GridModel } from "./model";
+import type { ElementKind, ElementRef, GridModel } from "./model";
 
+const INDEX_DELAY_MS = 300;
 const NAMED_KINDS: ElementKind[] = ["substation", "bus", "branch", "breaker", "gateway"];
 const KINDS_BY_NOUN = new Map<string, ElementKind>([
   ...[...NAMED_KINDS, "area" as const].map((kind) => [kind, kind] as const),
@@ -14,18 +15,45 @@ export interface SearchResult {
   exactCount: number;
 }
 
-const textsByModel = new WeakMap<GridModel, [kind: ElementKind, texts: string[]][]>();
-
-function normalize(text: string): string {
-  return text.trim().toLowerCase().replace(/[–—−]/g, "-").replace(/\s+/g, " ");
+/** The normalized names of one kind as one text, so that a search is one scan. */
+interface Column {
+  kind: ElementKind;
+  text: string;
+  /** The offset of each name, and the text's length plus 1. */
+  starts: number[];
 }
 
-function getTexts(model: GridModel): [ElementKind, string[]][] {
-  if (!textsByModel.has(model)) {
-    const columns = NAMED_KINDS.map((kind): [ElementKind, string[]] => [kind, model.getNames(kind).map(normalize)]);
-    textsByModel.set(model, [...columns, ["breaker", model.document.breakers.id.map(normalize)]]);
-  }
-  return textsByModel.get(model)!;
+const SEPARATOR = "\0";
+const columnsByModel = new WeakMap<GridModel, Column[]>();
+
+function normalize(text: string): string {
+  return text
+    .toLowerCase()
+    .replace(/[–—−]/g, "-")
+    .replace(/\s{2,}|[^\S ]/g, " ");
+}
+
+function createColumn(kind: ElementKind, names: string[]): Column {
+  const text = normalize(names.map((name) => name.replaceAll(SEPARATOR, " ")).join(SEPARATOR));
+  const starts = [0];
+  for (let end = text.indexOf(SEPARATOR); end >= 0; end = text.indexOf(SEPARATOR, end + 1)) starts.push(end + 1);
+  starts.push(text.length + 1);
+  return { kind, text, starts };
+}
+
+/** Indexes one more column. Returns false once all of them are indexed. */
+function extendIndex(model: GridModel): boolean {
+  const columns = columnsByModel.get(model) ?? [];
+  columnsByModel.set(model, columns);
+  if (columns.length > NAMED_KINDS.length) return false;
+  const kind = NAMED_KINDS.at(columns.length);
+  columns.push(kind ? createColumn(kind, model.getNames(kind)) : createColumn("breaker", model.document.breakers.id));
+  return true;
+}
+
+/** Builds the index in separate tasks, so that the first keystroke does not wait for all of it. */
+export function prepareSearch(model: GridModel): void {
+  setTimeout(() => extendIndex(model) && prepareSearch(model), INDEX_DELAY_MS);
 }
 
 function findById(model: GridModel, query: string): ElementRef[] {
@@ -38,17 +66,18 @@ function findById(model: GridModel, query: string): ElementRef[] {
 }
 
 export function searchElements(model: GridModel, query: string): SearchResult {
-  const needle = normalize(query);
+  const needle = normalize(query).replaceAll(SEPARATOR, " ").trim();
   if (!needle) return { elements: [], exactCount: 0 };
+  while (extendIndex(model));
   const ranks: ElementRef[][] = [findById(model, query), [], []];
-  for (const [kind, texts] of getTexts(model)) {
-    texts.forEach((text, index) => {
-      const position = text.indexOf(needle);
-      if (position < 0) return;
+  for (const { kind, text, starts } of columnsByModel.get(model)!) {
+    for (let index = 0, offset = text.indexOf(needle); offset >= 0; offset = text.indexOf(needle, starts[index + 1])) {
+      while (starts[index + 1] <= offset) index++;
       // The name that parallel circuits share matches each of them exactly.
-      const isExact = position === 0 && (text.length === needle.length || /^ #\d+$/.test(text.slice(needle.length)));
-      ranks[isExact ? 0 : position === 0 ? 1 : 2].push({ kind, index });
-    });
+      const isPrefix = offset === starts[index];
+      const isExact = isPrefix && /^( #\d+)?$/.test(text.slice(offset + needle.length, starts[index + 1] - 1));
+      ranks[isExact ? 0 : isPrefix ? 1 : 2].push({ kind, index });
+    }
   }
   const seen: Partial<Record<ElementKind, Set<number>>> = {};
   const isNew = ({ kind, index }: ElementRef) => !(seen[kind] ??= new Set()).has(index) && seen[kind].add(index);

@@ -1,8 +1,8 @@
 /** The search box. */
 
-import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { ElementRef } from "../data/model";
-import { searchElements } from "../data/search";
+import { prepareSearch, searchElements } from "../data/search";
 import type { Store } from "../store";
 import { growLimit, More } from "./lists";
 
@@ -15,6 +15,7 @@ export function Search({ store }: { store: Store }) {
   const [input, list] = [useRef<HTMLInputElement>(null), useRef<HTMLUListElement>(null)];
   const { model } = store;
   const { elements, exactCount } = useMemo(() => searchElements(model, query), [model, query]);
+  useEffect(() => prepareSearch(model), [model]);
   const results = elements.slice(0, limit);
   // Enter must not guess among several exact matches.
   const activeIndex = chosenIndex ?? (exactCount > 1 ? -1 : 0);
