@@ -7,6 +7,7 @@ import numpy as np
 
 from benchmarks.replay.fleet import GatewayFleet
 from benchmarks.replay.workers import WorkerGroup
+from gridtwin.estimation.parameters import EARLIER_FRAME_AGE_US
 from gridtwin.history.states import PastEstimator
 from gridtwin.model.state import concatenate_states
 from gridtwin.telemetry.layout import TableLayout
@@ -79,12 +80,16 @@ class Pipeline:
                 version += 1
                 yield StateSample(version, as_of_us, now_us, state), frames
 
-    def compute_past_state(self, time_us):
-        """Return the state at `time_us` as known now, as a history node computes it."""
+    def _build_past_frames(self, time_us):
         table = TelemetryTable(self._layout, self._areas, time_us)
         for entry in self._entries:
             table.add_entry(entry)
+        return dict(enumerate(table.build_frames(self._areas, time_us)))
+
+    def compute_past_state(self, time_us):
+        """Return the state at `time_us` as known now, as a history node computes it."""
         self._past_estimator = self._past_estimator or PastEstimator(self._system)
-        answer = self._past_estimator.estimate_state(dict(enumerate(table.build_frames(self._areas, time_us))), time_us)
+        frames, earlier_frames = map(self._build_past_frames, (time_us, time_us - EARLIER_FRAME_AGE_US))
+        answer = self._past_estimator.estimate_state(frames, time_us, (), earlier_frames)
         pairs = zip(answer.keyframes, answer.deltas, strict=True)
         return concatenate_states([decode_state(decode_keyframe(keyframe), delta) for keyframe, delta in pairs])

@@ -4,10 +4,8 @@ import numpy as np
 import pytest
 
 from gridtwin.estimation.estimator import Estimator
-from gridtwin.estimation.explanations.quarantine import extend_quarantines
 from gridtwin.estimation.local import estimate_frames
-from gridtwin.estimation.network import layout
-from gridtwin.model.frame import EXCLUDED_DTYPE, RejectionReason
+from gridtwin.model.frame import RejectionReason
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import Label, Reason
 from tests.estimation.support import (
@@ -233,16 +231,3 @@ def test_a_load_step_shows_at_once_although_its_gateway_is_noisy(system):
     state = estimate_frames(system, frames, case.as_of_us, estimator, is_live=True)
     shares = (before.bus_truth[buses, 2] - state.buses["value"][buses, 2]) / step_mw[buses]
     assert shares.min() > 0.8
-
-
-def test_a_gateway_with_many_rejected_readings_loses_the_others_too(system):
-    estimator, case = Estimator(system), create_case(system)
-    case.estimate(estimator)
-    tables = estimator.get_area(0).tables
-    rows = np.flatnonzero((tables.history["gateway"] == 1) & (tables.rows["weight"] > 0))
-    tables.rows["verdict"][rows[::3]] = layout.REJECTED
-    extend_quarantines(tables, np.zeros(0, EXCLUDED_DTYPE), estimator.get_area(0)._gateway_sensor_start)
-    assert (tables.rows["verdict"][rows] == layout.QUARANTINED).all()
-    for step in (1, 2, 3):
-        state = create_case(system, step, time_s=0.05 * step).estimate(estimator, is_live=True)
-    assert len(state.rejections) == 0

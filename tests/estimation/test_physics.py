@@ -28,6 +28,8 @@ def test_jacobian_matches_finite_differences_in_every_branch_mode(seed):
     tables = Estimator(system).get_area(0).tables
     reports = [layout.CLOSED, layout.OPEN, layout.UNREPORTED]
     tables.ends["report"] = random.choice(reports, len(tables.ends), p=[0.8, 0.1, 0.1])
+    tables.ends["report"][tables.ends["tie_slot"] >= 0] = layout.CLOSED
+    breakers.choose_positions(tables)
     breakers.assign_modes(tables, False)
     modes = {layout.MODE_ZERO, layout.MODE_SHUNT, layout.MODE_SERIES, layout.MODE_SHORT, layout.MODE_FREE}
     assert modes <= set(tables.ends["mode"].tolist())

@@ -14,6 +14,7 @@ CASES = sorted(path.parent.relative_to(CASE_DIRECTORY).as_posix() for path in CA
 CONTRADICTORY_CASES = {
     "ill-conditioned-system/grid3-no-capacitance",
     "ill-conditioned-system/grid3-with-capacitance",
+    "node-injection-sensor-and-zero-injection",
     "sensor-update-il",
     "sensor-update-nr",
     "single-line-load-il",

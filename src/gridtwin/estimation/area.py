@@ -4,21 +4,19 @@ import numpy as np
 
 from gridtwin.arrays import ByteArray, FloatArray, RecordArray
 from gridtwin.estimation.boundary.blocks import Boundary, BoundaryBlock
-from gridtwin.estimation.explanations import bad_data, quarantine, suspects
-from gridtwin.estimation.explanations.screening import (
-    GROSS_ERROR_SIGMAS,
-    MAX_TRUSTED_SIGMAS,
-    MIN_SCORE_RATIO,
-    Budget,
-    Screening,
-)
-from gridtwin.estimation.measurements import readings, steps
-from gridtwin.estimation.measurements.expiry import GatewayExpiry
+from gridtwin.estimation.explanations import residuals
+from gridtwin.estimation.explanations.evidence import Evidence
+from gridtwin.estimation.explanations.explainer import Budget, Explainer
+from gridtwin.estimation.explanations.region import RegionBuilder
+from gridtwin.estimation.explanations.screening import MAX_TRUSTED_SIGMAS, Screening
+from gridtwin.estimation.measurements import facts, readings, steps
+from gridtwin.estimation.measurements.expiry import expire_silent_gateways
 from gridtwin.estimation.measurements.frames import normalize_frame
 from gridtwin.estimation.measurements.settings import ReportedSettings
 from gridtwin.estimation.network import breakers, islands, layout, physics, ties
 from gridtwin.estimation.network.layout import Structure
 from gridtwin.estimation.network.tables import TableBuilder, set_branch_parameters
+from gridtwin.estimation.parameters import LATE_GATEWAY_AGE_US, MISFIT_SIGMAS, URGENT_SIGMAS
 from gridtwin.estimation.publication import relaxation
 from gridtwin.estimation.publication.settings import SettingLabeller
 from gridtwin.estimation.publication.states import StateBuilder
@@ -32,12 +30,12 @@ from gridtwin.model.system import System
 
 TOLERANCE_SIGMAS = 0.2
 """The largest linearization error of a converged step, except in a warm live attempt."""
-URGENT_SIGMAS = 12.0
-"""A smaller normalized residual does not delay a live version: its reading is rejected from the next one on."""
+GROSS_ERROR_SIGMAS = 30.0
+"""A larger residual or linearization error is not left to the next attempt."""
+POCKET_SCORE_RATIO = 0.3
+MAX_POCKET_PASS_COUNT = 3
 MAX_DEFERRAL_US = 250_000
 """At a longer interval between attempts, a problem is not left to the next one."""
-PROOF_LIFETIME_US = 400_000
-"""A breaker that screening has proved closed is not retested for up to this long, unless a reading surprises."""
 UNSETTLED_ROUND_COUNT = 4
 """In this many last rounds, an area no longer waits for the others to converge."""
 MAX_FAILURE_COUNT = 3
@@ -50,7 +48,13 @@ EXACT_TOLERANCE_SIGMAS = 0.03
 
 class Area:
     def __init__(
-        self, system: System, boundary: Boundary, builder: TableBuilder, area: int, rejects_bad_data: bool
+        self,
+        system: System,
+        boundary: Boundary,
+        builder: TableBuilder,
+        regions: RegionBuilder,
+        area: int,
+        rejects_bad_data: bool,
     ) -> None:
         partition = system.partition
         self.index = area
@@ -60,7 +64,8 @@ class Area:
         self.tables, self._quantity_map, self._boundary_buses = builder.create_tables(area)
         self.block = BoundaryBlock(boundary.get_variables(area))
         self.components = np.zeros(0, layout.COMPONENT_DTYPE)
-        self.switching_age_us = NO_AGE_US
+        self.residual_score = 0.0
+        """The largest normalized residual of the latest round, if it is large and the linearization permits a test."""
         self._component_buffer = np.zeros(self.tables.own_count, layout.COMPONENT_DTYPE)
         self._gateway_count = int(partition.gateway_start[area + 1] - partition.gateway_start[area])
         breaker_count = int(partition.breaker_start[area + 1] - partition.breaker_start[area])
@@ -70,9 +75,11 @@ class Area:
         self._frame_counts = len(self._quantity_map) + len(self._settings.rows), breaker_count, self._gateway_count
         self._offsets = np.zeros((len(self._boundary_buses), 2))
         self._structures = StructureCache(self.tables, self._boundary_buses)
-        self._expiry = GatewayExpiry(self.tables, self._gateway_count)
-        self._screening = Screening(self.tables, lambda: self._structures.get_structure(True), self._expiry)
-        self._row_marks = np.zeros(len(self.tables.rows), np.bool_)
+        self._screening = Screening(self.tables, lambda: self._structures.get_structure(True))
+        self.explainer = Explainer(self.tables, regions, area, int(partition.gateway_start[area]))
+        self._scores = np.zeros(len(self.tables.rows), np.float32)
+        self._tie_slots = self.tables.ends["tie_slot"][self.tables.tie_ends]
+        self._far_areas = boundary.slot_area[boundary.far_slot[self._tie_slots]]
         self._initial_tables: list[tuple[ByteArray, ByteArray]] = []
         gateways = slice(partition.gateway_start[area], partition.gateway_start[area + 1] + 1)
         self._gateway_sensor_start = np.array(system.gateway_sensor_start[gateways], np.int32)
@@ -85,13 +92,14 @@ class Area:
         self._states.clear_history()
         self._settings.reset()
         self._is_cold = self._is_flat = self._needs_screening = True
-        self._known_switching_age_us = NO_AGE_US
+        self.explainer.clear()
+        self._is_late = np.ones(self._gateway_count, np.bool_)
+        self._is_discordant = np.zeros(self._gateway_count, np.bool_)
         self._previous_error, self._step_fraction, self._failure_count = np.inf, 1.0, 0
-        self._has_frame = self._has_failed = self._has_contradicted = False
+        self._has_frame = self._has_failed = self._is_estimated = self._has_pocket = self._is_top_row_global = False
         self._is_unsettled = self._has_suspicious_rows = self._needs_retest = False
         self._was_unsettled = self._is_relaxation_pending = self._is_next_attempt_near = False
-        self._loaded_at_us = 0
-        self._expiry.load_ages(np.zeros(self._gateway_count, np.int32), False)
+        self._loaded_at_us = self._elapsed_us = 0
         self._relaxation = relaxation.Relaxation(self.tables, self._gateway_count)
         self._variances = Variances(self.tables, self.block, self.index)
 
@@ -123,111 +131,152 @@ class Area:
         self._states.adopt_state(state)
         self._settings.adopt_reports(state.settings)
 
-    def load_frame(
-        self,
-        frame: Frame | None,
-        as_of_us: int,
-        neighbour_switching_age_us: int,
-        tie_table: RecordArray,
-        budget: Budget,
-        is_live: bool,
-    ) -> None:
-        """Start an attempt: screen the readings if anything changed, and describe the area to its neighbours."""
+    def load_frame(self, frame: Frame | None, as_of_us: int, tie_table: RecordArray, is_live: bool) -> None:
+        """Start an attempt: apply the conclusion, and screen the readings if anything changed."""
         tables = self.tables
-        self._has_frame, self._has_failed, self._has_contradicted = frame is not None, False, False
+        self._has_frame, self._has_failed, self._is_estimated = frame is not None, False, False
         self._frame = frame = self._load_settings(normalize_frame(frame, self.index, self._frame_counts))
         tables.point[:] = tables.estimate_point
         if self._failure_count >= MAX_FAILURE_COUNT:
-            self._forget_verdicts()
-        is_distrusted = quarantine.find_distrusted_gateways(tables, frame.breakers, self._gateway_count)
-        is_needed, self.switching_age_us = readings.load_reports(
-            tables, frame.breakers, frame.gateway_age_us, is_distrusted
-        )
+            self._failure_count, self._is_flat, self._needs_screening = 0, True, True
+        is_needed, switching_age_us = readings.load_reports(tables, frame.breakers, frame.gateway_age_us)
         elapsed_us = -1 if self._is_cold else min(max(as_of_us - self._loaded_at_us, 0), NO_AGE_US)
         self._is_next_attempt_near = is_live and 0 <= elapsed_us < MAX_DEFERRAL_US
         self._variances.start_attempt(as_of_us, self._loaded_at_us)
-        # The areas repeat their breaker tests in different attempts.
-        phase_us = self.index * PROOF_LIFETIME_US * 5 // 13
-        keeps_proofs = (as_of_us + phase_us) // PROOF_LIFETIME_US == (
-            self._loaded_at_us + phase_us
-        ) // PROOF_LIFETIME_US
-        self._loaded_at_us = as_of_us
-        self._known_switching_age_us = min(self.switching_age_us, neighbour_switching_age_us)
-        times_us = as_of_us, self._known_switching_age_us, elapsed_us
-        is_needed |= readings.load_quantities(
+        self._loaded_at_us, self._elapsed_us = as_of_us, max(elapsed_us, 0)
+        step_age_us, has_returned = facts.record_facts(tables, self._quantity_map, frame.quantities, as_of_us)
+        times_us = as_of_us, min(switching_age_us, step_age_us), elapsed_us
+        is_surprising = readings.load_quantities(
             tables, self._quantity_map, frame.quantities, frame.gateway_age_us, times_us
         )
-        self._expiry.load_ages(frame.gateway_age_us, is_live)
-        is_needed |= quarantine.extend_quarantines(tables, frame.excluded, self._gateway_sensor_start)
+        if is_live:
+            expire_silent_gateways(tables, frame.gateway_age_us)
         steps.discount_hidden_steps(tables, tie_table, max(elapsed_us, 0))
+        self.explainer.start_attempt(as_of_us)
+        was_discordant = self._is_discordant
+        self._is_discordant = facts.find_discordant_gateways(frame.excluded, self._gateway_sensor_start)
+        is_needed |= is_surprising
+        if self.explainer.has_open_positions:
+            was_late, self._is_late = self._is_late, frame.gateway_age_us > LATE_GATEWAY_AGE_US
+            has_returned |= is_needed or bool((was_late & ~self._is_late).any())
+        if has_returned or (self._is_discordant != was_discordant).any():
+            self.explainer.request_search(False)
+        is_needed |= self._apply_conclusion()
         is_needed |= self._relaxation.restore_branches(as_of_us, tie_table, is_live)
         if is_live:
             self._relaxation.relax_returning_gateways(as_of_us, frame.gateway_age_us)
-        is_needed |= readings.classify_buses(tables)
-        suspects.expire_suspicions(tables, elapsed_us)
-        is_needed |= breakers.start_tests(tables, False, keeps_proofs and is_live)
-        is_needed |= breakers.assign_modes(tables, True)
-        is_estimated = False
-        if self._is_flat and not starts.can_solve_alone(tables):
-            islands.repair_start(tables, True)
-            starts.spread_phase_shifts(tables)
-            tables.estimate_point[:] = tables.point
-            breakers.settle_tests(tables, True)
-            self._is_flat = False
-        elif is_needed or self._needs_screening:
-            is_estimated = self._screening.run(self._is_flat, self._rejects_bad_data, budget)
-            self._has_failed = self._is_flat = not self._screening.is_trusted
-            is_estimated &= not self._has_failed
-            suspects.mark_idle_branches(tables, not self._is_cold and not self._has_failed)
+        if is_needed or self._needs_screening:
+            self._screen_readings()
         # Screening is repeated unless the attempt completes.
         self._needs_screening = True
-        self._describe_components(True)
-        ties.describe_tie_ends(tables, is_estimated, False, tie_table)
+
+    def record_earlier_frame(self, frame: Frame, as_of_us: int) -> None:
+        """Note the readings of an earlier time, so that those of the next attempt show their steps and repeats."""
+        quantities = normalize_frame(frame, self.index, self._frame_counts).quantities
+        facts.record_facts(self.tables, self._quantity_map, quantities, as_of_us)
+
+    @property
+    def wants_evidence(self) -> bool:
+        return self._has_frame and self._rejects_bad_data and self.explainer.wants_evidence
+
+    def collect_evidence(self) -> Evidence:
+        return self.explainer.collect_evidence(self._frame.gateway_age_us, self._is_discordant)
+
+    def _apply_conclusion(self, keeps_pocket: bool = False) -> bool:
+        """Derive verdicts, energization and positions. Return whether the area's topology has changed."""
+        tables, conclusion = self.tables, self.explainer.conclusion
+        if self._has_pocket and not keeps_pocket:
+            tables.buses["is_unexplained"] = self._has_pocket = False
+        if conclusion is not None and conclusion.is_unexplained.any():
+            tables.buses["is_unexplained"][: tables.own_count] |= conclusion.is_unexplained
+            self._has_pocket = True
+        is_impossible = self.explainer.apply_verdicts()
+        is_changed, has_exact_zero = readings.classify_buses(tables)
+        is_undecided = breakers.choose_positions(tables)
+        if self._rejects_bad_data and (is_impossible or is_changed or is_undecided):
+            self.explainer.request_search(has_exact_zero)
+        return breakers.assign_modes(tables, True) or is_changed or self._has_pocket
+
+    def _screen_readings(self) -> None:
+        """Fit the area by itself, and request a search if that shows a conflict."""
+        tables, start = self.tables, self.tables.point.copy()
+        if (self._is_flat or self._is_cold) and not starts.can_solve_alone(tables):
+            breakers.assign_modes(tables, True)
+            islands.repair_start(tables, self._is_flat)
+            if self._is_flat:
+                starts.spread_phase_shifts(tables)
+            tables.estimate_point[:] = tables.point
+            self._is_flat = self._is_estimated = False
+            self._screening.score = 0.0
+            return
+        self._is_estimated = self._screening.run(self._is_flat)
+        self._has_failed = self._rejects_bad_data and not self._screening.is_trusted
+        if self._has_failed:
+            tables.point[:] = tables.estimate_point[:] = start
+        self._is_estimated &= not self._has_failed
+        self._is_flat &= self._has_failed
+        if self._rejects_bad_data and (self._has_failed or self._screening.score > 0):
+            self.explainer.request_search(self._has_failed or self._screening.score > URGENT_SIGMAS)
+
+    def advance_search(self, budget: Budget) -> None:
+        """Adopt a search's conclusion if it ends within the budget. Whatever stays unexplained becomes a pocket."""
+        if not self._has_frame:
+            return
+        tables = self.tables
+        if self.explainer.advance_search(budget):
+            self._apply_conclusion()
+            self._screen_readings()
+        elif self.explainer.is_unresolved:
+            is_dead = (tables.buses["dead_sensor_count"] > 0) & (tables.buses["energization"] != layout.DEAD)
+            tables.buses["is_unexplained"] |= is_dead
+            self._has_pocket = True
+            self._apply_conclusion(keeps_pocket=True)
+            self._screen_readings()
+        else:
+            return
+        for _ in range(MAX_POCKET_PASS_COUNT):
+            if self._screening.score <= URGENT_SIGMAS:
+                break
+            min_score = POCKET_SCORE_RATIO * self._screening.score
+            convergence.mark_unexplained_buses(tables, self._screening.scores, min_score)
+            self._has_pocket = True
+            self._apply_conclusion(keeps_pocket=True)
+            self._screen_readings()
+
+    def describe_topology(self, tie_table: RecordArray) -> None:
+        """Describe the area's components and ties to the other areas."""
+        tables = self.tables
+        breakers.assign_modes(tables, True)
+        self.components = self._component_buffer[: islands.summarize_components(tables, self._component_buffer)]
+        ties.describe_tie_ends(tables, self._is_estimated, False, tie_table)
+        if woken_areas := self.explainer.woken_areas:
+            tie_table["flags"][self._tie_slots[np.isin(self._far_areas, list(woken_areas))]] |= layout.TIE_WAKES
+            self.explainer.woken_areas = frozenset()
 
     def _load_settings(self, frame: Frame) -> Frame:
         """Apply the reported taps and shunt steps, and return the rest of `frame`."""
         frame, changed = self._settings.load_frame(frame)
         if changed is not None:
             set_branch_parameters(self.tables, changed.branch_index - self._first_branch, changed.branches)
-            self.tables.buses["shunt"][changed.bus_index - self._first_bus] = changed.shunt_admittance_pu.conj()
+            for name in ("shunt", "nominal_shunt"):
+                self.tables.buses[name][changed.bus_index - self._first_bus] = changed.shunt_admittance_pu.conj()
             self._needs_screening = True
         return frame
 
-    def _forget_verdicts(self) -> None:
-        """Start flat and trust everything again: wrong verdicts and a wrong estimate can sustain each other."""
-        self.tables.rows["verdict"] = layout.ACCEPTED
-        self.tables.misfit[0] = 1.0
-        for flag in ("is_suspect", "is_contradicted", "probation_count", "ambiguous_count"):
-            self.tables.branches[flag] = 0
-        self._failure_count, self._is_flat, self._needs_screening = 0, True, True
-
-    def notice_switching(self, age_us: int, is_live: bool) -> None:
-        """Take into account a switching event nearby, of which the area did not know when it loaded its frame."""
-        if age_us < self._known_switching_age_us or not is_live:
-            bad_data.discount_earlier_rows(self.tables, min(age_us, self.switching_age_us), not is_live)
-
-    def free_idle_branches(self) -> None:
-        if not self._has_failed:
-            self._has_contradicted |= suspects.free_idle_branches(self.tables)
-
-    def _describe_components(self, is_isolated: bool) -> None:
-        breakers.assign_modes(self.tables, is_isolated)
-        self.components = self._component_buffer[: islands.summarize_components(self.tables, self._component_buffer)]
-
-    def restart_from_estimate(self, tie_table: RecordArray) -> None:
+    def restart_from_estimate(self) -> None:
         """Prepare for new topology decisions in the middle of an attempt."""
         self.tables.point[:] = self.tables.estimate_point
         breakers.assign_modes(self.tables, False)
         islands.repair_start(self.tables, False)
         self.tables.estimate_point[:] = self.tables.point
-        self._describe_components(False)
-        ties.describe_tie_ends(self.tables, not self._has_failed, False, tie_table)
+        self._is_estimated = not self._has_failed
 
     def apply_topology(
         self, island_table: RecordArray, tie_table: RecordArray, slot_accepted: RecordArray, base: FloatArray
     ) -> None:
         tables = self.tables
-        ties.apply_islands(tables, island_table, self.components, tie_table, slot_accepted)
+        if ties.apply_islands(tables, island_table, self.components, tie_table, slot_accepted):
+            self.explainer.request_search(False)
         self._relaxation.restore_ties(tie_table)
         steps.discount_hidden_steps(tables, tie_table, -1)
         breakers.assign_modes(tables, False)
@@ -254,6 +303,7 @@ class Area:
     def review_solution(self, current: Round, tie_table: RecordArray) -> Change:
         """Complete the solve from the block's result, test it, and return what the next round must redo."""
         tables, structure = self.tables, self._structure
+        self.residual_score = 0.0
         if self._has_failed:
             return Change.NONE
         sparse.import_boundary(structure, self._offsets, self.block.result, self.block.has_new_covariance)
@@ -283,14 +333,17 @@ class Area:
             return Change.MODEL
         if self._is_relaxation_pending:
             relaxation.exclude_weak_rows(tables)
-        breakers.retest_free_branches(tables, structure)
-        score = bad_data.find_suspicious_rows(tables, self._row_marks) if self._rejects_bad_data else 0.0
+        score = misfit = 0.0
+        if self._rejects_bad_data:
+            score, self._is_top_row_global, misfit = residuals.score_rows(tables, self._scores)
         if score == 0 and residual > self._max_residual:
             error = max(error, residual)  # No single reading is to blame, so this is a false solution.
         is_converged = fraction == 1 and error < (convergence.SETTLED_SIGMAS if may_defer else TOLERANCE_SIGMAS)
-        if 0 < score < URGENT_SIGMAS and current.is_live:
-            if is_converged:
-                bad_data.defer_rejection(tables, self._row_marks)
+        if is_converged or (error < 0.2 * score and current.is_settled) or current.index >= UNSETTLED_ROUND_COUNT:
+            self.residual_score = score
+            if misfit > MISFIT_SIGMAS and is_converged:
+                self.explainer.report_misfit()
+        if score < URGENT_SIGMAS and current.is_live:
             score = 0.0
         self._is_unsettled = score > 0 or not is_converged
         self._has_suspicious_rows = score > 0
@@ -299,11 +352,13 @@ class Area:
         if self._is_unsettled and may_defer and is_new_problem and max(score, error) < GROSS_ERROR_SIGMAS:
             change = Change.NONE
         elif self._is_unsettled:
-            change = self._request_correction(current, max(error, (fraction < 1) * 10 * DISTORTION_SIGMAS), score)
+            change = self._request_correction(current, max(error, (fraction < 1) * 10 * DISTORTION_SIGMAS))
         else:
             change = self._request_refinement(current, step)
             if change == Change.NONE and self._variances.has_new_critical and not current.is_live:
                 change = Change.MODEL
+            if self.wants_evidence and not current.is_live and current.remaining_count > UNSETTLED_ROUND_COUNT:
+                change = Change.SEARCH
         # Half a step ends between two points that full steps alternate between.
         is_stalled = current.index > 1 and not is_converged and error > 0.5 * self._previous_error
         self._previous_error = error
@@ -315,8 +370,8 @@ class Area:
         point = self.tables.point
         point += self._step_fraction * (self.tables.estimate_point - point)
 
-    def _request_correction(self, current: Round, error: float, score: float) -> Change:
-        """Act on a linearization `error` or a normalized residual `score` that is too large."""
+    def _request_correction(self, current: Round, error: float) -> Change:
+        """Act on a linearization `error` or a normalized residual that is too large."""
         tables = self.tables
         if current.remaining_count == 0:
             return Change.NONE
@@ -324,18 +379,14 @@ class Area:
         if current.is_live and error > WITHDRAWAL_SIGMAS and (is_troubled or current.remaining_count == 1):
             convergence.drop_diverging_rows(tables, DISTORTION_SIGMAS)
             self._has_failed, self._screening.is_trusted = True, False
+            self.explainer.request_search(True)
             return Change.WITHDRAWAL
-        if error < 0.2 * score and (current.is_settled or current.remaining_count < UNSETTLED_ROUND_COUNT):
-            if self._expiry.expire_contradicted_gateways(self._structure):
-                breakers.start_tests(tables, False, False)
-                return Change.TOPOLOGY
-            if score > URGENT_SIGMAS and current.may_search:
-                return Change.SEARCH
-            is_escalated = score > GROSS_ERROR_SIGMAS and suspects.escalate_probations(tables)
-            if is_escalated or (current.remaining_count > 1 and suspects.find_suspects(tables, self._row_marks, False)):
-                self._has_contradicted = True
-                return Change.TOPOLOGY
-            return self._reject_readings()
+        if (
+            self.residual_score > 0
+            and current.remaining_count > 1 - current.is_live
+            and not self.explainer.is_searching
+        ):
+            return Change.SEARCH
         if current.remaining_count == 1 and is_troubled if current.is_live else current.remaining_count in (1, 3, 5):
             convergence.drop_diverging_rows(tables, DISTORTION_SIGMAS if current.is_live else TOLERANCE_SIGMAS)
         return Change.LINEARIZATION if error > DISTORTION_SIGMAS else Change.MODEL
@@ -344,43 +395,43 @@ class Area:
         """Retest what is excluded. A live attempt leaves most consequences to the next one."""
         tables = self.tables
         is_exact = current.is_exact and current.remaining_count > UNSETTLED_ROUND_COUNT
-        if suspects.release_contradictions(tables) and self._has_contradicted and current.remaining_count > 2:
-            return Change.TOPOLOGY
-        is_changed = bad_data.readmit_rows(tables, is_exact) | bad_data.corroborate_currents(tables, is_exact)
+        is_changed = residuals.retest_outliers(tables, self._elapsed_us) and not current.is_live
+        self._elapsed_us = 0
+        if is_changed:
+            self.explainer.apply_verdicts()
+        is_corroborated, is_refuted = residuals.corroborate_currents(tables, self._structure, is_exact)
+        if is_refuted and current.remaining_count > 0:
+            return Change.MODEL
+        is_changed |= is_corroborated
         self._needs_retest |= is_changed
         is_changed &= not current.is_live and current.remaining_count > 3
         return Change.MODEL if is_changed or (is_exact and step > EXACT_TOLERANCE_SIGMAS) else Change.NONE
 
-    def _reject_readings(self) -> Change:
-        angles = self.tables.rows[: 2 * self.tables.own_count : 2]
-        angle_count = np.count_nonzero(angles["weight"])
-        bad_data.reject_rows(self.tables, self._structure, MIN_SCORE_RATIO)
-        self._needs_retest = True
-        # An island whose last angle reading is rejected needs another reference.
-        return Change.TOPOLOGY if angle_count and not angles["weight"].any() else Change.MODEL
+    def explain_residuals(self) -> None:
+        """Respond to `residual_score`, which no neighbour's exceeds by much: search, or else discard outliers."""
+        if self._is_top_row_global or not self.explainer.escalate():
+            residuals.mark_outliers(self.tables, self._structure, self._is_top_row_global)
+            self._needs_retest = self._needs_screening = True
 
     def load_fault_kernels(self, tie_table: RecordArray) -> None:
         """Call, after a clean attempt, the kernels that only faulty readings need."""
         tables, structure = self.tables, self._structure
-        suspects.find_suspects(tables, self._row_marks, True)
-        breakers.settle_tests(tables, True)
-        bad_data.reject_rows(tables, structure, MIN_SCORE_RATIO)
+        residuals.score_rows(tables, self._scores)
+        residuals.mark_outliers(tables, structure, False)
+        residuals.retest_outliers(tables, 0)
+        residuals.corroborate_currents(tables, structure, False)
         relaxation.count_evidence(tables, tie_table)
         relaxation.count_undetermined_rows(tables)
         relaxation.exclude_weak_rows(tables)
         relaxation.relax_unmeasured_branches(tables, np.zeros(self._gateway_count, np.bool_))
         critical.add_critical_errors(tables, structure, np.zeros(len(tables.rows)))
         critical.mark_dependent_rows(tables, structure, np.zeros(len(tables.rows)))
-        suspects.free_idle_branches(tables)
-        suspects.escalate_probations(tables)
-        bad_data.discount_earlier_rows(tables, 0, False)
-        bad_data.defer_rejection(tables, self._row_marks)
         convergence.drop_diverging_rows(tables, TOLERANCE_SIGMAS)
+        convergence.mark_unexplained_buses(tables, self._scores, 1.0)
 
     def describe_solution(self, tie_table: RecordArray) -> None:
         if self._has_failed:
             self.tables.rows["weight"], self.tables.rows["excess"] = 0.0, np.inf
-            self.tables.branches["retained"] = self.tables.branches["accepted"]
             self.tables.estimate_point[:] = np.nan_to_num(self.tables.point)
         ties.describe_tie_ends(self.tables, True, True, tie_table)
 
@@ -395,7 +446,7 @@ class Area:
         is_distorted = self._is_unsettled and self._previous_error > DISTORTION_SIGMAS
         self._failure_count = self._failure_count + 1 if self._has_failed or is_distorted else 0
         convergence.mark_unsettled_buses(
-            tables, self._row_marks, self._is_unsettled, self._has_suspicious_rows, self._max_residual
+            tables, self._scores, self._is_unsettled, self._has_suspicious_rows, self._max_residual
         )
         if self._has_failed:
             tables.buses["is_unsettled"] = True
@@ -404,10 +455,10 @@ class Area:
             state = self._states.create_failed_state(frame, breaker_states, is_live)
             return self._setting_labeller.add_settings(state, as_of_us)
         self._states.update_lag_variances(as_of_us, is_live)
-        if self._has_suspicious_rows:
-            bad_data.defer_rejection(tables, self._row_marks)
+        self.explainer.relax_extent()
         self._variances.finish_attempt(self._structure)
         state = self._states.create_state(frame, breaker_states, tie_table, is_live)
         if is_distorted:
             tables.estimate_point[:] = tables.point
-        return self._setting_labeller.add_settings(state, as_of_us)
+        parameters = self._states.list_parameters(self.explainer.findings)
+        return self._setting_labeller.add_settings(state, as_of_us, parameters)

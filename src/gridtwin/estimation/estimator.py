@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
+from functools import cache
 
 import numpy as np
 
@@ -12,24 +13,26 @@ from gridtwin.estimation.area import Area
 from gridtwin.estimation.boundary.blocks import Attempt, Boundary, BoundarySolver
 from gridtwin.estimation.boundary.exchange import Exchange, create_tag, gather_all
 from gridtwin.estimation.boundary.merge_tree import MergeTreeSolver
-from gridtwin.estimation.explanations.screening import Budget
+from gridtwin.estimation.explanations.evidence import decode_evidence, encode_evidence
+from gridtwin.estimation.explanations.explainer import Budget
+from gridtwin.estimation.explanations.region import RegionBuilder
 from gridtwin.estimation.network.islands import resolve_islands
 from gridtwin.estimation.network.layout import COMPONENT_DTYPE, ISLAND_DTYPE, TIE_END_DTYPE
 from gridtwin.estimation.network.tables import TableBuilder
 from gridtwin.estimation.network.ties import decide_ties
+from gridtwin.estimation.parameters import LIVE_SOLVE_COUNT, MAX_NEW_SEARCH_COUNT
 from gridtwin.estimation.rounds import Change, Round
-from gridtwin.model.frame import NO_AGE_US, Frame
+from gridtwin.model.frame import Frame
 from gridtwin.model.state import State
 from gridtwin.model.system import System
 
 WARM_ROUND_LIMIT = 3
 COLD_ROUND_LIMIT = 5
-OFFLINE_ROUND_LIMIT = 22
-SCREENING_SOLVES_PER_AREA = 3
-AREA_SCREENING_SOLVE_COUNT = 60
-SUMMARY_DTYPE = np.dtype(
-    [("switching_age_us", "<i4"), ("component_count", "<i4"), ("change", "<i2"), ("is_cold", "<i2")]
-)
+OFFLINE_ROUND_LIMIT = 26
+LEADING_SCORE_RATIO = 0.7
+"""An area whose largest residual is below this share of a neighbour's leaves the explanation to that neighbour."""
+_EVIDENCE_ROUND_OFFSET = 1 << 10
+SUMMARY_DTYPE = np.dtype([("residual_score", "<f4"), ("component_count", "<i4"), ("change", "<i2"), ("is_cold", "<i2")])
 _SUMMARY_BYTES = np.dtype((np.void, SUMMARY_DTYPE.itemsize))
 _TIE_END_BYTES = np.dtype((np.void, TIE_END_DTYPE.itemsize))
 _COMPONENT_BYTES = np.dtype((np.void, COMPONENT_DTYPE.itemsize))
@@ -73,12 +76,11 @@ class Estimator:
         """The number of rounds that the latest attempt took."""
         self._boundary = boundary = Boundary(system)
         self._builder = TableBuilder(system, boundary)
+        self._regions = RegionBuilder(system, boundary, self._builder.is_source)
         self._solver = create_solver(boundary)
-        self._attempt_count = 0
         self._areas: dict[int, Area] = {}
         self._assignment = _Assignment((b"", -1), {}, {}, {}, {})
         self._summaries = np.zeros(boundary.area_count, SUMMARY_DTYPE)
-        self._summaries["switching_age_us"] = NO_AGE_US
         self._tie_table = np.zeros(len(boundary.slot_area), TIE_END_DTYPE)
         self._slot_accepted = np.zeros(len(boundary.slot_area), np.uint8)
         self._base = np.zeros((len(boundary.bus_index), 2))
@@ -93,13 +95,11 @@ class Estimator:
             self.get_area(int(area))
 
     def adopt(self, area: int, state: State) -> None:
-        """Seed the warm start and the verdicts of `area` from its last published state."""
+        """Seed the warm start of `area` from its last published state."""
         self.get_area(area).adopt_state(state)
 
     def reset(self) -> None:
         """Forget every estimate and verdict, so that the next result equals that of a new estimator."""
-        self._summaries["switching_age_us"] = NO_AGE_US
-        self._attempt_count = 0
         for area in self._areas.values():
             area.reset()
 
@@ -107,7 +107,9 @@ class Estimator:
         if index not in self._areas:
             if not 0 <= index < self._boundary.area_count:
                 raise InvalidInputError(f"area={index} does not exist; expected 0 to {self._boundary.area_count - 1}")
-            self._areas[index] = Area(self.system, self._boundary, self._builder, index, self._rejects_bad_data)
+            self._areas[index] = Area(
+                self.system, self._boundary, self._builder, self._regions, index, self._rejects_bad_data
+            )
         return self._areas[index]
 
     async def estimate(
@@ -130,26 +132,13 @@ class Estimator:
             return {}
         areas = [self.get_area(index) for index in self._assignment.worker_areas[worker_index].tolist()]
         blocks = {area.index: area.block for area in areas}
-        # These ages are one attempt old, so they count slightly too many readings as preceding the event.
-        nearby_age_us = self._get_switching_ages()
-        budget = Budget(np.inf, np.inf)
-        if is_live:
-            budget = Budget(
-                AREA_SCREENING_SOLVE_COUNT + SCREENING_SOLVES_PER_AREA * len(areas), AREA_SCREENING_SOLVE_COUNT
-            )
-        # The first areas get most of a tight budget, so the order rotates.
-        self._attempt_count += 1
-        first = self._attempt_count * 7 % len(areas)
-        for area in areas[first:] + areas[:first]:
-            age_us = nearby_age_us[area.index]
-            area.load_frame(frames.get(area.index), int(as_of_us), age_us, self._tie_table, budget, is_live)
+        budget = Budget(LIVE_SOLVE_COUNT if is_live else np.inf)
+        for area in areas:
+            area.load_frame(frames.get(area.index), int(as_of_us), self._tie_table, is_live)
             if area.is_cold:
                 await asyncio.sleep(0)
+        await self._run_searches(attempt, areas, budget, 0)
         apply_topology = await self._exchange_topology(attempt, areas, 0)
-        nearby_age_us = self._get_switching_ages()
-        for area in areas:
-            area.notice_switching(nearby_age_us[area.index], is_live)
-        may_search = bool(self._summaries["is_cold"].any())
         is_exact = self._is_exact and not is_live and bool(self._summaries["is_cold"].mean() > 0.5)
         round_limit = COLD_ROUND_LIMIT if self._summaries["is_cold"].any() else WARM_ROUND_LIMIT
         round_limit = round_limit if is_live else OFFLINE_ROUND_LIMIT
@@ -165,9 +154,7 @@ class Estimator:
                     area.condense_model(self._base, is_exact, is_live)
             await self._solver.solve(blocks, is_changed, attempt, 2 * round_index)
             remaining_count = round_limit - 1 - round_index
-            current = Round(
-                round_index, remaining_count, is_live, is_exact, may_search and remaining_count > 2, is_settled
-            )
+            current = Round(round_index, remaining_count, is_live, is_exact, is_settled)
             changes = []
             for area in areas:
                 changes.append(area.review_solution(current, self._tie_table))
@@ -185,22 +172,63 @@ class Estimator:
                 if is_changed[area.index]:
                     area.move_point()
             is_searching = bool((self._summaries["change"] == Change.SEARCH).any())
-            may_search &= not is_searching
             is_topology_new = is_searching or bool((self._summaries["change"] == Change.TOPOLOGY).any())
             if is_topology_new:
+                self._explain_residuals(areas)
                 for area in areas:
-                    if is_searching:
-                        area.free_idle_branches()
-                    area.restart_from_estimate(self._tie_table)
+                    area.restart_from_estimate()
+                await self._run_searches(attempt, areas, budget, 2 * round_index + 2)
                 apply_topology = await self._exchange_topology(attempt, areas, 2 * round_index + 2)
                 is_changed[:] = True
-        return {area.index: area.create_state(int(as_of_us), self._tie_table, is_live) for area in areas}
+        states = {area.index: area.create_state(int(as_of_us), self._tie_table, is_live) for area in areas}
+        self._explain_residuals(areas)
+        return states
 
-    def _get_switching_ages(self) -> list[int]:
-        """Return, for each area, the age of the latest switching event in a neighbouring area."""
-        ages_us = np.full(self._boundary.area_count, NO_AGE_US)
-        np.minimum.at(ages_us, self._neighbours[0], self._summaries["switching_age_us"][self._neighbours[1]])
-        return list(ages_us.tolist())
+    def record_earlier_frames(self, as_of_us: int, frames: Mapping[int, Frame]) -> None:
+        """Give an estimate without a previous attempt the facts that a live one would have: steps and repeats."""
+        for index, frame in frames.items():
+            self.get_area(index).record_earlier_frame(frame, as_of_us)
+
+    def _explain_residuals(self, areas: list[Area]) -> None:
+        scores = self._summaries["residual_score"]
+        if scores.any():
+            nearby_scores = np.zeros(len(scores), np.float32)
+            np.maximum.at(nearby_scores, self._neighbours[0], scores[self._neighbours[1]])
+            for area in areas:
+                if scores[area.index] > LEADING_SCORE_RATIO * nearby_scores[area.index]:
+                    area.explain_residuals()
+
+    async def _run_searches(self, attempt: Attempt, areas: list[Area], budget: Budget, round_index: int) -> None:
+        """Send each area that starts a search the evidence of its region, and advance all searches."""
+        worker_areas, worker, exchange = self._assignment.worker_areas, attempt.worker_index, attempt.exchange
+        # A request is an area and the extent of its region.
+        candidates = sorted((a for a in areas if a.wants_evidence), key=lambda a: a.explainer.get_priority())
+        starting = candidates[:MAX_NEW_SEARCH_COUNT] if budget.solve_count < np.inf else candidates
+        requests = np.array([(area.index, area.explainer.extent) for area in starting], "<i4").tobytes()
+        round_index += _EVIDENCE_ROUND_OFFSET
+        payloads, _ = await gather_all(exchange, list(worker_areas), worker, create_tag(round_index, 0), requests, {})
+        own = {area.index: area for area in areas}
+        get_evidence = cache(lambda index: own[index].collect_evidence())
+        sources: dict[int, set[int]] = {}
+        for peer, payload in payloads.items():
+            pairs = np.frombuffer(payload, "<i4").reshape(-1, 2).tolist()
+            sources[peer] = {source for pair in pairs for source in self._regions.get_source_areas(*pair)}
+            for source in sorted(sources[peer] & own.keys()) if peer != worker else ():
+                exchange.send(peer, create_tag(round_index, 1 + source), encode_evidence(get_evidence(source)))
+        evidence = {}
+        for source in sorted(sources[worker]):
+            if source in own:
+                evidence[source] = get_evidence(source)
+            else:
+                payload = await exchange.receive(int(attempt.area_worker[source]), create_tag(round_index, 1 + source))
+                evidence[source] = decode_evidence(payload)
+        for area in starting:
+            area.explainer.start_search(evidence)
+            if budget.solve_count == np.inf:
+                area.advance_search(budget)  # This releases the region before the next one is built.
+        busy = [area for area in areas if area.explainer.is_searching or area.explainer.is_unresolved]
+        for area in sorted(busy, key=lambda area: area.explainer.get_priority()):
+            area.advance_search(budget)
 
     def _update_assignment(self, area_worker: IndexArray, worker_index: int) -> None:
         if len(area_worker) != self._boundary.area_count:
@@ -233,7 +261,7 @@ class Estimator:
         assignment, worker = self._assignment, attempt.worker_index
         tie_table = self._tie_table.view(_TIE_END_BYTES)
         rows = [
-            (a.switching_age_us, len(a.components), change, a.is_cold) for a, change in zip(areas, changes, strict=True)
+            (a.residual_score, len(a.components), change, a.is_cold) for a, change in zip(areas, changes, strict=True)
         ]
         shared = np.array(rows, SUMMARY_DTYPE).tobytes()
         private: dict[int, bytes] = {}
@@ -258,6 +286,8 @@ class Estimator:
     async def _exchange_topology(self, attempt: Attempt, areas: list[Area], round_index: int) -> Callable[[Area], None]:
         """Agree on ties, islands, angle references and the boundary's base; return the function that applies them."""
         boundary, tie_table = self._boundary, self._tie_table
+        for area in areas:
+            area.describe_topology(tie_table)
         own_components = b"".join([area.components.tobytes() for area in areas])
         parts = await self._exchange_summaries(attempt, areas, [Change.NONE] * len(areas), round_index, own_components)
         counts = self._summaries["component_count"]
@@ -269,9 +299,7 @@ class Estimator:
         components["group"] += np.repeat(starts[:-1], counts)
         slot_component = starts[boundary.slot_area] + tie_table["component"]
         builder = self._builder
-        ties = decide_ties(
-            builder.tie_ends, builder.tie_branches, tie_table, slot_component, components, self._slot_accepted
-        )
+        ties = decide_ties(builder.tie_ends, builder.tie_branches, tie_table, slot_component, self._slot_accepted)
         islands = np.zeros(len(components), ISLAND_DTYPE)
         resolve_islands(components, *ties, islands)
         self._base[boundary.slot_variable, 0] = tie_table["angle"] + islands["rotation"][slot_component]

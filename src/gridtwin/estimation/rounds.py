@@ -11,7 +11,7 @@ class Change(IntEnum):
     MODEL = 1
     TOPOLOGY = 2
     SEARCH = 3
-    """Like TOPOLOGY, after every area has freed its idle branches."""
+    """Like TOPOLOGY, after the areas with the largest residuals have searched for an explanation."""
     WITHDRAWAL = 4
     """The area contributes nothing from now on, and all areas discard the step that it distorted."""
     LINEARIZATION = 5
@@ -26,7 +26,5 @@ class Round:
     """The attempt has few rounds, and leaves to the next attempt what can wait."""
     is_exact: bool
     """The attempt iterates from a flat start until the step is negligible."""
-    may_search: bool
-    """The attempt has no previous flows in which a wrong breaker report would show, and has not searched yet."""
     is_settled: bool
     """No area's previous step was inexact enough to distort residuals elsewhere."""

@@ -18,6 +18,7 @@ from prometheus_client import Histogram
 from gridtwin.errors import NotFoundError, UnavailableError
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
+from gridtwin.estimation.parameters import EARLIER_FRAME_AGE_US
 from gridtwin.history.lag_variance import add_lag_variances
 from gridtwin.history.messages import EncodedAreas
 from gridtwin.history.shard_client import ScanClient
@@ -68,10 +69,18 @@ class PastEstimator:
             self.estimate_state(_create_normal_frames(self._system, evidence), 1)
 
     def estimate_state(
-        self, frames: dict[int, Frame], time_us: int, published: Sequence[list[AreaRecord]] = ()
+        self,
+        frames: dict[int, Frame],
+        time_us: int,
+        published: Sequence[list[AreaRecord]] = (),
+        earlier_frames: dict[int, Frame] | None = None,
     ) -> EncodedAreas:
-        """`published` holds whole versions. The first that knows most voltages supplies the lag variances."""
+        """`published` holds whole versions. The first that knows most voltages supplies the lag variances.
+
+        `earlier_frames`, from EARLIER_FRAME_AGE_US before `time_us`, show which sensors have stepped or are frozen.
+        """
         self._estimator.reset()
+        self._estimator.record_earlier_frames(time_us - EARLIER_FRAME_AGE_US, earlier_frames or {})
         whole = estimate_frames(self._system, [frames[area] for area in sorted(frames)], time_us, self._estimator)
         for records in published:
             version_state = concatenate_states([decode_area(record) for record in records])
@@ -181,14 +190,15 @@ class PastStates:
                 message = f"the past state was queued for {wait_s:.1f} s; expected at most {MAX_QUEUE_WAIT_S:g} s"
                 raise UnavailableError(message, RETRY_DELAY_S)
             system = await self._reader.load_model(manifest, time_us)
-            (frames, _), published = await asyncio.gather(
+            (frames, _), earlier_frames, published = await asyncio.gather(
                 self._scans.fetch_frames(system.content_hash, manifest, time_us, range(self._area_count)),
+                self._fetch_earlier_frames(system.content_hash, manifest, time_us),
                 self._read_published_versions(system.content_hash, manifest, time_us),
             )
             times_s.append(time.monotonic())
             loop = asyncio.get_running_loop()
             answer = await loop.run_in_executor(
-                self._executor, self._estimators.estimate_state, system, frames, time_us, published
+                self._executor, self._estimators.estimate_state, system, frames, time_us, published, earlier_frames
             )
             times_s.append(time.monotonic())
         stored = await self._answers.put_answer(key, encode_record(answer))
@@ -198,6 +208,12 @@ class PastStates:
         if sum(durations_s.values()) > SLOW_STATE_S:
             logger.info("past_state_slow", version=manifest.version, time_us=time_us, durations_s=durations_s)
         return stored
+
+    async def _fetch_earlier_frames(self, model_hash: str, manifest: Manifest, time_us: int) -> dict[int, Frame]:
+        earlier_us = time_us - EARLIER_FRAME_AGE_US
+        if earlier_us <= 0:
+            return {}
+        return (await self._scans.fetch_frames(model_hash, manifest, earlier_us, range(self._area_count)))[0]
 
     async def _read_published_versions(
         self, model_hash: str, manifest: Manifest, time_us: int

@@ -6,7 +6,7 @@ from gridtwin.arrays import BoolArray, FloatArray, Int64Array, RecordArray
 from gridtwin.model.grid import Grid
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, SensorKind
 from gridtwin.model.settings import apply_settings
-from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, State, ValueFlag
+from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, SettingKind, State, ValueFlag
 from gridtwin.model.system import System
 from gridtwin.verification.network import compute_admittances, get_kind_offsets, get_sensor_rows
 from gridtwin.verification.reference import get_branch_table, get_bus_table
@@ -49,8 +49,8 @@ class StateChecker:
         branches = self._check_analog_labels(state.branches, observable.branches, "branch")
         self.report("P4", state.energized["label"] > max(Label), "bus", "has an invalid label for `energized`")
         self._check_breaker_labels(state.breakers, observable.breakers)
-        self._check_balance(apply_settings(self._system.grid, state.settings), buses, branches)
-        self._check_branches(state.breakers, buses, branches)
+        self._check_balance(apply_settings(self._system.grid, state.settings), state.settings, buses, branches)
+        self._check_branches(state.breakers, state.settings, buses, branches)
 
     def report(
         self, promise: Promise, is_violation: BoolArray, table: str, description: str, detail: RecordArray | None = None
@@ -88,14 +88,20 @@ class StateChecker:
         is_unfounded = (label == Label.OBSERVED) & ~has_evidence
         self.report("P5", is_unfounded, "breaker", "is observed without a report in the last 5 s", breakers)
 
-    def _check_balance(self, grid: Grid, buses: FloatArray, branches: FloatArray) -> None:
+    def _check_balance(self, grid: Grid, settings: RecordArray, buses: FloatArray, branches: FloatArray) -> None:
         """An unknown term makes the mismatch NaN, which exempts the bus."""
-        for column, shunt in enumerate((grid.buses.shunt_conductance_pu, -grid.buses.shunt_susceptance_pu)):
+        reactive = -grid.buses.shunt_susceptance_pu
+        reactive[
+            settings["element_index"][(settings["kind"] == SettingKind.SHUNT_MVAR) & np.isnan(settings["value"])]
+        ] = np.nan
+        for column, shunt in enumerate((grid.buses.shunt_conductance_pu, reactive)):
             flow = np.bincount(self._end_bus.ravel(), branches[:, column:4:2].ravel(), len(buses))
             mismatch = (flow - buses[:, 2 + column]) / grid.base_mva + np.where(shunt, shunt * buses[:, 0] ** 2, 0)
             self.report("P11", np.abs(mismatch) > AGREEMENT_PU, "bus", f"has a {'PQ'[column]} mismatch in pu", mismatch)
 
-    def _check_branches(self, breakers: RecordArray, buses: FloatArray, branches: FloatArray) -> None:
+    def _check_branches(
+        self, breakers: RecordArray, settings: RecordArray, buses: FloatArray, branches: FloatArray
+    ) -> None:
         grid, ends = self._system.grid, (self._system.breakers.branch_index, self._system.breakers.side)
         is_closed = np.column_stack([grid.branches.is_from_closed, grid.branches.is_to_closed])
         is_open = ~is_closed
@@ -116,6 +122,12 @@ class StateChecker:
         flow_error = (voltage_error - VOLTAGE_RESOLUTION_PU) * np.abs(self._mutual[:, 0])
         mismatch = np.zeros(len(branches))
         mismatch[self._ties] = np.fmax(np.abs(far_flow - flow[:, 1]), flow_error)
+        # The model's equations do not hold for a tie that is published with an estimated parameter. Its two areas must
+        # still agree on its flows, which the balances of its two buses show.
+        is_estimated = np.isin(
+            settings["kind"], (SettingKind.TAP_RATIO, SettingKind.PHASE_SHIFT_DEG, SettingKind.REACTANCE_PU)
+        )
+        mismatch[settings["element_index"][is_estimated]] = 0.0
         self.report("P11", mismatch > AGREEMENT_PU, "branch", "is a tie whose ends disagree, in pu", mismatch)
 
 

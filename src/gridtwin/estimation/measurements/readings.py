@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, RecordArray
+from gridtwin.arrays import RecordArray
 from gridtwin.estimation.compilation import (
     compile_allocating,
     compile_entry,
@@ -16,36 +16,30 @@ from gridtwin.estimation.network.layout import (
     ACCEPTED,
     CLOSED,
     DEAD,
-    DISCOUNTED,
     LIVE,
     MODE_FREE,
     MODE_SHORT,
     MODE_ZERO,
+    OFF_SCALE,
     OPEN,
-    QUARANTINED,
     REJECTED,
     UNDETERMINED,
     UNREPORTED,
     Structure,
     Tables,
 )
-from gridtwin.estimation.network.physics import MAX_MAGNITUDE_PU, wrap_angle
+from gridtwin.estimation.network.physics import wrap_angle
 from gridtwin.model.frame import NO_AGE_US, Evidence
 from gridtwin.model.sensors import MAX_READING_AGE_US
 
 SILENT_GATEWAY_AGE_US = 20_000
 """A gateway that has not reported this close to the as-of time may hold back a change."""
-RETRY_INTERVAL_US = 1_000_000
-"""A rejected reading that no other reading can check is tried again this often."""
 INNOVATION_SIGMAS = 10.0
 """A reading this far from the previous estimate, in its sensor's sigma, is a step or an error."""
 NOISY_INNOVATION_SIGMAS = 5.0
 """The same limit in the reading's own sigma, which is larger while its gateway is noisy."""
 REPORTED_CHANGE_SIGMAS = 3.0
 """Sensors report a larger change at once, and a smaller one only periodically."""
-MIN_ERROR_SIGMAS = 6.0
-DRIFT_SIGMAS_PER_S = 4.0
-"""Sensors report only large changes at once, so a good reading's error can grow with its age at this rate."""
 MAX_DRIFT_AGE_S = 1.5
 ANGLE_DRIFT_RATE = 10.0
 """The variance that an angle reading gains per second, in its sensor's variance: every load change moves all angles."""
@@ -76,7 +70,7 @@ def is_observed(row: RecordArray) -> bool:
 
 @compile_inline
 def is_rejected(row: RecordArray) -> bool:
-    return bool(row["reading_weight"] > 0 and row["verdict"] in (REJECTED, QUARANTINED))
+    return bool(row["reading_weight"] > 0 and row["verdict"] == REJECTED)
 
 
 @compile_inline
@@ -91,10 +85,8 @@ def is_significant(row: RecordArray) -> bool:
 
 
 @compile_inline
-def is_test_powerful(row: RecordArray, past: RecordArray) -> bool:
-    """Return whether the estimate of an excluded row is exact enough to show the error for which it was excluded."""
-    spread = row["variance"] + row["excess"]
-    return bool(spread < max(3 / row["reading_weight"], (past["gross_error"] / 8) ** 2))
+def update_reading_weight(row: RecordArray, past: RecordArray) -> None:
+    row["reading_weight"] = min(1 / (past["variance"] + past["hidden_variance"] + past["doubt_variance"]), MAX_WEIGHT)
 
 
 @compile_inline
@@ -104,9 +96,7 @@ def is_outdated(ends: RecordArray, index: int) -> bool:
 
 
 @compile_entry
-def load_reports(
-    tables: Tables, breakers: RecordArray, gateway_age_us: RecordArray, is_distrusted: BoolArray
-) -> tuple[bool, int]:
+def load_reports(tables: Tables, breakers: RecordArray, gateway_age_us: RecordArray) -> tuple[bool, int]:
     """Return whether a breaker's report changed to or from open, and the age of the area's latest switching event."""
     is_changed, switching_age_us = False, NO_AGE_US
     for index in range(len(tables.ends)):
@@ -115,7 +105,7 @@ def load_reports(
             continue
         breaker = breakers[end.breaker]
         has_position = breaker.evidence in (_FRESH, _OVERRIDE) and breaker.position in (OPEN, CLOSED)
-        has_position &= not (is_distrusted[end.gateway] and breaker.evidence == _FRESH)
+        end.is_override = breaker.evidence == _OVERRIDE
         # Both ends of a branch usually operate together, so a report from before the far end's operation is void.
         is_silent = gateway_age_us[end.gateway] > SILENT_GATEWAY_AGE_US and breaker.evidence == _FRESH
         end.silence_us = breaker.evidence_age_us if is_silent else 0
@@ -128,29 +118,9 @@ def load_reports(
         switching_age_us = min(switching_age_us, end.change_age_us)
         if report != end.report:
             is_changed, end.report = is_changed or (report == OPEN) != (end.report == OPEN), report
-            tables.branches[index // 2].is_suspect = tables.branches[index // 2].is_contradicted = False
+            flow_row = 2 * (tables.flow_start + index)
+            end.switched_flow = math.hypot(tables.estimates[flow_row], tables.estimates[flow_row + 1])
     return is_changed, switching_age_us
-
-
-@compile_inline
-def _carry_verdict(row: RecordArray, past: RecordArray, innovation: float, as_of_us: int) -> bool:
-    """Retest an excluded reading against the previous estimate. Return whether it needs a new bad-data test."""
-    if past["gross_error"] == math.inf:
-        row["verdict"], past["gross_error"] = ACCEPTED, 0.0
-    elif row["verdict"] == DISCOUNTED:
-        if as_of_us - row["age_us"] > past["verdict_time_us"]:
-            row["verdict"] = ACCEPTED
-    elif row["verdict"] != QUARANTINED:
-        spread = 1 / row["reading_weight"] + row["variance"] + row["excess"]
-        is_checked = row["verdict"] == REJECTED and is_test_powerful(row, past)
-        if is_checked and innovation**2 < 9 * spread:
-            row["verdict"] = ACCEPTED
-        elif (is_checked or innovation**2 > 25 * spread) and row["verdict"] == REJECTED:
-            past["verdict_time_us"] = as_of_us
-        elif abs(as_of_us - past["verdict_time_us"]) > RETRY_INTERVAL_US:
-            row["verdict"], past["verdict_time_us"] = ACCEPTED, as_of_us
-            return True
-    return False
 
 
 @compile_helper
@@ -165,17 +135,6 @@ def _track_angle(bus: RecordArray, angle: float, age_s: float, as_of_us: int) ->
         bus["anchor_angle"], bus["anchor_time_us"] = angle, time_us
 
 
-@compile_helper
-def _is_opening_unconfirmed(tables: Tables, index: int, gateway_age_us: RecordArray, change_age_us: int) -> bool:
-    """Return whether end `index`'s gateway has reported past its branch's opening, but not that a large flow ended."""
-    row_index, end = 2 * (tables.flow_start + index), tables.ends[index]
-    row, past = tables.rows[row_index], tables.history[row_index]
-    if row.reading_weight == 0 or (end.report != OPEN and tables.ends[index ^ 1].report != OPEN):
-        return False
-    is_large = abs(row.measured) > INNOVATION_SIGMAS * past.sensor_sigma + 2 * abs(end.open_term.real)
-    return bool(is_large and row.age_us > change_age_us >= gateway_age_us[past.gateway])
-
-
 @compile_entry
 def load_quantities(
     tables: Tables,
@@ -184,10 +143,10 @@ def load_quantities(
     gateway_age_us: RecordArray,
     times_us: tuple[int, int, int],
 ) -> bool:
-    """Load the readings and carry verdicts over. Return whether any reading is surprising.
+    """Load the readings. Return whether any reading is surprising.
 
     Args:
-        times_us: The as-of time, the age of the latest nearby switching event, and the age of the previous estimate
+        times_us: The as-of time, the age of the latest step or switching event, and the age of the previous estimate
             (negative without one).
     """
     rows, history, estimates, ends = tables.rows, tables.history, tables.estimates, tables.ends
@@ -200,10 +159,9 @@ def load_quantities(
         value, variance = quantity.value * target.scale, quantity.variance * target.scale**2
         is_voltage = element < tables.injection_start
         is_angle, is_injection = is_voltage and part == 0, not is_voltage and element < tables.flow_start
-        row.rejection_count = 0
         if target.is_constrained or not (math.isfinite(value) and 0 < variance < math.inf):
-            has_lost_reading |= row.reading_weight > 0
-            row.reading_weight, row.verdict = 0.0, REJECTED if row.verdict == REJECTED else ACCEPTED
+            has_lost_reading |= row.reading_weight > 0 and not target.is_constrained
+            row.reading_weight, row.verdict = 0.0, ACCEPTED
             continue
         age_us, oldest_age_us = widen_integer(quantity.newest_age_us), widen_integer(quantity.oldest_age_us)
         age_s = 0.5e-6 * (age_us + oldest_age_us)
@@ -214,25 +172,15 @@ def load_quantities(
             value += tables.buses[element].island_rate * age_s
         if is_angle and estimate_age_us >= 0:
             variance += ANGLE_DRIFT_RATE * age_s * past.sensor_sigma**2
-        past.variance, past.oldest_age_us = variance, oldest_age_us
-        past.tolerance = past.sensor_sigma * (
-            MIN_ERROR_SIGMAS + DRIFT_SIGMAS_PER_S * min(1e-6 * oldest_age_us, MAX_DRIFT_AGE_S)
-        )
+        past.variance, past.hidden_variance, past.oldest_age_us = variance, 0.0, oldest_age_us
         was_present = row.reading_weight > 0
         was_unsolved = was_present and row.weight == 0 and row.verdict == ACCEPTED
         row.measured, row.reading_weight = value, min(1 / variance, MAX_WEIGHT)
         row.age_us, row.sensor_count = age_us, quantity.sensor_count
         row.is_stale = gateway_age_us[target.gateway] > SILENT_GATEWAY_AGE_US or age_us > switching_age_us
-        is_magnitude_implausible = is_voltage and part == 1 and not MIN_VOLTAGE_PU < value < MAX_MAGNITUDE_PU
-        if is_magnitude_implausible or abs(value) > MAX_READING_PU:
-            row.verdict, past.gross_error = REJECTED, math.inf
-            continue
         innovation = wrap_angle(value - estimates[target.row]) if is_angle else value - estimates[target.row]
-        if row.verdict == ACCEPTED:
-            past.verdict_time_us = as_of_us - age_us
-        else:
-            is_surprising |= _carry_verdict(row, past, innovation, as_of_us)
         limit = max((INNOVATION_SIGMAS * past.sensor_sigma) ** 2, NOISY_INNOVATION_SIGMAS**2 * variance)
+        limit += NOISY_INNOVATION_SIGMAS**2 * past.doubt_variance
         is_comparable = row.verdict == ACCEPTED and not (is_angle or was_unsolved) and element < tables.current_start
         if innovation**2 > limit and is_comparable:
             is_surprising = True
@@ -247,25 +195,19 @@ def load_quantities(
                     )
 
     for index in range(len(ends)):
-        end, branch, first_row = ends[index], tables.branches[index // 2], 2 * (tables.flow_start + index)
-        change_age_us = min(end.change_age_us, ends[index ^ 1].change_age_us)
-        if change_age_us < NO_AGE_US and estimate_age_us >= 0:
-            branch.is_contradicted |= _is_opening_unconfirmed(tables, index, gateway_age_us, change_age_us)
-        branch.was_contradicted = branch.is_contradicted
-        if end.current_element >= 0 and (has_lost_reading or is_surprising):
-            history[2 * end.current_element].is_corroborated = False
-        if change_age_us < NO_AGE_US:
-            for row_index in (first_row, first_row + 1, 2 * widen_integer(end.current_element)):
-                if row_index >= 0 and is_usable(rows[row_index]) and rows[row_index].age_us > change_age_us:
-                    rows[row_index].verdict, history[row_index].gross_error = DISCOUNTED, 0.0
+        if ends[index].current_element >= 0 and (has_lost_reading or is_surprising):
+            history[2 * ends[index].current_element].is_corroborated = False
     tables.reading_age_s[0] = min(age_sum_s / max(reading_count, 1.0), MAX_DRIFT_AGE_S)
     tables.noise_share[0] = noise_sum / max(reading_count, 1.0)
     return is_surprising
 
 
 @compile_allocating
-def classify_buses(tables: Tables) -> bool:
-    """Set what each bus's readings say about its energization. Return whether the set of dead buses changed."""
+def classify_buses(tables: Tables) -> tuple[bool, bool]:
+    """Set what each bus's accepted readings say about its energization.
+
+    Return whether the set of dead buses changed, and whether a new member's voltage reads exactly 0.
+    """
     rows, buses, ends = tables.rows, tables.buses, tables.ends
     was_dead = np.empty(tables.own_count, np.bool_)
     is_spreading = False
@@ -274,6 +216,7 @@ def classify_buses(tables: Tables) -> bool:
         was_dead[index] = bus.reading == DEAD
         bus.has_readings = voltage.reading_weight > 0 or rows[2 * index].reading_weight > 0
         bus.reading, bus.dead_sensor_count = LIVE, 0
+        bus.has_live_reading = voltage.reading_weight > 0 and voltage.measured > MIN_VOLTAGE_PU
         if is_usable(voltage):
             continue
         significant_count = 0
@@ -283,7 +226,7 @@ def classify_buses(tables: Tables) -> bool:
             for row_index in (2 * element, 2 * element + 1):
                 bus.has_readings |= rows[row_index].reading_weight > 0
                 significant_count += is_significant(rows[row_index])
-        if voltage.reading_weight > 0 and voltage.measured < DEAD_VOLTAGE_PU and significant_count < 2:
+        if voltage.reading_weight > 0 and voltage.verdict == OFF_SCALE:
             bus.reading, bus.dead_sensor_count, is_spreading = DEAD, max(voltage.sensor_count, 1), True
         elif significant_count == 0:
             bus.reading = UNDETERMINED
@@ -294,10 +237,11 @@ def classify_buses(tables: Tables) -> bool:
             is_closed = end.report == CLOSED and ends[index ^ 1].report == CLOSED and end.tie_slot < 0
             if is_closed and buses[end.bus].reading == DEAD and buses[end.far_bus].reading == UNDETERMINED:
                 buses[end.far_bus].reading, is_spreading = DEAD, True
-    is_changed = False
+    is_changed = has_new = False
     for index in range(tables.own_count):
         is_changed |= was_dead[index] != (buses[index].reading == DEAD)
-    return is_changed
+        has_new |= not was_dead[index] and buses[index].dead_sensor_count > 0 and rows[2 * index + 1].measured == 0
+    return is_changed, has_new
 
 
 @compile_inline

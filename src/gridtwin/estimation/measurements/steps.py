@@ -8,7 +8,7 @@ import numpy as np
 
 from gridtwin.arrays import RecordArray
 from gridtwin.estimation.compilation import compile_allocating, compile_helper, widen_integer
-from gridtwin.estimation.measurements.readings import REPORTED_CHANGE_SIGMAS
+from gridtwin.estimation.measurements.readings import REPORTED_CHANGE_SIGMAS, update_reading_weight
 from gridtwin.estimation.network.layout import Tables
 
 MAX_HOP_COUNT = 3
@@ -27,7 +27,8 @@ def _discount_end(tables: Tables, index: int) -> None:
         if row.reading_weight > 0 and past.oldest_age_us > end.step_age_us:
             stale_share = min((past.oldest_age_us - end.step_age_us) / (past.oldest_age_us - row.age_us + 1), 1.0)
             hidden = stale_share * min(end.step_size, REPORTED_CHANGE_SIGMAS * past.sensor_sigma)
-            row.reading_weight = 1 / (past.variance + hidden**2)
+            past.hidden_variance = hidden**2
+            update_reading_weight(row, past)
 
 
 @compile_allocating

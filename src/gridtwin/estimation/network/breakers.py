@@ -1,4 +1,4 @@
-"""Hypothesis tests on breaker positions, and the branch models that follow from them."""
+"""The positions of each branch, from its reports or the area's conclusion, and the branch models that follow."""
 
 import math
 from typing import TypeAlias
@@ -6,7 +6,6 @@ from typing import TypeAlias
 from gridtwin.arrays import RecordArray
 from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline, widen_integer
 from gridtwin.estimation.measurements.readings import (
-    REPORTED_CHANGE_SIGMAS,
     is_determined,
     is_observed,
     is_outdated,
@@ -32,18 +31,13 @@ from gridtwin.estimation.network.layout import (
     TO_CLOSED,
     UNDETERMINED,
     UNREPORTED,
-    Structure,
     Tables,
 )
+from gridtwin.estimation.parameters import REFUTATION_SIGMAS
+from gridtwin.model.frame import NO_AGE_US
 
-REFUTATION_SIGMAS = 5.5
-PROBATION_ATTEMPT_COUNT = 2
 VOLTAGE_TOLERANCE = 0.25
 """The tests allow |V|^2 to differ from 1 per unit by this much, so that they need no voltage estimate."""
-DROP_TOLERANCE = 0.05
-"""The relative error in a branch's impedance that does not refute its being closed."""
-LOOP_TOLERANCE = 1e-3
-"""The mismatch of voltage or angle that errors in the other parameters of a loop can cause."""
 
 Flow: TypeAlias = tuple[float, float, float, float, int]
 """P, Q, their variances (infinite where undetermined), and what the bus's readings say about its energization."""
@@ -118,11 +112,6 @@ def is_unreported(ends: RecordArray, index: int) -> bool:
 
 
 @compile_helper
-def agrees_with_reports(ends: RecordArray, index: int, accepted: int) -> bool:
-    return accepted & select_hypotheses(ends, index, ALL_HYPOTHESES) != 0
-
-
-@compile_helper
 def get_measured_flow(tables: Tables, index: int) -> Flow:
     end, first_row = tables.ends[index], 2 * (tables.flow_start + index)
     p, q = tables.rows[first_row], tables.rows[first_row + 1]
@@ -143,11 +132,13 @@ def get_estimated_flow(tables: Tables, index: int) -> Flow:
     if is_outdated(tables.ends, index):  # The readings around it precede the operation too.
         return 0.0, 0.0, math.inf, math.inf, widen_integer(tables.buses[end.bus].reading)
     p, q = tables.rows[first_row], tables.rows[first_row + 1]
+    p_variance = p.variance if is_observed(p) else (p.variance + p.excess if is_determined(p) else math.inf)
+    q_variance = q.variance if is_observed(q) else (q.variance + q.excess if is_determined(q) else math.inf)
     return (
         tables.estimates[first_row],
         tables.estimates[first_row + 1],
-        p.variance if is_observed(p) else (p.variance + p.excess if is_determined(p) else math.inf),
-        q.variance if is_observed(q) else (q.variance + q.excess if is_determined(q) else math.inf),
+        p_variance + tables.doubts[first_row].parameter_variance,
+        q_variance + tables.doubts[first_row + 1].parameter_variance,
         widen_integer(tables.buses[end.bus].reading),
     )
 
@@ -162,10 +153,7 @@ def assign_modes(tables: Tables, is_isolated: bool) -> bool:
     has_closed = False
     for index in range(len(tables.branches)):
         branch = tables.branches[index]
-        is_free = (
-            branch.is_tested or branch.is_contradicted or (branch.is_tie and (is_isolated or branch.is_forced_free))
-        )
-        modelled = 0 if is_free else select_hypotheses(ends, index, branch.accepted)
+        modelled = 0 if (branch.is_tie and is_isolated) or branch.is_unconfirmed else branch.accepted
         has_closed |= modelled == BOTH_CLOSED and branch.modelled != BOTH_CLOSED and not branch.is_tie
         branch.modelled = modelled
         for side in range(2):
@@ -186,111 +174,48 @@ def assign_modes(tables: Tables, is_isolated: bool) -> bool:
     return has_closed
 
 
+@compile_inline
+def is_connection_undecided(hypotheses: int) -> bool:
+    return hypotheses & BOTH_CLOSED != 0 and hypotheses != BOTH_CLOSED
+
+
 @compile_helper
-def _is_open_end_loaded(tables: Tables, index: int) -> bool:
-    """Return whether branch `index` has a reported opening that a later flow reading refutes."""
-    ends = tables.ends
-    if ends[2 * index].report != OPEN and ends[2 * index + 1].report != OPEN:
+def _is_opening_unconfirmed(tables: Tables, index: int) -> bool:
+    """Return whether branch `index` has just opened, and its readings of P are all older and one of them large."""
+    first, second = tables.ends[2 * index], tables.ends[2 * index + 1]
+    change_age_us, is_loaded = min(first.change_age_us, second.change_age_us), False
+    if change_age_us == NO_AGE_US or OPEN not in (first.report, second.report):
         return False
-    change_age_us = min(ends[2 * index].change_age_us, ends[2 * index + 1].change_age_us)
     for end_index in (2 * index, 2 * index + 1):
-        charging = 0j if ends[end_index].report == OPEN else ends[end_index].open_term
-        for part, expected in enumerate((charging.real, charging.imag)):
-            row_index = 2 * (tables.flow_start + end_index) + part
-            row, past = tables.rows[row_index], tables.history[row_index]
-            # The fused value may include sensors that the opening moved by less than their reporting threshold.
-            tolerance = REPORTED_CHANGE_SIGMAS * past.sensor_sigma * (past.oldest_age_us > change_age_us)
-            # The charging power lies between 0, at a de-energized bus, and its value at the highest voltage.
-            middle = 0.5 * (1 + VOLTAGE_TOLERANCE) * expected
-            if is_usable(row) and is_refuted(row.measured - middle, 1 / row.reading_weight, tolerance + abs(middle)):
-                return True
-    return False
+        row_index = 2 * (tables.flow_start + end_index)
+        row = tables.rows[row_index]
+        if row.reading_weight > 0 and row.age_us <= change_age_us:
+            return False
+        is_loaded |= row.reading_weight > 0 and is_refuted(row.measured, tables.history[row_index].variance, 0.0)
+    return bool(is_loaded)
 
 
 @compile_entry
-def start_tests(tables: Tables, is_screening: bool, keeps_proofs: bool) -> bool:
-    """Choose each branch's hypotheses from its own readings. Return whether screening is needed to say more.
-
-    With `keeps_proofs`, an unreported branch that the last screening proved closed stays so unless its flows refute it.
-    """
-    ends, buses = tables.ends, tables.buses
-    is_needed = False
+def choose_positions(tables: Tables) -> bool:
+    """Set `accepted` for the branches inside the area. Return whether only a search can decide one of them."""
+    ends, buses, needs_search = tables.ends, tables.buses, False
     for index in range(len(tables.branches)):
-        branch = tables.branches[index]
-        branch.is_tested = False
-        was_proven = keeps_proofs and branch.accepted == BOTH_CLOSED and not branch.is_tie
-        if not branch.is_tie:
-            branch.accepted = check_energization(
-                buses[ends[2 * index].bus].reading, buses[ends[2 * index + 1].bus].reading
-            )
-        if is_unreported(ends, index):
+        branch, first, second = tables.branches[index], ends[2 * index], ends[2 * index + 1]
+        for end in (first, second):  # The far report of a tie is not current yet.
+            if branch.plausible and end.is_own and end.report != end.assumed_report:
+                branch.plausible, needs_search = 0, True
+        branch.is_unconfirmed = _is_opening_unconfirmed(tables, index)
+        if branch.is_tie:
+            continue
+        if buses[first.bus].is_unexplained or buses[second.bus].is_unexplained:
+            branch.accepted = ALL_HYPOTHESES
+        elif branch.plausible:
+            branch.accepted = branch.plausible
+        elif is_unreported(ends, index):
             sent, received = get_measured_flow(tables, 2 * index), get_measured_flow(tables, 2 * index + 1)
-            accepted = check_flows(ends, branch, index, sent, received)
-            accepted = BOTH_CLOSED if was_proven and accepted & BOTH_CLOSED else accepted
-            selected = select_hypotheses(ends, index, accepted)
-            is_needed |= not is_decided(selected) and selected != branch.published
-            if not branch.is_tie:
-                branch.accepted = accepted
-            # Flows that are measured at both ends and balance need no solve.
-            is_proven = accepted == BOTH_CLOSED and sent[2] + received[2] < math.inf
-            branch.is_tested = is_screening and not is_proven
-        if branch.is_suspect or (not branch.is_tie and _is_open_end_loaded(tables, index)):
-            branch.is_tested, is_needed = is_screening, True
-    return is_needed
-
-
-@compile_entry
-def retest_free_branches(tables: Tables, structure: Structure) -> None:
-    """Set `retained` from the estimate of each branch with a free flow."""
-    ends, rows, branches = tables.ends, tables.rows, tables.branches
-    for index in range(len(branches)):
-        branch = branches[index]
-        branch.retained = ALL_HYPOTHESES if branch.is_tested else branch.accepted
-        if MODE_FREE in (ends[2 * index].mode, ends[2 * index + 1].mode):
-            branch.is_checked = False
-            sent, received = get_estimated_flow(tables, 2 * index), get_estimated_flow(tables, 2 * index + 1)
-            branch.retained &= check_flows(ends, branch, index, sent, received)
-    for element in range(tables.link_start, structure.element_count):
-        index = structure.variable_slot[element - tables.link_start] - len(tables.buses)
-        if ends[index].mode != MODE_FREE:
-            continue
-        flow_row = 2 * (tables.flow_start + index)
-        drop = abs(ends[index].drop_slope) * math.hypot(tables.estimates[flow_row], tables.estimates[flow_row + 1])
-        # If the reports and the flows both say closed, a mismatch of voltages is an error in the parameters.
-        is_proven = (
-            branches[index // 2].retained == BOTH_CLOSED and ends[index].report == ends[index ^ 1].report == CLOSED
-        )
-        for row_index in (2 * element, 2 * element + 1):
-            row = rows[row_index]
-            if (
-                not is_proven
-                and is_determined(row)
-                and is_refuted(tables.estimates[row_index], row.variance, DROP_TOLERANCE * drop + LOOP_TOLERANCE)
-            ):
-                branches[index // 2].retained &= ~BOTH_CLOSED
-        branch = branches[index // 2]
-        branch.is_checked |= is_determined(rows[2 * element])
-        if branch.ambiguous_count and branch.is_idle and not is_determined(rows[2 * element]):
-            branch.retained = 0
-
-
-@compile_entry
-def settle_tests(tables: Tables, is_final: bool) -> bool:
-    """Adopt the results of the isolated solve's tests, and return whether any branch left the test.
-
-    Until `is_final`, only branches with one hypothesis left do so: they may let the next solve decide others.
-    """
-    has_settled = False
-    for index in range(len(tables.branches)):
-        branch = tables.branches[index]
-        if not branch.is_tested or branch.is_tie:
-            branch.is_tested &= not is_final
-            continue
-        is_reported = not is_unreported(tables.ends, index)
-        selected = select_hypotheses(tables.ends, index, branch.retained)
-        if is_final or is_decided(branch.retained if is_reported else selected):
-            branch.is_suspect = is_reported and not agrees_with_reports(tables.ends, index, branch.retained)
-            branch.accepted = branch.retained if branch.is_suspect or not is_reported else ALL_HYPOTHESES
-            branch.probation_count = 0 if branch.is_checked or branch.is_suspect else PROBATION_ATTEMPT_COUNT
-            branch.is_tested, has_settled = False, True
-    return has_settled
+            possible = check_flows(ends, branch, index, sent, received)
+            branch.accepted = select_hypotheses(ends, index, possible) or ALL_HYPOTHESES
+            needs_search |= is_connection_undecided(branch.accepted)
+        else:
+            branch.accepted = select_hypotheses(ends, index, ALL_HYPOTHESES)
+    return needs_search

@@ -15,13 +15,12 @@ from gridtwin.estimation.compilation import (
 from gridtwin.estimation.measurements.readings import is_usable
 from gridtwin.estimation.network.layout import (
     BOTH_CLOSED,
-    CLOSED,
     DEAD,
     DISPUTED,
     LIVE,
     MODE_SERIES,
     MODE_SHORT,
-    QUARANTINED,
+    REJECTED,
     UNDETERMINED,
     Tables,
 )
@@ -86,12 +85,11 @@ def summarize_components(tables: Tables, components: RecordArray) -> int:
             component.rate_count, component.rate_sum, component.rate_square_sum = 0, 0.0, 0.0
             component.has_angle_sensor = component.had_slack = component.has_current_voltage = False
             component.newest_angle_age_us = NO_AGE_US
-            component.has_slack = component.has_source = component.has_readings = component.has_conflict = False
+            component.has_slack = component.has_source = component.has_readings = False
         component.live_count += bus.reading == LIVE
         component.has_current_voltage |= bus.reading == LIVE and not rows[2 * index + 1].is_stale
-        # A faulty gateway's statuses may be wrong instead of its voltage, so the bus is not shown as de-energized.
-        voltage = rows[2 * index + 1]
-        component.has_current_voltage |= voltage.verdict == QUARANTINED and voltage.reading_weight > 0
+        # The statuses may be wrong instead of a doubted voltage, so the bus is not shown as de-energized.
+        component.has_current_voltage |= bus.has_live_reading and rows[2 * index + 1].verdict == REJECTED
         component.dead_count += bus.dead_sensor_count
         component.has_slack |= bus.is_slack
         component.has_source |= bus.is_source
@@ -112,11 +110,6 @@ def summarize_components(tables: Tables, components: RecordArray) -> int:
             component.angle_sine += math.sin(angle.measured - tables.point[index, 0])
             component.newest_angle_age_us = min(component.newest_angle_age_us, angle.age_us)
             component.oldest_angle_age_us = max(component.oldest_angle_age_us, angle.age_us)
-    for index in range(len(ends)):
-        end, branch = ends[index], tables.branches[index // 2]
-        is_reported_closed = end.report == CLOSED and ends[index ^ 1].report == CLOSED
-        if is_reported_closed and not branch.is_tie and branch.modelled != BOTH_CLOSED:
-            components[buses[end.bus].component].has_conflict = True
     for index in range(tables.own_count):
         component = components[buses[index].component]
         buses[index].is_solved = component.has_readings and component.dead_count <= component.live_count
@@ -237,7 +230,6 @@ def resolve_islands(
             total.live_count += component.live_count
             total.dead_count += component.dead_count
             total.has_readings |= component.has_readings
-            total.has_conflict |= component.has_conflict
 
     # Totals of each set of islands that undecided breakers may join, at its root.
     may_be_live, has_slack = np.zeros(count, np.bool_), np.zeros(count, np.bool_)
@@ -268,7 +260,7 @@ def resolve_islands(
     for index in range(count):
         island, total, group = islands[index], totals[roots[index]], _find_root(possible, index)
         if total.dead_count > total.live_count:
-            island.energization = DISPUTED if total.has_conflict and total.dead_count < 2 else DEAD
+            island.energization = DISPUTED if total.live_count > 0 else DEAD
         else:
             island.energization = (LIVE if total.live_count > 0 else UNDETERMINED) if may_be_live[group] else DEAD
         is_unproven = not may_be_live[group] or live_counts[group] < MIN_SOURCELESS_BUS_COUNT

@@ -32,7 +32,7 @@ BOTH_CLOSED = 8
 ALL_HYPOTHESES = 15
 FROM_CLOSED = 10
 TO_CLOSED = 12
-FORCED_FREE = 16  # Accompanies the hypotheses of a tie that one of its areas contradicts.
+NEEDS_SEARCH = 16  # Accompanies the hypotheses of a tie that neither its reports nor its areas decide.
 
 # A breaker's report. OPEN and CLOSED equal the members of Position.
 UNREPORTED = 0
@@ -48,9 +48,9 @@ DISPUTED = 3  # A lone zero voltage behind closed breakers, or a voltage without
 # Why a reading is not used.
 ACCEPTED = 0
 REJECTED = 1
-DISCOUNTED = 2  # It describes an earlier grid; the sensor is not at fault.
+DISCOUNTED = 2  # It describes an earlier grid, or only a rival explanation doubts it; its sensor is not listed.
 DIVERGED = 3
-QUARANTINED = 4  # Rejected together with all readings of its gateway.
+OFF_SCALE = 4  # A voltage of zero: evidence of de-energization, and no row of the solve.
 
 PROBE_COUNT = 2
 CRITICAL_SIDE = 1 + PROBE_COUNT
@@ -60,7 +60,9 @@ SIDE_COUNT = 2 + PROBE_COUNT
 BUS_DTYPE = np.dtype(
     [
         ("shunt", "c16"),  # The power that the shunt draws at 1 per unit of voltage.
-        ("zero_injection_weight", "f8"),
+        ("nominal_shunt", "c16"),
+        ("constraint_weight", "f8"),  # Of the model's zero injection; 0 without one.
+        ("zero_injection_weight", "f8"),  # The same, unless the conclusion doubts it.
         ("reference_rank", "i8"),  # The bus of lowest rank is its island's angle reference.
         ("reference_angle", "f8"),
         ("angle_reading", "f8"),
@@ -83,7 +85,11 @@ BUS_DTYPE = np.dtype(
         ("dead_sensor_count", "u1"),
         ("has_readings", "?"),
         ("energization", "u1"),
+        ("has_missing_load", "?"),
+        ("is_unexplained", "?"),  # No explanation fits here, or the search has not ended.
+        ("has_live_reading", "?"),  # Of its voltage, whatever the verdict.
         ("is_solved", "?"),
+        ("is_conflicted", "?"),  # Large residuals are nearby, and no search has explained them yet.
         ("is_unsettled", "?"),  # The solve did not converge here.
         ("is_reference", "?"),
         ("uses_angles", "?"),
@@ -99,7 +105,8 @@ END_DTYPE = np.dtype(
         ("current_element", "i4"),  # -1 without a current sensor.
         ("mode", "u1"),
         ("report", "u1"),  # Without a breaker sensor, the model's status, which readings can refute too.
-        ("last_position", "u1"),  # As its breaker last reported it, even if that report was not trusted.
+        ("assumed_report", "u1"),  # The report to which the branch's `plausible` applies.
+        ("is_override", "?"),  # The report is a crew's.
         ("is_own", "?"),
         # Closed at both ends: S = self_term * |V|^2 + mutual_term * V * conj(V_far).
         ("self_term", "c16"),
@@ -111,6 +118,7 @@ END_DTYPE = np.dtype(
         ("breaker", "i4"),  # The row in the frame; -1 without one.
         ("gateway", "i4"),  # Of the breaker's sensor, within the area.
         ("change_age_us", "i4"),  # Since the breaker last operated.
+        ("switched_flow", "f4"),  # The estimated flow before that.
         ("silence_us", "i4"),  # The age of its report if its gateway is silent; otherwise 0.
         ("step_size", "f4"),  # Of the latest step in an injection nearby; 0 without one.
         ("step_age_us", "i4"),
@@ -120,28 +128,29 @@ END_DTYPE = np.dtype(
     align=True,
 )
 
+CORRECTION_DTYPE = np.dtype([("impedance", "<c8"), ("tap", "<c8"), ("charging", "<c8")], align=True)
+"""Added to a branch's impedance, to its tap as a fraction, and to the power that its from end's shunt draws."""
+
 BRANCH_DTYPE = np.dtype(
     [
+        ("nominal_impedance", "c16"),
+        ("nominal_tap", "c16"),
+        ("from_shunt", "c16"),  # A nominal admittance.
+        ("to_shunt", "c16"),
+        ("estimated", CORRECTION_DTYPE),  # By this area.
+        ("applied", CORRECTION_DTYPE),  # For a tie, the estimate of the first of its areas that has one.
         ("impedance", "c16"),
         ("total_shunt", "c16"),  # The power that both end shunts draw at 1 per unit of voltage.
         ("link_weight", "f8"),
         ("rating", "f8"),
         ("is_short", "?"),
         ("is_tie", "?"),
-        ("is_tested", "?"),  # The area's own solve gives it free flows.
-        ("is_suspect", "?"),  # The area's own readings contradict its report.
-        ("is_contradicted", "?"),  # The whole grid's readings contradict its report; its flows stay free.
-        ("was_contradicted", "?"),  # In this attempt.
-        ("is_idle", "?"),
-        ("is_checked", "?"),  # The latest test determined the voltage across it.
-        ("probation_count", "u1"),  # In attempts.
-        ("ambiguous_count", "u1"),  # In ticks.
-        ("accepted", "u1"),  # The hypotheses that no reading refutes.
-        ("modelled", "u1"),  # Those of `accepted` that agree best with the reports.
-        ("retained", "u1"),  # Those of `accepted` that the whole grid's estimate does not refute either.
-        ("published", "u1"),  # Those of `retained` that agree best with the reports.
+        ("plausible", "u1"),  # The hypotheses that the area's conclusion permits; 0 if it leaves them to the reports.
+        ("accepted", "u1"),  # The hypotheses that are modelled and published.
+        ("modelled", "u1"),  # The same; 0 for a tie in an isolated solve.
         ("is_relaxed", "?"),  # Closed, but with free flows, because the readings determine them too weakly.
-        ("is_forced_free", "?"),  # Contradicted here or, for a tie, in the neighbouring area.
+        ("is_unconfirmed", "?"),  # Reported open, but with free flows until a reading shows that its flow has ended.
+        ("needs_search", "?"),  # A tie with NEEDS_SEARCH.
     ],
     align=True,
 )
@@ -156,24 +165,56 @@ ROW_DTYPE = np.dtype(
         ("reading_weight", "f4"),  # 0 without a reading.
         ("age_us", "i4"),
         ("verdict", "u1"),
-        ("rejection_count", "u1"),  # In this attempt.
         ("sensor_count", "u1"),
-        ("is_stale", "?"),  # Its gateway is silent, or it precedes a nearby switching event.
+        ("is_stale", "?"),  # Its gateway is silent, or it precedes a step in the area.
     ],
     align=True,
 )
 
 HISTORY_DTYPE = np.dtype(
     [
-        ("verdict_time_us", "i8"),
-        ("gross_error", "f4"),  # The estimated error when the row was rejected.
         ("sensor_sigma", "f4"),
         ("variance", "f4"),  # Of the fused reading.
         ("oldest_age_us", "i4"),
-        ("tolerance", "f4"),  # A smaller error is no reason for rejection.
+        ("hidden_variance", "f4"),  # For a step nearby that its sensor would not have reported.
+        ("doubt_variance", "f4"),  # From the conclusion.
         ("gateway", "i4"),
-        ("is_quarantine_held", "?"),  # Its gateway's redundant sensors disagree with each other in this frame.
+        ("bus", "i4"),
+        ("end", "i4"),  # Of a flow or a current.
         ("is_corroborated", "?"),  # For a current: other readings determine the flow's direction.
+    ],
+    align=True,
+)
+
+FACT_DTYPE = np.dtype(
+    [
+        ("value", "f8"),  # The latest fused reading.
+        ("time_us", "i8"),
+        ("step_time_us", "i8"),  # Of the first reading after the latest step.
+        ("step_start_us", "i8"),  # Of the last reading before it.
+        ("variance", "f4"),
+        ("step_size", "f4"),
+        ("oldest_age_us", "i4"),
+        ("fingerprint", "u2"),
+        ("flags", "u1"),
+        ("is_present", "?"),
+        ("is_repeated", "?"),
+    ],
+    align=True,
+)
+
+DOUBT_DTYPE = np.dtype(
+    [
+        # These four are the row's part of the area's `Conclusion`.
+        ("added_variance", "f4"),
+        ("obsolete_variance", "f4"),
+        ("parameter_variance", "f4"),
+        ("is_rejected", "?"),
+        # These belong to `explanations.residuals`.
+        ("is_outlier", "?"),
+        ("is_excused", "?"),  # The outlier may only be old.
+        ("gross_error", "f4"),
+        ("unchecked_us", "i4"),  # Since the estimate could last test the outlier.
     ],
     align=True,
 )
@@ -207,7 +248,9 @@ TIE_END_DTYPE = np.dtype(
         ("report", "u1"),
         ("reading", "u1"),
         ("flags", "u1"),
-        ("accepted", "u1"),  # The hypotheses that the area's estimate does not refute.
+        ("plausible", "u1"),
+        ("assumed_far_report", "u1"),
+        ("correction", CORRECTION_DTYPE),
     ],
     align=True,
 )
@@ -215,8 +258,8 @@ TIE_P_OBSERVED = 1
 TIE_Q_OBSERVED = 2
 TIE_P_REJECTED = 4
 TIE_Q_REJECTED = 8
-TIE_CONTRADICTED = 16
-TIE_IDLE = 32  # Contradicted only if both ends report closed.
+TIE_WAKES = 16  # The area has a new conclusion that concerns the far end's area.
+TIE_UNEXPLAINED = 32
 TIE_RELAXED = 64
 
 COMPONENT_DTYPE = np.dtype(
@@ -241,7 +284,6 @@ COMPONENT_DTYPE = np.dtype(
         ("has_slack", "?"),
         ("has_source", "?"),
         ("has_readings", "?"),
-        ("has_conflict", "?"),
     ],
     align=True,
 )
@@ -283,6 +325,8 @@ class Tables(NamedTuple):
     flow_source: ByteArray
     rows: RecordArray
     history: RecordArray
+    facts: RecordArray
+    doubts: RecordArray
     trends: RecordArray
     variance_basis: FloatArray
     """Shape (row_count, 2), in float32: each row's weight and variance in the latest global `compute_variances`."""
@@ -290,12 +334,12 @@ class Tables(NamedTuple):
     """Whether each row's value rests on a critical sensor."""
     variance_error: FloatArray
     """Shape (1,): the relative error that the variances may have, because they stem from an earlier attempt."""
-    misfit: FloatArray
-    """Shape (1,): the mean squared normalized residual of the latest solve without a suspicious row."""
     tie_ends: IndexArray
     """The area's own ends of its ties."""
     reading_age_s: FloatArray
     """Shape (1,): the mean age of the readings."""
+    activity: FloatArray
+    """Shape (1,): how many of the readings have stepped recently, from MIN_ACTIVITY to 1."""
     noise_share: FloatArray
     """Shape (1,): the squared deviation from its moving average that noise alone gives an estimate, in variances."""
     point: FloatArray

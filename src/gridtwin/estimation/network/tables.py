@@ -5,6 +5,7 @@ import numpy as np
 from gridtwin.arrays import IndexArray, RecordArray
 from gridtwin.estimation.boundary.blocks import MAX_CONDITIONAL_SIGMA, Boundary
 from gridtwin.estimation.network import layout
+from gridtwin.estimation.network.corrections import set_all_branch_terms
 from gridtwin.estimation.network.layout import Tables
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.grid import Branches
@@ -33,25 +34,17 @@ def create_ends(
     """Return the tables of ends, with shape (branch_count, 2), and of branches, with the electrical fields set."""
     impedance = model.resistance_pu[branch_index] + 1j * model.reactance_pu[branch_index]
     impedance[is_tie & (np.abs(impedance) < MIN_IMPEDANCE_PU)] = 1j * MIN_IMPEDANCE_PU
-    from_shunt = model.from_conductance_pu[branch_index] + 1j * model.from_susceptance_pu[branch_index]
-    to_shunt = model.to_conductance_pu[branch_index] + 1j * model.to_susceptance_pu[branch_index]
-    ratio = model.ratio[branch_index]
-    tap = ratio * np.exp(1j * np.radians(model.shift_deg[branch_index]))
     branches = np.zeros(len(branch_index), layout.BRANCH_DTYPE)
-    branches["impedance"] = impedance
-    branches["total_shunt"] = np.conj(from_shunt + to_shunt)
+    branches["nominal_impedance"] = impedance
+    branches["nominal_tap"] = model.ratio[branch_index] * np.exp(1j * np.radians(model.shift_deg[branch_index]))
+    branches["from_shunt"] = model.from_conductance_pu[branch_index] + 1j * model.from_susceptance_pu[branch_index]
+    branches["to_shunt"] = model.to_conductance_pu[branch_index] + 1j * model.to_susceptance_pu[branch_index]
     branches["rating"] = model.rating_mva[branch_index] / base_mva
     branches["is_tie"] = is_tie
     branches["is_short"] = (np.abs(impedance) < SHORT_IMPEDANCE_PU) & ~is_tie
     branches["accepted"] = layout.ALL_HYPOTHESES
-    series = np.where(branches["is_short"], 0, 1 / np.where(impedance == 0, 1, impedance))
     ends = np.zeros((len(branch_index), 2), layout.END_DTYPE)
-    ends["self_term"] = np.conj([(series + from_shunt) / ratio**2, series + to_shunt]).T
-    ends["mutual_term"] = np.conj([-series / np.conj(tap), -series / tap]).T
-    from_open = (from_shunt + to_shunt / (1 + impedance * to_shunt)) / ratio**2
-    ends["open_term"] = np.conj([from_open, to_shunt + from_shunt / (1 + impedance * from_shunt)]).T
-    ends["drop_slope"] = np.transpose([-impedance * np.conj(tap), -impedance * tap])
-    ends["drop_offset"] = np.transpose([(1 + impedance * from_shunt) / tap, (1 + impedance * to_shunt) * tap])
+    set_all_branch_terms(ends.ravel(), branches)
     is_closed = np.transpose([model.is_from_closed[branch_index], model.is_to_closed[branch_index]])
     ends["report"] = np.where(is_closed, layout.CLOSED, layout.OPEN)
     return ends, branches
@@ -59,11 +52,11 @@ def create_ends(
 
 def set_branch_parameters(tables: Tables, rows: IndexArray, model: Branches) -> None:
     """Give the area's branches `rows`, none of which is a tie, the electrical parameters of the rows of `model`."""
-    ends, branches = create_ends(model, 1.0, np.arange(len(rows), dtype=np.int32), np.zeros(len(rows), np.bool_))
-    for name in ("self_term", "mutual_term", "open_term", "drop_slope", "drop_offset"):
-        tables.ends[name].reshape(-1, 2)[rows] = ends[name]
-    for name in ("impedance", "total_shunt", "is_short"):
+    _, branches = create_ends(model, 1.0, np.arange(len(rows), dtype=np.int32), np.zeros(len(rows), np.bool_))
+    for name in ("nominal_impedance", "nominal_tap", "from_shunt", "to_shunt", "is_short"):
         tables.branches[name][rows] = branches[name]
+    tables.branches["applied"][rows] = tables.branches["estimated"][rows] = 0
+    set_all_branch_terms(tables.ends, tables.branches)
 
 
 class TableBuilder:
@@ -76,10 +69,10 @@ class TableBuilder:
         # Rounding errors must stay below the information of a single voltage sensor, however coarse that is.
         self._min_voltage_sigma = MIN_VOLTAGE_SIGMA / (MAX_CONDITIONAL_SIGMA * np.sqrt(boundary.voltage_pivot))
         is_status = system.sensors.kind == SensorKind.GENERATOR_STATUS
-        self._is_source = np.array(grid.buses.is_slack)
-        self._is_source[grid.generators.bus_index[grid.generators.is_in_service]] = True
-        self._is_source[grid.generators.bus_index[system.sensors.element_index[is_status]]] = True
-        self._is_source |= grid.buses.load_p_mw < 0
+        self.is_source = np.array(grid.buses.is_slack)
+        self.is_source[grid.generators.bus_index[grid.generators.is_in_service]] = True
+        self.is_source[grid.generators.bus_index[system.sensors.element_index[is_status]]] = True
+        self.is_source |= grid.buses.load_p_mw < 0
         self._reference_rank = np.argsort(np.lexsort((grid.buses.id, ~grid.buses.is_slack)))
         self._has_breaker = np.zeros((len(grid.branches), 2), np.bool_)
         self._has_breaker[system.breakers.branch_index, system.breakers.side] = True
@@ -140,10 +133,11 @@ class TableBuilder:
         buses = np.zeros(own_count + len(ghosts), layout.BUS_DTYPE)
         own_buses, own = buses[:own_count], slice(first_bus, bus_stop)
         own_buses["shunt"] = grid.buses.shunt_conductance_pu[own] - 1j * grid.buses.shunt_susceptance_pu[own]
+        own_buses["nominal_shunt"] = own_buses["shunt"]
         own_buses["reference_rank"] = self._reference_rank[own]
         own_buses["reference_angle"] = np.where(grid.buses.is_slack[own], np.radians(grid.buses.angle_deg[own]), 0)
         own_buses["is_slack"] = grid.buses.is_slack[own]
-        own_buses["is_source"] = self._is_source[own]
+        own_buses["is_source"] = self.is_source[own]
         incident_ends = np.argsort(ends["bus"], kind="stable").astype(np.int32)
         incident_start = np.searchsorted(ends["bus"][incident_ends], np.arange(len(buses) + 1))
         buses["incident_start"], buses["incident_stop"] = incident_start[:-1], incident_start[1:]
@@ -161,6 +155,7 @@ class TableBuilder:
         current_start = flow_start + len(ends)
         link_start = current_start + int(is_current.sum())
         ends["current_element"][target[is_current]] = np.arange(current_start, link_start)
+        end_index = np.where(on_branch, target, 0)
         target[is_current] = np.arange(link_start - current_start)
         first_row = [1, 0, 2 * injection_start, 2 * injection_start + 1, 2 * flow_start, 2 * flow_start + 1]
         quantity_map = np.zeros(len(kind), layout.QUANTITY_MAP_DTYPE)
@@ -183,6 +178,7 @@ class TableBuilder:
         history["gateway"] = -1
         history["gateway"][quantity_map["row"]] = quantity_map["gateway"]
         history["sensor_sigma"][quantity_map["row"]] = sigma
+        history["bus"][quantity_map["row"]], history["end"][quantity_map["row"]] = home_bus, end_index
 
         is_power = (kind >= SensorKind.P_INJECTION_MW) & ~is_current
         typical_sigma = float(np.median(sigma[is_power])) if is_power.any() else 0.005
@@ -195,7 +191,9 @@ class TableBuilder:
         np.minimum.at(softest, ends["bus"], MAX_VOLTAGE_SIGMA / np.maximum(np.abs(ends["drop_slope"]), 1e-9))
         constraint_sigma = np.minimum(constraint_sigma, np.maximum(softest, HIGH_IMPEDANCE_SIGMA_PU))
         constraint_sigma = np.maximum(constraint_sigma, self._min_voltage_sigma * stiffness)[:own_count]
-        own_buses["zero_injection_weight"] = grid.buses.is_zero_injection[own] / constraint_sigma**2
+        own_buses["constraint_weight"] = own_buses["zero_injection_weight"] = (
+            grid.buses.is_zero_injection[own] / constraint_sigma**2
+        )
 
         point = np.zeros((len(buses) + len(ends), 2))
         point[: len(buses), 1] = 1.0
@@ -223,13 +221,15 @@ class TableBuilder:
             flow_source=np.zeros(len(ends), np.uint8),
             rows=np.zeros(row_count, layout.ROW_DTYPE),
             history=history,
+            facts=np.zeros(row_count, layout.FACT_DTYPE),
+            doubts=np.zeros(row_count, layout.DOUBT_DTYPE),
             trends=np.zeros(row_count, layout.TREND_DTYPE),
             variance_basis=np.zeros((row_count, 2), np.float32),
             is_critical=np.zeros(row_count, np.bool_),
             variance_error=np.zeros(1),
-            misfit=np.ones(1),
             tie_ends=np.flatnonzero(ends["is_own"] & (ends["tie_slot"] >= 0)).astype(np.int32),
             reading_age_s=np.zeros(1),
+            activity=np.zeros(1),
             noise_share=np.zeros(1),
             point=point,
             estimate_point=point.copy(),

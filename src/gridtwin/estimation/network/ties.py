@@ -15,25 +15,28 @@ from gridtwin.estimation.compilation import (
 from gridtwin.estimation.measurements.readings import is_determined, is_observed, is_outdated, is_rejected, is_usable
 from gridtwin.estimation.network.breakers import (
     Flow,
-    check_energization,
     check_flows,
     get_estimated_flow,
     get_measured_flow,
+    is_connection_undecided,
     is_unreported,
     select_hypotheses,
 )
+from gridtwin.estimation.network.corrections import apply_correction, copy_correction, is_correction_set
 from gridtwin.estimation.network.layout import (
     ALL_HYPOTHESES,
     BOTH_CLOSED,
     CLOSED,
     DEAD,
-    FORCED_FREE,
+    DISPUTED,
+    LIVE,
     MODE_SERIES,
-    TIE_CONTRADICTED,
-    TIE_IDLE,
+    NEEDS_SEARCH,
     TIE_P_OBSERVED,
     TIE_P_REJECTED,
     TIE_RELAXED,
+    TIE_UNEXPLAINED,
+    TIE_WAKES,
     Tables,
 )
 from gridtwin.estimation.network.physics import MAX_MAGNITUDE_PU, MIN_MAGNITUDE_PU, compute_voltage_ratio, wrap_angle
@@ -83,8 +86,9 @@ def describe_tie_ends(tables: Tables, is_estimated: bool, is_global: bool, tie_t
         record.age_us, record.change_age_us = get_evidence_age(tables, index), end.change_age_us
         record.component, record.report = tables.buses[end.bus].component, end.report
         record.step_size, record.step_age_us = end.step_size if end.is_step_new else 0.0, end.step_age_us
-        record.accepted = branch.retained if is_global else ALL_HYPOTHESES
-        record.flags = (TIE_IDLE if branch.is_idle else TIE_CONTRADICTED) if branch.is_contradicted else 0
+        record.plausible, record.assumed_far_report = branch.plausible, tables.ends[index ^ 1].assumed_report
+        copy_correction(branch.estimated, record.correction)
+        record.flags = TIE_UNEXPLAINED * tables.buses[end.bus].is_unexplained
         record.flags |= TIE_RELAXED * branch.is_relaxed
         is_current = not is_outdated(tables.ends, index)
         for part in range(2):
@@ -102,13 +106,20 @@ def get_recorded_flow(record: RecordArray, change_age_us: int) -> Flow:
     return np.float64(record["p"]), np.float64(record["q"]), p_variance, q_variance, widen_integer(record["reading"])
 
 
+@compile_helper
+def _combine_conclusions(first: RecordArray, second: RecordArray) -> int:
+    """Return the positions of a tie that neither of its areas refutes; 0 if both leave them to the reports."""
+    of_first = first["plausible"] if first["assumed_far_report"] == second["report"] else 0
+    of_second = second["plausible"] if second["assumed_far_report"] == first["report"] else 0
+    return widen_integer(of_first & of_second or of_first | of_second)
+
+
 @compile_allocating
 def decide_ties(
     ends: RecordArray,
     branches: RecordArray,
     tie_table: RecordArray,
     slot_component: IndexArray,
-    components: RecordArray,
     slot_accepted: RecordArray,
 ) -> tuple[IndexArray, FloatArray, RecordArray]:
     """Set each slot's accepted hypotheses, and return the tie arguments of `resolve_islands`."""
@@ -118,37 +129,39 @@ def decide_ties(
         slots = ends[2 * tie].tie_slot, ends[2 * tie + 1].tie_slot
         first, second = tie_table[slots[0]], tie_table[slots[1]]
         ends[2 * tie].report, ends[2 * tie + 1].report = first.report, second.report
-        is_reported_closed = first.report == CLOSED and second.report == CLOSED
-        accepted = check_energization(first.reading, second.reading)
-        if not is_reported_closed:
-            change_age_us = min(first.change_age_us, second.change_age_us)
-            sent, received = get_recorded_flow(first, change_age_us), get_recorded_flow(second, change_age_us)
-            tested = check_flows(ends, branches[tie], tie, sent, received)
-            if tested == BOTH_CLOSED or is_unreported(ends, tie):
-                accepted = tested
-        # An area sees the flow vanish before it learns that the far end has opened.
-        flags = first.flags | second.flags
-        is_free = flags & TIE_CONTRADICTED != 0 or (flags & TIE_IDLE != 0 and is_reported_closed)
-        modelled[tie] = 0 if is_free else select_hypotheses(ends, tie, accepted)
-        gaps[tie] = first.far_angle - second.angle
+        accepted, needs_search = _combine_conclusions(first, second), False
+        if (first.flags | second.flags) & TIE_UNEXPLAINED:
+            accepted = ALL_HYPOTHESES
+        elif accepted == 0:
+            possible = ALL_HYPOTHESES
+            if first.report != CLOSED or second.report != CLOSED:
+                change_age_us = min(first.change_age_us, second.change_age_us)
+                sent, received = get_recorded_flow(first, change_age_us), get_recorded_flow(second, change_age_us)
+                possible = check_flows(ends, branches[tie], tie, sent, received)
+            accepted = select_hypotheses(ends, tie, ALL_HYPOTHESES)
+            if possible == BOTH_CLOSED or is_unreported(ends, tie):
+                accepted = accepted & possible or ALL_HYPOTHESES
+            needs_search = is_connection_undecided(accepted)
+        modelled[tie], gaps[tie] = accepted, first.far_angle - second.angle
         for side in range(2):
-            slot_accepted[slots[side]] = accepted | (FORCED_FREE if is_free else 0)
+            slot_accepted[slots[side]] = accepted | NEEDS_SEARCH * needs_search
             tie_components[tie, side] = slot_component[slots[side]]
-            if is_reported_closed and modelled[tie] != BOTH_CLOSED:
-                components[tie_components[tie, side]].has_conflict = True
     return tie_components, gaps, modelled
 
 
 @compile_entry
 def apply_islands(
     tables: Tables, islands: RecordArray, components: RecordArray, tie_table: RecordArray, slot_accepted: RecordArray
-) -> None:
-    """Adopt the whole grid's decisions about the area's components and ties."""
-    ends = tables.ends
+) -> bool:
+    """Adopt the whole grid's decisions about the area's components and ties. Return whether they call for a search."""
+    ends, needs_search = tables.ends, False
     for index in range(tables.own_count):
         bus = tables.buses[index]
         island = islands[bus.component]
         bus.energization, bus.is_solved = island.energization, island.is_solved
+        # A claim about energization needs every reading of the bus's voltage on its side.
+        if (bus.has_live_reading and bus.energization == DEAD) or (bus.dead_sensor_count and bus.energization == LIVE):
+            bus.energization = DISPUTED
         bus.uses_angles, bus.has_reference = island.uses_angles, island.has_reference
         bus.is_reference = island.is_reference and components[bus.component].reference_bus == index
         if bus.had_slack and not island.has_slack:
@@ -158,11 +171,17 @@ def apply_islands(
     for index in tables.tie_ends:
         end, branch = ends[index ^ 1], tables.branches[index // 2]
         record = tie_table[end.tie_slot]
-        branch.is_idle &= record.report == CLOSED
         end.report, end.change_age_us = record.report, record.change_age_us
         branch.accepted = slot_accepted[end.tie_slot] & ALL_HYPOTHESES
-        branch.is_forced_free = slot_accepted[end.tie_slot] & FORCED_FREE != 0
-        branch.is_contradicted &= branch.is_forced_free
+        branch.needs_search = slot_accepted[end.tie_slot] & NEEDS_SEARCH != 0
+        needs_search |= branch.needs_search or record.flags & TIE_WAKES != 0
+        if branch.plausible and end.report != end.assumed_report:
+            branch.plausible, needs_search = 0, True
+        first, second = (tie_table[ends[index & ~1].tie_slot], tie_table[ends[index | 1].tie_slot])
+        apply_correction(
+            tables, index // 2, first.correction if is_correction_set(first.correction) else second.correction
+        )
+    return needs_search
 
 
 @compile_entry

@@ -21,7 +21,7 @@ def _do_ends_disagree(tables: Tables, index: int, record: RecordArray, sent: com
         return True
     if record["q_variance"] < math.inf and abs(received.imag - record["q"]) > MAX_IMBALANCE_PU:
         return True
-    near, far, published = tables.ends[index], tables.ends[index + 1], tables.branches[index // 2].published
+    near, far, published = tables.ends[index], tables.ends[index + 1], tables.branches[index // 2].accepted
     for flow, closed_here in ((sent, FROM_CLOSED), (received, TO_CLOSED)):
         if not (abs(flow) > MAX_IMBALANCE_PU or (published != 0 and published & ~closed_here == 0)):
             return False

@@ -15,10 +15,12 @@ from gridtwin.estimation.measurements.readings import (
     is_observed,
     is_outdated,
     is_rejected,
+    is_significant,
 )
 from gridtwin.estimation.network import layout
 from gridtwin.estimation.network.breakers import select_hypotheses
 from gridtwin.estimation.network.layout import (
+    ALL_HYPOTHESES,
     CLOSED,
     DEAD,
     DISPUTED,
@@ -76,7 +78,7 @@ def _write_row(
     target: RecordArray, tables: Tables, index: int, value: float, scale: float, unknown_reason: int
 ) -> None:
     row = tables.rows[index]
-    variance = row["variance"] + tables.trends[index].lag_variance
+    variance = row["variance"] + tables.trends[index].lag_variance + tables.doubts[index].parameter_variance
     has_reading = row["reading_weight"] > 0
     if is_observed(row):
         variance += min(row["excess"], max(1 / row["weight"] - row["variance"], 0.0))
@@ -110,6 +112,8 @@ def label_buses(tables: Tables, base_mva: float, values: RecordArray, energized:
             target, row_index = values[index, column], row_indices[column]
             if bus.energization == DEAD and column != 1:
                 _write_zero(target, rows[row_index], _DE_ENERGIZED)
+            elif bus.is_unexplained:
+                _write_value(target, 0.0, 0.0, _UNKNOWN, _CONTRADICTED)
             elif bus.is_unsettled:
                 _write_value(target, 0.0, 0.0, _UNKNOWN, _NOT_CONVERGED)
             elif column >= 2 and bus.zero_injection_weight > 0:
@@ -162,7 +166,7 @@ def _is_withheld(tables: Tables, tie_table: RecordArray, index: int) -> bool:
         return True
     if end.mode not in (MODE_FREE, MODE_REMOTE):
         return False
-    is_open = branch.published != 0 and branch.published & (TO_CLOSED if index % 2 else FROM_CLOSED) == 0
+    is_open = branch.accepted & (TO_CLOSED if index % 2 else FROM_CLOSED) == 0
     return bool(
         is_open or is_outdated(tables.ends, index) or (branch.is_tie and tables.ends[index ^ 1].mode != MODE_ZERO)
     )
@@ -174,8 +178,6 @@ def label_branches(tables: Tables, tie_table: RecordArray, base_mva: float, valu
     for index in range(len(values)):
         branch = tables.branches[index]
         is_open = branch.modelled != 0 and branch.modelled & layout.BOTH_CLOSED == 0
-        # The free flow at one end can refute the report from which the other end was modelled as open.
-        is_model_refuted = is_open and branch.published & branch.modelled == 0
         free_reason = _UNOBSERVABLE if branch.modelled == layout.BOTH_CLOSED else _TOPOLOGY_UNKNOWN
         largest, largest_sigma = -1.0, 0.0
         for side in range(2):
@@ -185,13 +187,11 @@ def label_branches(tables: Tables, tie_table: RecordArray, base_mva: float, valu
             is_far = not end.is_own and branch.modelled != layout.BOTH_CLOSED
             for part in range(2):
                 target, row_index = values[index, 2 * side + part], 2 * (tables.flow_start + 2 * index + side) + part
-                if is_model_refuted:
-                    _write_value(target, 0.0, 0.0, _UNKNOWN, _TOPOLOGY_UNKNOWN)
-                    continue
                 if end.mode == MODE_ZERO or (is_open and end.open_term == 0):
                     _write_zero(target, rows[row_index], _BREAKER_OPEN)
                 elif bus.is_solved and (buses[end.bus].is_unsettled or buses[end.far_bus].is_unsettled):
-                    _write_value(target, 0.0, 0.0, _UNKNOWN, _NOT_CONVERGED)
+                    is_unexplained = buses[end.bus].is_unexplained or buses[end.far_bus].is_unexplained
+                    _write_value(target, 0.0, 0.0, _UNKNOWN, _CONTRADICTED if is_unexplained else _NOT_CONVERGED)
                     continue
                 elif _is_withheld(tables, tie_table, 2 * index + side):
                     _write_value(target, 0.0, 0.0, _UNKNOWN, free_reason)
@@ -259,8 +259,7 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
         end, far_end, branch = ends[index], ends[index ^ 1], tables.branches[index // 2]
         if not end.is_own:
             continue
-        retained = branch.retained if far_end.is_own else branch.retained & tie_table[far_end.tie_slot].accepted
-        published = branch.published = select_hypotheses(ends, index // 2, widen_integer(retained))
+        published = branch.accepted
         if end.breaker < 0:
             continue
         target, report = breakers[end.breaker], evidence[end.breaker]
@@ -272,10 +271,16 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
         if (
             may_be_closed == may_be_open
             or _is_opening_disputed(tables, index)
+            or (
+                tables.buses[end.bus].is_conflicted and not is_significant(tables.rows[2 * (tables.flow_start + index)])
+            )
             or (is_inferred and tables.buses[end.bus].is_unsettled)
         ):
-            is_contradicted = end.report != UNREPORTED
-            target.reason, target.flags = (_CONTRADICTED, _CONFLICT) if is_contradicted else (_NO_EVIDENCE, 0)
+            is_refuted = published & select_hypotheses(ends, index // 2, ALL_HYPOTHESES) == 0
+            target.reason = _NO_EVIDENCE if end.report == UNREPORTED else _CONTRADICTED
+            target.flags = _CONFLICT * (
+                end.report != UNREPORTED and end.silence_us == 0 and (is_refuted or _is_opening_disputed(tables, index))
+            )
             continue
         target.position = CLOSED if may_be_closed else OPEN
         if target.position != end.report:

@@ -12,7 +12,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray, RecordArray
 from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper
-from gridtwin.estimation.explanations.bad_data import MIN_REDUNDANCY
+from gridtwin.estimation.explanations.residuals import MIN_REDUNDANCY
 from gridtwin.estimation.measurements.parameters import (
     MAX_DROP_SIGMA,
     MAX_LOSS_SHARE,
@@ -25,6 +25,7 @@ from gridtwin.estimation.measurements.parameters import (
     SHARE_TOLERANCE,
 )
 from gridtwin.estimation.measurements.readings import is_determined, is_observed, is_usable
+from gridtwin.estimation.network.breakers import is_decided
 from gridtwin.estimation.network.layout import LIVE, MODE_SERIES, MODE_SHORT, UNREPORTED, Structure, Tables
 from gridtwin.estimation.solver.sparse import multiply_covariance
 from gridtwin.model.sensors import MAX_READING_AGE_US
@@ -168,10 +169,10 @@ def count_evidence(tables: Tables, tie_table: RecordArray) -> tuple[int, int]:
     for index in range(len(tables.ends)):
         end, branch = tables.ends[index], tables.branches[index // 2]
         if end.is_own:
-            own_count += end.report != UNREPORTED and not (branch.is_suspect or branch.is_contradicted)
+            own_count += end.report != UNREPORTED and branch.plausible == 0
         else:
             record = tie_table[end.tie_slot]
-            far_count += int(record.report != UNREPORTED and not branch.is_forced_free) + int(record.reading == LIVE)
+            far_count += int(record.report != UNREPORTED and is_decided(branch.accepted)) + int(record.reading == LIVE)
     return own_count, far_count
 
 

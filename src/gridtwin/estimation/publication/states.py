@@ -6,12 +6,13 @@ import numpy as np
 
 from gridtwin.arrays import RecordArray
 from gridtwin.estimation.measurements import lag
-from gridtwin.estimation.network import layout
+from gridtwin.estimation.network.corrections import list_corrected_ties
 from gridtwin.estimation.network.layout import Tables
 from gridtwin.estimation.network.tables import TableBuilder
 from gridtwin.estimation.publication import agreement, labels, silence
 from gridtwin.estimation.publication.rejections import SensorIndex, list_rejections
-from gridtwin.model.frame import Frame, RejectionReason
+from gridtwin.estimation.publication.settings import NO_PARAMETERS
+from gridtwin.model.frame import Frame
 from gridtwin.model.gateways import GatewayMonitor
 from gridtwin.model.state import (
     ANALOG_DTYPE,
@@ -20,7 +21,10 @@ from gridtwin.model.state import (
     BUS_COLUMNS,
     ENERGIZED_DTYPE,
     REJECTION_DTYPE,
+    SETTING_DTYPE,
+    Label,
     Reason,
+    SettingKind,
     State,
     create_unknown_state,
 )
@@ -34,6 +38,10 @@ class StateBuilder:
     ) -> None:
         self._tables, self._quantity_map = tables, quantity_map
         self._base_mva = float(system.grid.base_mva)
+        self._first_bus, self._first_branch = (
+            int(system.partition.bus_start[area]),
+            int(system.partition.branch_start[area]),
+        )
         starts = (system.partition.branch_start, system.partition.breaker_start)
         self._branch_count, self._breaker_count = (int(start[area + 1] - start[area]) for start in starts)
         self.row_counts = tables.own_count, self._branch_count, self._breaker_count
@@ -48,21 +56,11 @@ class StateBuilder:
         self._history_s, self._published_at_us = 0.0, 0
 
     def adopt_state(self, state: State) -> None:
-        """Continue the sigmas and the verdicts of a state that another worker published."""
+        """Continue the sigmas and the list of rejections of a state that another worker published."""
         tables = self._tables
         lag.adopt_sigmas(tables, state, self._base_mva)
         self._history_s, self._published_at_us = lag.VOLATILITY_TIME_S, 0
         self._rejections = np.array(state.rejections, REJECTION_DTYPE)
-        # A quantity was rejected if all of its sensors were; fewer were outvoted or disputed.
-        reasons = (RejectionReason.RESIDUAL, RejectionReason.REVERSED, RejectionReason.MISSCALED)
-        index = self._sensor_index
-        sensors = self._rejections["sensor_index"][np.isin(self._rejections["reason"], reasons)]
-        counts = np.bincount(index.sensor_quantity[sensors - index.first_sensor], minlength=len(self._quantity_map))
-        rejected_rows = self._quantity_map["row"][counts == np.diff(index.quantity_start)]
-        tables.rows["verdict"] = layout.ACCEPTED
-        tables.rows["verdict"][rejected_rows] = layout.REJECTED
-        tables.rows["variance"][rejected_rows] = tables.rows["excess"][rejected_rows] = 0.0
-        tables.history["gross_error"][rejected_rows] = 0.0
 
     def describe_sensors(self, frame: Frame, tie_table: RecordArray, as_of_us: int) -> RecordArray:
         """Update the list of rejected sensors, and return the labelled breakers."""
@@ -74,6 +72,34 @@ class StateBuilder:
             tables, self._quantity_map, self._sensor_index, frame.excluded, breaker_states, self._rejections, as_of_us
         )
         return breaker_states
+
+    def list_parameters(self, findings: RecordArray) -> RecordArray:
+        """Return the estimated parameters (SETTING_DTYPE): `findings`, and every own tie with corrected parameters."""
+        ties = list_corrected_ties(self._tables, self._branch_count)
+        if len(findings) == 0 and len(ties) == 0:
+            return NO_PARAMETERS
+        # No single setting describes such a tie's parameters, unless the area itself has found a tap and nothing else.
+        applied = self._tables.branches["applied"][ties]
+        is_tap = (findings["kind"] == SettingKind.TAP_RATIO) | (findings["kind"] == SettingKind.PHASE_SHIFT_DEG)
+        ties = ties[
+            (applied["impedance"] != 0) | (applied["charging"] != 0) | ~np.isin(ties, findings["index"][is_tap])
+        ]
+        tie_findings = np.zeros(len(ties), findings.dtype)
+        tie_findings["kind"], tie_findings["index"] = SettingKind.REACTANCE_PU, ties
+        is_replaced = (findings["kind"] == SettingKind.REACTANCE_PU) & np.isin(findings["index"], ties)
+        findings = np.concatenate([findings[~is_replaced], tie_findings])
+
+        parameters = np.zeros(len(findings), SETTING_DTYPE)
+        is_shunt, is_certain = findings["kind"] == SettingKind.SHUNT_MVAR, findings["is_certain"]
+        is_shift = findings["kind"] == SettingKind.PHASE_SHIFT_DEG
+        scales = np.where(is_shunt, self._base_mva, np.where(is_shift, 180 / np.pi, 1))
+        for name in ("value", "sigma"):
+            parameters[name] = np.where(is_certain, findings[name] * scales, np.nan)
+        parameters["kind"], parameters["reported_value"] = findings["kind"], np.nan
+        parameters["element_index"] = findings["index"] + np.where(is_shunt, self._first_bus, self._first_branch)
+        parameters["label"] = np.where(is_certain, Label.INFERRED, Label.UNKNOWN)
+        parameters["reason"] = np.where(is_certain, Reason.INFERRED_FROM_FLOWS, Reason.CONTRADICTED)
+        return parameters
 
     def create_failed_state(self, frame: Frame, breaker_states: RecordArray, is_live: bool) -> State:
         tables = self._tables

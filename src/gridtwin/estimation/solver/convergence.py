@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, IndexArray
+from gridtwin.arrays import IndexArray, RecordArray
 from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper, compile_inline
 from gridtwin.estimation.measurements.readings import is_determined, is_observed
 from gridtwin.estimation.network.layout import DIVERGED, MODE_SERIES, MODE_SHORT, Tables
@@ -93,8 +93,18 @@ def drop_diverging_rows(tables: Tables, tolerance: float) -> None:
 
 
 @compile_allocating
+def mark_unexplained_buses(tables: Tables, scores: RecordArray, min_score: float) -> None:
+    """Set `is_unexplained` at the area's buses with a row whose score is at least `min_score`."""
+    home = np.empty(tables.link_start, np.int32)
+    _list_home_buses(tables, home)
+    for index in range(2 * tables.link_start):
+        if scores[index] >= min_score and home[index // 2] < tables.own_count:
+            tables.buses[home[index // 2]].is_unexplained = True
+
+
+@compile_allocating
 def mark_unsettled_buses(
-    tables: Tables, is_suspicious: BoolArray, is_unsettled: bool, has_suspicious: bool, max_residual: float
+    tables: Tables, scores: RecordArray, is_unsettled: bool, has_suspicious: bool, max_residual: float
 ) -> None:
     """Set `is_unsettled` at buses whose power does not balance, and around the last round's unresolved rows."""
     buses, estimates = tables.buses, tables.estimates
@@ -119,7 +129,7 @@ def mark_unsettled_buses(
         for index in range(2 * tables.link_start):
             error = _get_squared_error(tables, index) / SETTLED_SIGMAS**2
             count = int(error > 1) + int(error > 3**2) + int(error > 10**2) + int(error > 100**2)
-            count = max(count, 2 * int(has_suspicious and is_suspicious[index]))
+            count = max(count, 2 * int(has_suspicious and scores[index] > 0))
             misfit = (tables.rows[index].measured - estimates[index]) ** 2 * _get_step_weight(tables, index)
             count = max(count, 3 * int(misfit > max_residual**2))
             hop_count[home[index // 2]] = max(hop_count[home[index // 2]], count)
@@ -128,7 +138,8 @@ def mark_unsettled_buses(
                 hop_count[index] = max(hop_count[index], 2)
         _spread_hops(tables, hop_count, 3)
     for index in range(len(buses)):
-        buses[index].is_unsettled = hop_count[index] > 0
+        buses[index].is_unsettled = hop_count[index] > 0 or buses[index].is_unexplained
+        buses[index].is_conflicted = hop_count[index] > 0 and has_suspicious
         if buses[index].zero_injection_weight > 0 and buses[index].is_solved:
             row = 2 * (tables.injection_start + index)
             buses[index].is_unsettled |= max(abs(estimates[row]), abs(estimates[row + 1])) > MAX_IMBALANCE_PU

@@ -10,7 +10,7 @@ import numpy as np
 
 from gridtwin.arrays import FloatArray
 from gridtwin.estimation.compilation import compile_allocating, compile_entry
-from gridtwin.estimation.explanations.bad_data import MIN_REDUNDANCY
+from gridtwin.estimation.explanations.residuals import MIN_REDUNDANCY
 from gridtwin.estimation.network.layout import CRITICAL_SIDE, Structure, Tables
 from gridtwin.estimation.solver.sparse import compute_probe, is_effect_significant, multiply_covariance
 

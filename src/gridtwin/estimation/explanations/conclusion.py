@@ -1,0 +1,364 @@
+"""What the plausible explanations of a region share, expressed for the region's own area.
+
+The conclusion grants every freedom that any plausible explanation needs. Whichever of them is true, the estimate is
+then unbiased, and the whole grid's solve derives from it which values remain determined, and how precisely.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, ByteArray, ComplexArray, FloatArray, Int64Array, RecordArray
+from gridtwin.estimation import parameters
+from gridtwin.estimation.explanations.equations import ANY_POSITION, CLOSED_BRANCH
+from gridtwin.estimation.explanations.evidence import Evidence
+from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, Explanation, Hypothesis, Kind
+from gridtwin.estimation.explanations.score import Analysis, Assumptions
+from gridtwin.estimation.explanations.search import Search, Steps
+from gridtwin.estimation.network.layout import (
+    ALL_HYPOTHESES,
+    BOTH_CLOSED,
+    CLOSED,
+    CORRECTION_DTYPE,
+    FROM_CLOSED,
+    OPEN,
+    TO_CLOSED,
+    UNREPORTED,
+)
+from gridtwin.model.state import SettingKind
+
+MAX_RESOLUTION_COUNT = 3
+PARAMETER_KINDS = frozenset({Kind.SHUNT, Kind.TAP, Kind.SHIFT, Kind.IMPEDANCE, Kind.MODEL})
+LASTING_KINDS = frozenset({Kind.SHUNT, Kind.LOAD, Kind.TAP, Kind.SHIFT, Kind.IMPEDANCE})
+FINDING_DTYPE = np.dtype([("value", "f8"), ("sigma", "f8"), ("index", "i4"), ("kind", "u1"), ("is_certain", "?")])
+"""An estimated parameter, in per unit or radians, with its SettingKind and the area's bus or branch."""
+
+
+@dataclass(frozen=True)
+class Conclusion:
+    """Arrays of readings, ends and buses have the shapes of the area's `Evidence`."""
+
+    explanation: Explanation
+    shared: Explanation
+    """The hypotheses of all plausible explanations."""
+    added_variances: FloatArray
+    """Of each reading, whenever it was taken. Infinite if it is discarded."""
+    obsolete_variances: FloatArray
+    """Of each reading, until its sensor reports again."""
+    is_rejected: BoolArray
+    """The discarded readings whose sensors are at fault in a best explanation."""
+    parameter_variances: FloatArray
+    """What the uncertainty of the estimated parameters adds to the variance of each estimate."""
+    positions: ByteArray
+    """For each end, the plausible hypotheses about its branch; 0 where the reports stand."""
+    reports: ByteArray
+    """For each end, the reports of its branch's two ends to which `positions` applies."""
+    corrections: RecordArray
+    """CORRECTION_DTYPE, for each end."""
+    shunt_corrections: ComplexArray
+    has_missing_load: BoolArray
+    is_unexplained: BoolArray
+    distrusted_gateways: list[int]
+    findings: RecordArray
+    affected_areas: frozenset[int]
+
+
+def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
+    """`own` is the evidence of the region's area, and only supplies the shapes."""
+    hypotheses, region = search.hypotheses, search.scorer.region
+    plausible, layout, source = search.list_plausible(), region.layout, region.own
+    shared = frozenset[Hypothesis]().union(*plausible)
+    hidden = _find_hidden_faults(search, shared)
+    shared |= hidden
+    # No reading is ever corrected, so a reversed gateway's powers are discarded.
+    assumptions = hypotheses.create_assumptions(frozenset(h for h in shared if h.kind != Kind.REVERSED_GATEWAY))
+    lasting, obsolete, is_rejected = _divide_variances(search, plausible, shared)
+    assumptions.added_variances[: len(lasting)] = np.maximum(lasting, obsolete)
+    reports = hypotheses.get_trusted_reports(shared).copy()
+    reports[[item.subject for item in shared if item.kind == Kind.POSITION]] = UNREPORTED
+    analysis, positions = yield from _resolve_positions(search, assumptions, reports)
+    is_unexplained = _find_unexplained_buses(search, analysis)
+    if unchecked_taps := _find_unchecked_taps(search, shared, analysis):
+        shared |= unchecked_taps
+        for rows, variance in map(hypotheses.get_effect, unchecked_taps):
+            assumptions.added_variances.flat[rows] = variance
+        analysis = search.scorer.analyze(assumptions, search.scorer.solve(assumptions, analysis.fit.point, 1))
+
+    corrections = np.zeros(region.branch_count, CORRECTION_DTYPE)
+    shunt_corrections, variances = np.zeros(region.bus_count, np.complex128), np.zeros_like(lasting)
+    findings: list[tuple[float, float, int, int, bool]] = []
+    if any(item.kind in PARAMETER_KINDS for item in shared):
+        _estimate_corrections(search, analysis, shared, corrections, shunt_corrections)
+        variances = yield from _measure_parameter_variances(search, analysis, shared)
+        findings = _list_findings(
+            search, analysis, [*plausible, *[hidden] * bool(hidden)], corrections, shunt_corrections
+        )
+    has_missing_load = np.zeros(region.bus_count, np.bool_)
+    has_missing_load[layout.constrained_buses[[item.subject for item in shared if item.kind == Kind.LOAD]]] = True
+    is_affected = is_unexplained.copy()
+    for hypothesis in shared - unchecked_taps:
+        is_affected[hypotheses.find_buses(hypothesis)] = True
+    is_uncertain = variances[: 2 * region.bus_count] > analysis.variances[: 2 * region.bus_count] / 2
+    is_affected |= is_uncertain[: region.bus_count, 1]
+
+    def select(table: RecordArray, rows: Int64Array, own_rows: Int64Array, count: int) -> RecordArray:
+        selected = np.zeros((count, *table.shape[1:]), table.dtype)
+        selected[own_rows] = table[rows]
+        return selected
+
+    is_paired = source.ends < 2 * region.branch_count
+    elements = source.elements, source.source_elements, len(own.readings)
+    branches = source.ends[is_paired] // 2, source.source_ends[is_paired], len(own.ends)
+    buses = source.buses, source.source_buses, len(own.shunts)
+    return Conclusion(
+        explanation=search.best | hidden,
+        shared=shared,
+        added_variances=select(lasting, *elements),
+        obsolete_variances=select(obsolete, *elements),
+        is_rejected=select(is_rejected, *elements),
+        parameter_variances=select(variances, *elements),
+        positions=select(positions, *branches),
+        reports=select(hypotheses.branch_ends["report"], *branches),
+        corrections=select(corrections, *branches),
+        shunt_corrections=select(shunt_corrections, *buses),
+        has_missing_load=select(has_missing_load, *buses),
+        is_unexplained=select(is_unexplained, *buses),
+        distrusted_gateways=[item.subject for item in shared if item.kind in GATEWAY_KINDS - {Kind.WRONG_STATUSES}],
+        findings=np.array(findings, FINDING_DTYPE),
+        affected_areas=frozenset(np.unique(region.bus_area[is_affected]).tolist()),
+    )
+
+
+def _count_hops(search: Search, hypotheses: Iterable[Hypothesis]) -> ByteArray:
+    """Return each bus's distance from the nearest of `hypotheses`."""
+    buses = np.concatenate([np.zeros(0, np.int64), *map(search.hypotheses.find_buses, hypotheses)])
+    return np.asarray(search.scorer.region.hop_counts[np.unique(buses)].min(axis=0, initial=99))
+
+
+def _find_hidden_faults(search: Search, shared: Explanation) -> Explanation:
+    """Return the faults of the model that were established earlier, and whose evidence is now in doubt itself."""
+    dropped = [item for item in search.carried - shared if item.kind in LASTING_KINDS]
+    if not dropped:
+        return frozenset()
+    hop_counts = _count_hops(search, (item for item in shared if item.kind in (Kind.FAILED_GATEWAY, Kind.CHANGE)))
+    return frozenset(item for item in dropped if hop_counts[search.hypotheses.find_buses(item)].min() <= 1)
+
+
+def _find_unchecked_taps(search: Search, shared: Explanation, analysis: Analysis) -> Explanation:
+    """Return the taps near a disturbance whose movement would leave no residual."""
+    region = search.scorer.region
+    links = slice(region.layout.link_start, region.layout.balance_start)
+    information = (analysis.weights * analysis.redundancies)[links, 1]
+    is_unchecked = region.is_transformer & (information * parameters.HIDDEN_TAP_SIGMA**2 < 1)
+    is_unchecked &= (analysis.assumptions.added_variances[links, 1] == 0) & (analysis.weights[links, 1] > 0)
+    shared = frozenset(item for item in shared if item.kind in PARAMETER_KINDS | {Kind.CHANGE, Kind.LOAD})
+    if not (shared and is_unchecked.any()):
+        return frozenset()
+    is_near = (
+        _count_hops(search, shared)[region.layout.end_bus[: 2 * region.branch_count : 2]] <= parameters.HIDDEN_HOP_COUNT
+    )
+    return frozenset(Hypothesis(Kind.TAP, branch, 1) for branch in np.flatnonzero(is_unchecked & is_near).tolist())
+
+
+def _divide_variances(
+    search: Search, plausible: list[Explanation], shared: Explanation
+) -> tuple[FloatArray, FloatArray, BoolArray]:
+    """Return the readings' lasting and obsolete variances, and which of their sensors are at fault."""
+    hypotheses, bus_count = search.hypotheses, search.scorer.region.bus_count
+    lasting, obsolete = np.zeros((2, *hypotheses.gateways.shape))
+    is_rejected = np.zeros(lasting.shape, np.bool_)
+    limit = search.costs[search.best] + parameters.TIE_MARGIN
+    likeliest = frozenset[Hypothesis]().union(*(item for item in plausible if search.costs[item] < limit))
+    for hypothesis in shared:
+        kind, subject, _ = hypothesis
+        rows, variances = hypotheses.get_effect(hypothesis)
+        if kind == Kind.CHANGE:
+            for explanation in (item for item in plausible if hypothesis in item):
+                rows, variances = hypotheses.get_effect(hypothesis, explanation)
+                obsolete.flat[rows] = np.maximum(obsolete.flat[rows], variances)
+            continue
+        if kind == Kind.REVERSED_GATEWAY:
+            rows, variances = 2 * bus_count + np.flatnonzero(hypotheses.gateways[bus_count:] == subject), np.inf
+        elif kind not in (Kind.SENSOR, Kind.METER, Kind.FAILED_GATEWAY, Kind.NOISY_GATEWAY):
+            continue
+        if kind in GATEWAY_KINDS:
+            is_old = kind == Kind.FAILED_GATEWAY and hypotheses.is_gateway_excused(subject)
+            is_old &= subject not in hypotheses.marked_gateways and hypothesis not in hypotheses.evident_failures
+            is_blamed = any(item.kind in GATEWAY_KINDS and item.subject == subject for item in search.best)
+            is_faulty = kind != Kind.NOISY_GATEWAY and is_blamed and not is_old
+        else:
+            is_old = bool(hypotheses.is_obsolete.flat[rows].all())
+            is_faulty = hypothesis in likeliest and not is_old
+        target = obsolete if is_old else lasting
+        target.flat[rows] = np.maximum(target.flat[rows], variances)
+        is_rejected.flat[rows] |= is_faulty
+    return lasting, obsolete, is_rejected
+
+
+def _resolve_positions(
+    search: Search, assumptions: Assumptions, reports: ByteArray
+) -> Steps[tuple[Analysis, ByteArray]]:
+    """Free every branch without trusted `reports`, and return the positions that its estimate does not refute.
+
+    A branch that must be closed regains its equations, which may decide others.
+    """
+    scorer, models = search.scorer, assumptions.models
+    positions = np.zeros(len(models), np.uint8)
+    undecided = np.flatnonzero((reports == UNREPORTED).any(axis=1))
+    models[undecided], point = ANY_POSITION, search.get_fit(search.best).point
+    for remaining_count in range(MAX_RESOLUTION_COUNT, -1, -1):
+        analysis = scorer.analyze(assumptions, scorer.solve(assumptions, point))
+        yield
+        point, positions[undecided] = (
+            analysis.fit.point,
+            _test_positions(search, analysis, undecided, reports[undecided]),
+        )
+        is_closed = positions[undecided] == BOTH_CLOSED
+        if not is_closed.any() or remaining_count == 0:
+            break
+        models[undecided[is_closed]], undecided = CLOSED_BRANCH, undecided[~is_closed]
+    return analysis, positions
+
+
+def _test_positions(search: Search, analysis: Analysis, branches: Int64Array, reports: ByteArray) -> ByteArray:
+    """Return the positions of `branches` that the estimate permits, and that agree with `reports` if any does."""
+    region, limit = search.scorer.region, parameters.REFUTATION_SIGMAS**2
+    layout, ends = region.layout, 2 * branches[:, None] + np.arange(2)
+    flows = -analysis.residuals[layout.zero_start + ends]
+    variances = analysis.variances[layout.zero_start + ends] + search.scorer.tolerances[branches, None, None] ** 2
+    records, voltages = search.hypotheses.branch_ends[branches, 0], analysis.fit.point[layout.end_bus[ends], 1]
+    shunts = np.conj(records["from_shunt"] + records["to_shunt"])
+    charging = np.column_stack([shunts.real, shunts.imag])[:, None, :] * voltages[:, :, None] ** 2
+    is_zero: BoolArray = np.asarray((flows**2 < limit * variances).all(axis=2))
+    charging_variances = variances + (parameters.POSITION_PARAMETER_SIGMA * 2 * charging) ** 2
+    is_charging: BoolArray = np.asarray(((flows - charging) ** 2 < limit * charging_variances).all(axis=2))
+    links = layout.link_start + branches
+    link_variances = analysis.variances[links] + parameters.LOOP_SIGMA**2
+    link_variances += parameters.POSITION_PARAMETER_SIGMA**2 * analysis.sensitivities[links]
+    link_variances[:, 1] += parameters.TAP_SIGMA**2 * region.is_transformer[branches] / 4
+    # A larger variance stems from the priors of the voltages, which refute nothing.
+    is_checked = analysis.variances[links] < (parameters.VOLTAGE_PRIOR_SIGMA_PU / 3) ** 2
+    is_linked = ~((analysis.residuals[links] ** 2 > limit * link_variances) & is_checked).any(axis=1)
+    possible = is_zero.all(axis=1) + 2 * (is_charging[:, 0] & is_zero[:, 1]) + 4 * (is_charging[:, 1] & is_zero[:, 0])
+    # Power that flows shows a closed branch, and a mismatch of its voltages then only a wrong parameter.
+    possible += BOTH_CLOSED * (is_linked | (possible == 0))
+    agreeing = possible.copy()
+    for side, closed_here in enumerate((FROM_CLOSED, TO_CLOSED)):
+        agreeing[reports[:, side] == CLOSED] &= closed_here
+        agreeing[reports[:, side] == OPEN] &= ALL_HYPOTHESES & ~closed_here
+    return np.asarray(np.where(agreeing > 0, agreeing, possible), np.uint8)
+
+
+def _find_unexplained_buses(search: Search, analysis: Analysis) -> BoolArray:
+    """Return the buses at rows that still misfit, and around so many faults that another cause is more probable."""
+    region = search.scorer.region
+    is_unexplained = np.zeros(region.bus_count, np.bool_)
+    gains = analysis.gains[: len(region.element_bus)].max(axis=1)
+    is_unexplained[region.element_bus[gains > parameters.UNEXPLAINED_SIGMAS**2]] = True
+    for cluster in search.list_clusters(search.best):
+        if sum(map(search.hypotheses.get_prior_cost, cluster)) > parameters.MAX_CLUSTER_COST:
+            buses = np.concatenate([search.hypotheses.find_buses(item) for item in cluster])
+            is_unexplained |= region.hop_counts[buses].min(axis=0) <= 1
+    return is_unexplained
+
+
+def _estimate_corrections(
+    search: Search, analysis: Analysis, shared: Explanation, corrections: RecordArray, shunt_corrections: ComplexArray
+) -> None:
+    """Set the parameters with which exact equations reproduce the estimate that the loosened ones gave."""
+    region, assumptions, point = search.scorer.region, analysis.assumptions, analysis.fit.point
+    layout, count, ends = region.layout, region.branch_count, search.hypotheses.branch_ends[:, 0]
+    links, is_closed = slice(layout.link_start, layout.balance_start), assumptions.models == CLOSED_BRANCH
+    voltages = np.maximum(point[layout.end_bus[: 2 * count], 1].reshape(-1, 2), 0.5)
+    mismatch = -analysis.residuals[links] * is_closed[:, None]
+    tap_mismatch = mismatch * analysis.weights[links] * assumptions.added_variances[links]
+    corrections["tap"] = (
+        np.exp(1j * tap_mismatch[:, 0]) / (1 - tap_mismatch[:, 1] * np.abs(ends["tap"]) / voltages[:, 0]) - 1
+    )
+    received = point[region.bus_count + 1 :: 2][:count] @ [1, 1j] - np.conj(ends["to_shunt"]) * voltages[:, 1] ** 2
+    drop_mismatch = mismatch * analysis.weights[links] * analysis.sensitivities[links]
+    drop_mismatch *= assumptions.impedance_sigmas[:, None] ** 2
+    # The link is ln(V_from / (tap V_to)) - ln(1 - z conj(S) / V_to^2).
+    relative = drop_mismatch[:, 1] / voltages[:, 1] + 1j * drop_mismatch[:, 0]
+    current = np.conj(received) / voltages[:, 1] ** 2
+    is_soft = is_closed & (assumptions.impedance_sigmas > 0) & (np.abs(current) > 1e-6)
+    impedance = -(1 - ends["impedance"] * current) * np.expm1(relative) / np.where(is_soft, current, 1) * is_soft
+    corrections["impedance"] = np.where(np.abs(impedance) < 0.9 * np.abs(ends["impedance"]), impedance, 0)
+    imbalance = -analysis.residuals[layout.balance_start :] @ [1, 1j]
+    imbalance -= corrections["impedance"] * np.abs(current * voltages[:, 1]) ** 2
+    corrections["charging"] = imbalance / voltages[:, 0] ** 2 * np.abs(ends["tap"]) ** 2 * is_soft
+    for hypothesis in shared:
+        if hypothesis.kind == Kind.SHUNT:
+            rows = search.hypotheses.get_effect(hypothesis)[0]
+            row = rows[-1] if analysis.weights.flat[rows[-1]] > 0 else rows[0]
+            if analysis.weights.flat[row] > 0:
+                voltage = max(point[hypothesis.subject, 1], 0.5)
+                shunt_corrections[hypothesis.subject] = 1j * analysis.residuals.flat[row] / voltage**2
+
+
+def _measure_parameter_variances(search: Search, analysis: Analysis, shared: Explanation) -> Steps[FloatArray]:
+    """Return the variances of the readings' estimates, less those that they would have with exact parameters."""
+    scorer, assumptions = search.scorer, analysis.assumptions
+    layout, added = scorer.region.layout, assumptions.added_variances.copy()
+    added[layout.link_start :] = 0.0
+    shunts = [item for item in shared if item.kind == Kind.SHUNT]
+    for hypothesis in shunts:
+        rows = search.hypotheses.get_effect(hypothesis)[0]
+        added.flat[rows] = np.where(np.isfinite(added.flat[rows]), 0.0, np.inf)
+    exact = replace(assumptions, added_variances=added, impedance_sigmas=np.zeros(scorer.region.branch_count))
+    exact_analysis = scorer.analyze(exact, scorer.solve(exact, analysis.fit.point, 1))
+    yield
+    variances = np.maximum(analysis.variances - exact_analysis.variances, 0.0)[: layout.constraint_start]
+    for hypothesis in shunts:
+        # The injection is the sum of the flows and the shunt, so only its own reading can tell it.
+        row = 2 * (scorer.region.bus_count + hypothesis.subject) + 1
+        is_used = analysis.weights.flat[row] > 0
+        variances.flat[row] = (
+            scorer.variances.flat[row] if is_used else search.hypotheses.shunt_variances[hypothesis.subject]
+        )
+    return variances
+
+
+def _list_findings(
+    search: Search,
+    analysis: Analysis,
+    plausible: list[Explanation],
+    corrections: RecordArray,
+    shunt_corrections: ComplexArray,
+) -> list[tuple[float, float, int, int, bool]]:
+    """Return the area's parameters that a plausible explanation suspects, and every corrected tie of the area."""
+    region, ends = search.scorer.region, search.hypotheses.branch_ends[:, 0]
+    source, link_start = region.own, region.layout.link_start
+    own_branches = {
+        end // 2: own // 2
+        for end, own in zip(source.ends.tolist(), source.source_ends.tolist(), strict=True)
+        if end % 2 == 0
+    }
+    findings: list[tuple[float, float, int, int, bool]] = []
+    for hypothesis in sorted(frozenset[Hypothesis]().union(*plausible)):
+        kind, subject, _ = hypothesis
+        is_certain = all(hypothesis in item for item in plausible)
+        if kind == Kind.SHUNT and subject < len(source.buses):
+            row = search.hypotheses.get_effect(hypothesis)[0][-1]
+            variance = analysis.variances.flat[row] + search.scorer.variances.flat[row]
+            value = -(search.scorer.evidence.shunts[subject] + shunt_corrections[subject]).imag
+            findings.append((value, np.sqrt(variance), subject, SettingKind.SHUNT_MVAR, is_certain))
+        elif kind in (Kind.TAP, Kind.SHIFT, Kind.IMPEDANCE) and subject in own_branches:
+            tap, sigmas = (
+                ends["tap"][subject] * (1 + corrections["tap"][subject]),
+                np.sqrt(analysis.variances[link_start + subject]),
+            )
+            impedance = ends["impedance"][subject]
+            drop = np.sqrt(max(analysis.sensitivities[link_start + subject, 0], 1e-20))
+            value, sigma, setting = {
+                Kind.TAP: (abs(tap), sigmas[1], SettingKind.TAP_RATIO),
+                Kind.SHIFT: (np.angle(tap), sigmas[0], SettingKind.PHASE_SHIFT_DEG),
+                Kind.IMPEDANCE: (
+                    (impedance + corrections["impedance"][subject]).imag,
+                    abs(impedance) * sigmas[0] / drop,
+                    SettingKind.REACTANCE_PU,
+                ),
+            }[kind]
+            findings.append((value, sigma, own_branches[subject], setting, is_certain))
+    return findings

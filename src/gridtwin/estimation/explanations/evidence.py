@@ -1,0 +1,74 @@
+"""The raw readings, reports and nominal parameters of an area, in the form in which a search reads them.
+
+Evidence holds no verdict. Its reading elements are an area's voltages, injections and local branch ends, in this order.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from gridtwin.arrays import RecordArray
+from gridtwin.estimation.boundary.exchange import Payload
+
+READING_DTYPE = np.dtype(
+    [
+        ("value", "<f8"),
+        ("variance", "<f4"),  # Infinite without a reading.
+        ("sensor_sigma", "<f4"),  # 0 without a sensor.
+        ("age_us", "<i4"),  # Of the oldest fused reading.
+        ("step_size", "<f4"),  # Of the sensor's latest step, as a magnitude; 0 without one.
+        ("step_age_us", "<i4"),
+        ("step_window_us", "<i4"),  # The age of the reading before the step.
+        ("gateway", "<i4"),  # In the whole system; -1 without a sensor.
+        ("is_zero", "?"),  # Bit for bit.
+        ("is_repeated", "?"),  # Bit for bit, with a new event time.
+        ("is_late", "?"),  # Its gateway may be holding back a change.
+        ("is_discordant", "?"),  # Many redundant sensors of its gateway disagree with each other.
+    ],
+    align=True,
+)
+
+END_DTYPE = np.dtype(
+    [
+        ("impedance", "<c16"),  # The nominal parameters of the end's branch.
+        ("from_shunt", "<c16"),
+        ("to_shunt", "<c16"),
+        ("tap", "<c16"),
+        ("switched_flow", "<f4"),  # The flow that the breaker's latest operation interrupted.
+        ("change_age_us", "<i4"),
+        ("gateway", "<i4"),  # Of the status; -1 for the model's status or a crew report.
+        ("report", "u1"),
+        ("is_late", "?"),
+    ],
+    align=True,
+)
+
+
+class Evidence(NamedTuple):
+    readings: RecordArray
+    """READING_DTYPE, shape (element_count, 2)."""
+    ends: RecordArray
+    """END_DTYPE."""
+    shunts: RecordArray
+    """Complex: the power that each bus's nominal shunt draws at 1 per unit of voltage."""
+
+
+def create_evidence(bus_count: int, end_count: int) -> Evidence:
+    return Evidence(
+        np.zeros((2 * bus_count + end_count, 2), READING_DTYPE),
+        np.zeros(end_count, END_DTYPE),
+        np.zeros(bus_count, np.complex128),
+    )
+
+
+def encode_evidence(evidence: Evidence) -> bytes:
+    counts = np.array([len(evidence.shunts), len(evidence.ends)], "<i8")
+    return b"".join([counts.tobytes(), *(table.view(np.uint8).tobytes() for table in evidence)])
+
+
+def decode_evidence(payload: Payload) -> Evidence:
+    evidence, offset = create_evidence(*np.frombuffer(payload, "<i8", 2).tolist()), 16
+    for table in evidence:
+        table.reshape(-1).view(np.uint8)[:] = np.frombuffer(payload, np.uint8, table.nbytes, offset)
+        offset += table.nbytes
+    return evidence

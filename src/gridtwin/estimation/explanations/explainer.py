@@ -1,0 +1,206 @@
+"""Decides when an area searches, runs the search within a budget, and keeps its conclusion in the area's tables."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, RecordArray
+from gridtwin.estimation import parameters
+from gridtwin.estimation.explanations import verdicts
+from gridtwin.estimation.explanations.conclusion import FINDING_DTYPE, Conclusion, conclude_search
+from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
+from gridtwin.estimation.explanations.hypotheses import Explanation, Kind
+from gridtwin.estimation.explanations.region import Region, RegionBuilder
+from gridtwin.estimation.explanations.score import Scorer
+from gridtwin.estimation.explanations.search import EMPTY, Search, Steps
+from gridtwin.estimation.network import corrections
+from gridtwin.estimation.network.layout import Tables
+from gridtwin.model.frame import NO_AGE_US
+
+CHANGED_ANGLE_SIGMA_RAD = 0.02
+
+
+@dataclass
+class Budget:
+    """The solves that a worker's searches may still do in this attempt."""
+
+    solve_count: float
+
+
+@dataclass
+class _RunningSearch:
+    steps: Steps[Conclusion]
+    search: Search
+    as_of_us: int
+    is_urgent: bool
+
+
+class Explainer:
+    def __init__(self, tables: Tables, regions: RegionBuilder, area: int, first_gateway: int) -> None:
+        self._tables, self._regions, self._area, self._first_gateway = tables, regions, area, first_gateway
+        self._evidence: Evidence | None = None
+        self.clear()
+
+    def clear(self) -> None:
+        self.conclusion: Conclusion | None = None
+        self.extent = 0
+        """An index into HALO_BUS_COUNTS."""
+        self.woken_areas: frozenset[int] = frozenset()
+        """The areas that a new conclusion concerns, and that have not been told."""
+        self._running: _RunningSearch | None = None
+        self._carried: tuple[int, Explanation] = 0, EMPTY
+        self._is_requested = self._is_urgent = self._is_closed_off = False
+        self._as_of_us = self._concluded_as_of_us = self._refresh_at_us = 0
+        self._attempts_since_conclusion = NO_AGE_US
+
+    @property
+    def findings(self) -> RecordArray:
+        return np.zeros(0, FINDING_DTYPE) if self.conclusion is None else self.conclusion.findings
+
+    @property
+    def wants_evidence(self) -> bool:
+        """Whether a search is due. A misfit restarts a search that only refreshes the conclusion."""
+        return self._is_requested and (self._running is None or (self._is_urgent and not self._running.is_urgent))
+
+    @property
+    def has_open_positions(self) -> bool:
+        """Whether the conclusion frees branches, whose changes no residual would show."""
+        return self.conclusion is not None and bool(
+            self.conclusion.positions.any() or self.conclusion.is_unexplained.any()
+        )
+
+    @property
+    def is_searching(self) -> bool:
+        return self._running is not None
+
+    @property
+    def is_unresolved(self) -> bool:
+        """Whether the conclusion is known not to explain the readings."""
+        return self._is_urgent or (self._running is not None and self._running.is_urgent)
+
+    def get_priority(self) -> tuple[bool, int]:
+        """Return a key that sorts unresolved conflicts first, and then the oldest snapshots or conclusions."""
+        return not self.is_unresolved, self._concluded_as_of_us if self._running is None else self._running.as_of_us
+
+    def start_attempt(self, as_of_us: int) -> None:
+        self._as_of_us = as_of_us
+        self._attempts_since_conclusion += 1
+        if self._running is not None and not 0 <= as_of_us - self._running.as_of_us <= parameters.MAX_SNAPSHOT_AGE_US:
+            # The next search continues from the best explanation so far.
+            self._carried, self._is_urgent = (self.extent, self._running.search.best), self.is_unresolved
+            self._running, self._is_requested = None, True
+        if self.conclusion is not None and self._running is None:
+            self._is_requested |= not self._concluded_as_of_us <= as_of_us < self._refresh_at_us
+
+    def apply_verdicts(self) -> bool:
+        """Return whether a reading is impossible under the conclusion."""
+        age_us = min(max(self._as_of_us - self._concluded_as_of_us, 0), NO_AGE_US)
+        return verdicts.apply_verdicts(self._tables, age_us)
+
+    def request_search(self, is_urgent: bool) -> None:
+        """Have the readings of this attempt searched, unless they have been."""
+        is_searched = self._as_of_us == self._concluded_as_of_us and self._attempts_since_conclusion == 0
+        if not is_searched and (self._running is None or self._running.as_of_us != self._as_of_us):
+            self._is_requested, self._is_urgent = True, self._is_urgent or is_urgent
+
+    def report_misfit(self) -> None:
+        """The residuals are too large on the whole, although none is by itself."""
+        if self._running is None and abs(self._as_of_us - self._concluded_as_of_us) > parameters.MISFIT_RETRY_US:
+            self._is_requested = True
+
+    def escalate(self) -> bool:
+        """Respond to large residuals in the whole grid's solve. Return False if no search can explain them."""
+        if self._running is not None or self._is_requested:
+            return True
+        if self._attempts_since_conclusion <= 1:
+            if self._is_closed_off or self.extent + 1 == len(parameters.HALO_BUS_COUNTS):
+                return False
+            self.extent += 1
+        self._is_requested = True
+        return True
+
+    def collect_evidence(self, gateway_age_us: RecordArray, is_discordant: BoolArray) -> Evidence:
+        """The result is overwritten by the next call."""
+        self._evidence = self._evidence or create_evidence(self._tables.own_count, len(self._tables.ends))
+        verdicts.write_evidence(
+            self._tables, gateway_age_us, is_discordant, self._first_gateway, self._as_of_us, self._evidence
+        )
+        return self._evidence
+
+    def start_search(self, area_evidence: Mapping[int, Evidence]) -> None:
+        region = self._regions.get_region(self._area, self.extent)
+        scorer = Scorer(region, region.gather_evidence(area_evidence), self._tables)
+        carried = self._carried[1] if self._carried[0] == self.extent else EMPTY
+        search = Search(scorer)
+        steps = self._run_search(search, carried, area_evidence[self._area])
+        self._running = _RunningSearch(steps, search, self._as_of_us, self._is_urgent)
+        self._is_requested = self._is_urgent = False
+
+    @staticmethod
+    def _run_search(search: Search, carried: Explanation, own: Evidence) -> Steps[Conclusion]:
+        yield from search.run(carried)
+        return (yield from conclude_search(search, own))
+
+    def advance_search(self, budget: Budget) -> bool:
+        """Continue the search while the budget lasts. Return whether it has put a new conclusion into the tables."""
+        running = self._running
+        while running is not None and budget.solve_count > 0:
+            solve_count = running.search.scorer.solve_count
+            try:
+                next(running.steps)
+            except StopIteration as stop:
+                self._running = None
+                self._adopt_conclusion(stop.value, running.search.scorer.region, running.as_of_us)
+                return True
+            finally:
+                budget.solve_count -= running.search.scorer.solve_count - solve_count
+        return False
+
+    def _adopt_conclusion(self, conclusion: Conclusion, region: Region, as_of_us: int) -> None:
+        previous = EMPTY if self.conclusion is None else self.conclusion.shared
+        if not {item[:2] for item in conclusion.explanation} <= {item[:2] for item in previous}:
+            self.woken_areas = conclusion.affected_areas - {self._area}
+        has_change = any(item.kind == Kind.CHANGE for item in conclusion.shared)
+        is_transient = has_change or conclusion.positions.any() or conclusion.is_unexplained.any()
+        self._refresh_at_us = as_of_us + (parameters.TRANSIENT_REFRESH_US if is_transient else parameters.REFRESH_US)
+        self._concluded_as_of_us, self._attempts_since_conclusion = as_of_us, 0
+        self._carried, self._is_closed_off = (self.extent, conclusion.explanation), region.is_closed_off
+        is_relevant = is_transient or self._area in conclusion.affected_areas
+        self.conclusion = conclusion if is_relevant else None
+        self._write_doubts(conclusion, has_change)
+        corrections.set_own_corrections(self._tables, conclusion.corrections, conclusion.shunt_corrections)
+        ends, buses = self._tables.ends, self._tables.buses[: self._tables.own_count]
+        own_ends = np.flatnonzero(ends["is_own"])
+        self._tables.branches["plausible"][own_ends // 2] = conclusion.positions[own_ends]
+        ends["assumed_report"].reshape(-1, 2)[own_ends // 2] = conclusion.reports[own_ends]
+        buses["has_missing_load"] = conclusion.has_missing_load
+
+    def relax_extent(self) -> None:
+        """Return to the smallest region once nothing needs explaining."""
+        if self.conclusion is None and self._running is None and self._attempts_since_conclusion > 1:
+            self.extent = 0
+
+    def _write_doubts(self, conclusion: Conclusion, has_change: bool) -> None:
+        tables = self._tables
+        own_count, doubts = tables.own_count, tables.doubts.reshape(-1, 2)
+        columns = {
+            "added_variance": conclusion.added_variances,
+            "obsolete_variance": conclusion.obsolete_variances,
+            "parameter_variance": conclusion.parameter_variances,
+            "is_rejected": conclusion.is_rejected,
+        }
+        for name, values in columns.items():
+            doubts[name][:own_count] = values[:own_count]
+            doubts[name][tables.injection_start : tables.current_start] = values[own_count:]
+        # The search has no rows for angle and current readings. They share the doubts about their surroundings.
+        gateways = tables.history["gateway"].reshape(-1, 2)[:, 0] + self._first_gateway
+        is_distrusted = np.isin(gateways, conclusion.distrusted_gateways)
+        angles, currents = doubts[:own_count, 0], doubts[tables.current_start : tables.link_start, 0]
+        angles["added_variance"] = np.where(is_distrusted[:own_count], np.inf, 4 * angles["parameter_variance"])
+        angles["obsolete_variance"] = has_change * CHANGED_ANGLE_SIGMA_RAD**2
+        flows = doubts[tables.flow_start + tables.history["end"][2 * tables.current_start : 2 * tables.link_start : 2]]
+        currents["added_variance"] = np.where(
+            is_distrusted[tables.current_start : tables.link_start], np.inf, flows["parameter_variance"].sum(axis=1)
+        )
+        currents["obsolete_variance"] = np.inf if has_change else 0.0

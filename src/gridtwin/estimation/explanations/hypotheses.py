@@ -1,0 +1,308 @@
+"""The hypotheses about a region: what each assumes, and what it costs.
+
+A cost is -2 ln(probability), so it adds to the weighted sum of squares. An explanation is a set of hypotheses.
+"""
+
+from collections.abc import Iterable
+from enum import IntEnum
+from functools import cached_property
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, Int64Array
+from gridtwin.estimation import parameters
+from gridtwin.estimation.explanations.changes import Changes
+from gridtwin.estimation.explanations.equations import ANY_END_OPEN, ANY_POSITION, CLOSED_BRANCH
+from gridtwin.estimation.explanations.score import Assumptions, Scorer
+from gridtwin.estimation.measurements.readings import MAX_READING_PU
+from gridtwin.estimation.network.layout import CLOSED, OPEN, UNREPORTED
+from gridtwin.estimation.network.physics import MAX_MAGNITUDE_PU
+from gridtwin.model.frame import NO_AGE_US
+
+
+class Kind(IntEnum):
+    """The comments give the meaning of a hypothesis's `index` and `level`."""
+
+    SENSOR = 0  # A reading's row.
+    METER = 1  # A reading element: P and Q are both wrong.
+    SHUNT = 2  # A bus.
+    LOAD = 3  # A zero injection, in the order of the region's constraints.
+    TAP = 4  # A branch; at level 1, one whose tap nothing checks.
+    SHIFT = 5  # A branch.
+    IMPEDANCE = 6  # A branch.
+    POSITION = 7  # A branch, and its model.
+    FAILED_GATEWAY = 8  # A gateway: its readings and statuses are wrong.
+    REVERSED_GATEWAY = 9  # A gateway: its powers have the opposite sign.
+    WRONG_STATUSES = 10  # A gateway.
+    NOISY_GATEWAY = 11  # A gateway, and an index into NOISE_FACTORS.
+    CHANGE = 12  # 0, and an index into CHANGE_PROFILES.
+    MODEL = 13  # 0, and an index into MODEL_SIGMAS.
+
+
+BRANCH_KINDS = frozenset({Kind.TAP, Kind.SHIFT, Kind.IMPEDANCE, Kind.POSITION})
+GATEWAY_KINDS = frozenset({Kind.FAILED_GATEWAY, Kind.REVERSED_GATEWAY, Kind.WRONG_STATUSES, Kind.NOISY_GATEWAY})
+GRADED_KINDS = frozenset({Kind.NOISY_GATEWAY, Kind.CHANGE, Kind.MODEL})
+"""A higher level of these allows everything that a lower one does."""
+STATUS_KINDS = frozenset({Kind.FAILED_GATEWAY, Kind.WRONG_STATUSES})
+
+
+class Hypothesis(NamedTuple):
+    kind: Kind
+    subject: int
+    level: int = 0
+
+
+Explanation: TypeAlias = frozenset[Hypothesis]
+
+
+def is_covered(narrow: Hypothesis, wide: Hypothesis) -> bool:
+    """Return whether `wide` is `narrow` with more freedom."""
+    if narrow.kind == Kind.SENSOR and wide.kind == Kind.METER:
+        return narrow.subject // 2 == wide.subject
+    is_graded = narrow.kind in GRADED_KINDS and narrow[:2] == wide[:2]
+    return narrow.level <= wide.level if is_graded else narrow == wide
+
+
+class Hypotheses:
+    """The effects and prior costs of the hypotheses about one snapshot of a region."""
+
+    def __init__(self, scorer: Scorer) -> None:
+        self._scorer = scorer
+        self.region, self.evidence = region, evidence = scorer.region, scorer.evidence
+        self._changes: dict[Explanation, Changes] = {}
+        self.gateways = np.ascontiguousarray(evidence.readings["gateway"])
+        self.has_reading: BoolArray = np.isfinite(evidence.readings["variance"])
+        self.branch_ends = evidence.ends[: 2 * region.branch_count].reshape(-1, 2)
+        self._reports = np.ascontiguousarray(self.branch_ends["report"])
+        self.changes = self.get_changes(frozenset())
+        self._effects: dict[Hypothesis, tuple[Int64Array, FloatArray | float]] = {}
+        self._costs: dict[Hypothesis, float] = {}
+
+    def get_changes(self, explanation: Explanation) -> Changes:
+        """Return the changes that the steps show, without those of the sensors that `explanation` blames."""
+        has_stepped = self.evidence.readings["step_size"].ravel() > 0
+        faults = frozenset(
+            item
+            for item in explanation
+            if item.kind in GATEWAY_KINDS
+            or (item.kind in (Kind.SENSOR, Kind.METER) and has_stepped[self.get_effect(item)[0]].any())
+        )
+        if faults not in self._changes:
+            is_trusted, end_gateways = self.has_reading.copy(), self.evidence.ends["gateway"]
+            is_end_trusted = np.ones(len(end_gateways), np.bool_)
+            for fault in faults:
+                if fault.kind in STATUS_KINDS:
+                    is_end_trusted &= end_gateways != fault.subject
+                if fault.kind not in GATEWAY_KINDS:
+                    is_trusted.flat[self.get_effect(fault)[0]] = False
+                elif fault.kind != Kind.WRONG_STATUSES:
+                    is_trusted &= self.gateways != fault.subject
+            self._changes[faults] = Changes(self.region, self.evidence, is_trusted, is_end_trusted)
+        return self._changes[faults]
+
+    @cached_property
+    def _gateway_signatures(self) -> tuple[list[int], list[int]]:
+        gateways, readings = self.gateways[self.has_reading], self.evidence.readings[self.has_reading]
+        counts, zero_counts = np.bincount(gateways), np.bincount(gateways, readings["is_zero"])
+        has_failed = (zero_counts == counts) & (counts >= parameters.MIN_ZERO_COUNT)
+        has_failed |= np.bincount(gateways, readings["is_discordant"]) > 0
+        is_marked = (2 * np.bincount(gateways, readings["is_zero"] | readings["is_repeated"]) > counts) & (counts > 1)
+        return np.flatnonzero(has_failed).tolist(), np.flatnonzero(is_marked).tolist()
+
+    @cached_property
+    def evident_failures(self) -> Explanation:
+        """Impossible readings, and gateways whose readings are all exact zeros or outvote each other."""
+        values, bus_count = np.abs(self._scorer.measured[: len(self.gateways)]), self.region.bus_count
+        is_impossible = values >= MAX_READING_PU
+        is_impossible[:bus_count] |= values[:bus_count] > MAX_MAGNITUDE_PU
+        sensors = [Hypothesis(Kind.SENSOR, row) for row in np.flatnonzero(is_impossible).tolist()]
+        return frozenset([*sensors, *(Hypothesis(Kind.FAILED_GATEWAY, item) for item in self._gateway_signatures[0])])
+
+    @property
+    def marked_gateways(self) -> list[int]:
+        """The gateways whose readings are mostly exact zeros or exact repeats."""
+        return self._gateway_signatures[1]
+
+    @cached_property
+    def is_obsolete(self) -> BoolArray:
+        """Which readings precede a change that could have moved them by more than their noise."""
+        widest = self.changes.get_variances(2)
+        return np.asarray((widest > 9 * self.evidence.readings["variance"]) & self.changes.is_confirmed)
+
+    @cached_property
+    def sensor_costs(self) -> FloatArray:
+        return np.where(self.is_obsolete, parameters.OBSOLETE_READING_COST, parameters.SENSOR_COST)
+
+    @cached_property
+    def shunt_costs(self) -> FloatArray:
+        return np.where(self.region.has_shunt, parameters.SHUNT_COST, np.inf)
+
+    @cached_property
+    def shunt_variances(self) -> FloatArray:
+        return np.asarray(np.maximum(np.abs(self.evidence.shunts), parameters.MIN_SHUNT_SIGMA_PU) ** 2)
+
+    @cached_property
+    def load_costs(self) -> FloatArray:
+        is_metered = self.has_reading[self.region.bus_count + self.region.layout.constrained_buses].any(axis=1)
+        return np.where(is_metered, parameters.METERED_LOAD_COST, parameters.LOAD_COST)
+
+    def is_gateway_excused(self, gateway: int) -> bool:
+        """Return whether the gateway is late, so that wrong readings would be old ones and no fault of its sensors."""
+        readings = self.evidence.readings
+        is_own = (self.gateways == gateway) & self.has_reading
+        if not is_own.any() or readings["is_late"][is_own].any():
+            return True
+        return bool(readings["age_us"][is_own].min() > self._typical_age_us + 2 * parameters.LATE_GATEWAY_AGE_US)
+
+    @cached_property
+    def _typical_age_us(self) -> float:
+        return float(np.median(self.evidence.readings["age_us"][self.has_reading]))
+
+    def has_failure_signature(self, gateway: int) -> bool:
+        """Return whether the gateway's own readings discredit it, or it was silent through a change."""
+        if gateway in self.marked_gateways or gateway in self._gateway_signatures[0]:
+            return True
+        return self.is_gateway_excused(gateway) and self.changes.has_missed_change(self.gateways == gateway)
+
+    def get_prior_cost(self, hypothesis: Hypothesis) -> float:
+        if hypothesis not in self._costs:
+            self._costs[hypothesis] = float(self._compute_prior_cost(*hypothesis))
+        return self._costs[hypothesis]
+
+    def _compute_prior_cost(self, kind: Kind, subject: int, level: int) -> float:
+        match kind:
+            case Kind.SENSOR:
+                return float(self.sensor_costs.flat[subject])
+            case Kind.METER:
+                return float(self.sensor_costs[subject].max()) + parameters.SECOND_READING_COST
+            case Kind.SHUNT:
+                return float(self.shunt_costs[subject])
+            case Kind.LOAD:
+                return float(self.load_costs[subject])
+            case Kind.POSITION:
+                return self._compute_position_cost(subject, level)
+            case Kind.FAILED_GATEWAY if self.has_failure_signature(subject):
+                return parameters.EVIDENT_FAILURE_COST
+            case Kind.FAILED_GATEWAY if self.changes.has_missed_change(self.gateways == subject):
+                return parameters.UNRESPONSIVE_GATEWAY_COST
+            case Kind.FAILED_GATEWAY if self.is_gateway_excused(subject):
+                return parameters.LATE_GATEWAY_COST
+            case Kind.WRONG_STATUSES:
+                closed_count = np.count_nonzero(self._reports[self.branch_ends["gateway"] == subject] == CLOSED)
+                return parameters.FIXED_COSTS[kind.name] + parameters.CLOSED_REPORT_COST * int(closed_count)
+            case Kind.CHANGE:
+                return parameters.CHANGE_PROFILES[level].cost + parameters.LONE_STEP_COST * (
+                    not self.changes.is_confirmed
+                )
+        return parameters.FIXED_COSTS[kind.name]
+
+    def _compute_position_cost(self, branch: int, model: int) -> float:
+        ends, reports = self.branch_ends[branch], self._reports[branch]
+        is_recent = ends["change_age_us"] < NO_AGE_US
+        is_opening = np.full(2, (reports != UNREPORTED).all())  # Either report may be the wrong one.
+        is_wrong = reports == OPEN if model == CLOSED_BRANCH else is_opening
+        is_obsolete = ends["is_late"] | ((ends["change_age_us"][::-1] < parameters.EVENT_SPREAD_US) & ~is_recent)
+        costs = np.where(is_obsolete, parameters.OBSOLETE_STATUS_COST, parameters.STATUS_COST)
+        costs = (costs + parameters.OPERATION_COST * is_recent)[is_wrong]
+        if len(costs) == 0:
+            return parameters.OBSOLETE_STATUS_COST
+        is_double = model == CLOSED_BRANCH and len(costs) == 2
+        return float(costs.max() + parameters.SECOND_READING_COST if is_double else costs.min())
+
+    def get_effect(
+        self, hypothesis: Hypothesis, explanation: Explanation = frozenset()
+    ) -> tuple[Int64Array, FloatArray | float]:
+        """Return the rows to which `hypothesis` adds variance, as a part of `explanation`, and that variance."""
+        if hypothesis.kind == Kind.CHANGE:
+            added = self.get_changes(explanation).get_variances(hypothesis.level).ravel()
+            return np.flatnonzero(added), added[added > 0]
+        if hypothesis not in self._effects:
+            rows, variances = self._compute_effect(*hypothesis)
+            self._effects[hypothesis] = np.asarray(rows, np.int64), variances
+        return self._effects[hypothesis]
+
+    def _compute_effect(self, kind: Kind, subject: int, level: int) -> tuple[Iterable[int], FloatArray | float]:
+        layout = self.region.layout
+        match kind:
+            case Kind.SENSOR:
+                return [subject], np.inf
+            case Kind.METER:
+                return [2 * subject, 2 * subject + 1], np.inf
+            case Kind.SHUNT:
+                constraints = layout.constraint_start + np.flatnonzero(layout.constrained_buses == subject)
+                return [2 * (self.region.bus_count + subject) + 1, *(2 * constraints + 1)], self.shunt_variances[
+                    subject
+                ]
+            case Kind.LOAD:
+                return 2 * (layout.constraint_start + subject) + np.arange(2), np.inf
+            case Kind.TAP:
+                return [2 * (layout.link_start + subject) + 1], (
+                    parameters.HIDDEN_TAP_SIGMA if level else parameters.TAP_SIGMA
+                ) ** 2
+            case Kind.SHIFT:
+                return [2 * (layout.link_start + subject)], parameters.SHIFT_SIGMA_RAD**2
+            case Kind.FAILED_GATEWAY:
+                return np.flatnonzero(self.gateways == subject), np.inf
+            case Kind.NOISY_GATEWAY:
+                rows = np.flatnonzero((self.gateways == subject) & self.has_reading)
+                return rows, (parameters.NOISE_FACTORS[level] ** 2 - 1) * self._scorer.variances.flat[rows]
+        return [], 0.0
+
+    def find_buses(self, hypothesis: Hypothesis) -> Int64Array:
+        """Return the buses at which `hypothesis` applies."""
+        kind, subject, _ = hypothesis
+        layout = self.region.layout
+        if kind in BRANCH_KINDS:
+            return layout.end_bus[2 * subject : 2 * subject + 2].astype(np.int64)
+        if kind in GATEWAY_KINDS:
+            buses = self.region.element_bus[(self.gateways == subject).any(axis=1)]
+            return np.union1d(buses, layout.end_bus[self.evidence.ends["gateway"] == subject])
+        if kind in (Kind.SHUNT, Kind.LOAD):
+            return np.array([subject if kind == Kind.SHUNT else layout.constrained_buses[subject]], np.int64)
+        if kind == Kind.MODEL:
+            return np.arange(self.region.bus_count)
+        return np.unique(self.region.element_bus[self.get_effect(hypothesis)[0] // 2])
+
+    def get_trusted_reports(self, explanation: Explanation) -> ByteArray:
+        """Return the report of each branch's two ends, without those of the gateways that `explanation` distrusts."""
+        reports = self._reports
+        for kind, gateway, _ in explanation:
+            if kind in STATUS_KINDS:
+                reports = np.where(self.branch_ends["gateway"] == gateway, np.uint8(UNREPORTED), reports)
+        return reports
+
+    def create_assumptions(self, explanation: Explanation) -> Assumptions:
+        measured, added = self._scorer.measured, np.zeros_like(self._scorer.measured)
+        impedance_sigmas, bus_count = np.zeros(self.region.branch_count), self.region.bus_count
+        for hypothesis in explanation:
+            kind, subject, level = hypothesis
+            rows, variances = self.get_effect(hypothesis, explanation)
+            added.flat[rows] = np.maximum(added.flat[rows], variances)
+            if kind == Kind.IMPEDANCE:
+                impedance_sigmas[subject] = parameters.IMPEDANCE_SIGMA
+            elif kind == Kind.MODEL:
+                np.maximum(impedance_sigmas, parameters.MODEL_SIGMAS[level], out=impedance_sigmas)
+            elif kind == Kind.REVERSED_GATEWAY:
+                measured = measured.copy()
+                measured[bus_count : len(self.gateways)][self.gateways[bus_count:] == subject] *= -1
+        models = self._derive_models(self.get_trusted_reports(explanation), added)
+        for kind, subject, level in explanation:
+            if kind == Kind.POSITION:
+                models[subject] = level
+        return Assumptions(measured, added, models, impedance_sigmas)
+
+    def _derive_models(self, reports: ByteArray, added: FloatArray) -> ByteArray:
+        """A branch without both reports is closed if a reading shows active power on it, and otherwise left free."""
+        first, second = reports[:, 0], reports[:, 1]
+        models = ((first == CLOSED) + 2 * (second == CLOSED)).astype(np.uint8)
+        unreported = np.flatnonzero((first == UNREPORTED) | (second == UNREPORTED))
+        if len(unreported):
+            elements = 2 * self.region.bus_count + 2 * unreported[:, None] + np.arange(2)
+            variances = self._scorer.variances[elements, 0] + added[elements, 0]
+            is_loaded = (self._scorer.measured[elements, 0] ** 2 > parameters.REFUTATION_SIGMAS**2 * variances).any(
+                axis=1
+            )
+            is_open = (reports[unreported] == OPEN).any(axis=1)
+            models[unreported] = np.where(is_open, ANY_END_OPEN, np.where(is_loaded, CLOSED_BRANCH, ANY_POSITION))
+        return np.asarray(models)

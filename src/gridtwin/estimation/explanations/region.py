@@ -1,0 +1,207 @@
+"""A region: one area and the buses around it, as a generalized state estimation problem.
+
+Every bus has a voltage variable and every branch end a flow variable, so that readings and power balances are linear.
+A branch contributes a *link* (its voltage drop) and a *balance* (its losses). Each hypothesis then only changes the
+variances of rows, and one sparsity pattern serves them all.
+
+The elements are, in order: the readings of voltages, injections and flows; the zero injections; a prior for each bus;
+a zero flow for each end; the links; the balances. Ends 2b and 2b + 1 belong to branch b, and the ends of the branches
+that leave the region come last.
+"""
+
+from collections import OrderedDict
+from collections.abc import Mapping
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import shortest_path
+from scipy.sparse.linalg import splu
+
+from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array
+from gridtwin.estimation import parameters
+from gridtwin.estimation.boundary.blocks import Boundary
+from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
+from gridtwin.estimation.network.layout import Structure
+from gridtwin.estimation.solver.structure import allocate_structure
+from gridtwin.model.grid import BranchKind
+from gridtwin.model.system import System
+
+MAX_CACHED_BUS_COUNT = 8_000
+"""A region takes about 8 kB for each bus."""
+
+
+class RegionLayout(NamedTuple):
+    """What kernels need of a region. Each start is the index of a block's first element."""
+
+    constraint_start: int
+    prior_start: int
+    zero_start: int
+    link_start: int
+    balance_start: int
+    end_bus: IndexArray
+    incident_start: IndexArray
+    incident_ends: IndexArray
+    constrained_buses: IndexArray
+
+
+class Source(NamedTuple):
+    """The part of a region that one area's evidence fills: indices in the region, and in that evidence."""
+
+    area: int
+    elements: Int64Array
+    source_elements: Int64Array
+    ends: Int64Array
+    source_ends: Int64Array
+    buses: Int64Array
+    source_buses: Int64Array
+
+
+class Region:
+    def __init__(self, builder: "RegionBuilder", area: int, buses: Int64Array) -> None:
+        """`buses` are indices in the system, those of `area` first."""
+        grid = builder.system.grid
+        self.bus_count = bus_count = len(buses)
+        local_bus = np.full(len(grid.buses), -1, np.int32)
+        local_bus[buses] = np.arange(bus_count)
+        is_inside = local_bus[builder.end_bus] >= 0
+        branches = np.flatnonzero(is_inside[:, 0] & is_inside[:, 1])
+        outgoing = np.flatnonzero((is_inside & ~is_inside[:, ::-1]).ravel())
+        ends = np.concatenate([(2 * branches[:, None] + np.arange(2)).ravel(), outgoing])
+        end_bus = local_bus[builder.end_bus.ravel()[ends]]
+        self.branch_count, self.end_count = len(branches), len(ends)
+        self.is_closed_off = len(outgoing) == 0
+        """No branch leaves the region, so a larger one has no more evidence."""
+        self.bus_area = builder.bus_area[buses]
+        self.is_source: BoolArray = builder.is_source[buses]
+        self.has_shunt: BoolArray = grid.buses.shunt_susceptance_pu[buses] != 0
+        self.is_transformer: BoolArray = builder.is_transformer[branches]
+        self.is_phase_shifter: BoolArray = grid.branches.shift_deg[branches] != 0
+        self.element_bus = np.concatenate([np.arange(bus_count), np.arange(bus_count), end_bus])
+        """Of each reading element."""
+
+        self.sources = []
+        for source in np.unique(self.bus_area).tolist():
+            first_bus, bus_stop = builder.system.partition.bus_start[source : source + 2].tolist()
+            own_buses = np.flatnonzero(self.bus_area == source)
+            own_ends = np.flatnonzero(self.bus_area[end_bus] == source)
+            source_buses, source_ends = buses[own_buses] - first_bus, builder.local_end[ends[own_ends]]
+            count = bus_stop - first_bus
+            elements = np.concatenate([own_buses, bus_count + own_buses, 2 * bus_count + own_ends])
+            source_elements = np.concatenate([source_buses, count + source_buses, 2 * count + source_ends])
+            self.sources.append(
+                Source(source, elements, source_elements, own_ends, source_ends, own_buses, source_buses)
+            )
+        self.own = next(source for source in self.sources if source.area == area)
+
+        incident_ends = np.argsort(end_bus, kind="stable").astype(np.int32)
+        incident_start = np.searchsorted(end_bus[incident_ends], np.arange(bus_count + 1)).astype(np.int32)
+        constrained = np.flatnonzero(grid.buses.is_zero_injection[buses]).astype(np.int32)
+        counts = [2 * bus_count + len(ends), len(constrained), bus_count, len(ends), len(branches)]
+        starts: list[int] = np.cumsum(counts).tolist()
+        self.layout = RegionLayout(
+            starts[0], starts[1], starts[2], starts[3], starts[4], end_bus, incident_start, incident_ends, constrained
+        )
+        self.structure = self._create_structure()
+
+    def _create_structure(self) -> Structure:
+        layout, bus_count = self.layout, self.bus_count
+        buses, flows = np.arange(bus_count), bus_count + np.arange(self.end_count)
+        branch_buses = layout.end_bus[: 2 * self.branch_count].reshape(-1, 2)
+        branch_flows = flows[: 2 * self.branch_count].reshape(-1, 2)
+        injection_counts = 1 + np.diff(layout.incident_start)
+        injections = np.insert(bus_count + layout.incident_ends, layout.incident_start[:-1], buses)
+        is_constrained = np.isin(buses, layout.constrained_buses)
+        blocks = [
+            (buses, np.ones_like(buses)),
+            (injections, injection_counts),
+            (flows, np.ones_like(flows)),
+            (injections[is_constrained.repeat(injection_counts)], injection_counts[is_constrained]),
+            (buses, np.ones_like(buses)),
+            (flows, np.ones_like(flows)),
+            (np.column_stack([branch_buses, branch_flows[:, 1]]).ravel(), np.full(self.branch_count, 3)),
+            (np.column_stack([branch_buses, branch_flows]).ravel(), np.full(self.branch_count, 4)),
+        ]
+        entry_slot = np.concatenate([slots for slots, _ in blocks]).astype(np.int32)
+        entry_start = np.concatenate([[0], *(counts for _, counts in blocks)]).cumsum().astype(np.int32)
+        slot_count = bus_count + self.end_count
+        pattern = csr_array((np.ones(len(entry_slot)), entry_slot.copy(), entry_start.copy()))
+        # SuperLU supplies the minimum-degree order; the gain pattern of unit rows is positive definite.
+        factor = splu((pattern.T @ pattern).tocsc(), "MMD_AT_PLUS_A", 0.0, options={"SymmetricMode": True})
+        slot_variable = factor.perm_c.astype(np.int32)
+        variable_slot = np.argsort(slot_variable).astype(np.int32)
+        return allocate_structure(variable_slot, entry_start, slot_variable[entry_slot], slot_count)
+
+    @cached_property
+    def hop_counts(self) -> FloatArray:
+        """Shape (bus_count, bus_count): the number of branches between two buses, whatever their positions."""
+        first, second = self.layout.end_bus[: 2 * self.branch_count].reshape(-1, 2).T
+        graph = csr_array((np.ones(len(first)), (first, second)), shape=(self.bus_count, self.bus_count))
+        return np.asarray(np.minimum(shortest_path(graph, "D", directed=False, unweighted=True), 99), np.uint8)
+
+    def gather_evidence(self, area_evidence: Mapping[int, Evidence]) -> Evidence:
+        evidence = create_evidence(self.bus_count, self.end_count)
+        for source in self.sources:
+            part = area_evidence[source.area]
+            indices = (
+                (source.elements, source.source_elements),
+                (source.ends, source.source_ends),
+                (source.buses, source.source_buses),
+            )
+            for target, table, (rows, source_rows) in zip(evidence, part, indices, strict=True):
+                opaque = np.dtype((np.void, table.itemsize))  # NumPy copies records field by field.
+                target.view(opaque)[rows] = table.view(opaque)[source_rows]
+        return evidence
+
+
+class RegionBuilder:
+    """Derives regions from the system, identically on every worker, and keeps the recently used ones."""
+
+    def __init__(self, system: System, boundary: Boundary, is_source: BoolArray) -> None:
+        self.system, self.is_source = system, is_source
+        branches, partition = system.grid.branches, system.partition
+        self.end_bus = np.column_stack([branches.from_bus_index, branches.to_bus_index])
+        self.bus_area = np.repeat(np.arange(partition.area_count), np.diff(partition.bus_start))
+        self.is_transformer = (branches.kind == BranchKind.TRANSFORMER) | (branches.ratio != 1)
+        # An area's own branches precede the ties that it shares with their from ends' areas.
+        local_branch = np.arange(len(branches)) - partition.branch_start[self.bus_area[self.end_bus[:, 0]]]
+        local_end = 2 * local_branch[:, None] + np.arange(2)
+        incoming_area = boundary.slot_area[boundary.slot_side == 1]
+        rank = np.arange(len(incoming_area)) - np.searchsorted(incoming_area, incoming_area)
+        incoming_branch = np.diff(partition.branch_start)[incoming_area] + rank
+        local_end[boundary.slot_branch[boundary.slot_side == 1], 1] = 2 * incoming_branch + 1
+        self.local_end = local_end.ravel()
+        """Each branch end's index in the area of its bus."""
+        self._buses: dict[tuple[int, int], Int64Array] = {}
+        self._regions: OrderedDict[tuple[int, int], Region] = OrderedDict()
+
+    @cached_property
+    def _graph(self) -> csr_array:
+        pairs, bus_count = np.concatenate([self.end_bus, self.end_bus[:, ::-1]]), len(self.bus_area)
+        return csr_array((np.ones(len(pairs)), (pairs[:, 0], pairs[:, 1])), shape=(bus_count, bus_count))
+
+    def _get_buses(self, area: int, extent: int) -> Int64Array:
+        """Return the area's buses, and then its nearest other buses, all adjacent ones included."""
+        if (area, extent) not in self._buses:
+            graph, halo_count = self._graph, parameters.HALO_BUS_COUNTS[extent]
+            buses = frontier = np.arange(*self.system.partition.bus_start[area : area + 2])
+            limit = len(buses) + halo_count
+            while len(frontier) and len(buses) < limit:
+                is_first_hop = frontier is buses
+                frontier = np.setdiff1d(graph[frontier].indices, buses)
+                buses = np.concatenate([buses, frontier if is_first_hop else frontier[: limit - len(buses)]])
+            self._buses[area, extent] = buses
+        return self._buses[area, extent]
+
+    def get_source_areas(self, area: int, extent: int) -> list[int]:
+        return list(np.unique(self.bus_area[self._get_buses(area, extent)]).tolist())
+
+    def get_region(self, area: int, extent: int) -> Region:
+        key = area, extent
+        if key not in self._regions:
+            while sum(region.bus_count for region in self._regions.values()) > MAX_CACHED_BUS_COUNT:
+                self._regions.popitem(last=False)
+            self._regions[key] = Region(self, area, self._get_buses(area, extent))
+        self._regions.move_to_end(key)
+        return self._regions[key]

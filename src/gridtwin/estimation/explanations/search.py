@@ -1,0 +1,327 @@
+"""Finds the best explanation of a region's readings, and every other one within the margin.
+
+Each explanation is scored against all raw readings. The search is a generator that yields after every solve, so that a
+live attempt can suspend it.
+"""
+
+from collections.abc import Generator, Iterable
+from functools import reduce
+from typing import TypeAlias, TypeVar
+
+import numpy as np
+
+from gridtwin.arrays import FloatArray
+from gridtwin.estimation import parameters
+from gridtwin.estimation.explanations import proposals
+from gridtwin.estimation.explanations.hypotheses import (
+    GATEWAY_KINDS,
+    Explanation,
+    Hypotheses,
+    Hypothesis,
+    Kind,
+    is_covered,
+)
+from gridtwin.estimation.explanations.score import MAX_ITERATION_COUNT, Analysis, Assumptions, Fit, Scorer
+
+Result = TypeVar("Result")
+Steps: TypeAlias = Generator[None, None, Result]
+
+MAX_HYPOTHESIS_COUNT = 32
+MAX_LOCAL_STEP_COUNT = 6
+MAX_GROUP_STEP_COUNT = 12
+MAX_LOCAL_TRIAL_COUNT = 2
+MAX_PREDICTED_GAIN = 1e8
+"""The rounding error of a larger gain exceeds the margin."""
+MAX_SOLVE_COUNT = 300
+"""Past this, the search ends with the explanations that it has."""
+MAX_PLAUSIBLE_START_SQUARES = 3_000.0
+"""A worse fit is so distorted that the readings themselves are the better starting point."""
+CHANCE_GAIN = 8.0
+"""What a hypothesis may take off the squares of a consistent fit by chance."""
+MODEL_LEVEL_COST = 15.0
+"""The least that each level of the model hypothesis costs where the parameters are right."""
+EMPTY: Explanation = frozenset()
+
+
+class Search:
+    def __init__(self, scorer: Scorer) -> None:
+        self.scorer, self.hypotheses = scorer, Hypotheses(scorer)
+        self.best = self.carried = EMPTY
+        self.is_complete = False
+        self.costs: dict[Explanation, float] = {}
+        """Of the solved explanations, and as predicted for their neighbours."""
+        self._fits: dict[Explanation, Fit] = {}
+        self._analyses: dict[Explanation, tuple[Analysis, list[Hypothesis]]] = {}
+        self._occam_terms: dict[Explanation, float] = {}
+        self._occam_point: FloatArray | None = None
+        self._latest: Explanation | None = None
+        self._start: FloatArray | None = None
+        self._redundancies, self._freedom = np.zeros(scorer.measured.size), 0.0
+        self._consistent_cost = np.inf
+        """The least net cost of an explanation that fits."""
+
+    def run(self, carried: Explanation) -> Steps[None]:
+        """`carried`, the previous search's result, is only where this one starts."""
+        carried = frozenset(item for item in carried if np.isfinite(self.hypotheses.get_prior_cost(item)))
+        self.carried, failures = carried, self.hypotheses.evident_failures
+        base, carried = failures | {item for item in carried if item.kind == Kind.MODEL}, carried | failures
+        if carried:
+            self._start = self.scorer.solve(*self._prepare(carried)).point
+        self._latest = None
+        analysis, _ = yield from self._analyze(base, 1 if carried else MAX_ITERATION_COUNT)
+        self._redundancies, self._freedom = analysis.redundancies.ravel(), analysis.freedom
+        yield from self._solve(carried)
+        yield from self._explore(self.best, EMPTY)
+        challenged: set[Explanation] = set()
+        while self.scorer.solve_count < MAX_SOLVE_COUNT:
+            best = self.best
+            removed = next((group for group in self._list_challenges(best) if group not in challenged), None)
+            if removed is None:
+                break
+            challenged.add(removed)
+            # The point of the best explanation is a better linearization than a compromise with a gross error.
+            self._start = self._fits[best].point
+            if len(removed) > 1:
+                yield from self._descend(best - removed, removed, 1, True)
+            elif self._estimate_net_cost(removed) <= parameters.SENSOR_COST + parameters.SECOND_READING_COST:
+                yield from self._swap(best - removed, removed)
+            else:
+                yield from self._explore(best - removed, removed, 1)
+            if self.best != best:
+                yield from self._explore(self.best, EMPTY)
+        self.is_complete = self.scorer.solve_count < MAX_SOLVE_COUNT
+
+    def get_fit(self, explanation: Explanation) -> Fit:
+        return self._fits[explanation]
+
+    def list_plausible(self) -> list[Explanation]:
+        """Return the explanations within the margin, best first, without those that only widen a better one."""
+        limit = self.costs[self.best] + parameters.MARGIN
+        candidates = sorted((cost, sorted(item), item) for item, cost in self.costs.items() if cost < limit)
+        plausible = [self.best]
+        for _, _, candidate in candidates:
+            if not any(
+                all(any(is_covered(narrow, wide) for wide in candidate) for narrow in better) for better in plausible
+            ):
+                plausible.append(candidate)
+        return plausible
+
+    def list_clusters(self, explanation: Explanation) -> list[Explanation]:
+        """Return the groups of local hypotheses that are so close to each other that they may have one cause."""
+        clusters: list[tuple[set[Hypothesis], FloatArray]] = []
+        for hypothesis in sorted(item for item in explanation if item.kind not in (Kind.CHANGE, Kind.MODEL)):
+            buses = self.hypotheses.find_buses(hypothesis)
+            members, hop_counts = {hypothesis}, self.scorer.region.hop_counts[buses].min(axis=0, initial=99)
+            is_near = [other[buses].min(initial=99) <= parameters.CLUSTER_HOP_COUNT for _, other in clusters]
+            for (other_members, other), is_joined in zip(clusters, is_near, strict=True):
+                if is_joined:
+                    members, hop_counts = members | other_members, np.minimum(hop_counts, other)
+            clusters = [cluster for cluster, is_joined in zip(clusters, is_near, strict=True) if not is_joined]
+            clusters.append((members, hop_counts))
+        return [frozenset(members) for members, _ in clusters]
+
+    def _list_challenges(self, explanation: Explanation) -> list[Explanation]:
+        """Return the sets of hypotheses to do without: clusters first, since one cause may replace a whole cluster."""
+        explanation -= self.hypotheses.evident_failures
+        clusters = self.list_clusters(explanation) if len(explanation) > 1 else []
+        local = frozenset(item for item in explanation if item.kind < Kind.FAILED_GATEWAY)
+        has_common_cause = len(local) > 1 and (self.hypotheses.changes.has_steps or len(local) > 2)
+        groups = [local] * has_common_cause + [cluster for cluster in clusters if len(cluster) > 1]
+        return groups + [frozenset([h]) for h in sorted(explanation)]
+
+    def _prepare(self, explanation: Explanation) -> tuple[Assumptions, FloatArray]:
+        assumptions = self.hypotheses.create_assumptions(explanation)
+        return assumptions, self.scorer.create_start(assumptions) if self._start is None else self._start
+
+    def _get_occam_cost(self, hypothesis: Hypothesis, explanation: Explanation) -> float:
+        """Return the cost of the freedom of a hypothesis about many rows; that of any other is in its prior cost."""
+        if hypothesis.kind in (Kind.MODEL, Kind.NOISY_GATEWAY):
+            return max(self._measure_occam_term(frozenset([hypothesis])) - self._measure_occam_term(EMPTY), 0.0)
+        if hypothesis.kind not in (Kind.FAILED_GATEWAY, Kind.CHANGE):
+            return 0.0
+        # Frozen or obsolete readings agree with each other, so their marginal likelihood under independent errors
+        # would be far too low. They pay for the redundancy that they remove instead, as in the AIC.
+        return self._get_redundancy_cost(hypothesis) * self._measure_lost_redundancy(hypothesis, explanation)
+
+    def _get_redundancy_cost(self, hypothesis: Hypothesis) -> float:
+        if hypothesis.kind == Kind.CHANGE:
+            return parameters.CHANGE_PROFILES[hypothesis.level].redundancy_cost
+        if hypothesis.kind == Kind.NOISY_GATEWAY:
+            return float(2 * np.log(parameters.NOISE_FACTORS[hypothesis.level]))
+        priors = parameters.UNRESPONSIVE_GATEWAY_COST, parameters.FIXED_COSTS["FAILED_GATEWAY"]
+        return float(np.interp(self.hypotheses.get_prior_cost(hypothesis), priors, parameters.GATEWAY_REDUNDANCY_COSTS))
+
+    def _measure_lost_redundancy(self, hypothesis: Hypothesis, explanation: Explanation) -> float:
+        rows, added = self.hypotheses.get_effect(hypothesis, explanation)
+        with np.errstate(invalid="ignore"):
+            shares = np.nan_to_num(1 / (1 + self.scorer.variances.flat[rows] / added))
+        return float(self._redundancies[rows] @ shares)
+
+    def _estimate_net_cost(self, explanation: Explanation) -> float:
+        """Return what `explanation` adds to the cost of readings that need none of it, without a solve."""
+        cost = self._get_prior_cost(explanation)
+        for hypothesis in explanation:
+            if hypothesis.kind in (Kind.FAILED_GATEWAY, Kind.NOISY_GATEWAY, Kind.CHANGE):
+                unit_cost = self._get_redundancy_cost(hypothesis) - parameters.NOISE_GAIN
+                cost += unit_cost * self._measure_lost_redundancy(hypothesis, explanation)
+            elif hypothesis.kind == Kind.MODEL:
+                cost += MODEL_LEVEL_COST * (1 + hypothesis.level)
+        return cost
+
+    def _measure_occam_term(self, explanation: Explanation) -> float:
+        if explanation not in self._occam_terms:
+            if self._occam_point is None:
+                self._occam_point = self._prepare(EMPTY)[1]
+            self._latest = None
+            self.scorer.solve(self.hypotheses.create_assumptions(explanation), self._occam_point, 1)
+            self._occam_terms[explanation] = self.scorer.compute_occam_term()
+        return self._occam_terms[explanation]
+
+    def _get_prior_cost(self, explanation: Explanation) -> float:
+        return sum(map(self.hypotheses.get_prior_cost, explanation))
+
+    def _solve(self, explanation: Explanation, iteration_count: int = MAX_ITERATION_COUNT) -> Steps[float]:
+        if explanation not in self._fits:
+            cost = self._get_prior_cost(explanation) + sum(self._get_occam_cost(h, explanation) for h in explanation)
+            assumptions, start = self._prepare(explanation)
+            fit = self.scorer.solve(assumptions, start, iteration_count)
+            if not fit.is_converged and iteration_count == 1 and fit.squares < MAX_PLAUSIBLE_START_SQUARES:
+                fit = self.scorer.solve(assumptions, fit.point)
+            self._fits[explanation] = fit
+            self._latest, self.costs[explanation] = explanation, cost + fit.squares
+            if self.best not in self._fits or self.costs[explanation] < self.costs[self.best]:
+                self.best = explanation
+            yield
+        return self.costs[explanation]
+
+    def _analyze(self, explanation: Explanation, iteration_count: int) -> Steps[tuple[Analysis, list[Hypothesis]]]:
+        """Return the analysis of an explanation's solve, and the positions that it suggests."""
+        yield from self._solve(explanation, iteration_count)
+        if explanation not in self._analyses:
+            assumptions, start = self._prepare(explanation)
+            fit = self._fits[explanation]
+            if self._latest != explanation:
+                is_plausible = fit.squares < MAX_PLAUSIBLE_START_SQUARES
+                fit = self.scorer.solve(assumptions, fit.point if is_plausible else start, 1)
+            analysis = self.scorer.analyze(assumptions, fit)
+            self._analyses[explanation] = analysis, proposals.propose_positions(self.hypotheses, self.scorer, analysis)
+            if analysis.is_consistent:
+                self._consistent_cost = min(self._consistent_cost, self._estimate_net_cost(explanation))
+            yield
+        return self._analyses[explanation]
+
+    def _extend(self, explanation: Explanation, hypothesis: Hypothesis) -> Explanation:
+        """Return `explanation` with `hypothesis`, and without what that replaces."""
+
+        def is_replaced(other: Hypothesis) -> bool:
+            if hypothesis.kind in GATEWAY_KINDS - {Kind.WRONG_STATUSES} and other.kind in (Kind.SENSOR, Kind.METER):
+                row = other.subject if other.kind == Kind.SENSOR else 2 * other.subject
+                return bool(self.hypotheses.gateways.flat[row] == hypothesis.subject)
+            if hypothesis.kind == Kind.FAILED_GATEWAY and other.kind in GATEWAY_KINDS:
+                return other.subject == hypothesis.subject
+            return other[:2] == hypothesis[:2] or is_covered(other, hypothesis)
+
+        return frozenset([hypothesis, *(other for other in explanation if not is_replaced(other))])
+
+    def _is_hopeless(self, explanation: Explanation) -> bool:
+        """Return whether `explanation` is outside the margin however well it fits."""
+        return self._estimate_net_cost(explanation) > self._consistent_cost + parameters.MARGIN + CHANCE_GAIN
+
+    def _is_settled(self) -> bool:
+        return self.best in self._analyses and self._analyses[self.best][0].is_consistent
+
+    def _list_local_moves(
+        self, explanation: Explanation, analysis: Analysis, excluded: Explanation, is_exact: bool
+    ) -> list[tuple[float, Hypothesis]]:
+        """Rank the local hypotheses, and record their predicted costs if the linearization `is_exact`."""
+        ranked = proposals.rank_local_hypotheses(self.hypotheses, analysis)
+        ranked = [(change, item) for change, item in ranked if _is_allowed(item, explanation, excluded)]
+        for change, hypothesis in ranked if is_exact or analysis.is_consistent else ():
+            extended = self._extend(explanation, hypothesis)
+            if len(extended) > len(explanation) and change > -MAX_PREDICTED_GAIN:
+                self.costs.setdefault(extended, self.costs[explanation] + change)
+        return ranked
+
+    def _try_moves(self, explanation: Explanation, moves: Iterable[Explanation]) -> Steps[Explanation]:
+        """Return the cheapest of `explanation` and its extensions by each of `moves`."""
+        chosen, change_cost = explanation, np.inf
+        for move in moves:
+            trial = reduce(self._extend, sorted(move), explanation)
+            is_change = any(item.kind == Kind.CHANGE for item in move)
+            if self._is_hopeless(trial) or (is_change and change_cost == -np.inf):
+                continue
+            cost = yield from self._solve(trial)
+            if is_change:  # Wider profiles are tried for as long as they gain.
+                change_cost = cost if cost < change_cost + parameters.MARGIN else -np.inf
+            if cost < self.costs[chosen] - 0.1:
+                chosen = trial
+                if trial == self.best and self._fits[trial].squares < 1.5 * self._freedom + 50:
+                    yield from self._analyze(trial, MAX_ITERATION_COUNT)
+        return chosen
+
+    def _swap(self, explanation: Explanation, excluded: Explanation) -> Steps[None]:
+        """Score the single hypotheses that could take the place of a cheap one."""
+        analysis, positions = yield from self._analyze(explanation, 1)
+        ranked = self._list_local_moves(explanation, analysis, excluded, True)
+        limit = self.costs[self.best] - self.costs[explanation]
+        local = [hypothesis for change, hypothesis in ranked[:2] if change < limit - 1 or -change > MAX_PREDICTED_GAIN]
+        moves = [*local, *positions, *proposals.propose_groups(self.hypotheses, analysis, explanation)]
+        yield from self._try_moves(
+            explanation, (frozenset([h]) for h in moves if _is_allowed(h, explanation, excluded))
+        )
+
+    def _explore(
+        self, explanation: Explanation, excluded: Explanation, iteration_count: int = MAX_ITERATION_COUNT
+    ) -> Steps[None]:
+        """Descend twice, because a hypothesis about many rows outgains any one of the single faults that it covers."""
+        if not any(item.kind in (Kind.CHANGE, Kind.MODEL) for item in excluded):
+            yield from self._descend(explanation, excluded, iteration_count, False)
+            if not excluded and self._is_settled():
+                return  # The challenges try the groups, where a cluster or a single fault suggests them.
+        yield from self._descend(explanation, excluded, iteration_count, True)
+
+    def _descend(
+        self, explanation: Explanation, excluded: Explanation, iteration_count: int, has_groups: bool
+    ) -> Steps[None]:
+        """Add the most useful hypotheses that are not `excluded`, until none is worth its cost."""
+        for _ in range(MAX_GROUP_STEP_COUNT if has_groups else MAX_LOCAL_STEP_COUNT):
+            if len(explanation) > MAX_HYPOTHESIS_COUNT or self.scorer.solve_count >= MAX_SOLVE_COUNT:
+                return
+            analysis, positions = yield from self._analyze(explanation, iteration_count)
+            if analysis.fit.squares < MAX_PLAUSIBLE_START_SQUARES and iteration_count > 1:
+                self._start = analysis.fit.point
+            ranked = self._list_local_moves(explanation, analysis, excluded, iteration_count == 1)
+            # The best of each kind is solved, because the prediction for a finite variance depends on the point.
+            near_best = [item for change, item in ranked if change < 0.9 * min(ranked[0][0], 0)]
+            local = list({item.kind: item for item in near_best[::-1]}.values())[::-1][:MAX_LOCAL_TRIAL_COUNT]
+            singles = [*local, *positions]
+            if has_groups:
+                singles += proposals.propose_groups(self.hypotheses, analysis, explanation)
+            moves = [frozenset([item]) for item in singles if _is_allowed(item, explanation, excluded)]
+            chosen = yield from self._try_moves(explanation, moves)
+            if chosen == explanation:
+                return
+            if distant := self._select_distant(chosen - explanation, ranked):
+                chosen = yield from self._try_moves(chosen, [distant])
+            explanation, iteration_count = chosen, MAX_ITERATION_COUNT
+
+    def _select_distant(self, added: Explanation, ranked: list[tuple[float, Hypothesis]]) -> Explanation:
+        """Return the ranked hypotheses that are the best in their surroundings, and far from those just `added`."""
+        if any(item.kind in (Kind.CHANGE, Kind.MODEL) for item in added):
+            return EMPTY
+        hop_counts, selected = self.scorer.region.hop_counts, []
+        distances = hop_counts[np.concatenate([self.hypotheses.find_buses(item) for item in added])].min(
+            axis=0, initial=99
+        )
+        for change, hypothesis in ranked:
+            if change > -parameters.MARGIN:
+                break
+            buses = self.hypotheses.find_buses(hypothesis)
+            if distances[buses].min() > parameters.CLUSTER_HOP_COUNT and hypothesis.kind <= Kind.METER:
+                selected.append(hypothesis)
+            distances = np.minimum(distances, hop_counts[buses].min(axis=0))
+        return frozenset(selected)
+
+
+def _is_allowed(hypothesis: Hypothesis, explanation: Explanation, excluded: Explanation) -> bool:
+    return hypothesis not in explanation and not any(is_covered(item, hypothesis) for item in excluded)

@@ -1,0 +1,156 @@
+"""Moves information between an area's tables and its search: evidence out, and the conclusion in.
+
+`apply_verdicts` is the only writer of a row's verdict before a solve. It derives that from the conclusion in every
+attempt, so no verdict outlives its reason.
+"""
+
+import math
+
+from gridtwin.arrays import BoolArray, RecordArray
+from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline
+from gridtwin.estimation.explanations.evidence import Evidence
+from gridtwin.estimation.measurements.facts import get_drift_variance
+from gridtwin.estimation.measurements.readings import (
+    DEAD_VOLTAGE_PU,
+    MAX_READING_PU,
+    MIN_VOLTAGE_PU,
+    update_reading_weight,
+)
+from gridtwin.estimation.network.layout import ACCEPTED, DISCOUNTED, OFF_SCALE, REJECTED, Tables
+from gridtwin.estimation.network.physics import MAX_MAGNITUDE_PU
+from gridtwin.estimation.parameters import (
+    LATE_GATEWAY_AGE_US,
+    SEARCH_SIGMAS,
+    STEP_MEMORY_US,
+    UNKNOWN_FLOW_SIGMAS,
+    VOLTAGE_PRIOR_SIGMA_PU,
+)
+from gridtwin.model.frame import NO_AGE_US, QuantityFlag
+
+_ZERO = int(QuantityFlag.ZERO)
+
+
+@compile_inline
+def _get_age(as_of_us: int, time_us: int) -> int:
+    return min(max(as_of_us - time_us, 0), NO_AGE_US)
+
+
+@compile_entry
+def write_evidence(
+    tables: Tables,
+    gateway_age_us: RecordArray,
+    is_discordant: BoolArray,
+    first_gateway: int,
+    as_of_us: int,
+    evidence: Evidence,
+) -> None:
+    own_count = tables.own_count
+    for element in range(len(evidence.readings)):
+        for part in range(2):
+            index = 2 * (element if element < own_count else element - own_count + tables.injection_start) + part
+            target, row, past, fact = (
+                evidence.readings[element, part],
+                tables.rows[index],
+                tables.history[index],
+                tables.facts[index],
+            )
+            target.variance, target.step_size, target.gateway, target.sensor_sigma = math.inf, 0.0, -1, 0.0
+            if past.gateway < 0 or (element < own_count and part == 0):
+                continue  # Angle readings are tested in the whole grid's solve.
+            target.gateway, target.sensor_sigma = first_gateway + past.gateway, past.sensor_sigma
+            target.is_discordant = is_discordant[past.gateway]
+            target.is_late = gateway_age_us[past.gateway] > LATE_GATEWAY_AGE_US
+            is_constrained = (
+                own_count <= element < 2 * own_count and tables.buses[element - own_count].constraint_weight > 0
+            )
+            if row.reading_weight > 0 or (is_constrained and fact.is_present):
+                target.value = min(max(fact.value, -MAX_READING_PU), MAX_READING_PU)
+                target.variance = fact.variance if is_constrained else past.variance + past.hidden_variance
+                target.variance += get_drift_variance(tables, index)
+                target.age_us, target.is_zero, target.is_repeated = (
+                    fact.oldest_age_us,
+                    fact.flags & _ZERO != 0,
+                    fact.is_repeated,
+                )
+                if as_of_us - fact.step_time_us <= STEP_MEMORY_US:
+                    target.step_size = min(fact.step_size, MAX_READING_PU)
+                    target.step_age_us = _get_age(as_of_us, fact.step_time_us)
+                    target.step_window_us = _get_age(as_of_us, fact.step_start_us)
+    for index in range(len(tables.ends)):
+        end, branch, record = tables.ends[index], tables.branches[index // 2], evidence.ends[index]
+        record.impedance, record.tap = branch.nominal_impedance, branch.nominal_tap
+        record.from_shunt, record.to_shunt = branch.from_shunt, branch.to_shunt
+        record.report, record.change_age_us, record.is_late = end.report, end.change_age_us, end.silence_us > 0
+        record.gateway = first_gateway + end.gateway if end.breaker >= 0 and not end.is_override else -1
+        record.switched_flow = end.switched_flow or UNKNOWN_FLOW_SIGMAS * tables.typical_sigma
+        for part in range(2):
+            reading = evidence.readings[2 * own_count + index, part]
+            if reading.variance < math.inf:
+                record.switched_flow = max(record.switched_flow, abs(reading.value))
+    for index in range(own_count):
+        evidence.shunts[index] = tables.buses[index].nominal_shunt
+
+
+@compile_helper
+def _load_constrained_rows(tables: Tables) -> bool:
+    """Give a zero injection its constraint or, where the model lacks a load, its readings.
+
+    Return whether a reading that is not in doubt contradicts a constraint.
+    """
+    is_contradicted = False
+    for index in range(tables.own_count):
+        bus = tables.buses[index]
+        if bus.constraint_weight == 0:
+            continue
+        is_free = bus.has_missing_load or bus.is_unexplained
+        bus.zero_injection_weight = 0.0 if is_free else bus.constraint_weight
+        for row_index in range(2 * (tables.injection_start + index), 2 * (tables.injection_start + index) + 2):
+            row, past, fact = tables.rows[row_index], tables.history[row_index], tables.facts[row_index]
+            row.measured, row.reading_weight, row.verdict = 0.0, 0.0, ACCEPTED
+            if fact.is_present and is_free:
+                row.measured, row.reading_weight, row.sensor_count = fact.value, 1 / fact.variance, 1
+                past.variance, past.oldest_age_us, row.age_us = fact.variance, fact.oldest_age_us, fact.oldest_age_us
+            elif fact.is_present:
+                doubt = tables.doubts[row_index]
+                variance = fact.variance + doubt.added_variance + doubt.obsolete_variance
+                is_contradicted |= fact.value**2 > SEARCH_SIGMAS**2 * variance
+    return is_contradicted
+
+
+@compile_entry
+def apply_verdicts(tables: Tables, conclusion_age_us: int) -> bool:
+    """Set each reading's verdict and weight from `tables.doubts`. Return whether a reading is evidently impossible."""
+    rows, ends, buses = tables.rows, tables.ends, tables.buses
+    is_impossible = _load_constrained_rows(tables)
+    for index in range(2 * tables.link_start):
+        row = rows[index]
+        if row.reading_weight == 0:
+            continue
+        past, doubt, element = tables.history[index], tables.doubts[index], index // 2
+        is_obsolete = past.oldest_age_us >= conclusion_age_us
+        past.doubt_variance = max(doubt.added_variance, doubt.obsolete_variance if is_obsolete else 0.0)
+        is_magnitude, is_discarded = (
+            element < tables.injection_start and index % 2 == 1,
+            past.doubt_variance == math.inf,
+        )
+        # A voltage that may have collapsed since must not count as evidence of energization.
+        is_discarded |= is_magnitude and past.doubt_variance > VOLTAGE_PRIOR_SIGMA_PU**2
+        is_discarded |= buses[past.bus].is_unexplained
+        if tables.flow_start <= element:
+            change_age_us = min(ends[past.end].change_age_us, ends[past.end ^ 1].change_age_us)
+            is_discarded |= row.age_us > change_age_us and tables.branches[past.end // 2].plausible == 0
+        if is_discarded:
+            past.doubt_variance = 0.0
+        update_reading_weight(row, past)
+        if is_discarded or doubt.is_outlier:
+            is_faulty = doubt.is_rejected or (doubt.is_outlier and not doubt.is_excused)
+            row.verdict = REJECTED if is_faulty else DISCOUNTED
+        elif is_magnitude and row.measured < DEAD_VOLTAGE_PU:
+            row.verdict = OFF_SCALE
+        elif abs(row.measured) > MAX_READING_PU or (
+            is_magnitude and not MIN_VOLTAGE_PU < row.measured < MAX_MAGNITUDE_PU
+        ):
+            row.verdict, is_impossible = REJECTED, True
+        else:
+            row.verdict = ACCEPTED
+    return is_impossible

@@ -1,0 +1,82 @@
+"""Follows each quantity from frame to frame: its latest step, and whether its readings repeat exactly.
+
+These facts outlive an attempt. Unlike a verdict, they say nothing about who is right.
+"""
+
+import math
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, IndexArray, RecordArray
+from gridtwin.estimation.compilation import compile_entry, compile_inline
+from gridtwin.estimation.measurements.readings import MAX_DRIFT_AGE_S
+from gridtwin.estimation.network.layout import DISCOUNTED, REJECTED, Tables
+from gridtwin.estimation.parameters import (
+    BUSY_STEP_SHARE,
+    DRIFT_VARIANCE_PER_S,
+    EARLIER_FRAME_AGE_US,
+    MIN_ACTIVITY,
+    MIN_DISCORDANT_COUNT,
+    MIN_DISCORDANT_SHARE,
+    STEP_MEMORY_US,
+    STEP_SIGMAS,
+)
+from gridtwin.model.frame import NO_AGE_US, QuantityFlag, RejectionReason
+
+_ON_CHANGE = int(QuantityFlag.ON_CHANGE)
+
+
+@compile_entry
+def record_facts(tables: Tables, quantity_map: RecordArray, quantities: RecordArray, as_of_us: int) -> tuple[int, bool]:
+    """Add a frame's quantities to `tables.facts`.
+
+    Return the age of the area's latest step, and whether a discarded reading has stepped back to its estimate.
+    """
+    step_time_us, has_returned, step_count = 0, False, 0
+    for index in range(len(quantity_map)):
+        quantity, target = quantities[index], quantity_map[index]
+        fact = tables.facts[target.row]
+        value, variance = quantity.value * target.scale, quantity.variance * target.scale**2
+        fact.is_present = math.isfinite(value) and 0 < variance < math.inf
+        if not fact.is_present:
+            continue
+        time_us, change = as_of_us - quantity.newest_age_us, abs(value - fact.value)
+        if quantity.fingerprint != fact.fingerprint or quantity.flags & _ON_CHANGE:
+            fact.is_repeated = False
+        elif time_us > fact.time_us:
+            fact.is_repeated = True
+        is_angle = target.row < 2 * tables.injection_start and target.row % 2 == 0
+        is_step = change**2 > STEP_SIGMAS**2 * (variance + fact.variance) and fact.time_us > 0 and not is_angle
+        # A small correction does not replace the step that it follows.
+        if is_step and (change > 0.3 * fact.step_size or time_us - fact.step_time_us > STEP_MEMORY_US):
+            fact.step_size, fact.step_time_us, fact.step_start_us = change, time_us, min(fact.time_us, time_us)
+        if is_step and tables.rows[target.row].verdict in (REJECTED, DISCOUNTED):
+            spread = variance + tables.rows[target.row].variance
+            has_returned |= (value - tables.estimates[target.row]) ** 2 < STEP_SIGMAS**2 * spread
+        fact.value, fact.variance, fact.time_us = value, variance, time_us
+        fact.oldest_age_us, fact.fingerprint, fact.flags = quantity.oldest_age_us, quantity.fingerprint, quantity.flags
+        step_time_us = max(step_time_us, fact.step_time_us)
+        step_count += as_of_us - fact.step_time_us < EARLIER_FRAME_AGE_US
+    tables.activity[0] = min(MIN_ACTIVITY + step_count / (BUSY_STEP_SHARE * len(quantity_map) + 1), 1.0)
+    return min(as_of_us - step_time_us, NO_AGE_US), has_returned
+
+
+@compile_inline
+def get_drift_variance(tables: Tables, index: int) -> float:
+    """Return the variance of the changes since a reading that were too small for its sensor to report.
+
+    Tests allow for it, so that it starts no search. The readings that check a new one are as old as the area's mean.
+    """
+    past = tables.history[index]
+    age_s = max(min(1e-6 * past.oldest_age_us, MAX_DRIFT_AGE_S), tables.reading_age_s[0])
+    return float(DRIFT_VARIANCE_PER_S * tables.activity[0] * age_s * past.sensor_sigma**2)
+
+
+def find_discordant_gateways(excluded: RecordArray, gateway_sensor_start: IndexArray) -> BoolArray:
+    """Return the gateways in which the vote among redundant sensors has excluded many."""
+    sensor_counts = np.diff(gateway_sensor_start)
+    if len(excluded) < MIN_DISCORDANT_COUNT:
+        return np.zeros(len(sensor_counts), np.bool_)
+    is_loser = (excluded["reason"] == RejectionReason.OUTVOTED) | (excluded["reason"] == RejectionReason.DISPUTED)
+    counts = np.diff(np.searchsorted(excluded["sensor_index"][is_loser], gateway_sensor_start))
+    return np.asarray(counts >= np.maximum(MIN_DISCORDANT_COUNT, MIN_DISCORDANT_SHARE * sensor_counts))

@@ -1,0 +1,164 @@
+"""The estimator's thresholds. Each is derived, with its reason, or marked as fitted.
+
+Powers and voltages are per unit. A cost is -2 ln(probability), in the unit of the weighted sum of squares.
+"""
+
+from typing import NamedTuple
+
+# Costs of hypotheses. journal/competing-explanations.md has their sensitivity.
+
+SENSOR_COST = 25.0
+"""Derived: 5 sigma. Noise exceeds that once in 1.7 million readings, or in one of 5 versions of 330,000 readings."""
+MARGIN = 12.0
+"""Derived: an explanation that is 400 times less probable than the best is outside three sigma."""
+TIE_MARGIN = 2.0
+"""Derived: explanations within this are about equally probable, and the sensors of all of them are listed."""
+SECOND_READING_COST = 7.0
+"""Fitted: the cost of a meter's other reading, or of a branch's other status, being wrong too."""
+OBSOLETE_READING_COST = 20.0
+"""Fitted: for a reading from before a confirmed change nearby."""
+STATUS_COST = 16.0
+"""Fitted: a wrong status is more common than a gross error."""
+OBSOLETE_STATUS_COST = 6.0
+"""Fitted: for a status whose correction may still be on its way."""
+OPERATION_COST = 10.0
+"""Fitted: added for a status that has just changed, which a stuck contact cannot do."""
+SHUNT_COST = 14.0
+"""Fitted. Within the margin of SENSOR_COST, because one snapshot cannot tell a shunt from its bus's Q sensor."""
+LOAD_COST = 20.0
+METERED_LOAD_COST = 12.0
+"""Fitted: a meter at a bus without injection suggests that the model is incomplete."""
+EVIDENT_FAILURE_COST = 8.0
+"""Fitted: for a gateway that sends exact zeros or exact repeats, or has been silent through a change."""
+UNRESPONSIVE_GATEWAY_COST = 16.0
+"""Fitted: for a gateway that showed no step while its neighbours did."""
+LATE_GATEWAY_COST = 30.0
+"""Fitted: for a late gateway where no step suggests that it has missed anything."""
+FIXED_COSTS = {
+    "TAP": 14.0,
+    "SHIFT": 16.0,
+    "IMPEDANCE": 22.0,
+    "FAILED_GATEWAY": 38.0,
+    "REVERSED_GATEWAY": 28.0,
+    "WRONG_STATUSES": 26.0,
+    "NOISY_GATEWAY": 16.0,
+    "MODEL": 6.0,
+}
+"""Fitted. Those of single parameters include about 8 for the width of their priors."""
+GATEWAY_REDUNDANCY_COSTS = (2.0, 3.2)
+"""Fitted: for each unit of redundancy that a failed gateway removes, where facts point to it and where none do."""
+CLOSED_REPORT_COST = 2.0
+"""Fitted: added to WRONG_STATUSES for each closed report. Most breakers are closed, so most wrong reports are open."""
+NOISE_GAIN = 1.3
+"""Fitted: what noise alone gains for each such unit. Rows that are removed together lose more than each would alone."""
+LONE_STEP_COST = 24.0
+"""Derived: a change that only one meter shows is then less probable than the fault of that meter."""
+MAX_CLUSTER_COST = 130.0
+"""Fitted: six independent faults next to each other are less probable than one that no hypothesis describes."""
+CLUSTER_HOP_COUNT = 2
+"""Derived: a residual spreads to the readings that share a bus's balance or a neighbour's."""
+
+# Priors of the hypotheses.
+
+TAP_SIGMA = 0.05
+"""Derived: tap changers span about 10% each way."""
+SHIFT_SIGMA_RAD = 0.1
+"""Fitted: a few steps of a phase shifter."""
+IMPEDANCE_SIGMA = 0.3
+"""Derived: the field conditions' error of a single reactance."""
+HIDDEN_TAP_SIGMA = 0.009
+"""Derived: for a tap near a disturbance that nothing can check. Four steps of 1.25% are within 6 of these sigmas."""
+HIDDEN_HOP_COUNT = 4
+"""Fitted: a disturbance further from a parameter neither hides its evidence nor suggests that it has moved."""
+MIN_ZERO_COUNT = 4
+"""Derived: noisy sensors do not read exactly 0, and one meter that clamps small values has up to three readings."""
+MIN_DISCORDANT_COUNT = 12
+MIN_DISCORDANT_SHARE = 0.2
+"""Fitted: a gateway in which the vote excludes this many of the sensors has failed."""
+MIN_SHUNT_SIGMA_PU = 0.05
+"""Fitted: one step of a small capacitor bank."""
+MODEL_SIGMAS = (0.0125, 0.025, 0.05, 0.1)
+"""Derived: these span the field conditions' errors of all line parameters, in factors of 2."""
+NOISE_FACTORS = (2.0, 4.0, 8.0, 16.0)
+"""Derived: these span the field conditions' bursts of 3 to 12 times the noise, in factors of 2."""
+
+
+class ChangeProfile(NamedTuple):
+    """A step of size s adds the sigma `scale * s * decay ** hop_count` to the readings from before it."""
+
+    cost: float
+    redundancy_cost: float
+    """As GATEWAY_REDUNDANCY_COSTS."""
+    scale: float
+    decay: float
+    spread_us: int
+    """Readings up to this much newer than the step count as older."""
+    is_one_event: bool
+    """All steps have the cause of the earliest, and distant loads have not changed."""
+
+
+EVENT_SPREAD_US = 340_000
+"""Derived: the reports of one event spread over 300 ms, and clocks are tens of milliseconds off."""
+CHANGE_PROFILES = (
+    ChangeProfile(6.0, 1.5, 1.0, 0.6, 0, True),
+    ChangeProfile(10.0, 1.8, 1.2, 0.8, 0, True),
+    ChangeProfile(16.0, 2.1, 1.2, 0.8, EVENT_SPREAD_US, False),
+    ChangeProfile(24.0, 2.4, 3.0, 0.9, EVENT_SPREAD_US, False),
+)
+"""Fitted."""
+CROSS_COUPLING = 0.4
+"""Fitted: the share of a step in P that may appear in Q, and the reverse."""
+UNKNOWN_FLOW_SIGMAS = 100.0
+"""Derived: the size of an operation whose flow was never estimated. A typical sensor's sigma is 1% of its flow."""
+LATE_GATEWAY_AGE_US = 250_000
+"""Derived: a gateway that is further behind the as-of time may hold back a change for more than two prompt flushes."""
+STEP_SIGMAS = 4.0
+"""Derived: in sigmas of the difference of two readings. A false step needs a misfit as well to have any effect."""
+STEP_MEMORY_US = 13_000_000
+"""Derived: the slowest scan takes 10 s, and its reading counts for 3 s more."""
+EARLIER_FRAME_AGE_US = 4_500_000
+"""Derived: a past state compares its readings with those of this much earlier, which precede most that it uses."""
+
+# The problem that a search solves.
+
+HALO_BUS_COUNTS = (60, 400)
+"""Fitted: the buses of other areas in a region, at first and if the whole grid's residuals persist."""
+EQUATION_TOLERANCE_RATIO = 0.2
+"""Derived: in sigmas of the best sensor nearby. This adds 4% to a variance, and keeps redundancies above rounding."""
+VOLTAGE_PRIOR_SIGMA_PU = 0.1
+"""Derived: a bus is either within the operating band or de-energized."""
+MAX_DROP_PU = 0.7
+"""Derived: a branch with a larger drop across its impedance is beyond its stability limit."""
+REFUTATION_SIGMAS = 5.0
+"""Derived: as SENSOR_COST."""
+POSITION_PARAMETER_SIGMA = 0.05
+LOOP_SIGMA = 3e-4
+"""Fitted: the errors of a branch's own parameters, and of the others in its loop, that refute no position."""
+UNEXPLAINED_SIGMAS = 6.5
+"""Derived: above the 5 sigma that any explanation may leave, by the effect of granting other freedoms."""
+
+# When an area searches.
+
+DRIFT_VARIANCE_PER_S = 1.5
+"""Fitted: in a sensor's variance. It reaches that of a uniform error below the reporting threshold in 2 s."""
+BUSY_STEP_SHARE = 0.04
+MIN_ACTIVITY = 0.1
+"""Fitted: the drift is full where that share of the readings has stepped recently, and this part where none has."""
+
+SEARCH_SIGMAS = 5.5
+"""Derived: above the square root of SENSOR_COST, so that a search that it starts finds something."""
+MISFIT_SIGMAS = 4.5
+"""Derived: of the sum of squares above its degrees of freedom. Noise exceeds this in one of 20,000 areas."""
+URGENT_SIGMAS = 12.0
+"""Fitted: a smaller normalized residual neither delays a live version nor withholds a value."""
+TRANSIENT_REFRESH_US = 400_000
+REFRESH_US = 900_000
+"""Derived: an explanation is scored again within the 1 s that a false value may last; a transient one sooner."""
+MAX_SNAPSHOT_AGE_US = 1_000_000
+"""Derived: a conclusion about older readings could sustain a false value for too long, so its search restarts."""
+MISFIT_RETRY_US = 3_000_000
+"""Fitted: between searches for a misfit that no single reading shows."""
+LIVE_SOLVE_COUNT = 120
+"""Fitted: the solves and analyses, of about 0.3 ms each, after which a worker suspends its searches for an attempt."""
+MAX_NEW_SEARCH_COUNT = 6
+"""Derived: about as many searches end within LIVE_SOLVE_COUNT."""
