@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from gridtwin.alarms import store as store_module
 from gridtwin.alarms.store import HEAD_KEY, AlarmStore, EvaluationLostError, Progress
 from gridtwin.alarms.table import PAGE_ALARM_COUNT, AlarmTable
+from gridtwin.errors import UnavailableError
 from gridtwin.log.blobs import BlobRef
 from gridtwin.model.times import format_time, get_system_time_us
 from gridtwin.protocol.alarms import AlarmCommand, Condition, ShelveCommand
@@ -56,11 +57,11 @@ class Node(AlarmStore):
 
     async def acknowledge(self, alarms, name="ada"):
         command = AlarmCommand(ids=[alarm.id for alarm in alarms], revision=alarms[0].revision)
-        return await self.commit_alarms(lambda table: table.plan_acknowledgement(command, name, NOW_US))
+        return await self.commit_command(lambda table: table.plan_acknowledgement(command, name, NOW_US))
 
     async def shelve(self, alarm, duration_s):
         command = ShelveCommand(ids=[alarm.id], revision=alarm.revision, reason="known", duration_s=duration_s)
-        return await self.commit_alarms(lambda table: table.plan_shelving(command, "ada", NOW_US))
+        return await self.commit_command(lambda table: table.plan_shelving(command, "ada", NOW_US))
 
     async def list_states(self):
         return [alarm.state for alarm in (await self.refresh_table()).open.values()]
@@ -140,7 +141,7 @@ async def test_paused_evaluator_cannot_commit_after_its_successor(create_node):
         await paused.commit_alarms(lambda table: table.plan_conditions([ENDED]), (Progress(1, 1), Progress(2, 2)))
 
 
-async def test_history_is_paged_and_outlasts_the_head(create_node, metadata):
+async def test_history_is_paged(create_node):
     node, count = create_node(), 4 * PAGE_ALARM_COUNT + 7
     raised = await node.observe(*map(create_condition, range(count)))
     await node.acknowledge(raised)
@@ -156,6 +157,16 @@ async def test_history_is_paged_and_outlasts_the_head(create_node, metadata):
         return [alarm.element_id for page in pages for alarm in page.alarms][::-1]
 
     assert await list_history() == list(range(count))
+
+
+async def test_confirmed_commands_outlast_a_loss_of_the_head(create_node, metadata):
+    nodes = [create_node() for _ in range(3)]
+    raised = await nodes[0].observe(*map(create_condition, range(20)))
+    await asyncio.gather(*(nodes[alarm.id % 3].acknowledge([alarm]) for alarm in raised))
+    revision = (await nodes[0].refresh_table()).revision
     await metadata.compare_and_swap(HEAD_KEY, (await metadata.get(HEAD_KEY)).revision, None)
-    await node.observe(create_condition())
-    assert await list_history() == list(range(3 * PAGE_ALARM_COUNT))
+    with pytest.raises(UnavailableError):
+        await nodes[1].acknowledge(raised)
+    await nodes[1].commit_alarms(lambda _: [], (None, Progress(1, 1)))
+    assert await nodes[2].list_states() == ["acknowledged"] * 20
+    assert nodes[2].table.list_changed(revision) is None

@@ -12,7 +12,7 @@ import zstandard
 from msgspec.structs import replace
 
 from gridtwin.alarms.table import PAGE_ALARM_COUNT, AlarmTable, Change, Checkpoint
-from gridtwin.errors import NotFoundError
+from gridtwin.errors import NotFoundError, UnavailableError
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.metadata.store import MetadataStore
 from gridtwin.protocol.alarms import Alarm, AlarmHistory
@@ -39,6 +39,10 @@ class _Head(msgspec.Struct, frozen=True):
     changes: tuple[BlobRef, ...] = ()
     progress: Progress | None = None
 
+    @property
+    def revision(self) -> int:
+        return self.checkpoint_revision + len(self.changes)
+
 
 class EvaluationLostError(Exception):
     """Another node has committed an evaluation since the one that this evaluation continues."""
@@ -56,6 +60,9 @@ class AlarmStore:
         self._head: _Head | None = None
         self._head_revision = 0
         self._lock = asyncio.Lock()
+        self._backup_count = 0
+        self._backup_revision = 0
+        self._backup_lock = asyncio.Lock()
 
     @property
     def progress(self) -> Progress | None:
@@ -82,13 +89,37 @@ class AlarmStore:
                 if await self._commit_change(change, evaluation[1] if evaluation else self.progress):
                     return change.alarms
 
+    async def commit_command(self, plan: Callable[[AlarmTable], list[Alarm]]) -> list[Alarm]:
+        """Like `commit_alarms`, but the result also outlasts a loss of the metadata store."""
+        alarms = await self.commit_alarms(plan)
+        await self.store_backup()
+        return alarms
+
+    async def store_backup(self) -> None:
+        """Append the head to a numbered series in the answer store, which a restore recovers from the log.
+
+        A head is appended only after a backup with a lower revision, so the last backup is the newest.
+        """
+        head = self._head
+        if head is None:
+            raise UnavailableError("the cluster has no alarm list yet", 0.5)
+        async with self._backup_lock:
+            while self._backup_revision < head.revision:
+                backup = await self._find_newest_backup()
+                if backup is None:
+                    data = await self._answers.put_answer(_get_backup_key(self._backup_count), encode_record(head))
+                    backup, self._backup_count = decode_record(data, _Head), self._backup_count + 1
+                self._backup_revision = backup.revision
+
     async def archive_page(self) -> None:
         """Move the oldest closed alarms to the history, if there are enough. Every node would write the same page."""
         table = self.table
         if len(table.closed) < 2 * PAGE_ALARM_COUNT:
             return
-        page = table.page_count
-        await self._answers.put_answer(_get_page_key(page), await _encode(Change(table.closed[:PAGE_ALARM_COUNT])))
+        page, alarms = table.page_count, table.closed[:PAGE_ALARM_COUNT]
+        # A restored list must have the same page.
+        await self.store_backup()
+        await self._answers.put_answer(_get_page_key(page), await _encode(Change(alarms)))
         async with self._lock:
             await self._read_head()
             if self.table.page_count == page:
@@ -109,13 +140,17 @@ class AlarmStore:
         if stored is None:
             self.table, self._head, self._head_revision = AlarmTable(Checkpoint(revision=0)), None, 0
             return
-        head, table = decode_record(stored.value, _Head), self.table
-        if not 0 <= table.revision - head.checkpoint_revision <= len(head.changes):
+        head = decode_record(stored.value, _Head)
+        self.table, self._head, self._head_revision = await self._load_table(head, self.table), head, stored.revision
+
+    async def _load_table(self, head: _Head, table: AlarmTable | None) -> AlarmTable:
+        """Return the table of `head`, which is `table` itself if that lacks only some of the head's changes."""
+        if table is None or not head.checkpoint_revision <= table.revision <= head.revision:
             table = AlarmTable(_decode(await self._blob_store.get(head.checkpoint), Checkpoint))
         missing = head.changes[table.revision - head.checkpoint_revision :]
         for data in await asyncio.gather(*map(self._blob_store.get, missing)):
             table.apply_change(_decode(data, Change))
-        self.table, self._head, self._head_revision = table, head, stored.revision
+        return table
 
     async def _commit_change(self, change: Change, progress: Progress | None) -> bool:
         """Return False if `change` must be planned again."""
@@ -138,19 +173,34 @@ class AlarmStore:
         return True
 
     async def _create_head(self) -> None:
-        """Start a list. After a loss of the metadata store, it continues the history and reuses no revision."""
-        page_count, step = 0, 1
-        while step:
-            is_stored = await self._answers.get_answer(_get_page_key(page_count + step - 1)) is not None
-            page_count, step = (page_count + step, 2 * step) if is_stored else (page_count, step // 2)
-        revision = self._read_time_us() // 1000
-        head = await self._store_checkpoint(
-            Checkpoint(revision=revision, page_count=page_count, archived_revision=revision)
-        )
+        """Start a list, from the newest backup if the metadata store has been restored. No revision is reused."""
+        checkpoint, progress = Checkpoint(revision=0), None
+        async with self._backup_lock:
+            self._backup_count = self._backup_revision = 0
+            backup = await self._find_newest_backup()
+        if backup is not None:
+            checkpoint, progress = (await self._load_table(backup, None)).create_checkpoint(), backup.progress
+        checkpoint.revision = checkpoint.archived_revision = max(self._read_time_us() // 1000, checkpoint.revision + 1)
+        head = replace(await self._store_checkpoint(checkpoint), progress=progress)
         await self._metadata.compare_and_swap(HEAD_KEY, 0, encode_record(head))
+
+    async def _find_newest_backup(self) -> _Head | None:
+        """Advance `_backup_count` by an exponential search, and return the last backup that it passed."""
+        newest, step = None, 1
+        while step:
+            data = await self._answers.get_answer(_get_backup_key(self._backup_count + step - 1))
+            if data is None:
+                step //= 2
+            else:
+                newest, self._backup_count, step = decode_record(data, _Head), self._backup_count + step, 2 * step
+        return newest
 
     async def _store_checkpoint(self, checkpoint: Checkpoint) -> _Head:
         return _Head(await self._blob_store.put(await _encode(checkpoint)), checkpoint.revision)
+
+
+def _get_backup_key(number: int) -> str:
+    return f"alarms/backup/{number}"
 
 
 def _get_page_key(page: int) -> str:

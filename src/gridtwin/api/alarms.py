@@ -28,6 +28,8 @@ TAKEOVER_TIMEOUT_S = 2.0
 """A node starts to evaluate when no other has committed an evaluation for this long."""
 CATCH_UP_FRACTION = 0.05
 """After an interruption, each evaluation advances by at least this fraction of the lag, so a long one is sampled."""
+BACKUP_INTERVAL_S = 10.0
+"""Conditions need no backup at every commit: a restored list evaluates the versions since its backup again."""
 WARNING_INTERVAL_S = 10.0
 MAX_COMMIT_CONDITION_COUNT = 500
 """A flood is committed in pieces, each of which holds the event loop for a few milliseconds."""
@@ -60,6 +62,7 @@ class AlarmService:
 
     async def _keep_evaluating(self) -> None:
         seen_progress, seen_at_s, next_warning_s = None, time.monotonic(), time.monotonic() + WARNING_INTERVAL_S
+        next_backup_s = 0.0
         while True:
             started_at_s, is_behind = time.monotonic(), False
             try:
@@ -74,6 +77,9 @@ class AlarmService:
                         await self.store.commit_alarms(partial(AlarmTable.plan_expiry, now_us=now_us))
                     is_behind = await self._evaluate_next_version()
                     await self.store.archive_page()
+                    if started_at_s >= next_backup_s:
+                        next_backup_s = started_at_s + BACKUP_INTERVAL_S
+                        await self.store.store_backup()
             except EvaluationLostError:
                 logger.info("alarm_evaluation_moved")
             except GridtwinError as error:

@@ -57,7 +57,7 @@ async def acknowledge_alarms(call: Call, body: AlarmCommand) -> list[Alarm]:
     """Acknowledge alarms in the caller's name, and return those that this changed. The change is then durable."""
     now_us = call.services.context.clock.get_time_us()
     plan = partial(AlarmTable.plan_acknowledgement, command=body, name=call.principal.name, now_us=now_us)
-    return await call.services.alarms.store.commit_alarms(plan)
+    return await call.services.alarms.store.commit_command(plan)
 
 
 @routes.add("POST", "/v1/alarms/shelve", role="operator", rate_limit=WRITE, is_audited=True)
@@ -67,4 +67,4 @@ async def shelve_alarms(call: Call, body: ShelveCommand) -> list[Alarm]:
         raise InvalidInputError("reason is empty; expected why the alarms are shelved")
     now_us = call.services.context.clock.get_time_us()
     plan = partial(AlarmTable.plan_shelving, command=body, name=call.principal.name, now_us=now_us)
-    return await call.services.alarms.store.commit_alarms(plan)
+    return await call.services.alarms.store.commit_command(plan)
