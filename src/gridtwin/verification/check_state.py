@@ -5,7 +5,7 @@ import numpy as np
 from gridtwin.arrays import BoolArray, FloatArray, Int64Array, RecordArray
 from gridtwin.model.grid import Grid
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, SensorKind
-from gridtwin.model.settings import apply_settings
+from gridtwin.model.settings import apply_settings, fill_reported_values
 from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, SettingKind, State, ValueFlag
 from gridtwin.model.system import System
 from gridtwin.verification.network import compute_admittances, get_kind_offsets, get_sensor_rows
@@ -49,7 +49,8 @@ class StateChecker:
         branches = self._check_analog_labels(state.branches, observable.branches, "branch")
         self.report("P4", state.energized["label"] > max(Label), "bus", "has an invalid label for `energized`")
         self._check_breaker_labels(state.breakers, observable.breakers)
-        self._check_balance(apply_settings(self._system.grid, state.settings), state.settings, buses, branches)
+        grid = apply_settings(self._system.grid, fill_reported_values(state.settings))
+        self._check_balance(grid, state.settings, buses, branches)
         self._check_branches(state.breakers, state.settings, buses, branches)
 
     def report(

@@ -75,9 +75,9 @@ class Region:
         """No branch leaves the region, so a larger one has no more evidence."""
         self.bus_area = builder.bus_area[buses]
         self.is_source: BoolArray = builder.is_source[buses]
-        self.has_shunt: BoolArray = grid.buses.shunt_susceptance_pu[buses] != 0
+        self.has_shunt: BoolArray = builder.has_shunt[buses]
         self.is_transformer: BoolArray = builder.is_transformer[branches]
-        self.is_phase_shifter: BoolArray = grid.branches.shift_deg[branches] != 0
+        self.is_phase_shifter: BoolArray = builder.is_phase_shifter[branches]
         self.element_bus = np.concatenate([np.arange(bus_count), np.arange(bus_count), end_bus])
         """Of each reading element."""
 
@@ -164,6 +164,10 @@ class RegionBuilder:
         self.end_bus = np.column_stack([branches.from_bus_index, branches.to_bus_index])
         self.bus_area = np.repeat(np.arange(partition.area_count), np.diff(partition.bus_start))
         self.is_transformer = (branches.kind == BranchKind.TRANSFORMER) | (branches.ratio != 1)
+        # Equipment whose position in the model is neutral can still move.
+        taps, steps = system.grid.taps, system.grid.shunt_steps
+        self.is_phase_shifter, self.has_shunt = branches.shift_deg != 0, system.grid.buses.shunt_susceptance_pu != 0
+        self.is_phase_shifter[taps.branch_index[taps.shift_deg != 0]] = self.has_shunt[steps.bus_index] = True
         # An area's own branches precede the ties that it shares with their from ends' areas.
         local_branch = np.arange(len(branches)) - partition.branch_start[self.bus_area[self.end_bus[:, 0]]]
         local_end = 2 * local_branch[:, None] + np.arange(2)

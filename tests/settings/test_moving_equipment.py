@@ -1,0 +1,103 @@
+"""Equipment moves under a running cluster. pandapower supplies the readings, and the result of each what-if."""
+
+import asyncio
+import json
+
+import pytest
+
+from gridtwin.client.operator import OperatorClient
+from gridtwin.cluster.initialization import get_profile_path
+from gridtwin.model.times import parse_time
+from gridtwin.protocol.what_if import Action
+from gridtwin.runtime.profile import load_profile
+from tests.console.cluster import run_cluster
+from tests.console.field import Field
+from tests.polling import TIMEOUT_S
+from tests.settings.network import (
+    MODEL_SETTINGS,
+    SHUNT_ID,
+    TAP_ID,
+    create_network,
+    expect_settings,
+    get_settings,
+    is_estimate_right,
+    list_points,
+    solve_network,
+    write_model,
+)
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+LOST_LINE_ID = 1
+STEPS = [
+    ({"tap": -2}, True),
+    ({"shifter": 3, "capacitor": 3}, True),
+    ({"generator": 0}, True),
+    ({"generator": 1}, True),
+    ({"tap": 2}, False),
+    ({"tap": 2, "capacitor": 0}, True),
+    ({"capacitor": 2}, False),
+    ({"shifter": -2}, False),
+    ({"capacitor": 2, "shifter": -2}, True),
+    ({"generator": 0}, False),
+]
+"""New positions, and whether their sensors report them."""
+
+
+class MovingField(Field):
+    def reset(self):
+        self.offline_gateways, self.remaining_reading_count, self.forced_values = frozenset(), 0, {}
+        self.set_network(create_network(MODEL_SETTINGS), MODEL_SETTINGS)
+
+    def set_network(self, net, reported):
+        values = {point[0].encode(): float(point[-1]) for point in list_points(net, reported)}
+        self.values = [values[sensor_id] for sensor_id in self.system.sensors.id.tolist()]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    system = write_model(tmp_path_factory.mktemp("model"))
+    with run_cluster(tmp_path_factory.mktemp("cluster"), system) as supervisor:
+        yield system, supervisor.config_path
+
+
+async def wait_for_state(client, net, expected_settings):
+    deadline_s = asyncio.get_running_loop().time() + TIMEOUT_S
+    while True:
+        document = await client.get_state()
+        if get_settings(document) == expected_settings and is_estimate_right(document, net):
+            return document
+        assert asyncio.get_running_loop().time() < deadline_s, (document["settings"], document["rejected_sensors"])
+        await asyncio.sleep(0.2)
+
+
+async def test_versions_and_what_ifs_follow_right_and_stuck_position_sensors(cluster):
+    system, config_path = cluster
+    actual, reported = dict(MODEL_SETTINGS), dict(MODEL_SETTINGS)
+    async with OperatorClient(load_profile(get_profile_path(config_path, "operator")), timeout_s=TIMEOUT_S) as client:
+        with MovingField(system, config_path) as field:
+            for change, is_reported in [({}, True), *STEPS]:
+                actual, reported = actual | change, reported | (change if is_reported else {})
+                net, expected = create_network(actual), expect_settings(actual, reported)
+                field.set_network(net, reported)
+                document = await wait_for_state(client, net, expected)
+                version = document["version"]
+
+                job = await client.run_what_if([Action("lose_branch", LOST_LINE_ID)], version=version)
+                net.line.loc[LOST_LINE_ID, "in_service"] = False
+                solve_network(net)
+                expected_mw = dict(net.res_line.p_from_mw) | {TAP_ID + i: mw for i, mw in net.res_trafo.p_hv_mw.items()}
+                flows_mw = {item.branch_id: item.p_from_mw for item in job.result.flow_changes}
+                assert len(flows_mw) >= 8
+                assert flows_mw == pytest.approx({key: expected_mw[key] for key in flows_mw}, abs=0.1), actual
+                assert job.result.base_mismatch_mw < 0.1
+
+                if not is_reported:
+                    past = await client.export_past_state(parse_time(document["as_of"]), version)
+                    assert get_settings(json.loads(past)) == expected
+            provenance = await client.get_provenance(bus_id=2, version=version)
+            assert provenance.values["generator_status:1"].flags == ["conflict"]
+            statuses = {reading.sensor_id: (reading.status, reading.residual_sigmas) for reading in provenance.readings}
+            assert statuses["generator"] == ("contradicted_by_flows", None)
+            assert statuses["kv-2"] == ("used", pytest.approx(0, abs=1))
+            assert (await client.get_provenance(branch_id=TAP_ID, version=version)).values["tap_position"].value == 2
+            assert f"shunt_step:{SHUNT_ID}" in (await client.get_provenance(bus_id=6, version=version)).values
