@@ -12,6 +12,8 @@ from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.errors import PermissionDeniedError
 from gridtwin.model.times import get_system_time_us, parse_time
+from tests.api.harness import wait_until as wait_until_async
+from tests.cluster.test_commands import run_command as run_gridtwin
 from tests.console.cluster import run_cluster
 from tests.console.field import MARKUP_NAME, TRIGGER_NAME, WEAK_NAME, Field, create_system, find_branch
 from tests.polling import TIMEOUT_S
@@ -37,7 +39,7 @@ async def wait_for_loading(client, is_overloaded, duration_s):
             await asyncio.sleep(0.2)
 
 
-async def test_alarms_survive_failover_and_a_restart_of_every_node(tmp_path):
+async def test_alarms_survive_failover_a_restart_of_every_node_and_a_lost_metadata_store(tmp_path):
     system = create_system()
     with run_cluster(tmp_path, system) as supervisor, Field(system, supervisor.config_path) as field:
         profile = get_profile_path(supervisor.config_path, "operator")
@@ -69,6 +71,12 @@ async def test_alarms_survive_failover_and_a_restart_of_every_node(tmp_path):
             kept = await wait_for_alarm(client, MARKUP_NAME, "acknowledged")
             assert (kept.id, kept.started_at, kept.acknowledged_by) == (standing.id, standing.started_at, "operator")
             assert (await wait_for_alarm(client, WEAK_NAME, "shelved")).shelf_reason == "under repair"
+
+            supervisor.wipe_node("metadata-0")
+            await wait_until_async(lambda: "store_lost" in supervisor.get_log_path("sequencer-0").read_text())
+            await asyncio.to_thread(run_gridtwin, "metadata", "restore", supervisor.config_path)
+            assert (await wait_for_alarm(client, MARKUP_NAME, "acknowledged")).id == standing.id
+            await wait_for_alarm(client, WEAK_NAME, "shelved")
 
         app = typer.Typer()
         alarm_commands.register(app)

@@ -11,7 +11,8 @@ from gridtwin.errors import AuthenticationError, NotFoundError, UnavailableError
 from gridtwin.metadata.factory import create_store
 from gridtwin.runtime.profile import load_gateway_profiles
 from gridtwin.runtime.security import Security
-from gridtwin.versions.answers import BUCKET_PREFIX
+from gridtwin.versions.answers import BUCKET_PREFIX, _Bucket
+from gridtwin.versions.manifest import decode_record
 from tests.cluster.test_commands import run_command
 from tests.polling import TIMEOUT_S, retry_while_unavailable, wait_until
 
@@ -24,7 +25,9 @@ async def list_answer_buckets(cluster):
     store = create_store(cluster.config, cluster.security)
     entries = await retry_while_unavailable(store.list_prefix, BUCKET_PREFIX)
     await store.close()
-    return {key: entry.value for key, entry in entries.items()}
+    # Alarms keep adding entries, so buckets are compared entry by entry.
+    buckets = {key: decode_record(entry.value, _Bucket) for key, entry in entries.items()}
+    return {(key, digest): item for key, bucket in buckets.items() for digest, item in bucket.recent.items()}
 
 
 async def test_lost_metadata_store_is_restored_without_reusing_a_version(running_cluster, tmp_path):
