@@ -59,6 +59,20 @@ The wrong guess was that the listed faults were all. With them fixed, the benchm
 - Past states are limited by count, not bytes, so that the limit scales with the grid as the stored versions do. The storm workload
   itself asks for one per second, so only the sustained rate can tell it from abuse.
 
+## Result
+
+`scenarios/isolation.toml` on an idle 32-core machine, three runs each, none with a violation:
+
+| Beside | p99 freshness in ms | Median against undisturbed | Lowest coverage |
+|---|---|---|---|
+| Nothing | 248, 239, 232 | | 1 |
+| The gateway | 243, 243, 239 | +2% | 0.9998 |
+| The viewer | 236, 246, 241 | +1% | 1 |
+| The operator | 338, 274, 306 | **+28%, a miss** | 1 |
+
+The operator's cause is not established. Its p50 hardly moves, which suggests the initial burst of 200 writes on each API node, each
+with four audit syncs on the shared disk. Runs of overrides alone and what-ifs alone on a loaded machine did not separate them.
+
 ## Sessions
 
 The cookie held the person's own credential, which cannot be revoked for one browser. A session now has a signed credential with an
