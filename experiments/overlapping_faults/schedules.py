@@ -1,0 +1,211 @@
+"""Each schedule injects its faults into a Trial, and may return sensor IDs whose readings are checked by sensor too."""
+
+import asyncio
+import shutil
+
+import numpy as np
+
+from gridtwin.model.sensors import SensorKind
+
+A, B, C = "log-0-0", "log-0-1", "log-0-2"
+
+
+def with_layout(**counts):
+    def set_layout(schedule):
+        schedule.layout = counts
+        return schedule
+
+    return set_layout
+
+
+def truncate_open_segments(trial, name):
+    for path in (trial.data_directory / name).glob("shard-*/open/*"):
+        length = len(path.read_bytes().rstrip(b"\0"))
+        with path.open("r+b") as file:
+            file.truncate(length // 2)
+
+
+def change_rating(trial, rating_mva):
+    return trial.model.change_branch(5, rating_mva=rating_mva)
+
+
+def add_sensor(trial, sensor_id, gateway_index=0):
+    """Return a model with one more voltage sensor, which the gateway reports once it knows it."""
+    sensors = trial.system.sensors
+    row = np.flatnonzero((sensors.kind == SensorKind.VOLTAGE_PU) & (sensors.gateway_index == gateway_index))[0]
+    gateway_id, bus_id = sensors.gateway_id[gateway_index].decode(), trial.system.grid.buses.id[sensors.element_index[row]]
+    trial.values[gateway_id][sensor_id] = trial.values[gateway_id][sensors.id[row].decode()] + trial.random.random() / 1e3
+    return trial.model.add_sensor(sensor_id, gateway_id, SensorKind.VOLTAGE_PU, bus_id, 0.004)
+
+
+async def lose_metadata(trial):
+    names = trial.get_names("metadata", "etcd")
+    await trial.kill_nodes(*names)
+    for name in names:
+        shutil.rmtree(trial.data_directory / name)
+    await trial.start_nodes(*names)
+    await asyncio.sleep(4)
+
+
+async def restore_metadata(trial):
+    for _ in range(6):
+        if await trial.run_command("metadata", "restore") == 0:
+            return await trial.wait_for_versions()
+        await asyncio.sleep(3)
+    return trial.report_violation("the metadata store cannot be restored")
+
+
+@with_layout(spare_count=1)
+async def lose_second_copy(trial):
+    """Seed 1: an old image. Seed 2: truncation. Seed 3: the open segments are deleted. Seed 4: an empty disk."""
+    for damage in ("image", "truncate", "delete"):
+        await trial.kill_nodes(C)
+        image = trial.save_image(A)
+        await asyncio.sleep(4)
+        await trial.kill_nodes(A, B)
+        if damage == "image":
+            trial.restore_image(A, image)
+        elif damage == "truncate":
+            truncate_open_segments(trial, A)
+        else:
+            shutil.rmtree(trial.data_directory / A / "shard-0/open")
+        await trial.start_nodes(A, C)
+        await asyncio.sleep(14)
+        await trial.check_readings(may_refuse=True)
+        await trial.start_nodes(B)
+        await trial.wait_for_versions()
+        await trial.wait_for_health()
+
+
+async def restore_after_model_changes(trial):
+    """The metadata store is lost after a change, and every node restarts without its copies before the restore."""
+    await trial.apply_model(add_sensor(trial, "new-1"))
+    await asyncio.sleep(3)
+    await lose_metadata(trial)
+    await restore_metadata(trial)
+    await trial.apply_model(add_sensor(trial, "new-2"))
+    await asyncio.sleep(3)
+    await lose_metadata(trial)
+    await trial.kill_nodes(*trial.get_names())
+    await trial.start_nodes(*trial.get_names())
+    await asyncio.sleep(10)
+    await restore_metadata(trial)
+    await trial.apply_model(trial.original)
+    await asyncio.sleep(3)
+    return ["new-1", "new-2"]
+
+
+async def restore_with_new_log_disk(trial):
+    """One machine, with a log replica, a sequencer and the metadata store, is replaced after a model change."""
+    await trial.apply_model(add_sensor(trial, "new-1"))
+    await asyncio.sleep(3)
+    names = [A, "sequencer-0", "worker-0", "api-0", *trial.get_names("metadata")]
+    await trial.kill_nodes(*names)
+    for name in names:
+        shutil.rmtree(trial.data_directory / name, ignore_errors=True)
+    await trial.start_nodes(*names)
+    await asyncio.sleep(12)
+    await trial.check_readings(may_refuse=True)
+    await restore_metadata(trial)
+    await asyncio.sleep(3)
+    return ["new-1"]
+
+
+async def power_off_after_absence(trial):
+    """A replica misses two changes. After a power loss it must form the quorum, without the machine's copies."""
+    await trial.kill_nodes(C)
+    await trial.apply_model(add_sensor(trial, "new-1"))
+    await trial.apply_model(add_sensor(trial, "new-2"))
+    await asyncio.sleep(2)
+    names = [name for name in trial.get_names() if name != C]
+    await trial.kill_nodes(*names)
+    shutil.rmtree(trial.data_directory / "_models")
+    await trial.start_nodes(*(name for name in trial.get_names() if name != A))
+    await trial.wait_for_versions()
+    await trial.start_nodes(A)
+    return ["new-1", "new-2"]
+
+
+@with_layout(shard_count=2)
+async def move_sensors(trial):
+    """One gateway is offline through all changes. Sensors are removed, added again, and moved between gateways."""
+    sensors = trial.system.sensors
+    first, last = (sensors.gateway_id[index].decode() for index in (0, -1))
+    rows = np.flatnonzero((sensors.kind == SensorKind.VOLTAGE_PU) & (sensors.gateway_index == 0))
+    moved_id, removed_id = (sensors.id[row].decode() for row in rows[:2])
+    trial.gateways[first].disconnect()
+    await trial.apply_model(add_sensor(trial, "new-1"))
+    await trial.apply_model(trial.model.remove_sensors(trial.model.sensors.id == removed_id.encode()))
+    trial.values[last][moved_id] = trial.values[first][moved_id] + 1e-4
+    last_index = np.flatnonzero(trial.model.sensors.gateway_id == last.encode())[0]
+    await trial.apply_model(trial.model.change_sensor(moved_id, gateway_index=last_index))
+    await asyncio.sleep(2)
+    await trial.gateways.pop(first).close()
+    await trial.start_gateway(first)
+    await asyncio.sleep(3)
+    trial.gateways[last].disconnect()
+    await trial.apply_model(trial.original)
+    await trial.apply_model(trial.model.remove_sensors(trial.model.sensors.gateway_index == 1))
+    await asyncio.sleep(2)
+    await trial.apply_model(trial.original)
+    trial.gateways[last].start()
+    await asyncio.sleep(25)
+    await trial.run_command("log", "compact")
+    return [moved_id, removed_id, "new-1"]
+
+
+@with_layout(metadata="etcd")
+async def restore_old_etcd_images(trial):
+    """All machines lose power, and one etcd member returns on an old image before the last one does."""
+    first, second, third = trial.get_names("etcd")
+    await trial.kill_nodes(third)
+    image = trial.save_image(first)
+    await asyncio.sleep(8)
+    await trial.kill_nodes(*(name for name in trial.get_names() if name != third))
+    trial.restore_image(first, image)
+    await trial.start_nodes(*(name for name in trial.get_names() if name != second))
+    await asyncio.sleep(20)
+    await trial.start_nodes(second)
+    await trial.wait_for_versions()
+
+
+async def restore_old_embedded_image(trial):
+    """The metadata node returns on an image that is 8 s old."""
+    (name,) = trial.get_names("metadata")
+    image = trial.save_image(name)
+    await asyncio.sleep(8)
+    await trial.kill_nodes(name)
+    trial.restore_image(name, image)
+    await trial.start_nodes(name)
+    await asyncio.sleep(12)
+    await trial.run_command("cluster", "status")
+
+
+@with_layout(spare_count=2)
+async def damage_at_random(trial):
+    """One disk at a time is damaged, while another replica crashes, is drained, or misses a model change."""
+    names, images = trial.get_names("log"), {}
+    for round_index in range(6):
+        name, other = trial.random.sample(names, 2)
+        images.setdefault(name, trial.save_image(name))
+        images.setdefault(other, trial.save_image(other))
+        await trial.kill_nodes(other)
+        change = asyncio.create_task(trial.apply_model(add_sensor(trial, f"new-{round_index}", round_index)))
+        await asyncio.sleep(trial.random.choice([1, 3, 5, 11]))
+        await trial.kill_nodes(name)
+        paths = sorted(path for path in (trial.data_directory / name).rglob("*") if path.is_file())
+        damage = trial.random.choice(["image", "delete", "truncate", "flip", "wipe"])
+        if damage == "image":
+            trial.restore_image(name, images[name])
+        elif damage == "wipe":
+            shutil.rmtree(trial.data_directory / name)
+        for path in trial.random.sample(paths, min(3, len(paths))) if damage in ("delete", "truncate", "flip") else ():
+            trial.log(damage, path.relative_to(trial.data_directory))
+            data = bytearray(path.read_bytes())
+            offset = trial.random.randrange(len(data.rstrip(b"\0")) or 1)
+            data[offset : offset + 1] = bytes(byte ^ 4 for byte in data[offset : offset + 1])
+            path.unlink() if damage == "delete" else path.write_bytes(data[:offset] if damage == "truncate" else data)
+        await trial.start_nodes(name, other)
+        await trial.check_readings(may_refuse=True)
+        await change
+        await trial.wait_for_health()
