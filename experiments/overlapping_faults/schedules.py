@@ -5,6 +5,9 @@ import shutil
 
 import numpy as np
 
+from gridtwin.errors import UnavailableError
+from gridtwin.metadata.etcd_values import encode_bytes, encode_value
+from gridtwin.metadata.factory import create_store
 from gridtwin.model.sensors import SensorKind
 
 A, B, C = "log-0-0", "log-0-1", "log-0-2"
@@ -25,16 +28,17 @@ def truncate_open_segments(trial, name):
             file.truncate(length // 2)
 
 
-def change_rating(trial, rating_mva):
-    return trial.model.change_branch(5, rating_mva=rating_mva)
-
-
 def add_sensor(trial, sensor_id, gateway_index=0):
     """Return a model with one more voltage sensor, which the gateway reports once it knows it."""
     sensors = trial.system.sensors
     row = np.flatnonzero((sensors.kind == SensorKind.VOLTAGE_PU) & (sensors.gateway_index == gateway_index))[0]
-    gateway_id, bus_id = sensors.gateway_id[gateway_index].decode(), trial.system.grid.buses.id[sensors.element_index[row]]
-    trial.values[gateway_id][sensor_id] = trial.values[gateway_id][sensors.id[row].decode()] + trial.random.random() / 1e3
+    gateway_id, bus_id = (
+        sensors.gateway_id[gateway_index].decode(),
+        trial.system.grid.buses.id[sensors.element_index[row]],
+    )
+    trial.values[gateway_id][sensor_id] = (
+        trial.values[gateway_id][sensors.id[row].decode()] + trial.random.random() / 1e3
+    )
     return trial.model.add_sensor(sensor_id, gateway_id, SensorKind.VOLTAGE_PU, bus_id, 0.004)
 
 
@@ -57,7 +61,7 @@ async def restore_metadata(trial):
 
 @with_layout(spare_count=1)
 async def lose_second_copy(trial):
-    """Seed 1: an old image. Seed 2: truncation. Seed 3: the open segments are deleted. Seed 4: an empty disk."""
+    """The only intact copy of 4 s of readings is on a replica that stays away for longer than replace_after_s."""
     for damage in ("image", "truncate", "delete"):
         await trial.kill_nodes(C)
         image = trial.save_image(A)
@@ -166,19 +170,8 @@ async def restore_old_etcd_images(trial):
     await trial.start_nodes(*(name for name in trial.get_names() if name != second))
     await asyncio.sleep(20)
     await trial.start_nodes(second)
-    await trial.wait_for_versions()
-
-
-async def restore_old_embedded_image(trial):
-    """The metadata node returns on an image that is 8 s old."""
-    (name,) = trial.get_names("metadata")
-    image = trial.save_image(name)
-    await asyncio.sleep(8)
-    await trial.kill_nodes(name)
-    trial.restore_image(name, image)
-    await trial.start_nodes(name)
-    await asyncio.sleep(12)
-    await trial.run_command("cluster", "status")
+    await restore_metadata(trial)
+    await trial.wait_for_health(150)
 
 
 @with_layout(spare_count=2)
@@ -209,3 +202,114 @@ async def damage_at_random(trial):
         await trial.check_readings(may_refuse=True)
         await change
         await trial.wait_for_health()
+
+
+@with_layout(metadata="etcd")
+async def damage_etcd(trial):
+    """One member at a time loses, or has truncated, one of its files."""
+    patterns = ["etcd/member/snap/db", "etcd/member/wal/*.wal", "revisions.json", "etcd/member/snap"]
+    cases = [(pattern, is_deleted) for pattern in patterns for is_deleted in (True, False)][:-1]
+    for pattern, is_deleted in cases[trial.seed % 2 :: 2]:
+        name = trial.random.choice(trial.get_names("etcd"))
+        await trial.kill_nodes(name)
+        await asyncio.sleep(0.5)
+        for path in (trial.data_directory / name).glob(pattern):
+            trial.log("delete" if is_deleted else "truncate", path.relative_to(trial.data_directory))
+            if is_deleted:
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+            else:
+                data = path.read_bytes().rstrip(b"\0")
+                path.write_bytes(data[: len(data) // 2])
+        await trial.start_nodes(name)
+        await trial.wait_for_health(100)
+
+
+@with_layout(metadata="etcd")
+async def fill_etcd_quota(trial):
+    """Overwrites one value of 1 MB until etcd raises its space alarm."""
+    store, revision = create_store(trial.supervisor.config, trial.supervisor.security), 0
+    request = {"key": encode_bytes(b"filler"), "value": encode_value(b"filler", bytes(4), revision, bytes(10**6))}
+
+    async def fill_store():
+        while True:
+            try:
+                await store.post(0, "kv/put", request)
+            except UnavailableError as error:
+                if "space exceeded" in str(error):
+                    return
+
+    await asyncio.gather(*(fill_store() for _ in range(4)))
+    trial.log("the quota is exceeded")
+    await store.close()
+    await trial.wait_for_versions()
+
+
+@with_layout(spare_count=2)
+async def drain_replicas(trial):
+    """Two replicas are drained and stopped, the third is killed, and the gateways reboot, around a model change."""
+    offline_id = next(iter(trial.gateways))
+    trial.gateways[offline_id].disconnect()
+    for name in (A, B):
+        await trial.run_command("log", "drain", options=[name])
+        await trial.kill_nodes(name)
+        await trial.apply_model(add_sensor(trial, f"new-{name}"))
+    await trial.kill_nodes(C)
+    await trial.wait_for_versions()
+    for gateway_id in list(trial.gateways):
+        await trial.gateways.pop(gateway_id).close()
+        await trial.start_gateway(gateway_id)
+    await asyncio.gather(*(client.drain(20) for client in trial.gateways.values()))
+    await trial.check_readings()
+    # Every process loses its memory of the members, and the metadata store is lost too.
+    names = [name for name in trial.get_names() if name not in (A, B, C)]
+    await lose_metadata(trial)
+    await trial.kill_nodes(*names)
+    await trial.start_nodes(*names, A, B)
+    await asyncio.sleep(8)
+    await trial.check_readings(may_refuse=True)
+    await trial.start_nodes(C)
+    await restore_metadata(trial)
+
+
+@with_layout(spare_count=2)
+async def revive_drained_images(trial):
+    """Two former members return on images from before their drains, after the metadata store was lost."""
+    images = {name: trial.save_image(name) for name in (A, B)}
+    for name in images:
+        await trial.run_command("log", "drain", options=[name])
+    await asyncio.sleep(3)
+    await trial.kill_nodes(A, B)
+    for name, image in images.items():
+        trial.restore_image(name, image)
+    await trial.start_nodes(A, B)
+    await trial.check_readings(may_refuse=True)
+    await trial.wait_for_health()
+    await trial.kill_nodes(A, B)
+    await lose_metadata(trial)
+    for name, image in images.items():
+        trial.restore_image(name, image)
+    await trial.start_nodes(A, B)
+    await asyncio.sleep(8)
+    await trial.check_readings(may_refuse=True)
+    await restore_metadata(trial)
+
+
+@with_layout(spare_count=1)
+async def restore_old_machine_image(trial):
+    """The metadata store and one replica return on images from before a model change and a drain."""
+    (name,) = trial.get_names("metadata")
+    images = {item: trial.save_image(item) for item in (name, A, "api-0", "worker-0")}
+    await trial.apply_model(add_sensor(trial, "new-1"))
+    await trial.run_command("log", "drain", options=[B])
+    await asyncio.sleep(3)
+    names = trial.get_names() if trial.seed % 2 else list(images)
+    await trial.kill_nodes(*names)
+    for item, image in images.items():
+        trial.restore_image(item, image)
+    await trial.start_nodes(*names)
+    await asyncio.sleep(10)
+    await trial.check_readings(may_refuse=True)
+    await restore_metadata(trial)
+    await trial.apply_model(add_sensor(trial, "new-2"))
+    await asyncio.sleep(2)
+    return ["new-1", "new-2"]

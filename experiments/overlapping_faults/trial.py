@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
+import os
 import random
 import shutil
 import signal
@@ -16,7 +17,7 @@ from gridtwin.client.gateway import GatewayClient
 from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.errors import GridtwinError, UnavailableError
-from gridtwin.model.times import get_system_time_us
+from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.protocol.batch import READING_DTYPE
 from gridtwin.protocol.what_if import Action
 from gridtwin.runtime.profile import load_gateway_profiles
@@ -35,7 +36,7 @@ class Trial:
     def __init__(self, supervisor, system, directory, seed):
         self.supervisor, self.system, self.directory = supervisor, system, directory
         self.config_path, self.data_directory = supervisor.config_path, Path(supervisor.config.data_directory)
-        self.random, self.start_us = random.Random(seed), get_system_time_us()
+        self.seed, self.random, self.start_us = seed, random.Random(seed), get_system_time_us()
         self.model = self.original = EditedModel(system.grid, system.sensors)
         self.values = SteadyField(system, self.config_path, directory).values
         self.gateways, self.tasks, self.violations = {}, [], []
@@ -120,8 +121,6 @@ class Trial:
                 self.log("query failed:", repr(error)[:200])
 
     async def _get_as_of_us(self, client, version):
-        from gridtwin.model.times import parse_time
-
         return parse_time((await client.get_version(version)).as_of)
 
     async def start(self):
@@ -171,8 +170,6 @@ class Trial:
     def save_image(self, name):
         """Return a copy of the node's directory, as a snapshot of its disk would be."""
         pids = [pid for key, pid in self.supervisor.get_pids().items() if key.split(".")[0] == name]
-        import os
-
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
         time.sleep(0.02)

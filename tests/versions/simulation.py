@@ -21,6 +21,7 @@ from gridtwin.versions.heartbeat import send_heartbeats
 from gridtwin.versions.manifest import Head, decode_record
 from gridtwin.versions.messages import HEARTBEAT_INTERVAL_S
 from gridtwin.versions.sequencer import Sequencer
+from gridtwin.versions.witness import VersionWitness
 from gridtwin.versions.worker import Worker
 
 AREA_COUNT = 6
@@ -243,7 +244,7 @@ class World:
         async def run_node():
             if name in SEQUENCERS:
                 home_worker = np.repeat(range(len(WORKERS)), AREA_COUNT // len(WORKERS)).tolist()
-                await Sequencer(context, process, home_worker, self.generator).run()
+                await Sequencer(context, process, home_worker, self.generator, VersionWitness(True)).run()
             worker = Worker(context, TracingEstimator(self, name), process, process, Mock())
             await asyncio.gather(
                 *(

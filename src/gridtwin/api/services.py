@@ -24,16 +24,24 @@ from gridtwin.telemetry.client import FrameClient
 from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.manifest import Manifest
 from gridtwin.versions.reader import AreaRecord, VersionReader
+from gridtwin.versions.witness import VersionWitness
 from gridtwin.whatif.dispatch import WhatIfDispatcher
 
 
 class Services:
-    def __init__(self, context: NodeContext, shards: ShardClient, blobs: BlobStore, frames: FrameClient) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        shards: ShardClient,
+        blobs: BlobStore,
+        frames: FrameClient,
+        witness: VersionWitness | None = None,
+    ) -> None:
         self.context = context
         self.shards = shards
         self.blobs = blobs
         self.frames = frames
-        self.reader = VersionReader(context, blobs)
+        self.reader = VersionReader(context, blobs, witness)
         self.heads = SharedHeadReader(self.reader.get_head)
         """The only source of "latest" for a client."""
         self.feed = VersionFeed(self.reader)
@@ -55,6 +63,8 @@ class Services:
         models, newest = self.context.models, self.reader.newest_manifest
         if model_hash is not None:
             return await self.models.prepare(await models.find_model(model_hash))
+        if newest is None and (self.reader.witness.version or not self.reader.witness.is_informed):
+            newest = await self.heads.get_head()  # The model with which this node started may be an earlier one.
         return self.models.active if newest is None else await self.models.prepare(await models.load_model(newest))
 
     async def _prepare_model(self, system: System) -> ModelServices:

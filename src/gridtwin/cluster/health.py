@@ -54,7 +54,8 @@ async def check_publication(metadata: MetadataStore, config: ClusterConfig, peer
         while manifest is None or manifest == first:
             status.version = None if manifest is None else manifest.version
             if time.monotonic() > deadline_s:
-                raise UnavailableError(f"no version was published for {STALE_AFTER_S:g} s")
+                hint = "" if manifest else "; if the metadata store was lost, run `gridtwin metadata restore`"
+                raise UnavailableError(f"no version was published for {STALE_AFTER_S:g} s{hint}")
             await asyncio.sleep(POLL_INTERVAL_S)
             manifest = await _fetch_manifest(metadata)
         status.version = manifest.version

@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 from xxhash import xxh3_64_digest
 
+from gridtwin.alarms.store import HEAD_KEY as ALARM_HEAD_KEY
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.blobs import SUMMARY_TIMEOUT_S, BlobRef, GetBlob, GetShardSummary, ShardSummary
 from gridtwin.log.membership import fetch_membership, store_membership
@@ -73,6 +74,11 @@ async def restore_metadata(
         if entry is None or count_bucket_entries(entry.value) < count_bucket_entries(value):
             revision = entry.revision if entry else 0
             _require_written(await store.compare_and_swap(key, revision, value) is not None, f"{key=}")
+    # A store that went back in time has an old list, which would reuse revisions and the pages of its history.
+    if (entry := await store.get(ALARM_HEAD_KEY)) is not None:
+        _require_written(
+            await store.compare_and_swap(ALARM_HEAD_KEY, entry.revision, None) is not None, "the alarm list"
+        )
     # Workers refuse a term below one that they have seen. A takeover adds 1, so the time in ms exceeds every term.
     head = Head(time.time_ns() // 1_000_000, manifest, is_successor_lost=True)
     _require_written(await store.compare_and_swap(HEAD_KEY, 0, encode_record(head)) is not None, "the head")

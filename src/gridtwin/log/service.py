@@ -23,7 +23,7 @@ from gridtwin.log.salvage import index_damaged_files, list_salvageable_indexes, 
 from gridtwin.log.state import ProtocolLimits
 from gridtwin.log.status import CompactLog, GetLogStatus, LogNodeStatus, describe_replica
 from gridtwin.log.store import SegmentCodec, SegmentStore
-from gridtwin.log.tagged_blobs import find_tagged_blobs
+from gridtwin.log.tagged_blobs import find_recent_tag, find_tagged_blobs
 from gridtwin.log.transfer import SegmentTransfer
 
 if TYPE_CHECKING:
@@ -56,7 +56,7 @@ class LogService:
 
     async def run(self) -> None:
         context = self._context
-        context.server.register(GetLogStatus, lambda _: self.get_status())
+        context.server.register(GetLogStatus, self._report_status)
         context.server.register(CompactLog, self._compact_log)
         context.server.register(LogPing, lambda _: None)
         context.server.register(PutBlob, self._put_blob)
@@ -74,6 +74,14 @@ class LogService:
         if self.replica is None:
             return LogNodeStatus("spare" if self._is_spare else "starting")
         return describe_replica(self.replica)
+
+    async def _report_status(self, request: GetLogStatus) -> LogNodeStatus:
+        status = self.get_status()
+        if request.needs_version and (replica := self.replica) is not None:
+            streams = replica.core.streams.values()
+            counts = {stream.stream_id: stream.durable_count for stream in streams if stream.kind == StreamKind.BLOB}
+            status.version = await asyncio.to_thread(find_recent_tag, replica.store, counts) or None
+        return status
 
     async def _run_spare(self, coordinator: Coordinator) -> Membership:
         """Return when the node joins a shard. Meanwhile it offers the entries of a shard that it has left."""

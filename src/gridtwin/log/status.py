@@ -13,7 +13,7 @@ CURRENT_AGE_S = 10.0
 
 
 class GetLogStatus(msgspec.Struct):
-    pass
+    needs_version: bool = False
 
 
 class CompactLog(msgspec.Struct):
@@ -43,6 +43,8 @@ class LogNodeStatus(msgspec.Struct):
     data_bytes: int = 0
     disk_state: str = "normal"
     damaged_segment_count: int = 0
+    version: int | None = None
+    """With `needs_version`, that of a recent manifest on this replica's disk, if there is one."""
 
     @property
     def needs_attention(self) -> bool:

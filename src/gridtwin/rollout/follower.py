@@ -24,7 +24,7 @@ from gridtwin.model.system import System
 from gridtwin.rollout.per_model import SPARE_LIFETIME_S, PerModel
 from gridtwin.rollout.records import ModelChange, PrepareModel, Progress
 from gridtwin.rollout.store import ModelStore, record_use
-from gridtwin.runtime.files import write_file_atomically
+from gridtwin.runtime.files import read_checked_json, write_checked_json
 from gridtwin.runtime.process import release_freed_memory
 from gridtwin.versions.manifest import HEAD_KEY, Activation, Head, Manifest, decode_record
 
@@ -48,6 +48,12 @@ logger = structlog.get_logger()
 class _Pointer(msgspec.Struct, frozen=True):
     model_hash: str
     record: BlobRef | None = None
+    history_id: str = ""
+    first_version: int = 0
+
+    def is_after(self, manifest: Manifest) -> bool:
+        """Whether the metadata store has gone back in time. An earlier model would reject the added sensors."""
+        return manifest.history_id == self.history_id and manifest.version < self.first_version
 
 
 @dataclass
@@ -65,6 +71,7 @@ class ModelFollower:
         self._context = context
         self._store: ModelStore | None = None
         self._system: System | None = None
+        self._pointer = _Pointer("")
         self._consumers: list[PerModel[Any]] = []
         self._candidate: _Candidate | None = None
         self._incoming_hash: str | None = None
@@ -173,11 +180,11 @@ class ModelFollower:
     async def _start(self) -> None:
         saved = None
         with contextlib.suppress(OSError, msgspec.DecodeError):
-            saved = msgspec.json.decode((self._context.data_directory / POINTER_NAME).read_bytes(), type=_Pointer)
+            saved = read_checked_json(self._context.data_directory / POINTER_NAME, _Pointer)
         while self._system is None:
             try:
                 pointer = await self._choose_first_model(saved)
-                self._system = await self._load(pointer)
+                self._system, self._pointer = await self._load(pointer), pointer
             except UnavailableError as error:
                 await asyncio.sleep(error.retry_after_s)
             else:
@@ -191,7 +198,7 @@ class ModelFollower:
             if saved is None:
                 raise
             return saved
-        if manifest is not None:
+        if manifest is not None and not (saved and saved.is_after(manifest)):
             return _get_pointer(manifest)
         if saved is not None:
             return saved
@@ -208,7 +215,10 @@ class ModelFollower:
     async def _follow_head(self) -> None:
         started_at_s = time.monotonic()
         manifest = await self.read_head()
-        self._confirmed_at_s = started_at_s
+        if manifest is not None and self._pointer.is_after(manifest):
+            manifest = None
+        if manifest is not None:
+            self._confirmed_at_s = started_at_s
         if manifest is not None and manifest.model_hash != self.system.content_hash:
             self._incoming_hash = manifest.model_hash
             self._pin_models()
@@ -217,7 +227,7 @@ class ModelFollower:
             # A restore of the metadata store can lose the newest version, and its keys would then be assigned again.
             if manifest.activation is not None and manifest.version == manifest.activation.first_version:
                 return self.request_poll()
-            self._system, self._incoming_hash = system, None
+            self._system, self._pointer, self._incoming_hash = system, pointer, None
             self._pin_models()
             logger.info("model_activated", model_hash=pointer.model_hash)
             await self._save_pointer(pointer)
@@ -301,8 +311,10 @@ class ModelFollower:
     async def _save_pointer(self, pointer: _Pointer) -> None:
         with contextlib.suppress(OSError):  # On a full disk, the next start waits for the metadata store.
             path = self._context.data_directory / POINTER_NAME
-            await asyncio.to_thread(write_file_atomically, path, msgspec.json.encode(pointer))
+            await asyncio.to_thread(write_checked_json, path, pointer)
 
 
 def _get_pointer(manifest: Manifest) -> _Pointer:
-    return _Pointer(manifest.model_hash, manifest.activation.record if manifest.activation else None)
+    if (activation := manifest.activation) is None:
+        return _Pointer(manifest.model_hash)
+    return _Pointer(manifest.model_hash, activation.record, manifest.history_id, activation.first_version)

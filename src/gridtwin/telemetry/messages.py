@@ -68,6 +68,8 @@ class ReadingsRequest(msgspec.Struct, frozen=True):
     """The event time and sensor key of the last identity of the previous page."""
     cut: bytes | None = None
     """Without a cut, the answer includes everything that was acknowledged before the request."""
+    point_count: int | None = None
+    """Of the model by which the sensors were selected. A log node whose model has more refuses the request."""
 
 
 class ReadingsResponse(msgspec.Struct, frozen=True):
@@ -83,3 +85,5 @@ class DigestsRequest(msgspec.Struct, frozen=True):
     start_us: int
     end_us: int
     interval_us: int
+    point_count: int | None = None
+    """As in ReadingsRequest."""

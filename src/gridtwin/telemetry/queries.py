@@ -89,7 +89,7 @@ class TelemetryQueries:
         calls = []
         for shard in np.unique(sensor_shard).tolist():
             ranges = _find_ranges(sensor_index[sensor_shard == shard])
-            request = messages.ReadingsRequest(ranges, start_us, end_us, limit, after)
+            request = messages.ReadingsRequest(ranges, start_us, end_us, limit, after, point_count=len(self.catalog))
             calls.append(self._scan_shard(shard, request, messages.ReadingsResponse))
         responses = await asyncio.gather(*calls)
         readings = np.frombuffer(b"".join(response.readings for response in responses), messages.STORED_READING_DTYPE)
@@ -124,7 +124,9 @@ class TelemetryQueries:
 
         async def fill_rows(shard: int) -> None:
             is_in_shard = self._key_shard[distinct] == shard
-            request = messages.DigestsRequest(distinct[is_in_shard].tolist(), start_us, end_us, interval_us)
+            request = messages.DigestsRequest(
+                distinct[is_in_shard].tolist(), start_us, end_us, interval_us, len(self.catalog)
+            )
             data = await self._scan_shard(shard, request, bytes)
             shard_digests = np.frombuffer(data, messages.DIGEST_DTYPE).reshape(-1, interval_count)
             for name in ("count", "checksum"):

@@ -259,17 +259,23 @@ class FrameService:
             convert_to_stored(table.layout.system, item) for item in table.overrides.select_active(request.as_of_us)
         ]
 
+    def _require_current_selection(self, point_count: int | None) -> None:
+        if point_count is not None and point_count < len(self.models.active.layout.catalog):
+            raise UnavailableError(f"the request is for an earlier model, with {point_count=}, and may omit sensors")
+
     async def _read_readings(self, request: messages.ReadingsRequest) -> messages.ReadingsResponse:
         if not 1 <= request.limit <= messages.MAX_PAGE_READING_COUNT:
             raise InvalidInputError(
                 f"limit={request.limit} is invalid; expected 1 to {messages.MAX_PAGE_READING_COUNT}"
             )
+        self._require_current_selection(request.point_count)
         page, is_last_page = await self.run_scan(
             request.cut, lambda scan: read_reading_page(self.models.active.layout, scan, request)
         )
         return messages.ReadingsResponse(get_array_bytes(page), is_last_page)
 
     async def _compute_digests(self, request: messages.DigestsRequest) -> memoryview:
+        self._require_current_selection(request.point_count)
         return get_array_bytes(
             await self.run_scan(None, lambda scan: compute_digests(self.models.active.layout, scan, request))
         )

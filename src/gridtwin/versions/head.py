@@ -19,6 +19,7 @@ from gridtwin.versions.manifest import (
     decode_record,
     encode_record,
 )
+from gridtwin.versions.witness import VersionWitness
 
 LOST_STORE_DELAY_S = 2.0
 
@@ -32,7 +33,8 @@ class TermLostError(Exception):
 class HeadWriter:
     """Holds the last head that this sequencer read or wrote. Its methods must not run concurrently."""
 
-    def __init__(self, metadata: MetadataStore, blob_store: BlobStore) -> None:
+    def __init__(self, metadata: MetadataStore, blob_store: BlobStore, witness: VersionWitness) -> None:
+        self._witness = witness
         self._metadata = metadata
         self._blob_store = blob_store
         self.head = Head(0, None)
@@ -43,8 +45,8 @@ class HeadWriter:
         stored = await self._metadata.get(HEAD_KEY)
         if stored is None:
             self._set_head(Head(0, None), 0)
-        elif stored.revision != self.revision:
-            self._set_head(decode_record(stored.value, Head), stored.revision)
+        elif (head := decode_record(stored.value, Head)) != self.head or stored.revision != self.revision:
+            self._set_head(head, stored.revision)
 
     async def confirm_term(self) -> None:
         revision = self.revision
@@ -54,11 +56,26 @@ class HeadWriter:
 
     async def start_term(self) -> None:
         """Increment the term, which makes every earlier commit that is still in flight fail."""
-        if self.revision == 0 and (version := await self._blob_store.find_highest_tag()):
-            logger.error("metadata_store_lost", logged_version=version, remedy="run `gridtwin metadata restore`")
-            await asyncio.sleep(LOST_STORE_DELAY_S)
-            raise UnavailableError(f"the metadata store has no head, but the log has {version=}")
+        if not self._witness.is_informed:
+            raise UnavailableError("no shard has said which versions it holds")
+        if self.revision == 0 or self.head.get_newest_version() < self._witness.version:
+            await self._compare_with_log()
         await self._swap_head(replace(self.head, term=self.head.term + 1))
+
+    async def _compare_with_log(self) -> None:
+        """Raise an error if the head is behind the log. Such a head is deleted, so that nothing builds on the store."""
+        version = await self._blob_store.find_highest_tag()
+        await self.confirm_term()
+        if version <= self.head.get_newest_version():
+            self._witness.version = version
+            return
+        if self.revision != 0:
+            logger.error("metadata_store_rolled_back", head_version=self.head.get_newest_version())
+            if await self._metadata.compare_and_swap(HEAD_KEY, self.revision, None) is None:
+                raise TermLostError(f"the head is no longer at revision={self.revision}")
+        logger.error("metadata_store_lost", logged_version=version, remedy="run `gridtwin metadata restore`")
+        await asyncio.sleep(LOST_STORE_DELAY_S)
+        raise UnavailableError(f"the metadata store has no head, but the log has {version=}")
 
     async def commit_version(
         self, as_of_us: int, time_us: int, model_hash: str, parts: tuple[PartRef, ...], record: BlobRef | None = None
@@ -96,6 +113,7 @@ class HeadWriter:
 
     def _set_head(self, head: Head, revision: int) -> None:
         self.head, self.revision, self._manifest_blob = head, revision, None
+        self._witness.version = max(self._witness.version, head.manifest.version if head.manifest else 0)
 
     def _store_manifest(self) -> None:
         """Start to store the head's manifest, off the critical path of the next commit.

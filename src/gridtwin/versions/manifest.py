@@ -83,6 +83,10 @@ class Head(msgspec.Struct, frozen=True, omit_defaults=True):
     is_successor_lost: bool = False
     """`manifest` was recovered from the log. Clients may have seen one more version, whose number is never reused."""
 
+    def get_newest_version(self) -> int:
+        """Return the highest version that clients may have seen."""
+        return self.manifest.version + self.is_successor_lost if self.manifest else 0
+
 
 def create_ancestors(parent: Manifest, parent_blob: BlobRef) -> tuple[Ancestor, ...]:
     """Return the ancestors of the version that follows `parent`."""

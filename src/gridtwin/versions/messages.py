@@ -101,6 +101,7 @@ class WorkerHeartbeat(msgspec.Struct):
 
 class SequencerHeartbeat(msgspec.Struct):
     term: int
+    version: int = 0
 
 
 class PartStored(msgspec.Struct):

@@ -14,6 +14,7 @@ from gridtwin.model.times import format_time
 from gridtwin.runtime.context import NodeContext
 from gridtwin.versions.manifest import HEAD_KEY, Ancestor, Head, Manifest, Part, PartRef, Record, decode_record
 from gridtwin.versions.messages import PartStored, VersionCommitted
+from gridtwin.versions.witness import VersionWitness
 
 HEAD_POLL_INTERVAL_S = 0.2
 """`follow` reads the head after this long without a notification from the sequencer."""
@@ -42,7 +43,8 @@ def decode_area(record: AreaRecord) -> State:
 
 
 class VersionReader:
-    def __init__(self, context: NodeContext, blob_store: BlobStore) -> None:
+    def __init__(self, context: NodeContext, blob_store: BlobStore, witness: VersionWitness | None = None) -> None:
+        self.witness = witness or VersionWitness(is_informed=True)
         self._context = context
         self._blob_store = blob_store
         self._newest: Manifest | None = None
@@ -57,10 +59,16 @@ class VersionReader:
 
     async def get_head(self) -> Manifest:
         """Return the newest version, by a linearizable read that is issued by this call."""
+        if not self.witness.is_informed:
+            raise UnavailableError("no shard has said which versions it holds", 0.1)
+        known_version = self.witness.version
         stored = await self._context.metadata.get(HEAD_KEY)
         head = Head(0, None) if stored is None else decode_record(stored.value, Head)
         if (manifest := head.manifest) is None or head.is_successor_lost:
             raise UnavailableError("no version has been published yet", 0.5)
+        if manifest.version < known_version:
+            self._require_same_history(manifest)
+            raise UnavailableError(f"the metadata store has version={manifest.version}, after {known_version=}", 1.0)
         self._observe(manifest)
         return manifest
 
@@ -153,9 +161,13 @@ class VersionReader:
             for area, item, keyframe in zip(reference.areas, part.areas, keyframes, strict=True)
         ]
 
-    def _observe(self, manifest: Manifest) -> None:
+    def _require_same_history(self, manifest: Manifest) -> None:
         if self._newest is not None and manifest.history_id != self._newest.history_id:
             raise UnavailableError("the cluster's data was erased while this node was running; restart it", 5.0)
+
+    def _observe(self, manifest: Manifest) -> None:
+        self._require_same_history(manifest)
+        self.witness.record_version(manifest.version)
         if self._newest is None or manifest.version > self._newest.version:
             self._newest = manifest
             self._advanced.set()

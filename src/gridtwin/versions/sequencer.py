@@ -39,6 +39,7 @@ from gridtwin.versions.messages import (
     create_generations,
 )
 from gridtwin.versions.statistics import PipelineStatistics
+from gridtwin.versions.witness import VersionWitness
 
 TICK_S = 0.025
 MIN_ATTEMPT_TIMEOUT_S = 0.55
@@ -71,14 +72,20 @@ class _Attempt:
 
 class Sequencer:
     def __init__(
-        self, context: NodeContext, blob_store: BlobStore, home_worker: Sequence[int], generator: random.Random
+        self,
+        context: NodeContext,
+        blob_store: BlobStore,
+        home_worker: Sequence[int],
+        generator: random.Random,
+        witness: VersionWitness,
     ) -> None:
         self._context = context
         self._home_worker = home_worker
         self._generator = generator
         self._addresses = {node.name: node.rpc_address for node in context.config.get_nodes("worker")}
         self._monitor = WorkerMonitor(list(self._addresses))
-        self._writer = HeadWriter(context.metadata, blob_store)
+        self._writer = HeadWriter(context.metadata, blob_store, witness)
+        self._witness = witness
         self._statistics = PipelineStatistics()
         self._lag_controller = LagController()
         self._get_time_s: Callable[[], float] = asyncio.get_running_loop().time
@@ -133,7 +140,9 @@ class Sequencer:
             if self._is_leader and not is_stalled and self._running_s - heartbeat_at_s >= HEARTBEAT_INTERVAL_S:
                 heartbeat_at_s = self._running_s
                 for address in peers:
-                    self._context.peers.get(address).notify(SequencerHeartbeat(self._writer.head.term))
+                    self._context.peers.get(address).notify(
+                        SequencerHeartbeat(self._writer.head.term, self._witness.version)
+                    )
 
     async def _check_returning_workers(self) -> None:
         """A standby checks too, so that it starts its term with the same workers."""
@@ -340,6 +349,7 @@ class Sequencer:
         self._monitor.record_heartbeat(message.name, message.waiting_for, self._running_s)
 
     def _handle_sequencer_heartbeat(self, message: SequencerHeartbeat) -> None:
+        self._witness.record_version(message.version)
         if message.term >= self._writer.head.term:
             self._leader_heard_at_s = self._running_s
 
@@ -354,9 +364,11 @@ class Sequencer:
 async def run_node(context: NodeContext) -> None:
     home_worker = assign_areas(context.system.partition, len(context.config.get_nodes("worker"))).tolist()
     blob_store = BlobStore(ShardClient(context))
-    sequencer = Sequencer(context, blob_store, home_worker, random.Random())
+    witness = VersionWitness()
+    sequencer = Sequencer(context, blob_store, home_worker, random.Random(), witness)
     await asyncio.gather(
         sequencer.run(),
+        witness.consult_log(context),
         store_initial_model(context, sequencer.changes, sequencer.get_led_manifest),
         AnswerStore(context.metadata, blob_store).run_sweeps(),
     )

@@ -1,0 +1,122 @@
+"""A metadata store that has gone back in time, or is lost, is never believed over the log."""
+
+import asyncio
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from gridtwin.client.operator import OperatorClient
+from gridtwin.cluster.initialization import get_profile_path
+from gridtwin.errors import UnavailableError
+from gridtwin.model.sensors import SensorKind
+from gridtwin.model.times import get_system_time_us
+from gridtwin.rollout.follower import POLL_INTERVAL_S
+from gridtwin.verification.model_edits import EditedModel
+from tests.polling import TIMEOUT_S
+from tests.rollout.support import SteadyField, run_command, save_model, wait_until
+
+
+def connect(cluster, timeout_s=TIMEOUT_S):
+    return OperatorClient(get_profile_path(cluster.config_path, "viewer"), timeout_s=timeout_s)
+
+
+async def wait_for_version(cluster, version):
+    async def get_version():
+        async with connect(cluster) as client:
+            return (latest := (await client.get_status()).version) >= version and latest
+
+    return await wait_until(get_version)
+
+
+def copy_metadata(cluster, output_directory):
+    cluster.kill_node("metadata-0", restart=False)
+    image = shutil.copytree(Path(cluster.config.data_directory) / "metadata-0", output_directory / "image")
+    cluster.start_node("metadata-0")
+    return image
+
+
+def restore_metadata_image(cluster, image, restarted_names):
+    cluster.processes.stop(restarted_names, signal.SIGKILL)
+    cluster.wipe_node("metadata-0", restart=False)
+    shutil.copytree(image, Path(cluster.config.data_directory) / "metadata-0")
+    cluster.processes.start(restarted_names)
+
+
+def count_events(cluster, event):
+    return sum(cluster.get_log_path(node.name).read_text().count(event) for node in cluster.nodes)
+
+
+@pytest.mark.parametrize("is_power_lost", [False, True])
+async def test_an_old_image_of_the_metadata_store_repeats_no_version(running_cluster, tmp_path, is_power_lost):
+    cluster = running_cluster
+    image_version = await wait_for_version(cluster, 1)
+    image = copy_metadata(cluster, tmp_path)
+    seen_version = await wait_for_version(cluster, image_version + 40)
+    async with connect(cluster) as client:
+        seen = await client.get_version(seen_version - 1)
+    names = [node.name for node in cluster.nodes] if is_power_lost else ["metadata-0"]
+    loss_count = count_events(cluster, "metadata_store_lost")
+    restore_metadata_image(cluster, image, names)
+
+    async def is_loss_reported():
+        with pytest.raises(UnavailableError):
+            async with connect(cluster, 0.3) as client:
+                await client.get_status()
+        return count_events(cluster, "metadata_store_lost") > loss_count
+
+    await wait_until(is_loss_reported)
+    status, output = await run_command("metadata", "restore", cluster.config_path)
+    assert status == 0, output
+    async with connect(cluster) as client:
+        assert (await client.get_status()).version > seen_version
+        assert await client.get_version(seen_version - 1) == seen
+
+
+async def test_no_reading_of_an_added_sensor_is_rejected_or_omitted(running_cluster, small_system, tmp_path):
+    cluster, gateway_id = running_cluster, small_system.sensors.gateway_id[0].decode()
+    sensors, start_us = small_system.sensors, get_system_time_us()
+    row = ((sensors.kind == SensorKind.VOLTAGE_PU) & (sensors.gateway_index == 0)).argmax()
+    bus_id = small_system.grid.buses.id[sensors.element_index[row]]
+    model = EditedModel(small_system.grid, sensors).add_sensor("new", gateway_id, SensorKind.VOLTAGE_PU, bus_id, 0.004)
+    await wait_for_version(cluster, 1)
+    image = copy_metadata(cluster, tmp_path)
+    model_path = save_model(model, tmp_path / "model")
+    status, output = await run_command("model", "apply", cluster.config_path, "--model", model_path)
+    assert status == 0, output
+    field = SteadyField(small_system, cluster.config_path, tmp_path / "spools")
+
+    async def store_reading():
+        await field.start_gateway(gateway_id)
+        field.clients[gateway_id].report("new", 1.0)
+        await field.clients[gateway_id].drain(TIMEOUT_S)
+        await field.clients[gateway_id].close()
+
+    async def count_readings(timeout_s):
+        async with connect(cluster, timeout_s) as client:
+            return len(await client.read_readings(start_us, get_system_time_us(), gateway_id=gateway_id))
+
+    await store_reading()
+    assert await count_readings(TIMEOUT_S) == 1
+
+    # No sequencer deletes the old head, so the running and the restarted log nodes all read it.
+    sequencer_names = [node.name for node in cluster.config.get_nodes("sequencer")]
+    cluster.processes.stop(sequencer_names)
+    restore_metadata_image(cluster, image, ["metadata-0", "log-0-1"])
+    await asyncio.to_thread(cluster.wait_until_ready, names=["metadata-0", "log-0-1"])
+    await asyncio.sleep(2 * POLL_INTERVAL_S)
+    await store_reading()
+    assert await count_readings(TIMEOUT_S) == 2
+    cluster.processes.start(sequencer_names)
+
+    names = ["metadata-0", "log-0-0", *(node.name for node in cluster.config.get_nodes("api"))]
+    for name in names:
+        cluster.wipe_node(name, restart=False)
+    cluster.processes.start(names)
+    await asyncio.to_thread(cluster.wait_until_ready)
+    with pytest.raises(UnavailableError):
+        await count_readings(3)
+    status, output = await run_command("metadata", "restore", cluster.config_path)
+    assert status == 0, output
+    assert await count_readings(TIMEOUT_S) == 2
