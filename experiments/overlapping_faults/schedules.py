@@ -1,7 +1,11 @@
 """Each schedule injects its faults into a Trial, and may return sensor IDs whose readings are checked by sensor too."""
 
 import asyncio
+import contextlib
+import os
+import re
 import shutil
+import sqlite3
 
 import numpy as np
 
@@ -313,3 +317,70 @@ async def restore_old_machine_image(trial):
     await trial.apply_model(add_sensor(trial, "new-2"))
     await asyncio.sleep(2)
     return ["new-1", "new-2"]
+
+
+@with_layout(metadata="etcd")
+async def flip_bits(trial):
+    """A stream ID in a catalog, the version in each copy of one etcd member's head, and the copy of a model."""
+    await trial.apply_model(add_sensor(trial, "new-1"))
+    await trial.kill_nodes(A)
+    with contextlib.closing(sqlite3.connect(trial.data_directory / A / "shard-0/catalog.sqlite")) as database:
+        count = database.execute("UPDATE streams SET stream_id = (stream_id | 16) - (stream_id & 16)").rowcount
+        database.commit()
+    trial.log(f"flipped {count} stream IDs")
+    await trial.start_nodes(A)
+    await trial.wait_for_health()
+    for name in trial.get_names("etcd"):
+        await trial.kill_nodes(name)
+        await asyncio.sleep(0.5)
+        path = trial.data_directory / name / "etcd/member/snap/db"
+        data, count = re.subn(rb"(?s)(\xa7version\xcc?)(.)", lambda m: m[1] + bytes([m[2][0] ^ 32]), path.read_bytes())
+        path.write_bytes(data)
+        trial.log(f"flipped {count} versions")
+        await trial.start_nodes(name)
+        await asyncio.sleep(5)
+        await trial.wait_for_health(100)
+    await trial.kill_nodes(*trial.get_names())
+    for path in (*trial.data_directory.glob("_models/*/*.bin"), *trial.config_path.parent.glob("model/*.bin")):
+        data = bytearray(path.read_bytes())
+        data[len(data) // 2] ^= 4
+        path.write_bytes(data)
+        trial.log("flipped", path.relative_to(trial.directory))
+    await trial.start_nodes(*trial.get_names())
+    await trial.wait_for_versions()
+
+
+@with_layout(api_count=2, metadata="etcd")
+async def upgrade_and_change_model(trial):
+    """Needs OLD_SOURCE, the src directory of the previous release."""
+    await asyncio.sleep(25)
+    (trial.directory / "source").write_text(os.environ["PYTHONPATH"])
+    restart = asyncio.create_task(trial.run_command("cluster", "restart"))
+    if trial.seed % 2:
+        await asyncio.sleep(8)
+    else:
+        await restart
+    await trial.apply_model(add_sensor(trial, "new-1"))
+    await restart
+    await trial.apply_model(add_sensor(trial, "new-2"))
+    await trial.check_readings()
+    await lose_metadata(trial)
+    await restore_metadata(trial)
+    await trial.apply_model(trial.original)
+    return ["new-1", "new-2"]
+
+
+async def change_model_during_crashes(trial):
+    """Each change is interrupted at a random moment, by a crash of some nodes or of all."""
+    for index in range(8):
+        change = asyncio.create_task(trial.apply_model(add_sensor(trial, f"new-{index}", index)))
+        await asyncio.sleep(trial.random.uniform(1.2, 3.0))
+        names = trial.get_names(*trial.random.choice([(), (), ("sequencer",), ("log",), ("worker",), ("metadata",)]))
+        await trial.kill_nodes(*names)
+        is_metadata_lost = "metadata-0" in names and trial.random.random() < 0.5
+        if is_metadata_lost:
+            shutil.rmtree(trial.data_directory / "metadata-0")
+        await trial.start_nodes(*names)
+        await asyncio.sleep(3)
+        await (restore_metadata(trial) if is_metadata_lost else trial.wait_for_versions())
+        await change
