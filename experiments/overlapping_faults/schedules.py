@@ -384,3 +384,26 @@ async def change_model_during_crashes(trial):
         await asyncio.sleep(3)
         await (restore_metadata(trial) if is_metadata_lost else trial.wait_for_versions())
         await change
+
+
+async def upgrade_and_compare_exports(trial):
+    """Needs OLD_SOURCE. A stored version and a stored answer must have the same bytes in every format."""
+    version = max(trial.shown)
+
+    async def export_states():
+        async with trial.connect(30) as client:
+            as_of_us, exports = (await client.get_update(version=version)).as_of_us, {}
+            for name in ("json", "csv", "matpower", "arrow", "parquet"):
+                exports[f"version.{name}"] = await client.export_state(name, version=version)
+                exports[f"answer.{name}"] = await client.export_past_state(as_of_us - 1, version, None, name)
+            return exports
+
+    before = await export_states()
+    (trial.directory / "source").write_text(os.environ["PYTHONPATH"])
+    await trial.kill_nodes(*trial.get_names())
+    await trial.start_nodes(*trial.get_names())
+    for name, data in (await export_states()).items():
+        if data != before[name]:
+            (trial.directory / f"old-{name}").write_bytes(before[name])
+            (trial.directory / f"new-{name}").write_bytes(data)
+            trial.report_violation(f"P8: {name} has changed")
