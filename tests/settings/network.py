@@ -80,7 +80,7 @@ def write_model(directory):
 
 def get_settings(document):
     """Return (value, label, flags) of each setting with a sensor in a JSON state."""
-    cells = {(row["kind"], row["element_id"]): row["setting"] for row in document["settings"]}
+    cells = {(row["kind"], row["element_id"]): row["setting"] for row in document.get("settings", [])}
     return {
         name: (cells[key]["value"], cells[key]["label"], cells[key].get("flags", []))
         for name, key in SETTING_KEYS.items()

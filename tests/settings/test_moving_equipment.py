@@ -66,7 +66,10 @@ async def wait_for_state(client, net, expected_settings):
         document = await client.get_state()
         if get_settings(document) == expected_settings and is_estimate_right(document, net):
             return document
-        assert asyncio.get_running_loop().time() < deadline_s, (document["settings"], document["rejected_sensors"])
+        assert asyncio.get_running_loop().time() < deadline_s, (
+            document.get("settings", []),
+            document["rejected_sensors"],
+        )
         await asyncio.sleep(0.2)
 
 

@@ -1,4 +1,7 @@
-"""Encoding of a labelled state as JSON, Arrow, CSV, Parquet or a MATPOWER case (docs/models.md)."""
+"""Encoding of a labelled state as JSON, Arrow, CSV, Parquet or a MATPOWER case (docs/models.md).
+
+A stored state must keep its bytes after an upgrade (P8). Anything new appears only in a state that has it.
+"""
 
 from collections.abc import Sequence
 from pathlib import Path

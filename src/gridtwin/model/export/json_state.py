@@ -40,7 +40,7 @@ class JsonEncoder:
     def encode(self, state: State, areas: Sequence[int] | None, header: Mapping[str, object]) -> bytes:
         """Return one object with the keys of `header`, then the tables from buses to rejected_sensors."""
         buses, branches, breakers = select_elements(self._system, state, areas)
-        rejections = state.rejections
+        rejections, settings = state.rejections, self._describe_settings(state, areas)
         rejected_sensors = [
             {"id": sensor_id.decode(), "reason": RejectionReason(reason).name.lower(), "since": format_time(since_us)}
             for sensor_id, reason, since_us in sorted(
@@ -60,7 +60,7 @@ class JsonEncoder:
                 *_encode_rows(branches, lambda rows: self._encode_branches(state, rows)),
                 b'],"breakers":[',
                 *_encode_rows(breakers, lambda rows: self._encode_breakers(state, rows)),
-                b'],"settings":%b' % msgspec.json.encode(self._describe_settings(state, areas)),
+                b'],"settings":%b' % msgspec.json.encode(settings) if settings else b"]",
                 b',"rejected_sensors":%b}' % msgspec.json.encode(rejected_sensors),
             ]
         )

@@ -28,9 +28,10 @@ function mpc = gridtwin_state
 % Columns of bus_label: VM VA PD QD BUS_TYPE. Columns of bus_sigma: VM VA PD QD.
 % Columns of branch_label: PF QF PT QT and the two of branch_end_status. Columns of branch_sigma: PF QF PT QT.
 % The label "model" marks the status of a branch end that has no breaker sensor.
+"""
+_SETTING_PREAMBLE = """\
 % Columns of setting: element ID, value, sigma. Columns of setting_label: kind, label.
 % TAP, SHIFT, GS and BS include these settings; an unknown one is as reported, or else the model's.
-mpc.version = '2';
 """
 
 
@@ -95,7 +96,12 @@ def encode_matpower(system: System, state: State, areas: Sequence[int] | None, h
         members["setting_label"] = _format_cells(
             np.column_stack([kind_names[cells["kind"]], label_names[cells["label"]]])
         )
-    lines = [_PREAMBLE, f"mpc.baseMVA = {float(grid.base_mva)!r};\n"]
+    lines = [
+        _PREAMBLE,
+        _SETTING_PREAMBLE if len(cells) else "",
+        "mpc.version = '2';\n",
+        f"mpc.baseMVA = {float(grid.base_mva)!r};\n",
+    ]
     for key, value in header.items():
         text = str(value) if isinstance(value, int) else f"'{_escape_text(str(value))}'"
         lines.append(f"mpc.gridtwin.{re.sub(r'[^A-Za-z0-9]', '_', key)} = {text};\n")

@@ -25,7 +25,8 @@ from gridtwin.model.system import System
 from gridtwin.model.times import format_time
 
 TABLE_FORMAT_VERSION = 1
-_ELEMENT_TYPES = ("bus", "branch", "breaker", "shunt", "generator")
+_VALUE_ELEMENT_TYPES = ("bus", "branch", "breaker")
+_ELEMENT_TYPES = (*_VALUE_ELEMENT_TYPES, "shunt", "generator")
 _VALUE_NAMES = (*BUS_COLUMNS, "energized", *BRANCH_COLUMNS, "position")
 _QUANTITIES = (*_VALUE_NAMES, *get_names(SettingKind))
 _TEXT_VALUES = ("false", "true", *get_names(Position))
@@ -80,15 +81,17 @@ def create_table(system: System, state: State, areas: Sequence[int] | None, vers
     value = gather_field("value", np.nan)
     text_index = gather_field("", 0, ["", "value", "", "position", ""]) + 2 * is_position
     flags = gather_field("flags", 0)
-    row_count = len(label)
+    row_count, has_settings = len(label), len(settings.area) > 0
     columns = {
         "version": pa.array(np.full(row_count, version, np.int64)),
         "as_of": pa.array(np.full(row_count, as_of_us, np.int64), pa.timestamp("us", "UTC")),
         "area": pa.array(np.concatenate([buses.area, branches.area, breakers.area, settings.area])[element]),
-        "element_type": _create_dictionary(_ELEMENT_TYPES, element_type[element]),
+        "element_type": _create_dictionary(
+            _ELEMENT_TYPES if has_settings else _VALUE_ELEMENT_TYPES, element_type[element]
+        ),
         "element_id": pa.concat_arrays([pa.array(part).cast(pa.string()) for part in ids]).take(element),
         "element_name": pa.concat_arrays([pa.array(part).cast(pa.string()) for part in names]).take(element),
-        "quantity": _create_dictionary(_QUANTITIES, quantity),
+        "quantity": _create_dictionary(_QUANTITIES if has_settings else _VALUE_NAMES, quantity),
         "value": pa.array(round_values(value), mask=is_unknown | is_text),
         "text_value": _create_dictionary(_TEXT_VALUES, text_index, is_unknown | ~is_text),
         "sigma": pa.array(round_sigmas(gather_field("sigma", np.nan)), mask=is_unknown | is_text),
