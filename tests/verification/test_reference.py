@@ -42,7 +42,7 @@ def create_sensors(grid, kinds):
     return Sensors(kind.astype("S4"), kind * 0, kind, element, side, sigma, kind < 0, np.array([b"gw"]))
 
 
-def create_case(seed, kinds=tuple(SensorKind)[:-1]):
+def create_case(seed, kinds=tuple(SensorKind)[: SensorKind.BREAKER]):
     generator = np.random.default_rng(seed)
     grid = create_grid(generator)
     is_closed = np.ones((len(grid.branches), 2), bool)

@@ -1,5 +1,7 @@
 """Checks that one whole-grid version must pass: labels (P4), evidence (P5) and agreement between areas (P11)."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, Int64Array, RecordArray
@@ -8,7 +10,8 @@ from gridtwin.model.sensors import MAX_READING_AGE_US, Position, SensorKind
 from gridtwin.model.settings import apply_settings, fill_reported_values
 from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, SettingKind, State, ValueFlag
 from gridtwin.model.system import System
-from gridtwin.verification.network import compute_admittances, get_kind_offsets, get_sensor_rows
+from gridtwin.model.tables import select_rows
+from gridtwin.verification.network import compute_admittances, find_couplers, get_kind_offsets, get_sensor_rows
 from gridtwin.verification.reference import get_branch_table, get_bus_table
 from gridtwin.verification.summary import Findings, Promise
 
@@ -37,9 +40,7 @@ class StateChecker:
         grid = system.grid
         self._end_bus = np.column_stack([grid.branches.from_bus_index, grid.branches.to_bus_index])
         end_area = np.searchsorted(system.partition.bus_start, self._end_bus, side="right")
-        own, mutual = compute_admittances(grid, np.ones(self._end_bus.shape, bool))
-        self._ties = np.flatnonzero((end_area[:, 0] != end_area[:, 1]) & (mutual[:, 0] != 0))
-        self._own, self._mutual = own[self._ties], mutual[self._ties]
+        self._ties = np.flatnonzero((end_area[:, 0] != end_area[:, 1]) & ~find_couplers(grid))
 
     def check(self, state: State, observable: Observable, context: str) -> None:
         """`context` names the version in the evidence of each violation."""
@@ -51,7 +52,7 @@ class StateChecker:
         self._check_breaker_labels(state.breakers, observable.breakers)
         grid = apply_settings(self._system.grid, fill_reported_values(state.settings))
         self._check_balance(grid, state.settings, buses, branches)
-        self._check_branches(state.breakers, state.settings, buses, branches)
+        self._check_branches(grid, state.breakers, state.settings, buses, branches)
 
     def report(
         self, promise: Promise, is_violation: BoolArray, table: str, description: str, detail: RecordArray | None = None
@@ -101,9 +102,9 @@ class StateChecker:
             self.report("P11", np.abs(mismatch) > AGREEMENT_PU, "bus", f"has a {'PQ'[column]} mismatch in pu", mismatch)
 
     def _check_branches(
-        self, breakers: RecordArray, settings: RecordArray, buses: FloatArray, branches: FloatArray
+        self, grid: Grid, breakers: RecordArray, settings: RecordArray, buses: FloatArray, branches: FloatArray
     ) -> None:
-        grid, ends = self._system.grid, (self._system.breakers.branch_index, self._system.breakers.side)
+        ends = (self._system.breakers.branch_index, self._system.breakers.side)
         is_closed = np.column_stack([grid.branches.is_from_closed, grid.branches.is_to_closed])
         is_open = ~is_closed
         is_closed[ends], is_open[ends] = breakers["position"] == Position.CLOSED, breakers["position"] == Position.OPEN
@@ -111,24 +112,28 @@ class StateChecker:
         self.report("P5", has_flow & is_open.repeat(2, axis=1), "branch", "flows through an open end", branches[:, :4])
 
         # The from end's voltage and flow give the to end's: I_f = Y_ff V_f + Y_ft V_t, I_t = Y_tf V_f + Y_tt V_t.
+        ties = replace(grid, branches=select_rows(grid.branches, self._ties))
+        own, mutual = compute_admittances(ties, np.ones((len(self._ties), 2), bool))
         flow = (branches[self._ties, 0:4:2] + 1j * branches[self._ties, 1:4:2]) / grid.base_mva
         magnitude, angle_deg = np.moveaxis(buses[self._end_bus[self._ties], :2], 2, 0)
         is_connected = (is_closed[self._ties] | (np.abs(flow) > AGREEMENT_PU)).all(axis=1)
         near = np.where(is_connected & (magnitude[:, 0] > 0), magnitude[:, 0], np.nan)
         with np.errstate(invalid="ignore"):
-            far = (flow[:, 0].conj() / near - self._own[:, 0] * near) / self._mutual[:, 0]
-        far_flow = far * (self._mutual[:, 1] * near + self._own[:, 1] * far).conj()
+            far = (flow[:, 0].conj() / near - own[:, 0] * near) / mutual[:, 0]
+        far_flow = far * (mutual[:, 1] * near + own[:, 1] * far).conj()
         published_far = magnitude[:, 1] * np.exp(1j * np.radians(angle_deg[:, 1] - angle_deg[:, 0]))
         voltage_error = np.fmax(np.abs(np.abs(far) - magnitude[:, 1]), np.abs(far - published_far))
-        flow_error = (voltage_error - VOLTAGE_RESOLUTION_PU) * np.abs(self._mutual[:, 0])
+        flow_error = (voltage_error - VOLTAGE_RESOLUTION_PU) * np.abs(mutual[:, 0])
         mismatch = np.zeros(len(branches))
         mismatch[self._ties] = np.fmax(np.abs(far_flow - flow[:, 1]), flow_error)
-        # The model's equations do not hold for a tie that is published with an estimated parameter. Its two areas must
-        # still agree on its flows, which the balances of its two buses show.
-        is_estimated = np.isin(
-            settings["kind"], (SettingKind.TAP_RATIO, SettingKind.PHASE_SHIFT_DEG, SettingKind.REACTANCE_PU)
+        # A tie's equations need its parameters, and a corrected impedance is not published in full. The balances of
+        # its two buses still show whether both areas agree on its flows.
+        is_on_branch = np.isin(settings["kind"], (SettingKind.TAP_RATIO, SettingKind.PHASE_SHIFT_DEG))
+        is_unpublished = (settings["kind"] == SettingKind.REACTANCE_PU) | (is_on_branch & np.isnan(settings["value"]))
+        mismatch[settings["element_index"][is_unpublished]] = 0.0
+        self._findings.add_maximum(
+            "uncheckable_tie_count", np.isin(self._ties, settings["element_index"][is_unpublished]).sum()
         )
-        mismatch[settings["element_index"][is_estimated]] = 0.0
         self.report("P11", mismatch > AGREEMENT_PU, "branch", "is a tie whose ends disagree, in pu", mismatch)
 
 
