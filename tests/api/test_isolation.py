@@ -133,3 +133,14 @@ async def test_a_person_who_has_used_their_cpu_share_waits_only_while_another_su
     task.cancel()
     await asyncio.wait([task])
     assert (steps, task.cancelled()) == ([0, 1, 2, 0, "cancelled"], True)
+
+
+async def test_a_burst_of_writes_waits_only_while_another_person_subscribes():
+    shares, limit = CpuShares(), RateLimit("writes", 1e-6, 2)
+    for _ in range(5):
+        await shares.wait_for_write("eve", limit)
+    with shares.track_socket("ada"):
+        tasks = [asyncio.create_task(shares.wait_for_write(name, limit)) for name in ("eve", "eve", "eve", "bob")]
+        await tasks[-1]
+    assert [task.done() for task in tasks] == [True, True, False, True]
+    tasks[2].cancel()

@@ -142,6 +142,8 @@ def _create_handler(route: Route, services: Services, limiter: RateLimiter, list
             listener.assign_connection(request, request[CLIENT_KEY])
         limiter.take_token(request[CLIENT_KEY], route.rate_limit)
         call, data = Call(request, services, principal), await _read_body(route, request)
+        if principal is not None and route.method != hdrs.METH_GET:
+            await request.app[CPU_SHARES_KEY].wait_for_write(principal.name, limits.PROMPT_WRITES)
         execute = functools.partial(_execute_audited, limiter) if route.is_audited else _execute
         if principal is None or route.role is None:  # A readiness probe must not wait behind its person's requests.
             return await execute(route, call, data)

@@ -54,13 +54,20 @@ class CpuShares:
         """Admit one scan of the log at a time for person `name`, so that the log nodes' queues stay open to others."""
         return self._scan_locks[name] if self._is_contended(name) else contextlib.nullcontext()
 
+    async def wait_for_write(self, name: str, limit: RateLimit) -> None:
+        """Spread a burst of person `name`'s writes, whose syncs queue on the disks ahead of each version's."""
+        if self._is_contended(name):
+            await asyncio.sleep(self._get_share(name, limit).bucket.reserve_tokens(1))
+
+    def _get_share(self, name: str, limit: RateLimit) -> _Share:
+        return self._shares.get((name, limit)) or self._shares.setdefault((name, limit), _Share(limit))
+
     def _is_contended(self, name: str) -> bool:
         return len(self._socket_counts) > (name in self._socket_counts)
 
     async def run_in_share(self, name: str, limit: RateLimit, run: Callable[[], Coroutine[Any, Any, Result]]) -> Result:
         """Await `run()`, delaying each of its steps while person `name` has used more CPU time than `limit`."""
-        share = self._shares.get((name, limit)) or self._shares.setdefault((name, limit), _Share(limit))
-        return await self._drive_coroutine(name, share, run())
+        return await self._drive_coroutine(name, self._get_share(name, limit), run())
 
     @types.coroutine
     def _drive_coroutine(

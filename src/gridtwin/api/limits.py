@@ -34,6 +34,8 @@ FORBIDDEN_AUDIT_BYTES = RateLimit("forbidden_audit", 32, 128 * 1024, "bytes")
 PROMPT_REFUSALS = RateLimit("refusals", 20, 500)
 REFUSAL_DELAY_S = 1.0
 """Beyond PROMPT_REFUSALS. A client that ignores retry delays then gets one response per connection and second."""
+PROMPT_WRITES = RateLimit("prompt_writes", 12, 10)
+"""While another person subscribes, further writes wait. The rate is above that of WRITE, so the queue drains."""
 REQUEST_CPU = RateLimit("request_cpu", 0.1, 0.01, "CPU seconds")
 SOCKET_CPU = RateLimit("socket_cpu", 0.25, 0.01, "CPU seconds")
 """Beyond these, a person's requests wait and their sockets skip versions. The burst is what others wait at most."""
