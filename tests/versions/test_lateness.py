@@ -66,3 +66,12 @@ def test_attempts_with_many_late_gateways_are_discarded_but_not_for_long():
     late_counts = [10, 30, 30, 30, 30, 0, 30]
     verdicts = [controller.record_attempt(index, 0, [[100 - count, count]]) for index, count in enumerate(late_counts)]
     assert verdicts == [True, False, False, True, True, True, False]
+
+
+@pytest.mark.parametrize("max_interval_us", [500_000, 2_000_000])
+def test_the_as_of_time_does_not_wait_for_slow_flushes(max_interval_us):
+    generator = np.random.default_rng(0)
+    interval_us = generator.integers(400_000, max_interval_us, GATEWAY_COUNT)
+    phase_us = generator.integers(0, interval_us)
+    lags_us, _ = simulate_attempts(30, lambda now_us: now_us + 110_000 - (now_us + phase_us) % interval_us)
+    assert lags_us[200:].max() == 0

@@ -16,6 +16,10 @@ from gridtwin.model.sensors import MAX_READING_AGE_US
 
 LATENESS_BOUNDS_US = (*(round(20_000 * 1.5**index) for index in range(11)), MAX_READING_AGE_US)
 """The upper bounds of a histogram's bins. The first bin counts as punctual."""
+MAX_AWAITED_AGE_US = 150_000
+"""The as-of time waits for a gateway's next flush only if it has never been further behind for SLOW_MEMORY_US."""
+SLOW_MEMORY_US = 60_000_000
+"""Longer than MAX_HOLD_S: an extra lag makes slow gateways look faster, and waiting for those would add more."""
 TOLERATED_LATE_SHARE = 0.03
 TOLERATED_LATE_COUNT = 2
 MAX_EXTRA_LAG_US = 1_500_000
@@ -35,17 +39,23 @@ class LatenessMeter:
 
     def __init__(self) -> None:
         self._areas: list[int] = []
-        self._reported_until_us = np.zeros(0, np.int64)
+        self._as_of_us = 0
+        self._age_us = self._far_behind_at_us = np.zeros(0, np.int64)
 
     def count_gateways(self, as_of_us: int, frames: Mapping[int, Frame | None]) -> list[int]:
         """Return the histogram of the gateways' lateness, or [] if the previous attempt had other areas."""
         ages_us = {area: frame.gateway_age_us for area, frame in frames.items() if frame is not None}
         age_us = np.concatenate([np.zeros(0, np.int64), *ages_us.values()])
         previous_areas, self._areas = self._areas, list(ages_us)
-        previous_us, self._reported_until_us = self._reported_until_us, as_of_us - age_us
-        if previous_areas != self._areas:
+        previous_age_us, self._age_us = self._age_us, age_us
+        elapsed_us, self._as_of_us = as_of_us - self._as_of_us, as_of_us
+        if previous_areas != self._areas or len(previous_age_us) != len(age_us):
+            self._far_behind_at_us = np.full(len(age_us), as_of_us - SLOW_MEMORY_US)
             return []
-        is_late = (self._reported_until_us > previous_us) & (age_us <= LATENESS_BOUNDS_US[-1])
+        self._far_behind_at_us[previous_age_us > MAX_AWAITED_AGE_US] = as_of_us
+        # A gateway that had reached the previous as-of time seems to advance whenever that time passes its last flush.
+        is_slow = (previous_age_us == 0) & (as_of_us - self._far_behind_at_us < SLOW_MEMORY_US)
+        is_late = (age_us < previous_age_us + elapsed_us) & (age_us <= LATENESS_BOUNDS_US[-1]) & ~is_slow
         bins = np.searchsorted(LATENESS_BOUNDS_US, age_us * is_late)
         return list(np.bincount(bins, minlength=len(LATENESS_BOUNDS_US)).tolist())
 

@@ -26,6 +26,9 @@ MAX_AREA_RATIOS = (1e4, 20.0, 20.0)
 AREA_NOISE_MARGIN = 0.1
 VOLATILITY_TIME_S = 5.0
 INTERVAL_GAIN = 1.2
+PROMPT_AGE_S = 1.2
+SLOW_LIMIT_GAIN_PER_S = 30.0
+"""Fitted. Older readings come from slow scans or flushes, which delay larger changes too, so those count as well."""
 MAX_ANGLE_CHANGE_RAD = 0.01
 FAULT_VARIANCE_RATIO = 0.7
 SATURATING_REJECTED_SHARE = 0.0015
@@ -74,6 +77,7 @@ def update_lag_variances(tables: Tables, interval_s: float, history_s: float, re
         if index >= 2 * tables.flow_start:
             sigma = max(sigma, history[2 * tables.flow_start + ((index - 2 * tables.flow_start) ^ 2)].sensor_sigma)
         limit = max((REPORTED_CHANGE_SIGMAS * sigma) ** 2, 100 * row.variance if sigma == 0 else 0.0)
+        limit *= 1.0 + SLOW_LIMIT_GAIN_PER_S * max(age_s - PROMPT_AGE_S, 0.0)
         group, kind = _get_group(tables, index)
         noise_share = tables.noise_share[0] + NOISE_MARGINS[kind]
         if kind == 0:

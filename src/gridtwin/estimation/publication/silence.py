@@ -10,13 +10,13 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, RecordArray
 from gridtwin.estimation.compilation import compile_allocating, compile_helper, compile_inline, widen_integer
-from gridtwin.estimation.measurements.readings import SILENT_GATEWAY_AGE_US, is_outdated
+from gridtwin.estimation.measurements.readings import is_outdated
 from gridtwin.estimation.network.layout import DISCOUNTED, Tables
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.gateways import GatewayStatus
 from gridtwin.model.state import Label, Reason
 
-_LATE, _SILENT, _EXPIRED = int(GatewayStatus.LATE), int(GatewayStatus.SILENT), int(GatewayStatus.EXPIRED)
+_LATE, _SILENT = int(GatewayStatus.LATE), int(GatewayStatus.SILENT)
 _UNKNOWN, _INFERRED = int(Label.UNKNOWN), int(Label.INFERRED)
 _NO_EVIDENCE, _OVERRIDE = int(Reason.NO_EVIDENCE), int(Reason.OVERRIDE)
 
@@ -65,25 +65,20 @@ def withhold_unconfirmed_values(
     breakers: RecordArray,
     branches: RecordArray,
 ) -> None:
-    """Withhold the values of silent gateways, and of late ones that newer evidence has superseded.
-
-    A superseded gateway that is current loses only its inferred powers, which could mix two states of the grid.
-    """
-    is_behind = (gateway_age_us > SILENT_GATEWAY_AGE_US) & (gateway_status != _EXPIRED)
-    if not is_behind.any():
+    """Withhold the values of silent gateways, and of late ones that newer evidence has superseded."""
+    is_overdue = (gateway_status == _LATE) | (gateway_status == _SILENT)
+    if not is_overdue.any():
         return
     is_superseded = np.zeros(len(gateway_age_us), np.bool_)
     _find_superseded_gateways(tables, gateway_age_us, is_superseded)
-    is_superseded &= is_behind
-    is_withheld = (gateway_status == _SILENT) | (is_superseded & (gateway_status == _LATE))
+    is_withheld = is_overdue & (is_superseded | (gateway_status == _SILENT))
     for index in range(tables.own_count):
         bus = tables.buses[index]
-        if bus.gateway < 0 or not (is_withheld[bus.gateway] or is_superseded[bus.gateway]):
+        if bus.gateway < 0 or not is_withheld[bus.gateway]:
             continue
-        if is_withheld[bus.gateway]:
-            for column in range(2):
-                _withhold_value(buses[index, column])
-            energized[index].value, energized[index].label, energized[index].reason = 0, _UNKNOWN, _NO_EVIDENCE
+        for column in range(2):
+            _withhold_value(buses[index, column])
+        energized[index].value, energized[index].label, energized[index].reason = 0, _UNKNOWN, _NO_EVIDENCE
         _withhold_inferred_powers(tables, index, buses, branches)
         # A neighbour's injection can be the sum of this gateway's old flow and of newer ones.
         for position in range(bus.incident_start, bus.incident_stop if is_superseded[bus.gateway] else 0):
