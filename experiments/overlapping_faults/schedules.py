@@ -172,9 +172,10 @@ async def restore_old_etcd_images(trial):
     await trial.kill_nodes(*(name for name in trial.get_names() if name != third))
     trial.restore_image(first, image)
     await trial.start_nodes(*(name for name in trial.get_names() if name != second))
-    await asyncio.sleep(20)
-    await trial.start_nodes(second)
+    await asyncio.sleep(10)
     await restore_metadata(trial)
+    await asyncio.sleep(15)
+    await trial.start_nodes(second)
     await trial.wait_for_health(150)
 
 

@@ -19,13 +19,16 @@ def apply_model(
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Validate and print the difference only.")] = False,
     timeout_s: Annotated[float, typer.Option(min=0, help="How long to wait for the nodes.")] = 120.0,
     frequency_hz: Annotated[float | None, typer.Option(help="For a model that needs one and has none.")] = None,
+    end_overrides: Annotated[bool, typer.Option("--end-overrides", help="Apply even if overrides end.")] = False,
 ) -> None:
     """Change the model of a running cluster at one version boundary. Applying the old files undoes a change."""
     import asyncio
 
+    from gridtwin.errors import InvalidInputError
     from gridtwin.model.importers.system import read_cluster_model
     from gridtwin.rollout.apply import ModelRollout
     from gridtwin.rollout.difference import compare_models, format_differences
+    from gridtwin.rollout.overrides import describe_ended_overrides
     from gridtwin.rollout.successor import build_successor
     from gridtwin.runtime.config_file import load_config
 
@@ -36,16 +39,24 @@ def apply_model(
         typer.echo(note, err=True)
 
     async def change_model(cluster: Connections) -> None:
-        rollout = ModelRollout(create_context(cluster), timeout_s, print_progress)
+        context = create_context(cluster)
+        rollout = ModelRollout(context, timeout_s, print_progress)
         base, previous = await rollout.read_active_model()
         system = await asyncio.to_thread(build_successor, previous, grid, sensor_table)
         if not (differences := await asyncio.to_thread(compare_models, previous, system)):
             typer.echo(f"No difference from the active model {previous.content_hash}")
             return
         typer.echo("\n".join(format_differences(differences)))
+        if ended_overrides := await describe_ended_overrides(context, previous, system):
+            typer.echo("\n".join([f"overrides: {len(ended_overrides)} end", *ended_overrides]))
         if dry_run:
             typer.echo("Dry run: the model is valid, and nothing was changed")
             return
+        if ended_overrides and not end_overrides:
+            raise InvalidInputError(
+                f"the change would end {len(ended_overrides)} overrides, so nothing was changed; tell their authors, "
+                "pass --end-overrides, and have those that still hold entered again"
+            )
         await cluster.registry.refresh_if_changed(cluster.store)
         activation = await rollout.apply_model(base, system)
         typer.echo(f"Model {system.content_hash} is active from version {activation.first_version}")

@@ -142,7 +142,7 @@ class ModelChanger:
         command = [sys.executable, "-P", "-m", "gridtwin", "model", "apply", str(self._config_path)]
         start_us = get_system_time_us()
         process = await asyncio.create_subprocess_exec(
-            *bind_to_parent([*command, "--model", str(change.path)]),
+            *bind_to_parent([*command, "--model", str(change.path), "--end-overrides"]),
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.STDOUT,
         )
