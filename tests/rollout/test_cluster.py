@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import re
 import os
 import re
 import shutil
