@@ -80,9 +80,7 @@ class Changes:
         elements, parts = np.nonzero(self._ages_us > step_ages_us.min())
         buses, is_voltage = region.element_bus[elements], elements < bus_count
         # A flow can carry a step from either of its ends.
-        far_buses = buses.copy()
-        is_paired = (elements >= 2 * bus_count) & (elements < 2 * (bus_count + region.branch_count))
-        far_buses[is_paired] = region.layout.end_bus[(elements[is_paired] - 2 * bus_count) ^ 1]
+        far_buses = region.element_far_bus[elements]
         step_hops = region.hop_counts[self._buses].T
         hop_counts = np.minimum(step_hops[buses], step_hops[far_buses])
         reach = (profile.decay ** np.arange(100))[hop_counts] * self._sizes

@@ -30,6 +30,7 @@ from gridtwin.model.state import SettingKind
 
 MAX_RESOLUTION_COUNT = 3
 PARAMETER_KINDS = frozenset({Kind.SHUNT, Kind.TAP, Kind.SHIFT, Kind.IMPEDANCE, Kind.MODEL})
+SENSOR_KINDS = frozenset({Kind.SENSOR, Kind.METER})
 LASTING_KINDS = frozenset({Kind.SHUNT, Kind.LOAD, Kind.TAP, Kind.SHIFT, Kind.IMPEDANCE})
 FINDING_DTYPE = np.dtype([("value", "f8"), ("sigma", "f8"), ("index", "i4"), ("kind", "u1"), ("is_certain", "?")])
 """An estimated parameter, in per unit or radians, with its SettingKind and the area's bus or branch."""
@@ -77,6 +78,10 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     assumptions.added_variances[: len(lasting)] = np.maximum(lasting, obsolete)
     reports = hypotheses.get_trusted_reports(shared).copy()
     reports[[item.subject for item in shared if item.kind == Kind.POSITION]] = UNREPORTED
+    # Near a disturbance, a status that has not followed the far end's opening needs the flows' confirmation.
+    is_near = _count_hops(search, shared) <= parameters.HIDDEN_HOP_COUNT
+    is_near_branch = is_near[layout.end_bus[: 2 * region.branch_count : 2], None]
+    reports[(reports == CLOSED) & (reports[:, ::-1] == OPEN) & is_near_branch] = UNREPORTED
     analysis, positions = yield from _resolve_positions(search, assumptions, reports)
     is_unexplained = _find_unexplained_buses(search, analysis)
     if unchecked_taps := _find_unchecked_taps(search, shared, analysis):
@@ -94,6 +99,11 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         findings = _list_findings(
             search, analysis, [*plausible, *[hidden] * bool(hidden)], corrections, shunt_corrections
         )
+    # Without its own reading, a reactive injection is only as certain as the shunt at its bus.
+    reactive = analysis.weights[region.bus_count : 2 * region.bus_count, 1]
+    is_unchecked = region.has_shunt & (reactive == 0) & is_near & any(item.kind not in SENSOR_KINDS for item in shared)
+    shunt_sigmas = parameters.HIDDEN_SHUNT_RATIO * np.abs(search.scorer.evidence.shunts) * is_unchecked
+    variances[region.bus_count : 2 * region.bus_count, 1] += shunt_sigmas**2
     has_missing_load = np.zeros(region.bus_count, np.bool_)
     has_missing_load[layout.constrained_buses[[item.subject for item in shared if item.kind == Kind.LOAD]]] = True
     is_affected = is_unexplained.copy()
@@ -112,7 +122,7 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     branches = source.ends[is_paired] // 2, source.source_ends[is_paired], len(own.ends)
     buses = source.buses, source.source_buses, len(own.shunts)
     return Conclusion(
-        explanation=search.best | hidden,
+        explanation=search.best | {item for item in search.carried & shared if item.kind in LASTING_KINDS},
         shared=shared,
         added_variances=select(lasting, *elements),
         obsolete_variances=select(obsolete, *elements),

@@ -21,6 +21,7 @@ MIN_EQUATION_VOLTAGE_PU = 0.5
 """Drops and losses are evaluated at no less than this, so that a de-energized part is a regular solution."""
 MAX_CHARGING_RATIO = 0.6
 """The sigma of a flow that is either 0 or a line's charging power, relative to that power."""
+MIN_DIRECTION_SIGMAS = 4.0
 MAX_LOSS_RATIO = 0.1
 """The sigma of the balance of a branch whose position is open to doubt, relative to its loss."""
 
@@ -93,6 +94,22 @@ def linearize_region(
         else:
             variance = problem.flow_limits[slot - bus_count] ** 2
             _set_row_pair(rows, prior, 0j, variance, variance)
+
+    for index in range(len(layout.current_ends)):
+        end_index, element = layout.current_ends[index], layout.current_start + index
+        voltage = max(point[layout.end_bus[end_index], 1], MIN_EQUATION_VOLTAGE_PU)
+        flow = complex(point[bus_count + end_index, 0], point[bus_count + end_index, 1]) + 1e-12
+        current, direction = abs(flow) / voltage, flow / (abs(flow) * voltage)
+        values[2 * element], values[2 * element + 1] = current, 0.0
+        _set_block(jacobian, start[element], 0j, -current / voltage + 0j)
+        _set_block(jacobian, start[element] + 1, direction.real + 0j, direction.imag + 0j)
+        # A magnitude has two solutions, so it needs readings of both components of the flow.
+        near = far = 2 * bus_count + end_index
+        if end_index < 2 * len(problem.models) and problem.models[end_index // 2] == CLOSED_BRANCH:
+            far = 2 * bus_count + (end_index ^ 1)
+        limit = (problem.measured[element, 0] / MIN_DIRECTION_SIGMAS) ** 2
+        if min(variances[near, 0] + variances[near, 1], variances[far, 0] + variances[far, 1]) > limit:
+            rows[2 * element].weight = 0.0
 
     for index in range(bus_count + len(layout.constrained_buses)):
         bus = index if index < bus_count else layout.constrained_buses[index - bus_count]
@@ -221,6 +238,13 @@ def take_region_step(
                 abs(end.impedance) * change**2 + (flow_step + abs(end.to_shunt) * voltage_step) * voltage_step
             )
             error = max(error, second_order**2 * rows[2 * (layout.balance_start + branch) + 1].weight)
+    for index in range(len(layout.current_ends)):
+        element = layout.current_start + index
+        if rows[2 * element].weight > 0:
+            slot, bus = bus_count + layout.current_ends[index], layout.end_bus[layout.current_ends[index]]
+            current = math.hypot(point[slot, 0], point[slot, 1]) / max(point[bus, 1], MIN_EQUATION_VOLTAGE_PU)
+            row = rows[2 * element]
+            error = max(error, (row.measured - current - row.residual) ** 2 * row.weight)
     return squares, math.sqrt(error)
 
 

@@ -1,6 +1,7 @@
 """The raw readings, reports and nominal parameters of an area, in the form in which a search reads them.
 
-Evidence holds no verdict. Its reading elements are an area's voltages, injections and local branch ends, in this order.
+Evidence holds no verdict. Its reading elements are an area's voltages and injections, then the flows and the currents
+of its local branch ends.
 """
 
 from typing import NamedTuple
@@ -55,7 +56,7 @@ class Evidence(NamedTuple):
 
 def create_evidence(bus_count: int, end_count: int) -> Evidence:
     return Evidence(
-        np.zeros((2 * bus_count + end_count, 2), READING_DTYPE),
+        np.zeros((2 * (bus_count + end_count), 2), READING_DTYPE),
         np.zeros(end_count, END_DTYPE),
         np.zeros(bus_count, np.complex128),
     )

@@ -184,6 +184,10 @@ class Explainer:
     def _write_doubts(self, conclusion: Conclusion, has_change: bool) -> None:
         tables = self._tables
         own_count, doubts = tables.own_count, tables.doubts.reshape(-1, 2)
+        end_count, current_ends = (
+            len(tables.ends),
+            tables.history["end"][2 * tables.current_start : 2 * tables.link_start : 2],
+        )
         columns = {
             "added_variance": conclusion.added_variances,
             "obsolete_variance": conclusion.obsolete_variances,
@@ -192,15 +196,15 @@ class Explainer:
         }
         for name, values in columns.items():
             doubts[name][:own_count] = values[:own_count]
-            doubts[name][tables.injection_start : tables.current_start] = values[own_count:]
-        # The search has no rows for angle and current readings. They share the doubts about their surroundings.
-        gateways = tables.history["gateway"].reshape(-1, 2)[:, 0] + self._first_gateway
+            doubts[name][tables.injection_start : tables.current_start] = values[own_count : -end_count or None]
+            doubts[name][tables.current_start : tables.link_start] = values[len(values) - end_count + current_ends]
+        # The area of a tie's from end publishes the flow at its to end too.
+        flows = doubts["parameter_variance"][tables.flow_start : tables.current_start]
+        flows[tables.tie_ends ^ 1] = flows[tables.tie_ends]
+        currents = doubts[tables.current_start : tables.link_start, 0]
+        currents["added_variance"] += flows[current_ends].sum(axis=1)
+        # The search has no rows for angle readings. They share the doubts about their surroundings.
+        angles, gateways = doubts[:own_count, 0], tables.history["gateway"][: 2 * own_count : 2] + self._first_gateway
         is_distrusted = np.isin(gateways, conclusion.distrusted_gateways)
-        angles, currents = doubts[:own_count, 0], doubts[tables.current_start : tables.link_start, 0]
-        angles["added_variance"] = np.where(is_distrusted[:own_count], np.inf, 4 * angles["parameter_variance"])
+        angles["added_variance"] = np.where(is_distrusted, np.inf, 4 * angles["parameter_variance"])
         angles["obsolete_variance"] = has_change * CHANGED_ANGLE_SIGMA_RAD**2
-        flows = doubts[tables.flow_start + tables.history["end"][2 * tables.current_start : 2 * tables.link_start : 2]]
-        currents["added_variance"] = np.where(
-            is_distrusted[tables.current_start : tables.link_start], np.inf, flows["parameter_variance"].sum(axis=1)
-        )
-        currents["obsolete_variance"] = np.inf if has_change else 0.0

@@ -72,7 +72,7 @@ class Hypotheses:
         self.region, self.evidence = region, evidence = scorer.region, scorer.evidence
         self._changes: dict[Explanation, Changes] = {}
         self.gateways = np.ascontiguousarray(evidence.readings["gateway"])
-        self.has_reading: BoolArray = np.isfinite(evidence.readings["variance"])
+        self.has_reading: BoolArray = np.isfinite(scorer.variances[: len(self.gateways)])
         self.branch_ends = evidence.ends[: 2 * region.branch_count].reshape(-1, 2)
         self._reports = np.ascontiguousarray(self.branch_ends["report"])
         self.changes = self.get_changes(frozenset())
@@ -103,7 +103,8 @@ class Hypotheses:
 
     @cached_property
     def _gateway_signatures(self) -> tuple[list[int], list[int]]:
-        gateways, readings = self.gateways[self.has_reading], self.evidence.readings[self.has_reading]
+        is_present = np.isfinite(self.evidence.readings["variance"])
+        gateways, readings = self.gateways[is_present], self.evidence.readings[is_present]
         counts, zero_counts = np.bincount(gateways), np.bincount(gateways, readings["is_zero"])
         has_failed = (zero_counts == counts) & (counts >= parameters.MIN_ZERO_COUNT)
         has_failed |= np.bincount(gateways, readings["is_discordant"]) > 0
@@ -285,7 +286,8 @@ class Hypotheses:
                 np.maximum(impedance_sigmas, parameters.MODEL_SIGMAS[level], out=impedance_sigmas)
             elif kind == Kind.REVERSED_GATEWAY:
                 measured = measured.copy()
-                measured[bus_count : len(self.gateways)][self.gateways[bus_count:] == subject] *= -1
+                powers = slice(bus_count, self.region.layout.current_start)
+                measured[powers][self.gateways[powers] == subject] *= -1
         models = self._derive_models(self.get_trusted_reports(explanation), added)
         for kind, subject, level in explanation:
             if kind == Kind.POSITION:

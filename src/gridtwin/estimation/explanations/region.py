@@ -4,9 +4,9 @@ Every bus has a voltage variable and every branch end a flow variable, so that r
 A branch contributes a *link* (its voltage drop) and a *balance* (its losses). Each hypothesis then only changes the
 variances of rows, and one sparsity pattern serves them all.
 
-The elements are, in order: the readings of voltages, injections and flows; the zero injections; a prior for each bus;
-a zero flow for each end; the links; the balances. Ends 2b and 2b + 1 belong to branch b, and the ends of the branches
-that leave the region come last.
+The elements are, in order: the readings of voltages, injections, flows and currents; the zero injections; a prior
+for each bus; a zero flow for each end; the links; the balances. Ends 2b and 2b + 1 belong to branch b, and the ends of
+the branches that leave the region come last.
 """
 
 from collections import OrderedDict
@@ -26,6 +26,7 @@ from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
 from gridtwin.estimation.network.layout import Structure
 from gridtwin.estimation.solver.structure import allocate_structure
 from gridtwin.model.grid import BranchKind
+from gridtwin.model.sensors import SensorKind
 from gridtwin.model.system import System
 
 MAX_CACHED_BUS_COUNT = 8_000
@@ -35,6 +36,7 @@ MAX_CACHED_BUS_COUNT = 8_000
 class RegionLayout(NamedTuple):
     """What kernels need of a region. Each start is the index of a block's first element."""
 
+    current_start: int
     constraint_start: int
     prior_start: int
     zero_start: int
@@ -44,6 +46,7 @@ class RegionLayout(NamedTuple):
     incident_start: IndexArray
     incident_ends: IndexArray
     constrained_buses: IndexArray
+    current_ends: IndexArray
 
 
 class Source(NamedTuple):
@@ -78,7 +81,12 @@ class Region:
         self.has_shunt: BoolArray = builder.has_shunt[buses]
         self.is_transformer: BoolArray = builder.is_transformer[branches]
         self.is_phase_shifter: BoolArray = builder.is_phase_shifter[branches]
-        self.element_bus = np.concatenate([np.arange(bus_count), np.arange(bus_count), end_bus])
+        current_ends = np.flatnonzero(builder.has_current[ends]).astype(np.int32)
+        far_bus = np.concatenate([end_bus[np.arange(2 * len(branches)) ^ 1], end_bus[2 * len(branches) :]])
+        self.element_bus, self.element_far_bus = (
+            np.concatenate([np.arange(bus_count), np.arange(bus_count), table, table[current_ends]])
+            for table in (end_bus, far_bus)
+        )
         """Of each reading element."""
 
         self.sources = []
@@ -88,8 +96,15 @@ class Region:
             own_ends = np.flatnonzero(self.bus_area[end_bus] == source)
             source_buses, source_ends = buses[own_buses] - first_bus, builder.local_end[ends[own_ends]]
             count = bus_stop - first_bus
-            elements = np.concatenate([own_buses, bus_count + own_buses, 2 * bus_count + own_ends])
-            source_elements = np.concatenate([source_buses, count + source_buses, 2 * count + source_ends])
+            own_currents = np.flatnonzero(self.bus_area[end_bus[current_ends]] == source)
+            currents = 2 * bus_count + len(ends) + own_currents
+            source_currents = (
+                2 * count + builder.end_counts[source] + builder.local_end[ends[current_ends[own_currents]]]
+            )
+            elements = np.concatenate([own_buses, bus_count + own_buses, 2 * bus_count + own_ends, currents])
+            source_elements = np.concatenate(
+                [source_buses, count + source_buses, 2 * count + source_ends, source_currents]
+            )
             self.sources.append(
                 Source(source, elements, source_elements, own_ends, source_ends, own_buses, source_buses)
             )
@@ -98,10 +113,9 @@ class Region:
         incident_ends = np.argsort(end_bus, kind="stable").astype(np.int32)
         incident_start = np.searchsorted(end_bus[incident_ends], np.arange(bus_count + 1)).astype(np.int32)
         constrained = np.flatnonzero(grid.buses.is_zero_injection[buses]).astype(np.int32)
-        counts = [2 * bus_count + len(ends), len(constrained), bus_count, len(ends), len(branches)]
-        starts: list[int] = np.cumsum(counts).tolist()
-        self.layout = RegionLayout(
-            starts[0], starts[1], starts[2], starts[3], starts[4], end_bus, incident_start, incident_ends, constrained
+        counts = [2 * bus_count + len(ends), len(current_ends), len(constrained), bus_count, len(ends), len(branches)]
+        self.layout = RegionLayout._make(
+            [*np.cumsum(counts).tolist(), end_bus, incident_start, incident_ends, constrained, current_ends]
         )
         self.structure = self._create_structure()
 
@@ -113,10 +127,12 @@ class Region:
         injection_counts = 1 + np.diff(layout.incident_start)
         injections = np.insert(bus_count + layout.incident_ends, layout.incident_start[:-1], buses)
         is_constrained = np.isin(buses, layout.constrained_buses)
+        current_slots = np.column_stack([layout.end_bus, flows])[layout.current_ends]
         blocks = [
             (buses, np.ones_like(buses)),
             (injections, injection_counts),
             (flows, np.ones_like(flows)),
+            (current_slots.ravel(), np.full(len(current_slots), 2)),
             (injections[is_constrained.repeat(injection_counts)], injection_counts[is_constrained]),
             (buses, np.ones_like(buses)),
             (flows, np.ones_like(flows)),
@@ -142,6 +158,7 @@ class Region:
 
     def gather_evidence(self, area_evidence: Mapping[int, Evidence]) -> Evidence:
         evidence = create_evidence(self.bus_count, self.end_count)
+        evidence = evidence._replace(readings=evidence.readings[: len(self.element_bus)])
         for source in self.sources:
             part = area_evidence[source.area]
             indices = (
@@ -177,6 +194,12 @@ class RegionBuilder:
         local_end[boundary.slot_branch[boundary.slot_side == 1], 1] = 2 * incoming_branch + 1
         self.local_end = local_end.ravel()
         """Each branch end's index in the area of its bus."""
+        self.end_counts = 2 * (
+            np.diff(partition.branch_start) + np.bincount(incoming_area, minlength=partition.area_count)
+        )
+        quantities, self.has_current = system.quantities, np.zeros(2 * len(branches), np.bool_)
+        is_current = quantities.kind == SensorKind.CURRENT_KA
+        self.has_current[2 * quantities.element_index[is_current] + quantities.side[is_current]] = True
         self._buses: dict[tuple[int, int], Int64Array] = {}
         self._regions: OrderedDict[tuple[int, int], Region] = OrderedDict()
 

@@ -28,7 +28,7 @@ MIN_REDUNDANCY = 1e-3
 MAX_OUTLIERS_PER_PASS = 24
 MIN_SCORE_RATIO = 1e-2
 """A score below this share of the largest may be an error of the linearization."""
-RIVAL_SHARE = 0.9
+RIVAL_SHARE = 0.3
 """A gain is only this exact after a gross error."""
 MIN_ROOT_SIGMAS = 4.0
 

@@ -10,6 +10,7 @@ from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations import equations
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region
+from gridtwin.estimation.measurements.readings import LINEAR_CURRENT_SIGMAS
 from gridtwin.estimation.network.layout import ROW_DTYPE, Tables
 from gridtwin.estimation.solver import sparse
 
@@ -99,6 +100,10 @@ class Scorer:
         self.variances[: len(readings)] = readings["variance"]
         self.measured[: len(readings)] = np.where(np.isfinite(readings["variance"]), readings["value"], 0.0)
 
+        currents = slice(layout.current_start, layout.constraint_start)
+        is_small = self.measured[currents] ** 2 < LINEAR_CURRENT_SIGMAS**2 * self.variances[currents]
+        self.variances[currents][is_small] = np.inf
+
         sigmas = readings["sensor_sigma"][bus_count:].astype(np.float64)
         typical_sigma = float(np.median(sigmas[sigmas > 0])) if sigmas.any() else template.typical_sigma
         bus_sigmas = np.full(bus_count, typical_sigma)
@@ -118,7 +123,7 @@ class Scorer:
         bus_count, stop, paired = self.region.bus_count, len(self.evidence.readings), 2 * self.region.branch_count
         is_used = np.isfinite(self.variances[:stop] + assumptions.added_variances[:stop])
         measured = np.where(is_used, assumptions.measured[:stop], np.nan)
-        flows = measured[2 * bus_count :]
+        flows = measured[2 * bus_count : self.region.layout.current_start]
         flows[np.abs(flows) > self._flow_limits[:, None]] = np.nan
         opposite = -flows[:paired].reshape(-1, 2, 2)[:, ::-1].reshape(-1, 2)
         flows[:paired] = np.where(np.isnan(flows[:paired]), opposite, flows[:paired])
@@ -145,7 +150,13 @@ class Scorer:
         for _ in range(iteration_count):
             self.solve_count += 1
             equations.linearize_region(
-                layout, problem, structure, point, self._rows, tables.values, parameters.VOLTAGE_PRIOR_SIGMA_PU
+                layout,
+                problem,
+                structure,
+                point,
+                self._rows,
+                tables.values,
+                parameters.VOLTAGE_PRIOR_SIGMA_PU
             )
             sparse.assemble_gain(tables, structure)
             sparse.factorize_gain(tables, structure, 0.0)

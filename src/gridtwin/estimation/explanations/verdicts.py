@@ -7,7 +7,7 @@ attempt, so no verdict outlives its reason.
 import math
 
 from gridtwin.arrays import BoolArray, RecordArray
-from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline
+from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline, widen_integer
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.measurements.facts import get_drift_variance
 from gridtwin.estimation.measurements.readings import (
@@ -35,6 +35,19 @@ def _get_age(as_of_us: int, time_us: int) -> int:
     return min(max(as_of_us - time_us, 0), NO_AGE_US)
 
 
+@compile_inline
+def _find_element(tables: Tables, element: int) -> int:
+    """Return the area's element for an element of its evidence; -1 for an end without a current sensor."""
+    if element < tables.own_count:
+        return element
+    index = element - tables.own_count + tables.injection_start
+    return (
+        index
+        if index < tables.current_start
+        else widen_integer(tables.ends[index - tables.current_start].current_element)
+    )
+
+
 @compile_entry
 def write_evidence(
     tables: Tables,
@@ -47,16 +60,11 @@ def write_evidence(
     own_count = tables.own_count
     for element in range(len(evidence.readings)):
         for part in range(2):
-            index = 2 * (element if element < own_count else element - own_count + tables.injection_start) + part
-            target, row, past, fact = (
-                evidence.readings[element, part],
-                tables.rows[index],
-                tables.history[index],
-                tables.facts[index],
-            )
+            target, index = evidence.readings[element, part], 2 * _find_element(tables, element) + part
             target.variance, target.step_size, target.gateway, target.sensor_sigma = math.inf, 0.0, -1, 0.0
-            if past.gateway < 0 or (element < own_count and part == 0):
+            if index < 0 or tables.history[index].gateway < 0 or (element < own_count and part == 0):
                 continue  # Angle readings are tested in the whole grid's solve.
+            row, past, fact = tables.rows[index], tables.history[index], tables.facts[index]
             target.gateway, target.sensor_sigma = first_gateway + past.gateway, past.sensor_sigma
             target.is_discordant = is_discordant[past.gateway]
             target.is_late = gateway_age_us[past.gateway] > LATE_GATEWAY_AGE_US
