@@ -224,6 +224,9 @@ class Area:
             return
         tables = self.tables
         if self.explainer.advance_search(budget):
+            if self._has_failed:
+                self.explainer.load_start()
+                self._is_flat = False
             self._apply_conclusion()
             self._screen_readings()
         elif self.explainer.is_unresolved:
@@ -399,7 +402,9 @@ class Area:
         self._elapsed_us = 0
         if is_changed:
             self.explainer.apply_verdicts()
-        is_corroborated, is_refuted = residuals.corroborate_currents(tables, self._structure, is_exact)
+        is_corroborated, is_refuted, is_contradicted = residuals.corroborate_currents(tables, self._structure, is_exact)
+        if is_contradicted:
+            self.explainer.request_search(False)
         if is_refuted and current.remaining_count > 0:
             return Change.MODEL
         is_changed |= is_corroborated

@@ -72,6 +72,8 @@ HIDDEN_SHUNT_RATIO = 0.2
 """Derived: likewise for a shunt, relative to its size. Switching all of it is within 6 of these sigmas."""
 HIDDEN_HOP_COUNT = 4
 """Fitted: a disturbance further from a parameter neither hides its evidence nor suggests that it has moved."""
+FULL_SCALE_SIGMAS = 500.0
+"""Derived: a power sensor's sigma is about 1% of its range, so a larger reading is suspect."""
 MIN_ZERO_COUNT = 4
 """Derived: noisy sensors do not read exactly 0, and one meter that clamps small values has up to three readings."""
 MIN_DISCORDANT_COUNT = 12

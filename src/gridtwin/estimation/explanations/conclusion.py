@@ -63,6 +63,9 @@ class Conclusion:
     distrusted_gateways: list[int]
     findings: RecordArray
     affected_areas: frozenset[int]
+    voltages: FloatArray
+    flows: FloatArray
+    """With `voltages`, the region's estimate: a start where the area's own solve has diverged."""
 
 
 def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
@@ -135,6 +138,8 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         has_missing_load=select(has_missing_load, *buses),
         is_unexplained=select(is_unexplained, *buses),
         distrusted_gateways=[item.subject for item in shared if item.kind in GATEWAY_KINDS - {Kind.WRONG_STATUSES}],
+        voltages=select(analysis.fit.point, *buses),
+        flows=select(analysis.fit.point[region.bus_count :], source.ends, source.source_ends, len(own.ends)),
         findings=np.array(findings, FINDING_DTYPE),
         affected_areas=frozenset(np.unique(region.bus_area[is_affected]).tolist()),
     )
@@ -180,6 +185,11 @@ def _divide_variances(
     is_rejected = np.zeros(lasting.shape, np.bool_)
     limit = search.costs[search.best] + parameters.TIE_MARGIN
     likeliest = frozenset[Hypothesis]().union(*(item for item in plausible if search.costs[item] < limit))
+    # Next to a gateway that has missed a change, a misfit is no evidence against a sensor.
+    late = (
+        item for item in search.best if item.kind == Kind.FAILED_GATEWAY and hypotheses.is_gateway_excused(item.subject)
+    )
+    late_hop_counts = _count_hops(search, late)
     for hypothesis in shared:
         kind, subject, _ = hypothesis
         rows, variances = hypotheses.get_effect(hypothesis)
@@ -199,7 +209,8 @@ def _divide_variances(
             is_faulty = kind != Kind.NOISY_GATEWAY and is_blamed and not is_old
         else:
             is_old = bool(hypotheses.is_obsolete.flat[rows].all())
-            is_faulty = hypothesis in likeliest and not is_old
+            is_near = late_hop_counts[hypotheses.find_buses(hypothesis)].min() <= parameters.CLUSTER_HOP_COUNT
+            is_faulty = hypothesis in likeliest and not (is_old or is_near)
         target = obsolete if is_old else lasting
         target.flat[rows] = np.maximum(target.flat[rows], variances)
         is_rejected.flat[rows] |= is_faulty

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, RecordArray
+from gridtwin.arrays import BoolArray, FloatArray, RecordArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations import verdicts
 from gridtwin.estimation.explanations.conclusion import FINDING_DTYPE, Conclusion, conclude_search
@@ -14,6 +14,7 @@ from gridtwin.estimation.explanations.hypotheses import Explanation, Kind
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
 from gridtwin.estimation.explanations.score import Scorer
 from gridtwin.estimation.explanations.search import EMPTY, Search, Steps
+from gridtwin.estimation.measurements.readings import MIN_VOLTAGE_PU
 from gridtwin.estimation.network import corrections
 from gridtwin.estimation.network.layout import Tables
 from gridtwin.model.frame import NO_AGE_US
@@ -40,6 +41,7 @@ class Explainer:
     def __init__(self, tables: Tables, regions: RegionBuilder, area: int, first_gateway: int) -> None:
         self._tables, self._regions, self._area, self._first_gateway = tables, regions, area, first_gateway
         self._evidence: Evidence | None = None
+        self._start: tuple[FloatArray, FloatArray]
         self.clear()
 
     def clear(self) -> None:
@@ -169,12 +171,21 @@ class Explainer:
         is_relevant = is_transient or self._area in conclusion.affected_areas
         self.conclusion = conclusion if is_relevant else None
         self._write_doubts(conclusion, has_change)
+        self._start = conclusion.voltages, conclusion.flows
         corrections.set_own_corrections(self._tables, conclusion.corrections, conclusion.shunt_corrections)
         ends, buses = self._tables.ends, self._tables.buses[: self._tables.own_count]
         own_ends = np.flatnonzero(ends["is_own"])
         self._tables.branches["plausible"][own_ends // 2] = conclusion.positions[own_ends]
         ends["assumed_report"].reshape(-1, 2)[own_ends // 2] = conclusion.reports[own_ends]
         buses["has_missing_load"] = conclusion.has_missing_load
+
+    def load_start(self) -> None:
+        """Move the area's point to the estimate of the search that has just ended."""
+        tables, (voltages, flows) = self._tables, self._start
+        tables.point[: tables.own_count] = voltages
+        tables.point[: tables.own_count, 1][voltages[:, 1] < MIN_VOLTAGE_PU] = 1.0
+        tables.point[len(tables.buses) :] = flows
+        tables.estimate_point[:] = tables.point
 
     def relax_extent(self) -> None:
         """Return to the smallest region once nothing needs explaining."""

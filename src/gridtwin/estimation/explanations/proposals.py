@@ -10,6 +10,8 @@ from gridtwin.estimation.explanations.score import Analysis, Scorer
 
 MIN_GAIN_RATIO = 0.6
 """A hypothesis is proposed only if it may gain this share of its cost."""
+MIN_POSITION_GAIN_SHARE = 0.25
+"""Of the largest gain of any row. A position that gains less waits for a later step."""
 MAX_LOCAL_COUNT = 60
 MAX_GATEWAY_COUNT = 3
 MAX_POSITION_COUNT = 4
@@ -78,7 +80,8 @@ def _predict_opening_cost(scorer: Scorer, analysis: Analysis, branch: int) -> fl
 def propose_positions(hypotheses: Hypotheses, scorer: Scorer, analysis: Analysis) -> list[Hypothesis]:
     """`analysis` must describe the latest solve of `scorer`."""
     gains, models = _get_branch_gains(hypotheses, analysis), analysis.assumptions.models
-    branches = np.flatnonzero((gains > MIN_GAIN_RATIO * parameters.STATUS_COST) & (models != ANY_POSITION))
+    min_gain = max(MIN_GAIN_RATIO * parameters.STATUS_COST, MIN_POSITION_GAIN_SHARE * analysis.gains.max())
+    branches = np.flatnonzero((gains > min_gain) & (models != ANY_POSITION))
     elements = 2 * (hypotheses.region.bus_count + branches[:, None]) + np.arange(2)
     flow_costs = (scorer.measured[elements, 0] ** 2 * analysis.weights[elements, 0]).sum(axis=1)
     is_measured = analysis.weights[elements, 0].any(axis=1)
@@ -110,12 +113,22 @@ def _list_marked_gateways(hypotheses: Hypotheses, analysis: Analysis) -> list[in
     return list(np.intersect1d(nearby, hypotheses.marked_gateways).tolist())[:MAX_GATEWAY_COUNT]
 
 
+def _list_unranked_sensors(hypotheses: Hypotheses, analysis: Analysis) -> list[Hypothesis]:
+    """Return the readings that are huge beside their sigmas, and whose redundancy is too small to compute a gain."""
+    stop = len(hypotheses.gateways)
+    squares = (
+        analysis.assumptions.measured[:stop] ** 2 * analysis.weights[:stop] * (analysis.redundancies[:stop] < 1e-3)
+    )
+    rows = np.argsort(-squares.ravel(), kind="stable")[:2].tolist()
+    return [Hypothesis(Kind.SENSOR, row) for row in rows if squares.flat[row] > parameters.FULL_SCALE_SIGMAS**2]
+
+
 def propose_groups(hypotheses: Hypotheses, analysis: Analysis, explanation: Explanation) -> list[Hypothesis]:
-    """Return hypotheses about many rows, of which only a solve can tell the gain."""
+    """Return the hypotheses, mostly about many rows, of which only a solve can tell the gain."""
     if analysis.is_consistent:
         return []
     layout, levels = hypotheses.region.layout, {hypothesis[:2]: hypothesis.level for hypothesis in explanation}
-    proposed = []
+    proposed = _list_unranked_sensors(hypotheses, analysis)
     if hypotheses.changes.has_steps:
         first_level = levels.get((Kind.CHANGE, 0), -1) + 1
         proposed += [Hypothesis(Kind.CHANGE, 0, level) for level in range(first_level, len(parameters.CHANGE_PROFILES))]

@@ -1,7 +1,7 @@
 """Tests the residuals of the whole grid's solve, which start searches.
 
 An *outlier* is the hypothesis of a bad sensor, scored with the merge tree's covariance. It covers what no region can
-see: angle and current readings, and readings that only distant ones contradict.
+see: angles, currents without P and Q readings, and readings that only distant ones contradict.
 """
 
 import math
@@ -29,7 +29,8 @@ MAX_OUTLIERS_PER_PASS = 24
 MIN_SCORE_RATIO = 1e-2
 """A score below this share of the largest may be an error of the linearization."""
 RIVAL_SHARE = 0.3
-"""A gain is only this exact after a gross error."""
+GROSS_MARGIN_RATIO = 0.1
+"""A gross error distorts the point, so that its gains are this inexact: for an unused and for a used reading."""
 MIN_ROOT_SIGMAS = 4.0
 
 
@@ -52,7 +53,7 @@ def score_rows(tables: Tables, scores: RecordArray) -> tuple[float, bool, float]
     """Set the large normalized residuals of readings and zero injections in `scores`, and 0 elsewhere.
 
     Returns:
-        The largest of a reading; whether that is an angle or a current; and by how many of its sigmas the sum of
+        The largest of a reading; whether that is an angle; and by how many of its sigmas the sum of
         squares exceeds its degrees of freedom.
     """
     rows, largest, is_global = tables.rows, 0.0, False
@@ -69,7 +70,7 @@ def score_rows(tables: Tables, scores: RecordArray) -> tuple[float, bool, float]
             freedom += max(1 - row.weight * (row.variance - tables.doubts[index].parameter_variance), 0.0)
             if scores[index] > largest:
                 largest = scores[index]
-                is_global = index >= 2 * tables.current_start or (index < 2 * tables.injection_start and index % 2 == 0)
+                is_global = index < 2 * tables.injection_start and index % 2 == 0
     return largest, is_global, (square_sum - freedom) / math.sqrt(2 * freedom + 10)
 
 
@@ -99,7 +100,7 @@ def mark_outliers(tables: Tables, structure: Structure, is_global_only: bool) ->
         for index in range(row_count):
             scores[index] = _compute_score(tables, index) if rows[index].reading_weight > 0 else 0.0
         best = widen_integer(np.argmax(scores))
-        is_global = best >= 2 * tables.current_start or (best < 2 * tables.injection_start and best % 2 == 0)
+        is_global = best < 2 * tables.injection_start and best % 2 == 0
         if scores[best] <= min_score or (is_global_only and not is_global):
             break
         min_score = max(min_score, MIN_SCORE_RATIO * scores[best])
@@ -121,8 +122,9 @@ def mark_outliers(tables: Tables, structure: Structure, is_global_only: bool) ->
             column[index] *= scale
             row.residual += column[index] * normalized
             row.variance += column[index] ** 2
-            is_rival = index != best and scores[index] > 0 and scores[index] > scores[best] - MARGIN
-            if is_rival and (1 - row.weight * row.variance) * gross_error**2 * row.weight < MARGIN:
+            margin = max(MARGIN, GROSS_MARGIN_RATIO * scores[best])
+            is_rival = index != best and scores[index] > 0 and scores[index] > scores[best] - margin
+            if is_rival and (1 - row.weight * row.variance) * gross_error**2 * row.weight < margin:
                 _mark_outlier(tables, index, gross_error)
 
 
@@ -182,12 +184,13 @@ def _mark_rivals(tables: Tables, structure: Structure, index: int, error: float,
 
 
 @compile_allocating
-def corroborate_currents(tables: Tables, structure: Structure, is_exact: bool) -> tuple[bool, bool]:
+def corroborate_currents(tables: Tables, structure: Structure, is_exact: bool) -> tuple[bool, bool, bool]:
     """Decide which unpaired current readings may be used, and test the others against the estimate.
 
-    Return whether that justifies another solve, and whether it has discarded a reading that the estimate rests on.
+    Return whether that justifies another solve, whether it has discarded a reading that the estimate rests on, and
+    whether it has discarded a current.
     """
-    rows, is_changed, is_refuted = tables.rows, False, False
+    rows, is_changed, is_refuted, is_contradicted = tables.rows, False, False, False
     for index in range(len(tables.ends)):
         end = tables.ends[index]
         if end.current_element < 0 or not is_usable(tables.rows[2 * end.current_element]):
@@ -202,6 +205,7 @@ def corroborate_currents(tables: Tables, structure: Structure, is_exact: bool) -
             )
             if error > 2 * SEARCH_SIGMAS * spread:
                 current_row = 2 * widen_integer(end.current_element)
+                is_contradicted = True
                 is_refuted |= _mark_rivals(tables, structure, current_row, error, 1 / row.reading_weight + row.variance)
                 _mark_outlier(tables, current_row, error)
         if not is_current_large(tables, end):
@@ -212,4 +216,4 @@ def corroborate_currents(tables: Tables, structure: Structure, is_exact: bool) -
         elif row.weight == 0 and not past.is_corroborated and is_checked:
             past.is_corroborated = True
             is_changed |= is_exact
-    return is_changed, is_refuted
+    return is_changed, is_refuted, is_contradicted

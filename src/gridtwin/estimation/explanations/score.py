@@ -150,13 +150,7 @@ class Scorer:
         for _ in range(iteration_count):
             self.solve_count += 1
             equations.linearize_region(
-                layout,
-                problem,
-                structure,
-                point,
-                self._rows,
-                tables.values,
-                parameters.VOLTAGE_PRIOR_SIGMA_PU
+                layout, problem, structure, point, self._rows, tables.values, parameters.VOLTAGE_PRIOR_SIGMA_PU
             )
             sparse.assemble_gain(tables, structure)
             sparse.factorize_gain(tables, structure, 0.0)

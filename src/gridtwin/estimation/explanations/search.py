@@ -72,6 +72,10 @@ class Search:
         self._redundancies, self._freedom = analysis.redundancies.ravel(), analysis.freedom
         yield from self._solve(carried)
         yield from self._explore(self.best, EMPTY)
+        if any(item.kind >= Kind.FAILED_GATEWAY for item in self.best):
+            # A hypothesis about many rows may have made the single ones before it superfluous.
+            for hypothesis in sorted(item for item in self.best - failures if item.kind < Kind.FAILED_GATEWAY):
+                yield from self._solve(self.best - {hypothesis})
         challenged: set[Explanation] = set()
         while self.scorer.solve_count < MAX_SOLVE_COUNT:
             best = self.best

@@ -57,7 +57,8 @@ def record_facts(tables: Tables, quantity_map: RecordArray, quantities: RecordAr
         fact.oldest_age_us, fact.fingerprint, fact.flags = quantity.oldest_age_us, quantity.fingerprint, quantity.flags
         step_time_us = max(step_time_us, fact.step_time_us)
         step_count += as_of_us - fact.step_time_us < EARLIER_FRAME_AGE_US
-    tables.activity[0] = min(MIN_ACTIVITY + step_count / (BUSY_STEP_SHARE * len(quantity_map) + 1), 1.0)
+    tables.activity[0] = min(step_count / (BUSY_STEP_SHARE * len(quantity_map) + 1), 1.0)
+    tables.activity[1] = 1e-6 * (as_of_us - step_time_us)
     return min(as_of_us - step_time_us, NO_AGE_US), has_returned
 
 
@@ -68,8 +69,11 @@ def get_drift_variance(tables: Tables, index: int) -> float:
     Tests allow for it, so that it starts no search. The readings that check a new one are as old as the area's mean.
     """
     past = tables.history[index]
-    age_s = max(min(1e-6 * past.oldest_age_us, MAX_DRIFT_AGE_S), tables.reading_age_s[0])
-    return float(DRIFT_VARIANCE_PER_S * tables.activity[0] * age_s * past.sensor_sigma**2)
+    own_age_s, mean_age_s, step_age_s = 1e-6 * past.oldest_age_us, tables.reading_age_s[0], tables.activity[1]
+    older_share = 1.0 if own_age_s > step_age_s else max(1 - step_age_s / (2 * mean_age_s + 1e-3), 0.0)
+    activity = max(tables.activity[0] * older_share, MIN_ACTIVITY)
+    age_s = max(min(own_age_s, MAX_DRIFT_AGE_S), mean_age_s)
+    return float(DRIFT_VARIANCE_PER_S * activity * age_s * past.sensor_sigma**2)
 
 
 def find_discordant_gateways(excluded: RecordArray, gateway_sensor_start: IndexArray) -> BoolArray:

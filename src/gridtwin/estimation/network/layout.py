@@ -339,7 +339,7 @@ class Tables(NamedTuple):
     reading_age_s: FloatArray
     """Shape (1,): the mean age of the readings."""
     activity: FloatArray
-    """Shape (1,): how many of the readings have stepped recently, from MIN_ACTIVITY to 1."""
+    """Shape (2,): how many of the readings have stepped recently, from 0 to 1; and the latest step's age in seconds."""
     noise_share: FloatArray
     """Shape (1,): the squared deviation from its moving average that noise alone gives an estimate, in variances."""
     point: FloatArray

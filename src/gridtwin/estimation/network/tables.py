@@ -229,7 +229,7 @@ class TableBuilder:
             variance_error=np.zeros(1),
             tie_ends=np.flatnonzero(ends["is_own"] & (ends["tie_slot"] >= 0)).astype(np.int32),
             reading_age_s=np.zeros(1),
-            activity=np.zeros(1),
+            activity=np.zeros(2),
             noise_share=np.zeros(1),
             point=point,
             estimate_point=point.copy(),

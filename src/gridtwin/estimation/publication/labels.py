@@ -272,7 +272,9 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
             may_be_closed == may_be_open
             or _is_opening_disputed(tables, index)
             or (
-                tables.buses[end.bus].is_conflicted and not is_significant(tables.rows[2 * (tables.flow_start + index)])
+                tables.buses[end.bus].is_conflicted
+                and end.report != OPEN
+                and not is_significant(tables.rows[2 * (tables.flow_start + index)])
             )
             or (is_inferred and tables.buses[end.bus].is_unsettled)
         ):
