@@ -224,7 +224,7 @@ class Area:
             return
         tables = self.tables
         if self.explainer.advance_search(budget):
-            if self._has_failed:
+            if self._has_failed or self._screening.score > URGENT_SIGMAS:
                 self.explainer.load_start()
                 self._is_flat = False
             self._apply_conclusion()

@@ -7,6 +7,7 @@ from gridtwin.arrays import ByteArray, FloatArray, RecordArray
 from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_inline
 from gridtwin.estimation.explanations.region import RegionLayout
 from gridtwin.estimation.network.layout import Structure
+from gridtwin.estimation.parameters import EQUATION_TOLERANCE_RATIO
 from gridtwin.estimation.solver.sparse import multiply_covariance
 
 # The model of a branch. Up to CLOSED_BRANCH, bit 0 is set if the from end is closed, and bit 1 if the to end is.
@@ -244,7 +245,7 @@ def take_region_step(
             slot, bus = bus_count + layout.current_ends[index], layout.end_bus[layout.current_ends[index]]
             current = math.hypot(point[slot, 0], point[slot, 1]) / max(point[bus, 1], MIN_EQUATION_VOLTAGE_PU)
             row = rows[2 * element]
-            error = max(error, (row.measured - current - row.residual) ** 2 * row.weight)
+            error = max(error, ((row.measured - current - row.residual) / EQUATION_TOLERANCE_RATIO) ** 2 * row.weight)
     return squares, math.sqrt(error)
 
 
