@@ -19,6 +19,12 @@ class NotFoundError(GridtwinError):
     code = "not_found"
 
 
+class DataDeletedError(GridtwinError):
+    """The data is older than the retention time, or an administrator has accepted its loss."""
+
+    code = "deleted"
+
+
 class AuthenticationError(GridtwinError):
     """The credential is missing, invalid or revoked."""
 
@@ -49,7 +55,7 @@ def create_error(code: str, message: str, retry_after_s: float = 0.1) -> Gridtwi
     """Reconstruct the error that a remote process reported with `code`."""
     if code == UnavailableError.code:
         return UnavailableError(message, retry_after_s)
-    for error_type in (InvalidInputError, NotFoundError, AuthenticationError, PermissionDeniedError):
+    for error_type in (InvalidInputError, NotFoundError, DataDeletedError, AuthenticationError, PermissionDeniedError):
         if code == error_type.code:
             return error_type(message)
     return GridtwinError(message)

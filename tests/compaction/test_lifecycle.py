@@ -12,10 +12,10 @@ import pytest
 from gridtwin.cluster.placement import allocate_ports
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.administration import compact_log
-from gridtwin.log.archive import open_object_store
 from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.log.entries import StreamKind
 from gridtwin.log.maintenance import Maintenance
+from gridtwin.log.object_stores import open_object_store
 from gridtwin.log.replica import Replica
 from gridtwin.log.segment import RECORD_VERSION
 from gridtwin.protocol.rpc import RpcPool
@@ -112,8 +112,8 @@ async def check_archiving(system, codec, directory, **settings):
         ref = await retry_call(cluster.blobs.put, b"result")
         await cluster.wait_until_replicated(*NAMES)
         await cluster.seal(*NAMES)
-        await wait_until(lambda: not any(cluster[name].store.get_used_bytes() for name in NAMES))
-        await wait_until(lambda: not any(list_files(cluster, name) for name in NAMES))
+        await wait_until(lambda: not any(cluster[name].store.list_open_segments() for name in NAMES))
+        await wait_until(lambda: not any(list_files(cluster, name, "[lrb]*/*/*") for name in NAMES))
         await cluster.stop(*NAMES)
         cluster.wipe("a0")
         await cluster.start(*NAMES)
@@ -125,7 +125,7 @@ async def check_archiving(system, codec, directory, **settings):
 
 async def test_reads_go_through_a_directory_archive_and_fail_without_it(small_system, codec, tmp_path):
     archive = tmp_path / "archive"
-    answers = await check_archiving(small_system, codec, tmp_path, archive=str(archive))
+    answers = await check_archiving(small_system, codec, tmp_path, archive=str(archive), archive_is_redundant=True)
     assert list(archive.glob("shard-0/live/*.parquet"))
     archive.rename(tmp_path / "unmounted")
     async with LogCluster(tmp_path, codec=codec, archive=str(archive)) as cluster:
@@ -141,7 +141,7 @@ async def test_nothing_is_dropped_while_the_archive_fails(small_system, codec, t
         answers = await append_readings(cluster, small_system)
         await cluster.seal(*NAMES)
         with pytest.raises(UnavailableError, match="archive"):
-            await cluster.services["a0"].maintenance.archive_segments()
+            await cluster.services["a0"].archiver.archive_segments()
         await check_answers(cluster, answers)
 
 
@@ -225,6 +225,7 @@ async def test_compaction_waits_for_an_older_peer_and_for_one_that_was_never_hea
     replica = Mock(stored_record_version=stored_version)
     replica.get_common_record_version = lambda: Replica.get_common_record_version(replica)
     replica.core.streams = {}
+    replica.store.get_time_us.return_value = 0
     replica.core.peers = {"silent": Mock(status=None), "other": Mock(status=Mock(record_version=record_version))}
     replica.store.catalog.find_local_segments.return_value = []
     await Maintenance(replica, Mock(), LogConfig()).compact_segments()

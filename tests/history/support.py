@@ -30,7 +30,7 @@ AREA_COUNT = 4
 
 def create_supervisor(directory, system):
     layout = Layout(shard_count=2, worker_count=1, sequencer_count=1, api_count=2, history_count=2, whatif_count=0)
-    log = LogConfig(archive=str(directory / "archive"))
+    log = LogConfig(archive=str(directory / "archive"), archive_is_redundant=True)
     estimation = EstimationConfig(version_interval_ms=200.0)
     return Supervisor(initialize_cluster(directory / "cluster", system, layout, log=log, estimation=estimation))
 

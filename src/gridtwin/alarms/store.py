@@ -48,6 +48,14 @@ class EvaluationLostError(Exception):
     """Another node has committed an evaluation since the one that this evaluation continues."""
 
 
+async def list_alarm_blobs(metadata: MetadataStore) -> list[BlobRef]:
+    """Return the blobs from which the present table is read."""
+    if (stored := await metadata.get(HEAD_KEY)) is None:
+        return []
+    head = decode_record(stored.value, _Head)
+    return [head.checkpoint, *head.changes]
+
+
 class AlarmStore:
     """Each method raises UnavailableError if the log or the metadata store is unreachable."""
 

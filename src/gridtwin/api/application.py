@@ -48,6 +48,7 @@ _STATUS_BY_CODE = {
     "unauthenticated": 401,
     "permission_denied": 403,
     "not_found": 404,
+    "deleted": 410,
     "unavailable": 503,
 }
 

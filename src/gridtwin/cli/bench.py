@@ -32,6 +32,11 @@ HEADLINE_KEYS = (
     "what_if_p95_s",
     "history_p95_s",
     "stored_bytes_per_reading",
+    "freshness_p99_by_part_ms",
+    "undisturbed_freshness_p99_by_part_ms",
+    "server_memory_by_part_gib",
+    "local_disk_by_part_gib",
+    "archive_by_part_gib",
     "node_fault_count",
     "node_crash_count",
     "missed_targets",
@@ -62,7 +67,7 @@ def publish_report(report: dict[str, Any], output: Path | None, is_strict: bool)
         output.write_text(json.dumps(report, indent=2, allow_nan=False) + "\n")
     for key in HEADLINE_KEYS:
         if (value := report.get(key)) is not None:
-            typer.echo(f"{key:<30}{' '.join(value) if isinstance(value, list) else value}")
+            typer.echo(f"{key:<29} {' '.join(map(str, value)) if isinstance(value, list) else value}")
     for line in (*report["notes"], *report["violations"]):
         typer.echo(line)
     if report["violation_count"] or (is_strict and report["missed_targets"]):
@@ -116,12 +121,13 @@ def run_bench(
     from gridtwin.verification import checker, participant
     from gridtwin.verification.overrides import apply_overrides
     from gridtwin.verification.records import Run
+    from gridtwin.verification.soak import add_random_faults
     from gridtwin.verification.summary import Findings, Participant
 
     if sum(map(bool, (prepare, part, merge))) > 1:
         raise InvalidInputError("--prepare, --part and --merge exclude each other")
     require_parent_directory(output)
-    scenario = apply_overrides(load_scenario(scenario_path), overrides or ())
+    scenario = add_random_faults(apply_overrides(load_scenario(scenario_path), overrides or ()), seed)
     config = resolve_config_path(config) if config else None
     if part is not None:
         if config is None or start_time_us is None or output is None:

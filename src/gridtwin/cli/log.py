@@ -15,7 +15,18 @@ if TYPE_CHECKING:
 NameArgument = Annotated[str, typer.Argument(help="The log node's name.")]
 TimeoutOption = Annotated[float, typer.Option(min=1, help="How long to wait; the work continues afterwards.")]
 
-HEADINGS = ("NODE", "SHARD", "EPOCH", "STATE", "MISSING ENTRIES", "DATA MIB", "DISK", "DAMAGED SEGMENTS", "PEERS")
+HEADINGS = (
+    "NODE",
+    "SHARD",
+    "EPOCH",
+    "STATE",
+    "MISSING ENTRIES",
+    "DATA MIB",
+    "DISK",
+    "DAYS UNTIL FULL",
+    "DAMAGED SEGMENTS",
+    "PEERS",
+)
 
 
 def show_status(
@@ -40,6 +51,9 @@ def show_status(
         for name, status in statuses.items():
             table.add_row(*_format_row(name, status))
         Console(width=250, markup=False).print(table)
+        for name, status in statuses.items():
+            if status.archive_problem:
+                typer.echo(f"{name}: {status.archive_problem}")
     if any(status.needs_attention for status in statuses.values()):
         raise typer.Exit(1)
 
@@ -120,7 +134,7 @@ def compact_readings(config_path: ConfigArgument, timeout_s: TimeoutOption = 360
 def _format_row(name: str, status: "LogNodeStatus") -> tuple[str, ...]:
     shard = "" if status.shard is None else str(status.shard)
     if not status.peers:
-        return (name, shard, "", status.state, "", "", "", "", "")
+        return (name, shard, "", status.state, "", "", "", "", "", "")
     return (
         name,
         shard,
@@ -129,6 +143,7 @@ def _format_row(name: str, status: "LogNodeStatus") -> tuple[str, ...]:
         str(status.missing_entry_count),
         f"{status.data_bytes / 2**20:.0f}",
         status.disk_state,
+        "" if status.days_until_full is None else f"{status.days_until_full:g}",
         str(status.damaged_segment_count),
         " ".join(peer.name for peer in status.peers),
     )

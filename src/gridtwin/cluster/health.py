@@ -41,6 +41,7 @@ def is_healthy(status: NodeStatus) -> bool:
     log = status.process.details.get("log", {})
     if log.get("state") == "serving":
         is_intact = log["disk_state"] == "normal" and not log["damaged_segment_count"]
+        is_intact &= not log.get("archive_problem")
         return is_intact and (len(log["peers"]) == REPLICA_COUNT - 1 or not log["epoch"])
     return not status.process.details.get("etcd", {}).get("alarms")
 

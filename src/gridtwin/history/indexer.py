@@ -38,6 +38,8 @@ class Indexer:
         backlog_bytes = 0
         for key in sorted(keys, key=lambda key: (key in recent_keys, key[1]), reverse=True):
             if self._next_indexes[key] is not None and backlog_bytes < MAX_BACKLOG_BYTES:
+                if view.find_stored_segment(*key).deletion is not None:
+                    continue
                 segment = view.find_segment(*key)
                 yield from self._index_segment(segment, key in open_keys)
                 if key not in recent_keys and segment.format == SegmentFormat.RAW:

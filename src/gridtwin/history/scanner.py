@@ -21,7 +21,7 @@ from gridtwin.history.scanner_process import ScanJob, ScannerSettings, ScanResul
 from gridtwin.history.summaries import MAX_CACHE_BYTES, SummaryCache
 from gridtwin.history.tables import find_late_readings, read_past_table
 from gridtwin.history.warmup import warm_up_kernels
-from gridtwin.log.archive import Archive, open_object_store
+from gridtwin.log.archive import Archive, open_archive_objects
 from gridtwin.model.storage import ModelLocation
 from gridtwin.protocol.operator import ErrorDetail
 from gridtwin.rollout.per_model import SPARE_LIFETIME_S
@@ -122,15 +122,14 @@ class _Layouts:
 
 def _create_scanner(settings: ScannerSettings, view: LogView, layout: TableLayout) -> Scanner:
     areas = list(range(settings.shard, layout.system.partition.area_count, settings.shard_count))
-    max_bytes = MAX_CACHE_BYTES if settings.max_data_bytes is None else settings.max_data_bytes // 50
+    max_bytes = MAX_CACHE_BYTES if settings.log.max_data_bytes is None else settings.log.max_data_bytes // 50
     return Scanner(layout, view, SummaryCache(layout, view, areas, min(max_bytes, MAX_CACHE_BYTES)))
 
 
 def serve_jobs(settings: ScannerSettings) -> None:
     replies = open_reply_stream()
     directory, archive = Path(settings.store_directory), None
-    if settings.archive is not None:
-        objects = open_object_store(settings.archive, settings.archive_endpoint_url)
+    if (objects := open_archive_objects(settings.log)) is not None:
         archive = Archive(objects, settings.shard, directory / "history-archive-cache")
     view, layouts, scanner = LogView(directory, ParquetCodec(), archive), _Layouts(), None
     warm_up_kernels()

@@ -11,6 +11,7 @@ from gridtwin.history.messages import AnyScan
 from gridtwin.log.segment import Segment
 from gridtwin.model.storage import ModelLocation
 from gridtwin.protocol.operator import ErrorDetail
+from gridtwin.runtime.config import LogConfig
 from gridtwin.runtime.launcher import bind_to_parent, get_module_command
 from gridtwin.runtime.pipes import read_message, write_message
 
@@ -19,9 +20,7 @@ class ScannerSettings(msgspec.Struct):
     store_directory: str
     shard: int
     shard_count: int
-    max_data_bytes: int | None
-    archive: str | None
-    archive_endpoint_url: str | None
+    log: LogConfig
 
 
 class ScanJob(msgspec.Struct):

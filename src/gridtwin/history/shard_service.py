@@ -7,7 +7,7 @@ import time
 import msgspec
 from prometheus_client import Histogram
 
-from gridtwin.errors import UnavailableError, create_error
+from gridtwin.errors import DataDeletedError, UnavailableError, create_error
 from gridtwin.history import messages
 from gridtwin.history.scanner_process import ScanJob, ScannerProcess, ScannerSettings, ScanResult
 from gridtwin.log.replica import Replica
@@ -71,14 +71,7 @@ class ShardHistory:
     async def _run_job(self, scan: messages.AnyScan, model: ModelLocation) -> ScanResult:
         config, store = self._context.config, self._replica.store
         if self._process is None:
-            archive = config.log.archive, config.log.archive_endpoint_url
-            settings = ScannerSettings(
-                str(store.directory),
-                self._replica.shard,
-                config.shard_count,
-                config.log.max_data_bytes,
-                *archive,
-            )
+            settings = ScannerSettings(str(store.directory), self._replica.shard, config.shard_count, config.log)
             self._process = ScannerProcess(settings)
         try:
             async with asyncio.timeout(SCAN_TIMEOUT_S):
@@ -93,7 +86,7 @@ class ShardHistory:
         """Read what the scanner could not, so that the store repairs it if it is damaged and was not just replaced."""
         store = self._replica.store
         for key in keys:
-            with contextlib.suppress(UnavailableError):
+            with contextlib.suppress(DataDeletedError, UnavailableError):
                 segment = store.find_segment(*key)
                 for _ in store.read_segment(segment, range(segment.first_index, segment.end_index)):
                     pass

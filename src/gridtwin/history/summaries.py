@@ -152,7 +152,7 @@ class SummaryCache:
         for stream_id, block in list(self._summaries):
             is_full = self._size_bytes > max_bytes or len(self._summaries) > MAX_SUMMARY_COUNT
             with contextlib.suppress(UnavailableError):
-                if not is_full and _is_summarizable(self._view.find_segment(stream_id, block.start)):
+                if not is_full and _is_summarizable(self._view.find_stored_segment(stream_id, block.start)):
                     return
             self._remove_summary((stream_id, block))
 
@@ -213,7 +213,7 @@ class SummaryCache:
 
 
 def _is_summarizable(segment: Segment) -> bool:
-    is_raw = segment.format == SegmentFormat.RAW and not segment.is_archived
+    is_raw = segment.format == SegmentFormat.RAW and not segment.is_archived and segment.deletion is None
     return is_raw and get_stream_kind(segment.stream_id) == StreamKind.LIVE
 
 

@@ -1,195 +1,179 @@
-"""The archive of old segments: a directory or an S3 bucket, read through a small local cache.
+"""Segments in an archive or a backup: for each, one object with its file and one with the index of its entries.
 
-An object's key includes its checksum, so objects are immutable and replicas with identical files share one object.
+A key includes the object's checksum, so objects are immutable and replicas can share them.
 """
 
-import os
+import contextlib
+import functools
 import shutil
 import threading
 import uuid
 from collections import OrderedDict
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
-from typing import Protocol
-from urllib.parse import urlsplit
 
-from gridtwin.errors import InvalidInputError, UnavailableError
+import msgspec
+import zstandard
+from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
+
+from gridtwin.errors import UnavailableError
 from gridtwin.log.entries import get_stream_kind
-from gridtwin.log.segment import CorruptSegmentError, Segment, compute_file_checksum
-from gridtwin.runtime.files import sync_directory
+from gridtwin.log.object_stores import MARKER_KEY, VerifiedObjects, open_object_store
+from gridtwin.log.segment import EntryLocation, Segment
+from gridtwin.log.tagged_blobs import select_tagged_entries
+from gridtwin.runtime.config import LogConfig
+from gridtwin.runtime.files import write_file_atomically
 
 CACHE_BYTES = 512 * 2**20
-RETRY_DELAY_S = 1.0
+CACHED_INDEX_COUNT = 32
+USED_LOCATIONS_NAME = "archive.used"
 
 
-class ObjectStore(Protocol):
-    """Blocking. A missing object raises CorruptSegmentError; any other failure raises UnavailableError."""
-
-    def has_object(self, key: str) -> bool: ...
-
-    def upload_file(self, path: Path, key: str) -> None: ...
-
-    def download_file(self, key: str, path: Path) -> None: ...
+def open_archive_objects(config: LogConfig) -> VerifiedObjects | None:
+    stores = [open_object_store(location, config.archive_endpoint_url) for location in config.archive_locations]
+    return VerifiedObjects(stores) if stores else None
 
 
-class DirectoryObjectStore:
-    def __init__(self, directory: Path) -> None:
-        self._directory = directory
-
-    def has_object(self, key: str) -> bool:
-        with self._translate_errors():
-            return (self._directory / key).exists()
-
-    def upload_file(self, path: Path, key: str) -> None:
-        target_path = self._directory / key
-        temporary_path = target_path.with_name(f".{uuid.uuid4().hex}.tmp")
-        with self._translate_errors():
-            target_path.parent.mkdir(parents=True, exist_ok=True)
-            try:
-                with path.open("rb") as source, temporary_path.open("wb") as target:
-                    shutil.copyfileobj(source, target, 2**20)
-                    target.flush()
-                    os.fsync(target.fileno())
-                temporary_path.replace(target_path)
-            finally:
-                temporary_path.unlink(missing_ok=True)
-            for directory in target_path.parents[: key.count("/") + 1]:
-                sync_directory(directory)
-
-    def download_file(self, key: str, path: Path) -> None:
-        if not self.has_object(key):
-            raise CorruptSegmentError(f"archive {self._directory} has no object {key}")
-        with self._translate_errors():
-            shutil.copyfile(self._directory / key, path)
-
-    @contextmanager
-    def _translate_errors(self) -> Iterator[None]:
-        try:
-            yield
-        except OSError as error:
-            raise UnavailableError(f"archive {self._directory} failed: {error}", RETRY_DELAY_S) from error
-
-
-class S3ObjectStore:
-    """Credentials come only from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN."""
-
-    def __init__(self, url: str, endpoint_url: str | None) -> None:
-        try:
-            import boto3
-            from botocore.config import Config
-        except ImportError as error:
-            raise InvalidInputError(f"log.archive={url!r} needs boto3; install gridtwin[s3]") from error
-
-        parts = urlsplit(url)
-        if not parts.netloc:
-            raise InvalidInputError(f"log.archive={url!r} names no bucket; expected s3://BUCKET/PREFIX")
-        if not (os.environ.get("AWS_ACCESS_KEY_ID") and os.environ.get("AWS_SECRET_ACCESS_KEY")):
-            raise InvalidInputError(f"log.archive={url!r} needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
-        self._url = url
-        self._bucket = parts.netloc
-        self._prefix = f"{parts.path.strip('/')}/".lstrip("/")
-        self._client = boto3.session.Session().client(
-            "s3",
-            endpoint_url=endpoint_url,
-            aws_access_key_id=os.environ["AWS_ACCESS_KEY_ID"],
-            aws_secret_access_key=os.environ["AWS_SECRET_ACCESS_KEY"],
-            aws_session_token=os.environ.get("AWS_SESSION_TOKEN"),
-            config=Config(
-                connect_timeout=5,
-                read_timeout=30,
-                retries={"total_max_attempts": 2},
-                # Archived files are verified by their own checksum, and not every S3 server accepts trailers.
-                request_checksum_calculation="when_required",
-            ),
+def require_safe_archive(objects: VerifiedObjects, config: LogConfig, node_directory: Path) -> None:
+    """Raise UnavailableError, naming the remedy, unless a local file may be deleted once `objects` hold it."""
+    used_path = node_directory / USED_LOCATIONS_NAME
+    if used_path.exists() and not any(store.has_object(MARKER_KEY) for store in objects.stores):
+        raise UnavailableError(
+            f"archive {config.archive} lacks the object {MARKER_KEY!r}, which this node has stored; mount it, or copy "
+            "all objects of the earlier archive there"
         )
-
-    def has_object(self, key: str) -> bool:
-        try:
-            with self._translate_errors(key):
-                self._client.head_object(Bucket=self._bucket, Key=self._prefix + key)
-        except CorruptSegmentError:
-            return False
-        return True
-
-    def upload_file(self, path: Path, key: str) -> None:
-        with self._translate_errors(key), path.open("rb") as file:
-            self._client.put_object(Bucket=self._bucket, Key=self._prefix + key, Body=file)
-
-    def download_file(self, key: str, path: Path) -> None:
-        with self._translate_errors(key), path.open("wb") as file:
-            shutil.copyfileobj(
-                self._client.get_object(Bucket=self._bucket, Key=self._prefix + key)["Body"], file, 2**20
-            )
-
-    @contextmanager
-    def _translate_errors(self, key: str) -> Iterator[None]:
-        from botocore.exceptions import BotoCoreError, ClientError
-
-        try:
-            yield
-        except (BotoCoreError, ClientError, OSError) as error:
-            if isinstance(error, ClientError) and error.response["Error"].get("Code") in ("404", "NoSuchKey"):
-                raise CorruptSegmentError(f"archive {self._url} has no object {key}") from error
-            raise UnavailableError(f"archive {self._url} failed: {error}", RETRY_DELAY_S) from error
-
-
-def open_object_store(location: str, endpoint_url: str | None) -> ObjectStore:
-    if location.startswith("s3://"):
-        return S3ObjectStore(location, endpoint_url)
-    if not Path(location).is_absolute():
-        raise InvalidInputError(f"log.archive={location!r} is neither an absolute path nor s3://BUCKET/PREFIX")
-    return DirectoryObjectStore(Path(location))
+    used_locations = used_path.read_text(errors="replace").splitlines() if used_path.exists() else []
+    for store in objects.stores:
+        if store.location in used_locations and not store.has_object(MARKER_KEY):
+            raise UnavailableError(f"archive {store.location} lacks the object {MARKER_KEY!r}; mount it")
+    if used_locations != config.archive_locations:
+        objects.create_markers()
+        write_file_atomically(used_path, "\n".join(config.archive_locations).encode())
+    is_redundant = config.archive_is_redundant
+    if is_redundant is None:
+        is_redundant = any(location.startswith("s3://") for location in config.archive_locations)
+    paths = [store.find_path(MARKER_KEY) for store in objects.stores]
+    if not is_redundant and len({path.stat().st_dev if path else index for index, path in enumerate(paths)}) < 2:
+        raise UnavailableError(
+            f"archive {config.archive} is on one file system, so local copies are kept; set log.archive_mirror to "
+            "another disk, or log.archive_is_redundant = true if it survives the loss of a disk"
+        )
 
 
 class Archive:
     """The archived segments of one shard. Blocking and thread-safe."""
 
-    def __init__(self, objects: ObjectStore, shard: int, cache_directory: Path) -> None:
-        self._objects = objects
+    def __init__(self, objects: VerifiedObjects, shard: int, cache_directory: Path) -> None:
+        self.objects = objects
         self._shard = shard
         self._cache_directory = cache_directory
         self._cached_bytes: OrderedDict[Path, int] = OrderedDict()
         self._lock = threading.Lock()
+        self._load_locations = functools.lru_cache(CACHED_INDEX_COUNT)(self._read_locations)
         shutil.rmtree(cache_directory, ignore_errors=True)
         cache_directory.mkdir(parents=True)
 
     def has_segment(self, segment: Segment) -> bool:
-        return self._objects.has_object(self._get_key(segment))
+        return all(map(self.objects.has_object, self._list_objects(segment)))
 
-    def store_segment(self, segment: Segment, path: Path) -> None:
-        """Return once the archive has been read back and found to hold the file at `path`."""
-        try:
-            self._download_segment(segment).unlink()
-        except CorruptSegmentError:
-            self._objects.upload_file(path, self._get_key(segment))
-            self._download_segment(segment).unlink()
+    def store_segment(self, segment: Segment, path: Path) -> Segment:
+        """Store the file at `path` and its index, read both back, and return the archived form of `segment`."""
+        assert segment.file_checksum is not None
+        with path.open("rb") as file:
+            self.objects.write_object(self._get_file_key(segment), file, segment.file_checksum)
+        return self.store_index(segment)
+
+    def store_index(self, segment: Segment) -> Segment:
+        data = zstandard.compress(msgspec.msgpack.encode(segment.locations))
+        summary = replace(
+            segment.summarize(), index_checksum=xxh3_64_intdigest(data), tagged_entries=select_tagged_entries(segment)
+        )
+        archived = replace(segment, locations=[], is_archived=True, summary=summary)
+        self.objects.write_bytes(self._get_index_key(archived), data)
+        return archived
+
+    def verify_segment(self, segment: Segment) -> None:
+        for key, checksum in self._list_objects(segment).items():
+            self.objects.verify_object(key, checksum)
+
+    def copy_segment(self, segment: Segment, target: VerifiedObjects) -> None:
+        """Give each store of `target` an intact copy. With this archive's own stores, that repairs it."""
+        for key, checksum in self._list_objects(segment).items():
+            path = self._create_temporary_path()
+            try:
+                with path.open("w+b") as file:
+                    self.objects.read_object(key, checksum, file)
+                    target.write_object(key, file, checksum)
+            finally:
+                path.unlink(missing_ok=True)
+
+    def delete_segment(self, segment: Segment) -> None:
+        for key in self._list_objects(segment):
+            self.objects.delete_object(key)
+
+    def load_index(self, segment: Segment) -> Segment:
+        """Return the archived `segment` with its locations."""
+        assert segment.summary is not None
+        locations = self._load_locations(self._get_index_key(segment), segment.summary.index_checksum)
+        return replace(segment, locations=locations)
+
+    def read_range(self, segment: Segment, byte_range: range) -> bytes | None:
+        """Return unverified bytes of the file, or None if that fails."""
+        store = self.objects.stores[0]
+        with contextlib.suppress(UnavailableError), store.open_object(self._get_file_key(segment), byte_range) as file:
+            return file.read()
+        return None
 
     def fetch_segment(self, segment: Segment) -> Path:
-        """Return a verified local copy, which stays until newer downloads have filled the cache."""
-        path = self._cache_directory / Path(self._get_key(segment)).name
+        """Return the file in the archive's directory, or a verified copy that stays until the cache is full."""
+        key = self._get_file_key(segment)
+        with contextlib.suppress(UnavailableError):
+            if (path := self.objects.stores[0].find_path(key)) is not None:
+                return path
+        path = self._cache_directory / Path(key).name
         with self._lock:
             if path in self._cached_bytes:
                 self._cached_bytes.move_to_end(path)
                 return path
-        self._download_segment(segment).replace(path)
+        self.download_segment(segment).replace(path)
         with self._lock:
             self._cached_bytes[path] = segment.file_bytes
             while len(self._cached_bytes) > 1 and sum(self._cached_bytes.values()) > CACHE_BYTES:
                 self._cached_bytes.popitem(last=False)[0].unlink(missing_ok=True)
         return path
 
-    def _download_segment(self, segment: Segment) -> Path:
-        path = self._cache_directory / f"{uuid.uuid4().hex}.tmp"
+    def download_segment(self, segment: Segment) -> Path:
+        """Return a verified copy of the file, which the caller must move or delete."""
+        assert segment.file_checksum is not None
+        path = self._create_temporary_path()
         try:
-            self._objects.download_file(self._get_key(segment), path)
-            if compute_file_checksum(path) != segment.file_checksum:
-                raise CorruptSegmentError(f"archived object {self._get_key(segment)} fails its checksum")
+            with path.open("wb") as file:
+                self.objects.read_object(self._get_file_key(segment), segment.file_checksum, file)
         except BaseException:
             path.unlink(missing_ok=True)
             raise
         return path
 
-    def _get_key(self, segment: Segment) -> str:
-        kind_name = get_stream_kind(segment.stream_id).name.lower()
-        return f"shard-{self._shard}/{kind_name}/{segment}-{segment.file_checksum:016x}{segment.suffix}"
+    def _create_temporary_path(self) -> Path:
+        return self._cache_directory / f"{uuid.uuid4().hex}.tmp"
+
+    def _read_locations(self, key: str, checksum: int) -> list[EntryLocation]:
+        data = zstandard.decompress(self.objects.read_bytes(key, checksum))
+        return msgspec.msgpack.decode(data, type=list[EntryLocation])
+
+    def _list_objects(self, segment: Segment) -> dict[str, int]:
+        """Return each object's checksum by its key. Release 0.2.0 archived no index."""
+        assert segment.file_checksum is not None
+        index = {self._get_index_key(segment): segment.summary.index_checksum} if segment.summary else {}
+        return {self._get_file_key(segment): segment.file_checksum, **index}
+
+    def _get_file_key(self, segment: Segment) -> str:
+        return f"{self._get_key_prefix(segment)}-{segment.file_checksum:016x}{segment.suffix}"
+
+    def _get_index_key(self, segment: Segment) -> str:
+        assert segment.summary is not None
+        checksums = f"{segment.file_checksum:016x}-{segment.summary.index_checksum:016x}"
+        return f"{self._get_key_prefix(segment)}-{checksums}.index"
+
+    def _get_key_prefix(self, segment: Segment) -> str:
+        return f"shard-{self._shard}/{get_stream_kind(segment.stream_id).name.lower()}/{segment}"

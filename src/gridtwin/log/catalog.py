@@ -15,11 +15,12 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 from xxhash import xxh3_64_digest
 
 from gridtwin.errors import GridtwinError, UnavailableError
-from gridtwin.log.entries import READING_KINDS, get_stream_kind
-from gridtwin.log.segment import CorruptSegmentError, Segment, SegmentFormat
+from gridtwin.log.entries import READING_KINDS, StreamKind, get_stream_kind
+from gridtwin.log.segment import CorruptSegmentError, Deletion, Segment, SegmentFormat, SegmentSummary
 
 CATALOG_VERSION = 2
 """Version 1 has checksums only for the bodies of segments. It is migrated by a rebuild."""
@@ -46,12 +47,16 @@ _SCHEMA = (
     is_compactable INTEGER NOT NULL,
     local_bytes INTEGER NOT NULL,
     sealed_us INTEGER NOT NULL,
+    retention_start_us INTEGER,
+    has_summary INTEGER NOT NULL,
     checksum BLOB NOT NULL,
     body BLOB NOT NULL,
     PRIMARY KEY (stream_id, first_index)
 )""",
     "CREATE INDEX segments_by_event_time ON segments (span_bits, min_event_us, max_event_us)",
     "CREATE INDEX local_segments_by_age ON segments (is_compactable, sealed_us) WHERE local_bytes > 0",
+    "CREATE INDEX retained_segments ON segments (retention_start_us) WHERE retention_start_us IS NOT NULL",
+    "CREATE INDEX unsummarized_segments ON segments (sealed_us) WHERE local_bytes = 0 AND has_summary = 0",
     """CREATE TABLE event_times (
     span_bits INTEGER,
     min_event_us INTEGER,
@@ -61,6 +66,10 @@ _SCHEMA = (
     PRIMARY KEY (span_bits, min_event_us, max_event_us, stream_id, first_index)
 ) WITHOUT ROWID""",
 )
+_UNMATCHED_EVENT_TIMES = """SELECT
+    (SELECT count(*) FROM event_times) - (SELECT count(*) FROM segments WHERE span_bits IS NOT NULL),
+    (SELECT count(*) FROM event_times LEFT JOIN segments
+        USING (span_bits, min_event_us, max_event_us, stream_id, first_index) WHERE sealed_us IS NULL)"""
 _ENVIRONMENT_ERRORS = (
     sqlite3.SQLITE_IOERR,
     sqlite3.SQLITE_FULL,
@@ -101,9 +110,35 @@ def decode_segment_row(checksum: object, body: object) -> Segment | None:
     return _decode_segment(body) if isinstance(body, bytes) and xxh3_64_digest(body) == checksum else None
 
 
-def _is_compactable(segment: Segment) -> bool:
-    has_readings = get_stream_kind(segment.stream_id) in READING_KINDS
+def is_compactable(segment: Segment) -> bool:
+    has_readings = get_stream_kind(segment.stream_id) in READING_KINDS and segment.summary is None
     return has_readings and segment.format == SegmentFormat.RAW and segment.file_checksum is None
+
+
+def _get_retention_start_us(segment: Segment, summary: SegmentSummary) -> int | None:
+    """An override's event times reach to its expiry. Any cut may name a checkpoint, so those are kept."""
+    kind = get_stream_kind(segment.stream_id)
+    if kind == StreamKind.CHECKPOINT or segment.deletion is not None:
+        return None
+    return max(segment.sealed_us, summary.max_event_us if kind in READING_KINDS else 0)
+
+
+def _merge_tombstones(segments: list[Segment]) -> Segment:
+    first, summaries = segments[0], [segment.summarize() for segment in segments]
+    summary = SegmentSummary(
+        segments[-1].end_index - first.first_index,
+        min(summary.min_event_us for summary in summaries),
+        max(summary.max_event_us for summary in summaries),
+        deletion=Deletion.EXPIRED,
+    )
+    return replace(first, sealed_us=max(segment.sealed_us for segment in segments), summary=summary)
+
+
+def _get_event_times(segment: Segment) -> tuple[int | None, int, int]:
+    """Return the columns span_bits, min_event_us and max_event_us."""
+    summary, has_readings = segment.summarize(), get_stream_kind(segment.stream_id) in READING_KINDS
+    span_bits = max(0, summary.max_event_us - summary.min_event_us).bit_length() if has_readings else None
+    return span_bits, summary.min_event_us, summary.max_event_us
 
 
 class Catalog:
@@ -152,40 +187,56 @@ class Catalog:
         with self._lock:
             previous = self.find_segment(segment.stream_id, segment.first_index)
             growth_bytes = segment.local_bytes - (previous.local_bytes if previous else 0)
-            self._write_segment(segment, now_us, growth_bytes)
+            sealed_us = segment.sealed_us or (previous.sealed_us if previous else 0) or now_us
+            segment, replaced = replace(segment, sealed_us=sealed_us), [previous] if previous else []
+            if segment.deletion == Deletion.EXPIRED:
+                # Adjacent expired segments share one row, so retention bounds the catalog too.
+                before, after = (
+                    [item]
+                    if (item := self.find_segment(segment.stream_id, index)) and item.deletion == Deletion.EXPIRED
+                    else []
+                    for index in (segment.first_index - 1, segment.end_index)
+                )
+                segment, replaced = _merge_tombstones([*before, segment, *after]), [*replaced, *before, *after]
+            self._write_segment(segment, growth_bytes, replaced)
         return growth_bytes
 
     def import_segments(self, segments: Iterable[tuple[Segment, int]]) -> None:
         """Insert new segments in any order, each with the time at which it was sealed."""
         for segment, sealed_us in segments:
-            self._write_segment(segment, sealed_us, segment.local_bytes)
+            self._write_segment(replace(segment, sealed_us=segment.sealed_us or sealed_us), segment.local_bytes, [])
 
-    def _write_segment(self, segment: Segment, now_us: int, growth_bytes: int) -> None:
-        key = (segment.stream_id, segment.first_index)
-        min_event_us = min(location.min_event_us for location in segment.locations)
-        max_event_us = max(location.max_event_us for location in segment.locations)
-        has_readings = get_stream_kind(segment.stream_id) in READING_KINDS
-        times = (max(0, max_event_us - min_event_us).bit_length() if has_readings else None, min_event_us, max_event_us)
+    def _write_segment(self, segment: Segment, growth_bytes: int, replaced: list[Segment]) -> None:
+        if segment.summary is not None and segment.locations:
+            segment = replace(segment, locations=[]) if segment.is_archived else replace(segment, summary=None)
+        key, times = (segment.stream_id, segment.first_index), _get_event_times(segment)
+        retention_start_us = _get_retention_start_us(segment, segment.summarize())
+        state = (is_compactable(segment), segment.local_bytes, segment.sealed_us, retention_start_us)
         body = msgspec.msgpack.encode(segment)
+        # Only committed entries are compacted, archived or deleted.
+        is_committed = segment.file_checksum is not None or segment.deletion is not None
         with self._lock:
             row = self._streams.get(segment.stream_id, StreamRow(segment.stream_id))
             row = StreamRow(
                 segment.stream_id,
                 max(row.sealed_count, segment.end_index),
-                # Only committed entries are compacted or archived.
-                max(row.committed_count, 0 if segment.file_checksum is None else segment.end_index),
+                max(row.committed_count, segment.end_index if is_committed else 0),
                 row.local_bytes + growth_bytes,
             )
             with self._begin() as connection:
-                (sealed_us,) = connection.execute(
-                    "SELECT sealed_us FROM segments WHERE stream_id = ? AND first_index = ?", key
-                ).fetchone() or (now_us,)
-                state = (_is_compactable(segment), segment.local_bytes, sealed_us)
+                for item in replaced:
+                    item_key = (item.stream_id, item.first_index)
+                    connection.execute("DELETE FROM segments WHERE (stream_id, first_index) = (?, ?)", item_key)
+                    connection.execute(
+                        "DELETE FROM event_times WHERE (span_bits, min_event_us, max_event_us, stream_id, first_index)"
+                        " = (?, ?, ?, ?, ?)",
+                        (*_get_event_times(item), *item_key),
+                    )
                 connection.execute(
-                    "INSERT OR REPLACE INTO segments VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
-                    (*key, *times, *state, xxh3_64_digest(body), body),
+                    "INSERT OR REPLACE INTO segments VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                    (*key, *times, *state, segment.summary is not None, xxh3_64_digest(body), body),
                 )
-                if has_readings:
+                if times[0] is not None:
                     connection.execute("INSERT OR IGNORE INTO event_times VALUES (?, ?, ?, ?, ?)", (*times, *key))
                 self._write_streams([row])
             self._streams[row.stream_id] = row
@@ -221,12 +272,29 @@ class Catalog:
             raise self.report_corruption("the two event-time indexes differ")
         return keys
 
-    def find_local_segments(self, is_compactable: bool, sealed_before_us: int, limit: int) -> list[Segment]:
-        """Return the oldest segments that are not archived."""
-        condition = "local_bytes > 0 AND is_compactable = ? AND sealed_us < ? ORDER BY sealed_us LIMIT ?"
-        segments = self._select(condition, is_compactable, sealed_before_us, limit)
-        if any(segment.is_archived or _is_compactable(segment) != is_compactable for segment in segments):
+    def find_local_segments(self, awaits_compaction: bool, sealed_before_us: int, limit: int) -> list[Segment]:
+        """Return the oldest segments that are not archived. The event loop reads checkpoints, so they are omitted."""
+        condition = (
+            "local_bytes > 0 AND is_compactable = ? AND sealed_us < ? AND stream_id & 3 != ? ORDER BY sealed_us LIMIT ?"
+        )
+        segments = self._select(condition, awaits_compaction, sealed_before_us, StreamKind.CHECKPOINT, limit)
+        if any(not segment.local_bytes or is_compactable(segment) != awaits_compaction for segment in segments):
             raise self.report_corruption("the index by age contradicts a segment")
+        return segments
+
+    def find_unsummarized_segments(self) -> list[Segment]:
+        """Return some archived segments whose locations are still in the catalog, as release 0.2.0 left them."""
+        segments = self._select("local_bytes = 0 AND has_summary = 0 ORDER BY sealed_us LIMIT 16")
+        if any(not segment.is_archived or segment.summary for segment in segments):
+            raise self.report_corruption("the index of unsummarized segments contradicts a segment")
+        return segments
+
+    def find_expired_segments(self, before_us: int, offset: int, limit: int) -> list[Segment]:
+        """Return the oldest segments that were sealed, and whose readings were taken, before `before_us`."""
+        condition = "retention_start_us < ? ORDER BY retention_start_us LIMIT ? OFFSET ?"
+        segments = self._select(condition, before_us, limit, offset)
+        if any((_get_retention_start_us(item, item.summarize()) or MAX_TIME_US) >= before_us for item in segments):
+            raise self.report_corruption("the index by retention contradicts a segment")
         return segments
 
     def count_compactable_segments(self, sealed_before_us: int) -> int:
@@ -237,7 +305,8 @@ class Catalog:
         """Check every page, index and row. Its own connection reads the disk, and other calls do not wait for it."""
         with self._translate_errors(), closing(Catalog(self._path)) as reopened:
             ((result,),) = reopened._query("PRAGMA integrity_check(1)")
-            reopened.find_overlapping_segments(MIN_TIME_US, MAX_TIME_US)
+            if reopened._query(_UNMATCHED_EVENT_TIMES) != [(0, 0)]:
+                raise self.report_corruption("the two event-time indexes differ")
             for row in reopened.list_streams():
                 index = 0
                 while (segment := reopened.find_segment(row.stream_id, index)) is not None:

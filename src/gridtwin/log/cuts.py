@@ -5,11 +5,12 @@ streams that have grown since. Format: CUT_HEADER (version, checkpoint stream or
 (stream, count) for each listed stream. The empty byte string is the empty cut.
 """
 
+import contextlib
 import functools
 import struct
 from collections.abc import Callable, Mapping
 
-from gridtwin.errors import InvalidInputError
+from gridtwin.errors import DataDeletedError, InvalidInputError
 from gridtwin.log.entries import EntryId
 
 CUT_VERSION = 1
@@ -79,8 +80,10 @@ class CutTracker:
     def contains_cut(self, cut: bytes) -> bool:
         checkpoint_id, counts = decode_cut(cut)
         if checkpoint_id is not None and checkpoint_id not in self._contained_checkpoints:
-            if not self._contains_counts(self._load_checkpoint(checkpoint_id)):
-                return False
+            # A cut whose checkpoint is lost cannot be read, and must not keep later cuts from being served.
+            with contextlib.suppress(DataDeletedError):
+                if not self._contains_counts(self._load_checkpoint(checkpoint_id)):
+                    return False
             self._contained_checkpoints.add(checkpoint_id)
         return self._contains_counts(counts)
 

@@ -1,12 +1,16 @@
 """How full a log node's disk is, and which appends that still permits."""
 
 import shutil
+from collections import deque
 from enum import IntEnum
 from pathlib import Path
 
 from gridtwin.log.entries import StreamKind
 
 MAX_FILE_SYSTEM_RESERVE_BYTES = 2**30
+FORECAST_INTERVAL_S = 10.0
+FORECAST_SAMPLE_COUNT = 360
+MIN_FORECAST_SAMPLE_COUNT = 4
 
 
 class DiskState(IntEnum):
@@ -45,3 +49,21 @@ def measure_capacity(directory: Path, used_bytes: int, max_data_bytes: int | Non
     reserve_bytes = min(MAX_FILE_SYSTEM_RESERVE_BYTES, usage.total * 3 // 100)
     capacity_bytes = used_bytes + max(0, usage.free - reserve_bytes)
     return capacity_bytes if max_data_bytes is None else min(capacity_bytes, max_data_bytes)
+
+
+class FillForecast:
+    """Extrapolates the last hour's decline of the free bytes, which includes what other users of the disk write."""
+
+    def __init__(self) -> None:
+        self._samples: deque[tuple[float, float]] = deque(maxlen=FORECAST_SAMPLE_COUNT)
+
+    def estimate_days(self, now_s: float, free_bytes: float) -> float | None:
+        """Return the time until `free_bytes` is 0, or None if it is not declining or the node has just started."""
+        if not self._samples or now_s - self._samples[-1][0] >= FORECAST_INTERVAL_S:
+            self._samples.append((now_s, free_bytes))
+        start_s, start_bytes = self._samples[0]
+        if not free_bytes:
+            return 0.0
+        if len(self._samples) < MIN_FORECAST_SAMPLE_COUNT or start_bytes <= free_bytes:
+            return None
+        return round(free_bytes / (start_bytes - free_bytes) * (now_s - start_s) / 86_400, 3)

@@ -1,7 +1,8 @@
-"""A replica's background work: sealing, disk accounting, repair, scrubbing, compaction and archiving."""
+"""A replica's background work: sealing, disk accounting, repair, scrubbing and compaction."""
 
 import asyncio
 import contextlib
+import math
 import random
 import time
 from collections.abc import Awaitable, Callable
@@ -9,9 +10,9 @@ from collections.abc import Awaitable, Callable
 import msgspec
 import structlog
 
-from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.errors import DataDeletedError, InvalidInputError, UnavailableError
 from gridtwin.log import metrics
-from gridtwin.log.disk import DiskState, classify_disk_usage, compute_free_bytes, measure_capacity
+from gridtwin.log.disk import DiskState, FillForecast, classify_disk_usage, compute_free_bytes, measure_capacity
 from gridtwin.log.replica import Replica
 from gridtwin.log.segment import RECORD_VERSION, CorruptSegmentError, Segment, SegmentFormat, compute_file_checksum
 from gridtwin.log.status import count_missing_entries
@@ -42,16 +43,17 @@ class Maintenance:
         self._stored_committed_counts = {key: item.committed_count for key, item in replica.core.streams.items()}
         self._compact_before_us = 0
         self._is_short_of_space = False
+        self._forecast = FillForecast()
         self._awaited_since_s: dict[tuple[int, int], float] = {}
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._repeat(self.check_disk, DISK_CHECK_INTERVAL_S))
-            for work in (self.seal_segments, self.repair_segments, self.compact_segments, self.archive_segments):
-                tasks.create_task(self._repeat(work, WORK_INTERVAL_S))
+            tasks.create_task(self.repeat_work(self.check_disk, DISK_CHECK_INTERVAL_S))
+            for work in (self.seal_segments, self.repair_segments, self.compact_segments):
+                tasks.create_task(self.repeat_work(work, WORK_INTERVAL_S))
             # The first pass starts at a random time, so that nodes that restart often are scrubbed too.
             await asyncio.sleep(random.uniform(0.01, 0.1) * self._config.scrub_interval_s)
-            await self._repeat(self.scrub_segments, self._config.scrub_interval_s)
+            await self.repeat_work(self.scrub_segments, self._config.scrub_interval_s)
 
     async def check_disk(self) -> None:
         if self._store.catalog.is_corrupt:
@@ -60,6 +62,8 @@ class Maintenance:
         capacity_bytes = measure_capacity(self._store.directory, used_bytes, self._config.max_data_bytes)
         state = classify_disk_usage(used_bytes, capacity_bytes)
         self._replica.free_bytes = compute_free_bytes(used_bytes, capacity_bytes)
+        days = self._replica.days_until_full = self._forecast.estimate_days(time.monotonic(), self._replica.free_bytes)
+        metrics.DAYS_UNTIL_FULL.set(math.inf if days is None else days)
         self._is_short_of_space = used_bytes > SHORT_OF_SPACE_FRACTION * capacity_bytes
         if state != core.disk_state:
             report = logger.info if state == DiskState.NORMAL else logger.warning
@@ -111,7 +115,7 @@ class Maintenance:
             while index < row.sealed_count:
                 segment = await asyncio.to_thread(catalog.find_segment, row.stream_id, index)
                 assert segment is not None
-                if not segment.is_archived:
+                if segment.local_bytes:
                     with contextlib.suppress(CorruptSegmentError):
                         await asyncio.to_thread(self._store.verify_file, segment)
                     metrics.SEGMENT_OPERATIONS.labels("scrub").inc()
@@ -123,7 +127,7 @@ class Maintenance:
         if is_first_request or not self._compact_before_us:
             self._replica.writer.close_idle_segments(0)
             await self.seal_segments()
-            self._compact_before_us = time.time_ns() // 1000
+            self._compact_before_us = self._store.get_time_us()
         return await asyncio.to_thread(self._store.catalog.count_compactable_segments, self._compact_before_us)
 
     async def compact_segments(self) -> None:
@@ -133,38 +137,25 @@ class Maintenance:
         has_progressed = self._store.codec is not None and is_readable
         while has_progressed:
             has_progressed = False
-            before_us = self._get_due_time_us(self._config.compact_after_s) if self._config.compaction else 0
-            for segment in await self._find_candidates(True, max(before_us, self._compact_before_us)):
+            before_us = self.get_due_time_us(self._config.compact_after_s) if self._config.compaction else 0
+            for segment in await self.find_candidates(True, max(before_us, self._compact_before_us)):
                 has_progressed |= await self._compact_segment(segment)
 
-    async def archive_segments(self) -> None:
-        store = self._store
-        while store.archive is not None:
-            before_us = self._get_due_time_us(self._config.archive_after_s)
-            segments = await self._find_candidates(False, before_us)
-            # Readings wait for their compaction, unless that is off or cannot keep up.
-            if store.codec is None or not self._config.compaction or self._replica.core.disk_state >= DiskState.ALARM:
-                segments += await self._find_candidates(True, before_us)
-            if not segments:
-                return
-            for segment in segments:
-                await asyncio.to_thread(store.archive_segment, segment)
-                metrics.SEGMENT_OPERATIONS.labels("archive").inc()
+    def get_due_time_us(self, age_s: float) -> int:
+        age_s = min(age_s, SHORT_OF_SPACE_AGE_S) if self._is_short_of_space else age_s
+        return self._store.get_time_us() - round(age_s * 1e6)
 
-    def _get_due_time_us(self, age_s: float) -> int:
-        return int((time.time() - (min(age_s, SHORT_OF_SPACE_AGE_S) if self._is_short_of_space else age_s)) * 1e6)
-
-    async def _repeat(self, work: Callable[[], Awaitable[None]], interval_s: float) -> None:
+    async def repeat_work(self, work: Callable[[], Awaitable[None]], interval_s: float) -> None:
         while True:
             try:
                 await work()
-            except (OSError, UnavailableError) as error:
+            except (OSError, DataDeletedError, UnavailableError) as error:
                 if self._store.catalog.is_corrupt:
                     raise
                 logger.warning("log_maintenance_failed", work=work.__name__, error=str(error))
             await asyncio.sleep(interval_s)
 
-    async def _find_candidates(self, is_compactable: bool, sealed_before_us: int) -> list[Segment]:
+    async def find_candidates(self, is_compactable: bool, sealed_before_us: int) -> list[Segment]:
         segments = await asyncio.to_thread(
             self._store.catalog.find_local_segments, is_compactable, sealed_before_us, CANDIDATE_COUNT
         )
@@ -207,5 +198,5 @@ class Maintenance:
                 file_bytes=path.stat().st_size,
                 file_checksum=await asyncio.to_thread(compute_file_checksum, path),
             )
-            await asyncio.to_thread(store.install_segment, compacted, path)
+            await asyncio.to_thread(store.replace_segment, segment, compacted, path)
         metrics.SEGMENT_OPERATIONS.labels("compact").inc()

@@ -16,3 +16,5 @@ MISSING_ENTRIES = Gauge("gridtwin_log_missing_entries", "Entries that a peer has
 STORING_PEERS = Gauge("gridtwin_log_storing_peers", "Peers that are in contact and store entries; normally 2")
 DAMAGED_SEGMENTS = Gauge("gridtwin_log_damaged_segments", "Segments that await repair")
 SEGMENT_OPERATIONS = Counter("gridtwin_log_segment_operations", "Background work on segments", ["operation"])
+DAYS_UNTIL_FULL = Gauge("gridtwin_log_days_until_full", "Until readings are refused, at the last hour's rate; or +Inf")
+ARCHIVE_FAILING = Gauge("gridtwin_log_archive_failing", "1 while segments cannot be moved to the archive")

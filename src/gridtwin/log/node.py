@@ -6,6 +6,9 @@ import sys
 from gridtwin.compaction.codec import ParquetCodec
 from gridtwin.history.shard_service import ShardHistory
 from gridtwin.ingest.server import IngestServer
+from gridtwin.log.blobs import BlobStore
+from gridtwin.log.client import ShardClient
+from gridtwin.log.pinned_blobs import PinnedBlobFinder
 from gridtwin.log.replica import Replica
 from gridtwin.log.service import LogService
 from gridtwin.runtime.context import NodeContext
@@ -37,7 +40,8 @@ async def run_node(context: NodeContext) -> None:
 
     codec = ParquetCodec(context.models.locate_active_model, context.data_directory.parent)
     context.add_status("compaction", codec.get_status)
+    pinned_blobs = PinnedBlobFinder(context.metadata, BlobStore(ShardClient(context)))
     try:
-        await LogService(context, run_application, codec).run()
+        await LogService(context, run_application, codec, pinned_blobs.fetch_state).run()
     finally:
         codec.close()

@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 
 import structlog
 
-from gridtwin.errors import UnavailableError
+from gridtwin.errors import DataDeletedError, UnavailableError
 from gridtwin.log.cuts import CutTracker
 from gridtwin.log.entries import Entry
 from gridtwin.log.store import SegmentStore
@@ -51,6 +51,8 @@ class Publisher:
                 # The entry was synced shortly before the restart, and was not then known to be committed.
                 try:
                     self._publish_entry(self._store.read_entry(stream_id, index))
+                except DataDeletedError:
+                    self._cuts.advance(stream_id, index + 1)
                 except (OSError, UnavailableError) as error:
                     logger.error("log_entry_unreadable", stream=f"{stream_id:016x}", index=index, error=str(error))
                     self._blocked_counts[stream_id] = visible_count

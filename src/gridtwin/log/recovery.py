@@ -69,7 +69,8 @@ def _read_rows(path: Path, statement: str) -> Iterator[Any]:
 def _read_intact_segments(path: Path) -> Iterator[tuple[Segment, int]]:
     for checksum, body, sealed_us in _read_rows(path, "SELECT checksum, body, sealed_us FROM segments NOT INDEXED"):
         if (segment := decode_segment_row(checksum, body)) is not None:
-            yield segment, min(sealed_us, time.time_ns() // 1000) if isinstance(sealed_us, int) else 0
+            now_us = time.time_ns() // 1000
+            yield segment, min(sealed_us, now_us) if isinstance(sealed_us, int) else now_us
 
 
 def _read_committed_counts(path: Path, is_outdated: bool) -> dict[int, int]:

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import structlog
 
-from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.errors import DataDeletedError, InvalidInputError, UnavailableError
 from gridtwin.log import metrics
 from gridtwin.log.completeness import CompletenessTracker
 from gridtwin.log.core import ReplicationCore
@@ -71,6 +71,8 @@ class Replica:
         self.store = store
         self.free_bytes = float("inf")
         """What the disk takes before it refuses live readings, as of the last check."""
+        self.days_until_full: float | None = None
+        self.archive_problem: str | None = None
         self.core = ReplicationCore(name, membership, stored_counts, limits, random.SystemRandom(), time.monotonic())
         self.writer = DiskWriter(store, self._handle_synced, self._handle_write_failure)
         self.membership_notices: asyncio.Queue[Membership] = asyncio.Queue(1)
@@ -142,6 +144,8 @@ class Replica:
                 counts = self._cuts.resolve_cut(cut)
             except UnavailableError:
                 is_resolved = False
+            except DataDeletedError:
+                pass  # The loss of the checkpoint has been accepted, so only the listed streams are known.
             self.core.require_entries(counts)
         for entry_id in entry_ids:
             self.core.require_entries({entry_id.stream_id: entry_id.index + 1})
@@ -216,7 +220,7 @@ class Replica:
         return self.get_cut()
 
     def scan_entries(
-        self, start_us: int, end_us: int, cut: bytes, areas: Sequence[int] | None = None
+        self, start_us: int, end_us: int, cut: bytes, areas: Sequence[int] | None = None, skips_deleted: bool = False
     ) -> Iterator[Entry]:
         """Yield, in no particular order, the entries of `cut` whose event time bounds overlap [start_us, end_us].
 
@@ -224,7 +228,7 @@ class Replica:
         """
         if not self.contains_cut(cut):
             raise UnavailableError(f"log node {self.core.name} does not contain the requested cut")
-        return self.store.scan_entries(start_us, end_us, self._cuts.resolve_cut(cut), areas)
+        return self.store.scan_entries(start_us, end_us, self._cuts.resolve_cut(cut), areas, skips_deleted)
 
     def read_blob(self, entry_id: EntryId) -> bytes | asyncio.Future[bytes]:
         payload = self._blobs.get(entry_id)
@@ -376,16 +380,18 @@ class Replica:
         name, stream_id = self.core.name, request.stream_id
         response: LogEntries | LogSegmentOffer
         try:
-            segment = self.store.find_segment(stream_id, request.start_index)
+            segment = self.store.find_stored_segment(stream_id, request.start_index)
             is_raw = segment.format == SegmentFormat.RAW
-            if (segment.is_archived or not is_raw) and segment.first_index == request.start_index:
-                response = LogSegmentOffer(name, segment)
+            if segment.deletion is not None:
+                response = LogSegmentOffer(name, segment.create_tombstone(segment.deletion, request.start_index))
+            elif (segment.is_archived or not is_raw) and segment.first_index == request.start_index:
+                response = LogSegmentOffer(name, self.store.find_segment(stream_id, request.start_index))
             else:
                 # Any read of a compacted segment decodes all of it, so fewer and larger responses are cheaper.
                 max_bytes = FETCH_BYTES if is_raw else 8 * FETCH_BYTES
                 entries = self.store.read_entries(stream_id, request.start_index, request.end_index, max_bytes)
                 response = LogEntries(name, stream_id, entries, True)
-        except (OSError, UnavailableError) as error:
+        except (OSError, DataDeletedError, UnavailableError) as error:
             logger.warning("log_fetch_failed", peer=request.sender, error=str(error))
             response = LogEntries(name, stream_id, [], True)
         self._loop.call_soon_threadsafe(self._send_message, request.sender, response)

@@ -66,6 +66,24 @@ class SegmentFormat(IntEnum):
     COMPACTED = 1
 
 
+class Deletion(IntEnum):
+    EXPIRED = 1
+    LOST = 2
+
+
+class SegmentSummary(msgspec.Struct, frozen=True, array_like=True):
+    """What the catalog keeps in place of the locations of an archived or deleted segment."""
+
+    entry_count: int
+    min_event_us: int
+    max_event_us: int
+    index_checksum: int = 0
+    """Of the archived locations."""
+    tagged_entries: tuple[tuple[int, int, int], ...] = ()
+    """(index, tag, payload bytes), as `tagged_blobs` selects them."""
+    deletion: Deletion | None = None
+
+
 class Segment(msgspec.Struct, array_like=True):
     """The index of one segment file. A segment's range of entries never changes once it is sealed."""
 
@@ -78,10 +96,32 @@ class Segment(msgspec.Struct, array_like=True):
     file_checksum: int | None = None
     """Of a compacted or archived file, or of a raw file that cannot be compacted. Records have their own too."""
     is_archived: bool = False
+    sealed_us: int = 0
+    """The cluster time at which a catalog first stored these entries."""
+    summary: SegmentSummary | None = None
 
     @property
     def end_index(self) -> int:
-        return self.first_index + len(self.locations)
+        return self.first_index + (self.summary.entry_count if self.summary else len(self.locations))
+
+    @property
+    def deletion(self) -> Deletion | None:
+        return self.summary.deletion if self.summary else None
+
+    def summarize(self) -> SegmentSummary:
+        return self.summary or SegmentSummary(
+            len(self.locations),
+            min(location.min_event_us for location in self.locations),
+            max(location.max_event_us for location in self.locations),
+        )
+
+    def create_tombstone(self, deletion: Deletion, first_index: int | None = None) -> "Segment":
+        """Return what stands for the entries from `first_index` on once they are deleted."""
+        first_index, summary = self.first_index if first_index is None else first_index, self.summarize()
+        summary = SegmentSummary(
+            self.end_index - first_index, summary.min_event_us, summary.max_event_us, deletion=deletion
+        )
+        return Segment(self.stream_id, first_index, [], sealed_us=self.sealed_us, summary=summary)
 
     @property
     def local_bytes(self) -> int:

@@ -8,7 +8,8 @@ import msgspec
 import structlog
 
 from gridtwin.errors import UnavailableError
-from gridtwin.log.archive import Archive, open_object_store
+from gridtwin.log.archive import Archive, open_archive_objects
+from gridtwin.log.archiver import Archiver, FetchRetentionState
 from gridtwin.log.blobs import BlobRef, GetBlob, GetShardSummary, PutBlob, ShardSummary
 from gridtwin.log.client import LogPing
 from gridtwin.log.coordinator import Coordinator
@@ -40,17 +41,20 @@ class LogService:
         context: "NodeContext",
         run_application: Callable[[Replica], Coroutine[Any, Any, None]],
         codec: SegmentCodec | None = None,
+        fetch_retention_state: FetchRetentionState | None = None,
     ) -> None:
         """`run_application` runs while the node is a member, and is cancelled when it is removed."""
         config = context.config.log
         self.replica: Replica | None = None
         self.maintenance: Maintenance | None = None
+        self.archiver: Archiver | None = None
         self.limits = ProtocolLimits(replacement_timeout_s=config.replace_after_s, segment_bytes=config.segment_bytes)
         self._context = context
         self._run_application = run_application
         self._codec = codec
         self._is_spare = True
-        self._objects = open_object_store(config.archive, config.archive_endpoint_url) if config.archive else None
+        self._fetch_retention_state = fetch_retention_state
+        self._objects = open_archive_objects(config)
         context.data_directory.mkdir(parents=True, exist_ok=True)
         self._identity = IdentityFile(context.data_directory / "log.identity", context.node.name)
 
@@ -111,19 +115,21 @@ class LogService:
         try:
             transfer = SegmentTransfer(replica, context.peers, context.clock.get_time_us)
             self.maintenance = Maintenance(replica, transfer, context.config.log)
+            self.archiver = Archiver(replica, self.maintenance, context.config.log, self._fetch_retention_state)
             await self.maintenance.check_disk()
             async with asyncio.TaskGroup() as group:
                 coroutines = (self._run_application(replica), replica.run(), transfer.run(), self.maintenance.run())
-                tasks = [group.create_task(coroutine) for coroutine in coroutines]
+                tasks = [group.create_task(coroutine) for coroutine in (*coroutines, self.archiver.run())]
                 tasks.append(group.create_task(salvage_damaged_files(replica, damaged_files)))
                 replica.register_handlers(context.server)
                 transfer.register_handlers(context.server)
+                self.archiver.register_handlers(context.server)
                 await coordinator.run(replica)
                 logger.warning("log_node_removed", shard=membership.shard)
                 for task in tasks:
                     task.cancel()
         finally:
-            self.replica = self.maintenance = None
+            self.replica = self.maintenance = self.archiver = None
             replica.close()
             store.close()
 
@@ -135,6 +141,7 @@ class LogService:
             self._report_damage()
         archive = None if self._objects is None else Archive(self._objects, shard, directory / "archive-cache")
         opened = open_store(directory, self._codec, archive, self._report_damage)
+        opened[0].get_time_us = self._context.clock.get_time_us
         if not self._identity.value.has_store:
             self._identity.update(has_store=True)
         return opened

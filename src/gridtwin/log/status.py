@@ -45,12 +45,17 @@ class LogNodeStatus(msgspec.Struct):
     damaged_segment_count: int = 0
     version: int | None = None
     """With `needs_version`, that of a recent manifest on this replica's disk, if there is one."""
+    days_until_full: float | None = None
+    """Until live readings are refused, at the last hour's rate. None while the free space is not declining."""
+    archive_problem: str | None = None
 
     @property
     def needs_attention(self) -> bool:
         """A node that is in no shard needs none, even if it is unreachable."""
         is_healthy = self.state == "serving" and self.disk_state == "normal" and not self.damaged_segment_count
-        return self.shard is not None and not (is_healthy and len(self.peers) == REPLICA_COUNT - 1)
+        return self.shard is not None and not (
+            is_healthy and not self.archive_problem and len(self.peers) == REPLICA_COUNT - 1
+        )
 
 
 def _get_age_s(time_s: float) -> float | None:
@@ -101,4 +106,6 @@ def describe_replica(replica: Replica) -> LogNodeStatus:
         data_bytes=replica.store.get_used_bytes(),
         disk_state=core.disk_state.name.lower(),
         damaged_segment_count=len(replica.store.damaged_segments),
+        days_until_full=replica.days_until_full,
+        archive_problem=replica.archive_problem,
     )

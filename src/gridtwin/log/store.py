@@ -6,6 +6,7 @@ sealed/<kind>/<stream>/<segment>.parquet  the same after compaction
 damaged/                                  copies of files that recovery could not use completely
 """
 
+import contextlib
 import os
 import shutil
 import threading
@@ -17,20 +18,23 @@ from typing import Protocol
 import structlog
 from msgspec.structs import replace
 
-from gridtwin.errors import UnavailableError
+from gridtwin.errors import DataDeletedError, UnavailableError
 from gridtwin.log.archive import Archive
 from gridtwin.log.catalog import Catalog
-from gridtwin.log.entries import Entry, get_stream_kind
+from gridtwin.log.entries import READING_KINDS, Entry, get_stream_kind
 from gridtwin.log.segment import (
     CorruptSegmentError,
+    Deletion,
     Segment,
     SegmentFormat,
     SegmentWriter,
     compute_file_checksum,
+    get_record_bytes,
     parse_segment_name,
     read_record,
     recover_segment,
 )
+from gridtwin.model.times import format_time, get_system_time_us
 from gridtwin.runtime.files import sync_directory
 
 CATALOG_NAME = "catalog.sqlite"
@@ -46,6 +50,17 @@ def set_file_aside(directory: Path, path: Path) -> None:
     os.link(path, damaged_directory / f"{path.stem}-{time.time_ns()}{path.suffix}")
     for parent in (damaged_directory, directory):
         sync_directory(parent)
+
+
+def _describe_deletion(segment: Segment) -> DataDeletedError:
+    summary = segment.summarize()
+    if get_stream_kind(segment.stream_id) not in READING_KINDS:
+        subject = f"the versions and answers that were stored before {format_time(segment.sealed_us)}"
+    else:
+        subject = f"readings from {format_time(summary.min_event_us)} to {format_time(summary.max_event_us)}"
+    if segment.deletion == Deletion.EXPIRED:
+        return DataDeletedError(f"{subject} are older than log.retention_s, and have been deleted")
+    return DataDeletedError(f"some of {subject.replace('readings', 'the readings')} are lost with all of their copies")
 
 
 class SegmentCodec(Protocol):
@@ -70,6 +85,8 @@ class SegmentStore:
         self.directory = directory
         self.codec = codec
         self.archive = archive
+        self.get_time_us = get_system_time_us
+        """A log node sets the cluster clock, because retention counts from the time of sealing."""
         self.temporary_directory = directory / "temporary"
         self.damaged_segments: set[tuple[int, int]] = set()
         """(stream_id, first_index) of the segments that failed a read and await repair."""
@@ -169,7 +186,7 @@ class SegmentStore:
                 segments = [item for items in self._open_segments.values() for item in items]
             for segment in segments:
                 if id(segment) not in active_ids:
-                    growth_bytes = self.catalog.store_segment(segment, time.time_ns() // 1000)
+                    growth_bytes = self.catalog.store_segment(segment, self.get_time_us())
                     with self._lock:
                         self._sealed_bytes += growth_bytes
                         self._remove_open_segment(segment)
@@ -183,23 +200,50 @@ class SegmentStore:
         path = self.get_sealed_path(segment)
         with self._replacement_lock:
             previous = self.catalog.find_segment(segment.stream_id, segment.first_index)
+            if previous is not None and previous.deletion == Deletion.EXPIRED:
+                return  # It expired during a repair or a copy.
             if source_path is not None:
                 path.parent.mkdir(parents=True, exist_ok=True)
                 source_path.replace(path)
                 for directory in path.parents[:4]:
                     sync_directory(directory)
-            growth_bytes = self.catalog.store_segment(segment, time.time_ns() // 1000)
+            growth_bytes = self.catalog.store_segment(segment, self.get_time_us())
             with self._lock:
                 self._sealed_bytes += growth_bytes
             self.damaged_segments.discard((segment.stream_id, segment.first_index))
-            if previous is not None and (segment.is_archived or previous.format != segment.format):
+            if previous is not None and (not segment.local_bytes or previous.format != segment.format):
                 self.get_sealed_path(previous).unlink(missing_ok=True)
+                with contextlib.suppress(OSError):
+                    path.parent.rmdir()
+
+    def remove_replaced_files(self) -> None:
+        """Delete the files that a crash has left behind after the catalog had stored another form of their segment."""
+        for path in self.directory.glob("sealed/*/*/*"):
+            with self._replacement_lock:
+                key = parse_segment_name(path.name)
+                segment = self.catalog.find_segment(*key) if key else None
+                if segment is not None and (not segment.local_bytes or segment.suffix != path.suffix):
+                    path.unlink(missing_ok=True)
 
     def list_open_segments(self) -> list[Segment]:
         with self._lock:
             return [item for items in self._open_segments.values() for item in items]
 
     def find_segment(self, stream_id: int, index: int) -> Segment:
+        """Return the segment with its locations, which can take a read of the archive. Raises DataDeletedError."""
+        segment = self.find_stored_segment(stream_id, index)
+        if segment.deletion is not None:
+            raise _describe_deletion(segment)
+        if segment.summary is None:
+            return segment
+        try:
+            return self._get_archive(segment).load_index(segment)
+        except CorruptSegmentError:
+            self._mark_damaged(segment)
+            raise
+
+    def find_stored_segment(self, stream_id: int, index: int) -> Segment:
+        """Return the segment as this disk has it: without locations if it is archived or deleted."""
         with self._lock:
             open_segments = list(self._open_segments.get(stream_id, ()))
         for segment in open_segments:
@@ -223,7 +267,12 @@ class SegmentStore:
         return self.read_entries(stream_id, index, index + 1, 1)[0]
 
     def scan_entries(
-        self, start_us: int, end_us: int, counts: Mapping[int, int], areas: Sequence[int] | None
+        self,
+        start_us: int,
+        end_us: int,
+        counts: Mapping[int, int],
+        areas: Sequence[int] | None,
+        skips_deleted: bool = False,
     ) -> Iterator[Entry]:
         """Yield the entries below `counts` whose event time bounds overlap [start_us, end_us]."""
         # Open segments are listed first, so that one that is sealed meanwhile is still found.
@@ -231,6 +280,8 @@ class SegmentStore:
         keys.update(self.catalog.find_overlapping_segments(start_us, end_us))
         for stream_id, first_index in sorted(keys):
             if counts.get(stream_id, 0) > first_index:
+                if skips_deleted and self.find_stored_segment(stream_id, first_index).deletion is not None:
+                    continue
                 segment = self.find_segment(stream_id, first_index)
                 if indexes := segment.find_overlapping_indexes(start_us, end_us, counts[stream_id]):
                     entries = self.read_segment(segment, indexes, areas)
@@ -247,13 +298,21 @@ class SegmentStore:
                     yield entry
                 return
             except (OSError, CorruptSegmentError) as error:
-                with self._replacement_lock:
-                    current = self.find_segment(segment.stream_id, segment.first_index)
-                if current == segment:
-                    self.damaged_segments.add((segment.stream_id, segment.first_index))
+                if self._mark_damaged(segment):
                     raise CorruptSegmentError(f"segment {segment} is unreadable: {error}") from error
                 # The segment was compacted, archived or repaired during the read.
-                segment = current
+                segment = self.find_segment(segment.stream_id, segment.first_index)
+
+    def _is_current(self, segment: Segment) -> bool:
+        stored = self.find_stored_segment(segment.stream_id, segment.first_index)
+        return stored == (replace(segment, locations=[]) if segment.summary else segment)
+
+    def _mark_damaged(self, segment: Segment) -> bool:
+        """Queue `segment` for repair, unless another form has replaced it."""
+        with self._replacement_lock:
+            if is_current := self._is_current(segment):
+                self.damaged_segments.add((segment.stream_id, segment.first_index))
+            return is_current
 
     def verify_file(self, segment: Segment) -> None:
         """Read the local, sealed `segment` from the disk, and raise CorruptSegmentError if it is damaged."""
@@ -267,33 +326,24 @@ class SegmentStore:
                 is_intact = compute_file_checksum(path) == segment.file_checksum
         except OSError:
             is_intact = False
-        with self._replacement_lock:
-            if not is_intact and self.find_segment(segment.stream_id, segment.first_index) == segment:
-                self.damaged_segments.add((segment.stream_id, segment.first_index))
-                raise CorruptSegmentError(f"segment {segment} is unreadable or fails its checksum")
+        if not is_intact and self._mark_damaged(segment):
+            raise CorruptSegmentError(f"segment {segment} is unreadable or fails its checksum")
 
     def keep_raw_segment(self, segment: Segment) -> None:
         """Exclude the sealed, raw `segment` from compaction."""
-        self._replace_segment(segment, self._add_file_checksum(segment))
+        self.replace_segment(segment, self.add_file_checksum(segment))
 
-    def archive_segment(self, segment: Segment) -> None:
-        """Move the local, sealed `segment` to the archive."""
-        assert self.archive is not None
-        archived = replace(self._add_file_checksum(segment), is_archived=True)
-        self.archive.store_segment(archived, self.get_sealed_path(segment))
-        self._replace_segment(segment, archived)
-
-    def _add_file_checksum(self, segment: Segment) -> Segment:
+    def add_file_checksum(self, segment: Segment) -> Segment:
         self.verify_file(segment)
         if segment.file_checksum is not None:
             return segment
         path = self.get_sealed_path(segment)
         return replace(segment, file_checksum=compute_file_checksum(path), file_bytes=path.stat().st_size)
 
-    def _replace_segment(self, expected: Segment, segment: Segment) -> None:
+    def replace_segment(self, expected: Segment, segment: Segment, source_path: Path | None = None) -> None:
         with self._replacement_lock:
-            if self.find_segment(segment.stream_id, segment.first_index) == expected:
-                self.install_segment(segment, None)
+            if self._is_current(expected):
+                self.install_segment(segment, source_path)
 
     def get_sealed_path(self, segment: Segment) -> Path:
         kind_name = get_stream_kind(segment.stream_id).name.lower()
@@ -301,11 +351,22 @@ class SegmentStore:
 
     def locate_file(self, segment: Segment) -> Path:
         """Return a local path of the sealed `segment`, downloading it from the archive if necessary."""
-        if not segment.is_archived:
-            return self.get_sealed_path(segment)
+        return (
+            self._get_archive(segment).fetch_segment(segment) if segment.is_archived else self.get_sealed_path(segment)
+        )
+
+    def _get_archive(self, segment: Segment) -> Archive:
         if self.archive is None:
             raise UnavailableError(f"segment {segment} is archived, but log.archive is not configured")
-        return self.archive.fetch_segment(segment)
+        return self.archive
+
+    def _read_archived_record(self, segment: Segment, index: int) -> Entry | None:
+        """Read one entry, such as a manifest, without downloading its whole file."""
+        location = segment.locations[index - segment.first_index]
+        byte_range = range(location.offset, location.offset + get_record_bytes(location.payload_bytes))
+        with open(os.memfd_create("record"), "wb", buffering=0) as file:
+            file.write(self._get_archive(segment).read_range(segment, byte_range) or b"")
+            return read_record(file.fileno(), 0, segment.stream_id, index)
 
     def _read_file(self, segment: Segment, indexes: Sequence[int], areas: Sequence[int] | None) -> Iterator[Entry]:
         if segment.format == SegmentFormat.COMPACTED:
@@ -316,6 +377,9 @@ class SegmentStore:
                 location = segment.locations[index - segment.first_index]
                 is_first = index == segment.first_index
                 yield Entry(segment.stream_id, index, location.min_event_us, location.max_event_us, payload, is_first)
+            return
+        if segment.is_archived and len(indexes) == 1 and (entry := self._read_archived_record(segment, indexes[0])):
+            yield entry
             return
         try:
             descriptor = os.open(self._get_open_path(segment), os.O_RDONLY)

@@ -9,6 +9,8 @@ from typing import TYPE_CHECKING
 
 from gridtwin.errors import UnavailableError
 from gridtwin.log.blobs import BlobRef, TaggedBlob
+from gridtwin.log.entries import StreamKind, get_stream_kind
+from gridtwin.log.segment import Segment
 
 if TYPE_CHECKING:
     from gridtwin.log.store import SegmentStore
@@ -29,10 +31,27 @@ def find_recent_tag(store: "SegmentStore", entry_counts: Mapping[int, int]) -> i
         with contextlib.suppress(UnavailableError):
             for _ in range(RECENT_SEGMENT_COUNT):
                 if end_index > 0:
-                    segment = store.find_segment(stream_id, end_index - 1)
-                    tags.append(max(location.max_event_us for location in segment.locations))
+                    segment = store.find_stored_segment(stream_id, end_index - 1)
+                    tags += (tag for _, tag, _ in select_tagged_entries(segment))
                     end_index = segment.first_index
     return max(tags)
+
+
+def _get_series(tag: int) -> int | None:
+    return None if tag > 0 else -tag % SERIES_COUNT
+
+
+def select_tagged_entries(segment: Segment, end_index: int | None = None) -> tuple[tuple[int, int, int], ...]:
+    """Return (index, tag, payload bytes) of the highest positive tag and of the last of each series."""
+    if segment.summary is not None or get_stream_kind(segment.stream_id) != StreamKind.BLOB:
+        return segment.summary.tagged_entries if segment.summary else ()
+    indexes = range(segment.first_index, end_index or segment.end_index)
+    entries = [
+        (index, item.max_event_us, item.payload_bytes) for index, item in zip(indexes, segment.locations, strict=False)
+    ]
+    return tuple(
+        {_get_series(item[1]): item for item in sorted(entries, key=lambda item: abs(item[1])) if item[1]}.values()
+    )
 
 
 def find_tagged_blobs(
@@ -46,11 +65,9 @@ def find_tagged_blobs(
     found: dict[int | None, TaggedBlob] = {}
     for stream_id, end_index in entry_counts.items():
         while end_index > 0:
-            segment = store.find_segment(stream_id, end_index - 1)
-            for index, location in zip(range(segment.first_index, end_index), segment.locations, strict=False):
-                if tag := location.max_event_us:
-                    series = None if tag > 0 else -tag % SERIES_COUNT
-                    if series not in found or abs(tag) > abs(found[series].tag):
-                        found[series] = TaggedBlob(tag, BlobRef(shard, stream_id, index, location.payload_bytes))
+            segment = store.find_stored_segment(stream_id, end_index - 1)
+            for index, tag, payload_bytes in select_tagged_entries(segment, end_index):
+                if (series := _get_series(tag)) not in found or abs(tag) > abs(found[series].tag):
+                    found[series] = TaggedBlob(tag, BlobRef(shard, stream_id, index, payload_bytes))
             end_index = segment.first_index
     return found.get(None), {series: blob for series, blob in found.items() if series is not None}

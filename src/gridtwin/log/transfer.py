@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 import structlog
 
-from gridtwin.errors import UnavailableError
+from gridtwin.errors import DataDeletedError, UnavailableError
 from gridtwin.log import metrics
 from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.log.entries import Entry
@@ -109,7 +109,7 @@ class SegmentTransfer:
         request = MatchSegment(segment.stream_id, segment.first_index, segment.end_index)
         matches = {}
         for status in self._replica.core.get_current_statuses(time.monotonic()):
-            with suppress(UnavailableError):
+            with suppress(DataDeletedError, UnavailableError):
                 client = self._replica.get_peer_client(status.sender, CHANNEL)
                 match = await client.call(request, SegmentMatch, MATCH_TIMEOUT_S)
                 if match.is_same_range:
@@ -122,7 +122,7 @@ class SegmentTransfer:
             if segment is not None:
                 try:
                     await self._copy_file(peer_name, segment)
-                except UnavailableError as error:
+                except (DataDeletedError, UnavailableError) as error:
                     logger.info("log_segment_copy_failed", segment=str(segment), peer=peer_name, error=str(error))
                 else:
                     return True
@@ -144,10 +144,13 @@ class SegmentTransfer:
             await asyncio.to_thread(self._store.install_segment, repaired, path)
 
     def _match_segment(self, request: MatchSegment) -> SegmentMatch:
-        segment = self._store.find_segment(request.stream_id, request.first_index)
+        segment = self._store.find_stored_segment(request.stream_id, request.first_index)
         if (segment.first_index, segment.end_index) != (request.first_index, request.end_index):
             return SegmentMatch(False)
-        return SegmentMatch(True, segment if segment.format == SegmentFormat.COMPACTED else None)
+        is_compacted = segment.format == SegmentFormat.COMPACTED
+        return SegmentMatch(
+            True, self._store.find_segment(segment.stream_id, segment.first_index) if is_compacted else None
+        )
 
     async def _fetch_entries(self, segment: Segment, start_index: int) -> list[Entry]:
         # If a range fails everywhere, each of its entries can still be intact on some replica, this one included.
@@ -156,7 +159,7 @@ class SegmentTransfer:
             for node in self._list_sources():
                 try:
                     return await self._peers.get(node.rpc_address, CHANNEL).call(request, list[Entry], TIMEOUT_S)
-                except UnavailableError as error:
+                except (DataDeletedError, UnavailableError) as error:
                     logger.debug("log_repair_read_failed", segment=str(segment), peer=node.name, error=str(error))
         return [await asyncio.to_thread(self._store.read_entry, segment.stream_id, start_index)]
 
@@ -187,7 +190,7 @@ class SegmentTransfer:
                 self._replica.writer.close_segment(segment.stream_id)
                 await asyncio.to_thread(self._store.seal_segments)
                 await self._copy_file(offer.sender, segment)
-            except (OSError, UnavailableError) as error:
+            except (OSError, DataDeletedError, UnavailableError) as error:
                 logger.warning("log_segment_install_failed", segment=str(segment), peer=offer.sender, error=str(error))
                 await asyncio.sleep(1.0)
                 self._replica.core.streams[segment.stream_id].failed_source = offer.sender
@@ -200,20 +203,25 @@ class SegmentTransfer:
         """The segment is already in the catalog, so a failure is retried until a repair has succeeded."""
         start_us = self._get_time_us() - LISTENER_HORIZON_US
         indexes = segment.find_overlapping_indexes(start_us, MAX_TIME_US, segment.end_index)
-        while True:
+        while indexes:
             try:
                 installed = await asyncio.to_thread(self._store.find_segment, segment.stream_id, segment.first_index)
                 entries = self._store.read_segment(installed, indexes)
-                return await asyncio.to_thread(list, entries) if indexes else []
+                return await asyncio.to_thread(list, entries)
+            except DataDeletedError:
+                break
             except (OSError, UnavailableError) as error:
                 logger.warning("log_installed_segment_unreadable", segment=str(segment), error=str(error))
                 await asyncio.sleep(1.0)
+        return []
 
     async def _copy_file(self, peer_name: str, segment: Segment) -> None:
         store = self._store
         is_damaged = (segment.stream_id, segment.first_index) in store.damaged_segments
         can_share = segment.is_archived and not is_damaged
-        if can_share and store.archive is not None and await asyncio.to_thread(store.archive.has_segment, segment):
+        if segment.deletion is not None or (
+            can_share and store.archive is not None and await asyncio.to_thread(store.archive.has_segment, segment)
+        ):
             await asyncio.to_thread(store.install_segment, segment, None)
             return
         client = self._replica.get_peer_client(peer_name, CHANNEL)
@@ -230,7 +238,9 @@ class SegmentTransfer:
                     await asyncio.sleep(min(0.1, PAUSE_FRACTION * (time.monotonic() - start_s)))
             if await asyncio.to_thread(compute_file_checksum, path) != segment.file_checksum:
                 raise UnavailableError(f"the copy of segment {segment} from {peer_name} fails its checksum")
-            await asyncio.to_thread(store.install_segment, msgspec.structs.replace(segment, is_archived=False), path)
+            await asyncio.to_thread(
+                store.install_segment, msgspec.structs.replace(segment, is_archived=False, summary=None), path
+            )
         metrics.SEGMENT_OPERATIONS.labels("copy").inc()
 
     def _read_chunk(self, request: ReadSegmentFile) -> bytes:

@@ -78,7 +78,18 @@ class LogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
     archive: str | None = None
     """An absolute directory or s3://BUCKET/PREFIX to which old segments move; without it they stay on the replicas."""
     archive_endpoint_url: str | None = None
+    archive_mirror: str | None = None
+    """A second location, on another disk, that gets a copy of every archived object."""
+    archive_is_redundant: bool | None = None
+    """Whether the archive survives the loss of a disk; by default, only S3 does. Without that or a mirror, no local
+    copy is deleted."""
     archive_after_s: float = 86400.0
+    retention_s: float | None = None
+    """Readings, versions and answers are deleted for good at this age, in the archive too. Without it, never."""
+
+    @property
+    def archive_locations(self) -> list[str]:
+        return [location for location in (self.archive, self.archive_mirror) if location]
 
 
 class IngestConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

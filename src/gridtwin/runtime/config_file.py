@@ -17,6 +17,8 @@ FORMAT_VERSION = 1
 CONFIG_FILE_NAME = "cluster.toml"
 MAX_NODE_COUNT = 4096
 MAX_SEGMENT_BYTES = 256 << 20
+MIN_RETENTION_S = 120
+"""A restarted log node rebuilds its frames from the readings of the last minute or so."""
 
 _NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9_-]{0,62}")
 _HOST_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9.-]{0,200}")
@@ -73,6 +75,12 @@ def validate_config(config: ClusterConfig) -> None:
             _validate_numbers(name, section)
     if config.log.segment_bytes > MAX_SEGMENT_BYTES:
         raise InvalidInputError(f"log.segment_bytes={config.log.segment_bytes}; expected at most {MAX_SEGMENT_BYTES}")
+    if config.log.retention_s is not None and config.log.retention_s < MIN_RETENTION_S:
+        raise InvalidInputError(
+            f"log.retention_s={config.log.retention_s}; expected at least {MIN_RETENTION_S}, or none to keep all data"
+        )
+    if config.log.archive_mirror and config.log.archive in (None, "", config.log.archive_mirror):
+        raise InvalidInputError(f"log.archive_mirror={config.log.archive_mirror!r} needs another log.archive")
 
 
 def validate_host(host: str) -> None:

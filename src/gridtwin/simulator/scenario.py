@@ -97,6 +97,12 @@ class ClusterSpec(Section, frozen=True):
     log_core_count: PositiveCount | None = None
     """Confines the log nodes to this many cores in all, so that gateways on the same machine can overload them."""
     replace_after_s: PositiveSeconds = 60.0
+    compact_after_s: Seconds | None = None
+    """This and the next three replace the defaults of the cluster's `[log]` table."""
+    scrub_interval_s: PositiveSeconds | None = None
+    archive_after_s: Seconds | None = None
+    """With it, the benchmark gives the cluster an archive beside its data."""
+    retention_s: PositiveSeconds | None = None
     worker_count: PositiveCount = 2
     sequencer_count: PositiveCount = 1
     api_count: PositiveCount = 1
@@ -310,6 +316,20 @@ class NodeFaultSpec(Section, frozen=True):
     """Among the nodes of `role`, in the order of the cluster configuration; or the sequencers' or etcd's leader."""
 
 
+class RandomFaultSpec(Section, frozen=True):
+    """One node fault in each interval, drawn from the seed, among the nodes whose role has another node."""
+
+    interval_s: PositiveSeconds = 100.0
+    duration_s: Seconds = 3.0
+    actions: Annotated[tuple[Literal["kill", "pause", "cut_off", "wipe"], ...], Meta(min_length=1)] = (
+        "kill",
+        "pause",
+        "cut_off",
+        "wipe",
+    )
+    """Only log nodes are wiped."""
+
+
 class ModelChangeSpec(Section, frozen=True):
     """Ten changes of the cluster's model, one of each kind; docs/model-changes.md lists them."""
 
@@ -337,6 +357,7 @@ class Scenario(Section, frozen=True):
     clients: ClientSpec = ClientSpec()
     node_faults: tuple[NodeFaultSpec, ...] = ()
     model_changes: ModelChangeSpec | None = None
+    random_faults: RandomFaultSpec | None = None
 
     def __post_init__(self) -> None:
         if self.format_version != FORMAT_VERSION:

@@ -130,11 +130,13 @@ class FrameService:
         finally:
             self._scan_count -= 1
 
-    async def _run_in_thread(self, cut: bytes, function: Callable[[EntryScan], Result]) -> Result:
+    async def _run_in_thread(
+        self, cut: bytes, function: Callable[[EntryScan], Result], skips_deleted: bool = False
+    ) -> Result:
         is_cancelled = False
 
         def scan_entries(start_us: int, end_us: int, areas: Sequence[int]) -> Iterator[Entry]:
-            for entry in self._replica.scan_entries(start_us, end_us, cut, areas):
+            for entry in self._replica.scan_entries(start_us, end_us, cut, areas, skips_deleted):
                 if is_cancelled:
                     raise UnavailableError("the scan was cancelled")
                 yield entry
@@ -165,7 +167,7 @@ class FrameService:
 
     async def _rebuild_table(self, table: LiveTable) -> None:
         await table.rebuild(
-            lambda function: self._run_in_thread(self._replica.get_cut(), function),
+            lambda function: self._run_in_thread(self._replica.get_cut(), function, skips_deleted=True),
             lambda: self._context.clock.get_time_us() - self._lag_us,
         )
 

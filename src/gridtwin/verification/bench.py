@@ -12,6 +12,8 @@ import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from gridtwin.cluster.initialization import initialize_cluster
 from gridtwin.cluster.kernels import ProgressCallback, compile_kernels
 from gridtwin.cluster.supervisor import Supervisor
@@ -47,10 +49,12 @@ from gridtwin.verification.resources import (
     read_run_queue_waits,
     sample_processes,
 )
+from gridtwin.verification.soak import DISK_INTERVAL_US, measure_directory_bytes
 from gridtwin.verification.summary import Findings, Part, Participant
 
 STORED_READING_BYTES = 7
 """Packed, with a margin for padding and results."""
+SEGMENT_DURATION_S = 60.0
 START_DELAY_S = 1.0
 CONNECT_TIME_S = 0.008
 """The time that a process needs to connect one gateway with TLS."""
@@ -67,7 +71,12 @@ def prepare_run(scenario: Scenario, seed: int, report_progress: ProgressCallback
 
 
 def _require_disk_space(scenario: Scenario, directory: Path) -> None:
-    reading_count = scenario.traffic.readings_per_s * scenario.length_us / 1e6
+    cluster, stored_s = scenario.cluster, scenario.length_us / 1e6
+    stored_s = min(stored_s, (cluster.retention_s or math.inf) + SEGMENT_DURATION_S)
+    if cluster.archive_after_s is not None:
+        local_s = min(stored_s, cluster.archive_after_s + SEGMENT_DURATION_S)
+        stored_s = local_s + (stored_s - local_s) / REPLICA_COUNT
+    reading_count = scenario.traffic.readings_per_s * stored_s
     reading_count += scenario.backlog.reading_count if scenario.backlog else 0
     required_gb, free_gb = (
         reading_count * STORED_READING_BYTES * REPLICA_COUNT / 1e9,
@@ -162,7 +171,7 @@ class Benchmark:
     def _start_cluster(self, system: System) -> Iterator[Supervisor]:
         _require_disk_space(self._scenario, self._directory)
         enter_network_namespace(self._scenario)
-        layout, settings = get_layout(self._scenario), get_cluster_settings(self._scenario)
+        layout, settings = get_layout(self._scenario), get_cluster_settings(self._scenario, self._directory / "archive")
         config_path = initialize_cluster(self._directory / "cluster", system, layout, **settings)
         prefixes = build_command_prefixes(self._scenario, load_config(config_path))
         supervisor = Supervisor(config_path, report_progress=self._report_progress, command_prefixes=prefixes)
@@ -216,6 +225,7 @@ class Benchmark:
     def _record_servers(self, simulation: Simulation, supervisor: Supervisor) -> ServerRecord:
         nodes, findings = supervisor.config.nodes, Findings()
         log = UsageLog([node.name for node in nodes], [node.role for node in nodes])
+        config, disk_usage = supervisor.config, list[tuple[int, int, int]]()
         injector = FaultInjector(self._scenario, supervisor, simulation.start_time_us, findings)
         try:
             self._wait_until(simulation.measurement_start_us)
@@ -223,13 +233,16 @@ class Benchmark:
             for time_us in get_sample_times_us(simulation, LOCAL_INTERVAL_US):
                 self._wait_until(time_us)
                 sample_processes(log, nodes, supervisor.get_pids())
+                if config.log.archive and (not disk_usage or time_us >= disk_usage[-1][0] + DISK_INTERVAL_US):
+                    local_bytes = measure_directory_bytes(Path(config.data_directory))
+                    disk_usage.append((time_us, local_bytes, measure_directory_bytes(Path(config.log.archive))))
             for (role, thread), wait_s in read_run_queue_waits(nodes, supervisor.get_pids()).items():
                 wait_cores = (wait_s - first_waits_s.get((role, thread), 0.0)) / self._scenario.duration_s
                 findings.add_sum(f"role_{role}_cpu_wait_cores", wait_cores)
         finally:
             injector.finish()
         asyncio.run(_fetch_node_details(supervisor.config_path, findings))
-        return log.build_record(findings)
+        return replace(log.build_record(findings), disk_usage=disk_usage)
 
     def _require_no_failure(self) -> None:
         for name, process in self._processes.items():

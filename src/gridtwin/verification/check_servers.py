@@ -5,6 +5,7 @@ import numpy as np
 from gridtwin.arrays import FloatArray
 from gridtwin.simulator.simulation import Simulation
 from gridtwin.verification.records import ServerRecord
+from gridtwin.verification.soak import add_series
 from gridtwin.verification.summary import Findings
 
 GIB = 2**30
@@ -36,7 +37,12 @@ def check_servers(simulation: Simulation, record: ServerRecord, findings: Findin
         findings.add_maximum("max_node_memory_gib", peak_gib)
         if peak_gib > MAX_NODE_MEMORY_GIB:
             findings.add_violation("P3", f"node {name} used {peak_gib:.2f} GiB; the limit is {MAX_NODE_MEMORY_GIB} GiB")
+    if record.disk_usage:
+        sampled_at_us, local_bytes, archive_bytes = np.array(record.disk_usage).T
+        add_series(simulation, "local_disk", sampled_at_us, local_bytes / GIB, findings)
+        add_series(simulation, "archive", sampled_at_us, archive_bytes / GIB, findings)
     if len(times_us):
+        add_series(simulation, "server_memory", times_us, memory_gib.sum(axis=0), findings)
         total_gib = memory_gib.sum(axis=0)
         findings.add_maximum("server_memory_gib", total_gib.max())
         is_late = times_us >= (start_us + end_us) / 2

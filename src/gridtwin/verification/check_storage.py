@@ -17,10 +17,10 @@ def check_digests(
     simulation: Simulation, gateways: GatewayRecord, table: DigestTable, stored: StoredDigests, findings: Findings
 ) -> None:
     """Each interval holds at least its acknowledged readings and at most its offered ones, unchanged."""
-    rows = stored.rows
-    offered, acknowledged = table.offered_count[rows], table.acknowledged_count[rows]
-    is_changed = (stored.count == offered) & (stored.checksum != table.offered_checksum[rows])
-    is_changed |= (stored.count == acknowledged) & (stored.checksum != table.acknowledged_checksum[rows])
+    rows, cells = stored.rows, (stored.rows, slice(stored.first_interval, None))
+    offered, acknowledged = table.offered_count[cells], table.acknowledged_count[cells]
+    is_changed = (stored.count == offered) & (stored.checksum != table.offered_checksum[cells])
+    is_changed |= (stored.count == acknowledged) & (stored.checksum != table.acknowledged_checksum[cells])
     outcomes: list[tuple[Promise, np.ndarray, str]] = [
         ("P1", stored.count < acknowledged, "lacks acknowledged readings"),
         ("P1", is_changed, "has the expected count with another checksum"),
@@ -30,7 +30,7 @@ def check_digests(
         if is_violation.any():
             row, interval = np.argwhere(is_violation)[0]
             gateway_id = simulation.system.sensors.gateway_id[gateways.gateway_index[rows[row]]].decode()
-            start_us = table.start_us[rows[row]] + interval * table.interval_us
+            start_us = table.start_us[rows[row]] + (stored.first_interval + interval) * table.interval_us
             findings.add_violation(
                 promise,
                 f"gateway {gateway_id}, interval from {format_offset(simulation, start_us)}, {description}: "

@@ -19,6 +19,7 @@ from gridtwin.verification.check_state import Observable, StateChecker
 from gridtwin.verification.clock import format_offset, get_request_times_us, sleep_until
 from gridtwin.verification.false_values import check_past_state
 from gridtwin.verification.histogram import NEVER_MS, build_histogram
+from gridtwin.verification.soak import get_retained_start_us
 from gridtwin.verification.subscriber import compute_area_digests
 from gridtwin.verification.summary import Findings
 
@@ -86,10 +87,11 @@ class HistoryLoad:
             status = await self._client.get_status([0])
             self._versions.append((status.version, parse_time(status.as_of)))
             self._seen_at_us.setdefault(status.version, get_system_time_us())
-            version, as_of_us = self._versions[int(self._generator.integers(len(self._versions)))]
-            time_us = int(
-                self._generator.integers(min(self._simulation.start_time_us + MIN_HISTORY_US, as_of_us - 1), as_of_us)
-            )
+            retained_us = get_retained_start_us(self._simulation, self._versions[-1][1])
+            versions = [item for item in self._versions if item[1] >= retained_us]
+            version, as_of_us = versions[int(self._generator.integers(len(versions)))]
+            start_us = max(retained_us, self._simulation.start_time_us + MIN_HISTORY_US)
+            time_us = int(self._generator.integers(min(start_us, as_of_us - 1), as_of_us))
             answer = await self._client.get_past_update(time_us, version, areas)
             latency_ms = (get_system_time_us() - scheduled_us) / 1000
             self._queries.append(_Query(time_us, version, areas, answer, self._seen_at_us[version]))
@@ -109,9 +111,11 @@ class HistoryLoad:
                 except GridtwinError as error:
                     self._findings.add_violation("P8", f"history is unreadable after the run: {error}")
 
-        versions = self._versions
+        retained_us = get_retained_start_us(self._simulation)
+        versions = [item for item in self._versions if item[1] >= retained_us]
+        queries = [query for query in self._queries if query.time_us >= retained_us]
         checks = [self._measure_revision(*item) for item in versions[: len(versions) // 2][-COMPARISON_COUNT:]]
-        checks += map(self._check_answer, self._queries[:MAX_REPEAT_COUNT])
+        checks += map(self._check_answer, queries[:MAX_REPEAT_COUNT])
         indices = self._generator.permutation(len(versions))[:COMPARISON_COUNT]
         checks += [self._check_displayed_version(*versions[index]) for index in indices]
         await asyncio.gather(*map(run_check, checks))

@@ -21,6 +21,7 @@ from gridtwin.verification.checker import create_simulation, finish_participant
 from gridtwin.verification.clock import measure_clock_offset_ms, sleep_until
 from gridtwin.verification.model_projection import ProjectingClient, Projector
 from gridtwin.verification.records import Record, Run, SubscriberRecord
+from gridtwin.verification.soak import get_retained_start_us
 from gridtwin.verification.subscriber import SubscriberRecorder, get_client_areas, reread_versions
 from gridtwin.verification.summary import Part, Participant
 from gridtwin.versions.warmup import warm_up_kernels
@@ -56,7 +57,9 @@ async def _record_subscriber(simulation: Simulation, config_path: Path, client_i
     areas = get_client_areas(simulation.scenario, simulation.system.partition.area_count, client_index)
     async with connect_client(config_path, "viewer", client_index) as client:
         record = await SubscriberRecorder(f"client {client_index}", simulation, areas).record(client)
-        await reread_versions(client, record, np.random.default_rng([simulation.seed, client_index]))
+        await reread_versions(
+            client, record, np.random.default_rng([simulation.seed, client_index]), get_retained_start_us(simulation)
+        )
     return record
 
 

@@ -18,6 +18,7 @@ from gridtwin.verification.clock import sleep_until
 from gridtwin.verification.history_queries import HistoryLoad
 from gridtwin.verification.late_readings import LateReadingProbe
 from gridtwin.verification.records import POLL_DTYPE, ProberRecord
+from gridtwin.verification.soak import get_retained_start_us
 from gridtwin.verification.summary import Findings
 from gridtwin.verification.what_ifs import WhatIfLoad
 
@@ -56,8 +57,8 @@ class Prober:
             for task in tasks:
                 task.cancel()
         checks = [load.check() for load in self._loads]
-        if self._polls:
-            checks.append(self._check_exports(self._polls[len(self._polls) // 2][2]))
+        if polls := [poll for poll in self._polls if poll[3] >= get_retained_start_us(simulation)]:
+            checks.append(self._check_exports(polls[len(polls) // 2][2]))
         await asyncio.gather(*checks)
         for load in self._loads:
             if isinstance(load, HistoryLoad):

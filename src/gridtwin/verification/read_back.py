@@ -8,6 +8,7 @@ from gridtwin.errors import GridtwinError
 from gridtwin.simulator.record import DigestTable, GatewayRecord
 from gridtwin.simulator.simulation import Simulation
 from gridtwin.verification.records import RawSample, StorageRecord, StoredDigests
+from gridtwin.verification.soak import get_retained_start_us
 
 READ_BACK_TIMEOUT_S = 600.0
 MAX_REQUEST_GATEWAY_COUNT = 2000
@@ -16,20 +17,22 @@ RAW_SAMPLE_COUNT = 3
 
 
 async def read_digests(
-    client: OperatorClient, gateways: GatewayRecord, table: DigestTable, rows: Int64Array
+    client: OperatorClient, gateways: GatewayRecord, table: DigestTable, rows: Int64Array, retained_us: int = 0
 ) -> StoredDigests:
-    interval_count = table.offered_count.shape[1]
-    rows = rows if table.offered_count.any() else rows[:0]
+    """Read the intervals that begin at or after `retained_us`."""
+    first_interval = max(0, -((int(table.start_us.min()) - retained_us) // table.interval_us))
+    interval_count = max(0, table.offered_count.shape[1] - first_interval)
+    rows = rows if table.offered_count.any() and interval_count else rows[:0]
     shape = (len(rows), interval_count)
-    stored = StoredDigests(rows, np.zeros(shape, np.int64), np.zeros(shape, np.uint64))
+    stored = StoredDigests(rows, np.zeros(shape, np.int64), np.zeros(shape, np.uint64), first_interval)
     request_size = min(MAX_REQUEST_GATEWAY_COUNT, MAX_REQUEST_DIGEST_COUNT // max(interval_count, 1))
     # Gateways with a wrong clock have their own start.
     for start_us in np.unique(table.start_us[rows]).tolist():
         group = np.flatnonzero(table.start_us[rows] == start_us)
         for chunk in np.array_split(group, -(-len(group) // request_size)):
             digests = await client.get_checksums(
-                start_us,
-                start_us + interval_count * table.interval_us,
+                start_us + first_interval * table.interval_us,
+                start_us + (first_interval + interval_count) * table.interval_us,
                 table.interval_us,
                 gateway_indices=gateways.gateway_index[rows[chunk]].tolist(),
             )
@@ -60,9 +63,11 @@ async def read_back(
     record = StorageRecord(gateways, unread[0], unread[1], [], [])
     flushes = gateways.flushes[rows]
     is_stored = (flushes["acknowledged_at_us"] > 0) & (flushes["reading_count"] > 0) & (flushes["rejected_count"] == 0)
+    retained_us = get_retained_start_us(simulation)
+    is_stored &= flushes["sent_at_us"] >= retained_us
     try:
-        record.live = await read_digests(client, gateways, gateways.live, rows)
-        record.backlog = await read_digests(client, gateways, gateways.backlog, rows)
+        record.live = await read_digests(client, gateways, gateways.live, rows, retained_us)
+        record.backlog = await read_digests(client, gateways, gateways.backlog, rows, retained_us)
         for row, flush_index in generator.permutation(np.argwhere(is_stored))[:RAW_SAMPLE_COUNT].tolist():
             gateway_index = int(gateways.gateway_index[rows[row]])
             record.raw_samples.append(await read_raw_sample(simulation, client, gateway_index, flush_index))

@@ -106,6 +106,8 @@ class StoredDigests(msgspec.Struct):
     rows: Int64Array
     count: Int64Array
     checksum: RecordArray
+    first_interval: int = 0
+    """The earlier columns are past the retention time, and are omitted."""
 
 
 class RawSample(msgspec.Struct):
@@ -141,6 +143,8 @@ class ServerRecord(msgspec.Struct):
     usage: RecordArray
     """USAGE_DTYPE. The CPU times are cumulative across restarts."""
     findings: Findings
+    disk_usage: list[tuple[int, int, int]] = []
+    """(time_us, bytes in the data directory, bytes in the archive), of a cluster on this machine with an archive."""
 
 
 class Record(msgspec.Struct):

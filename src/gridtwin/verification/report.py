@@ -5,8 +5,9 @@ from typing import get_args
 
 import numpy as np
 
-from gridtwin.arrays import Int64Array
+from gridtwin.arrays import BoolArray, Int64Array
 from gridtwin.simulator.simulation import Simulation
+from gridtwin.verification import soak
 from gridtwin.verification.freshness import explain_tail
 from gridtwin.verification.histogram import get_percentile_ms
 from gridtwin.verification.summary import Findings, Promise
@@ -80,12 +81,17 @@ def _get_load_periods(simulation: Simulation, findings: Findings) -> dict[str, t
     return periods
 
 
+def _find_undisturbed_seconds(simulation: Simulation, second_count: int) -> BoolArray:
+    seconds, is_undisturbed = np.arange(second_count), np.ones(second_count, bool)
+    for fault in simulation.scenario.node_faults:
+        is_undisturbed &= (seconds + 1 < fault.start_s - 1) | (seconds > fault.start_s + fault.duration_s + 1)
+    return is_undisturbed
+
+
 def _check_isolation(simulation: Simulation, findings: Findings, by_second: Int64Array, report: Report) -> None:
     """P12. A missed target is blamed on a load only by comparison with a part of the same run without it."""
     seconds, target_ms = np.arange(len(by_second)), UPPER_TARGETS["freshness_p99_ms"]
-    is_usable = np.ones(len(by_second), bool)
-    for fault in simulation.scenario.node_faults:
-        is_usable &= (seconds + 1 < fault.start_s - 1) | (seconds > fault.start_s + fault.duration_s + 1)
+    is_usable = _find_undisturbed_seconds(simulation, len(by_second))
     for name, (start_s, end_s) in _get_load_periods(simulation, findings).items():
         is_loaded = (seconds + 1 > start_s) & (seconds < end_s)
         loaded_ms = get_percentile_ms(by_second[is_usable & is_loaded], 99)
@@ -105,7 +111,7 @@ def _check_isolation(simulation: Simulation, findings: Findings, by_second: Int6
 
 
 def _find_missed_targets(simulation: Simulation, report: Report) -> list[str]:
-    scenario, upper, lower = simulation.scenario, dict(UPPER_TARGETS), dict(LOWER_TARGETS)
+    scenario, upper, lower = simulation.scenario, UPPER_TARGETS | soak.TARGETS, dict(LOWER_TARGETS)
     if len(simulation.system.grid.buses) >= FULL_SIZE_BUS_COUNT:
         lower["step_count"] = MIN_STEP_COUNT
     if scenario.traffic.readings_per_s <= NORMAL_DAY_READINGS_PER_S and not scenario.backlog:
@@ -178,6 +184,8 @@ def build_report(simulation: Simulation, findings: Findings) -> Report:
         by_second = histograms["freshness_by_second"]
         report["freshness_max_by_second_ms"] = [_round_figure(get_percentile_ms(row, 100)) for row in by_second]
         report |= explain_tail(findings)
+        if scenario.cluster.archive_after_s is not None:
+            report |= soak.describe_parts(findings, by_second, _find_undisturbed_seconds(simulation, len(by_second)))
         _check_isolation(simulation, findings, by_second, report)
     report |= dict(sorted(figures.items()))
     checked = [promise for promise in get_args(Promise) if promise in findings.violation_counts]

@@ -199,10 +199,14 @@ class SubscriberRecorder:
             self.breaker_watch.observe(self._latest, now_us)
 
 
-async def reread_versions(client: OperatorClient, record: SubscriberRecord, generator: np.random.Generator) -> None:
-    """Request a few of the received versions again, and store their digests in `record`."""
+async def reread_versions(
+    client: OperatorClient, record: SubscriberRecord, generator: np.random.Generator, start_us: int = 0
+) -> None:
+    """Request a few of the versions since `start_us` again, and store their digests in `record`."""
     areas = record.areas.tolist()
-    for update_index in generator.permutation(len(record.updates))[:REREAD_COUNT].tolist():
+    for update_index in generator.permutation(np.flatnonzero(record.updates["as_of_us"] >= start_us))[
+        :REREAD_COUNT
+    ].tolist():
         try:
             update = await client.get_update(areas, version=int(record.updates["version"][update_index]))
             record.reread_digests[update_index] = compute_area_digests(update, areas)

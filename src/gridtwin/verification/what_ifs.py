@@ -17,6 +17,7 @@ from gridtwin.simulator.simulation import Simulation
 from gridtwin.verification.clock import get_request_times_us, sleep_until
 from gridtwin.verification.histogram import NEVER_MS, build_histogram
 from gridtwin.verification.model_projection import get_own_rows
+from gridtwin.verification.soak import get_retained_start_us
 from gridtwin.verification.summary import Findings
 
 JOB_TIMEOUT_S = 20.0
@@ -67,6 +68,7 @@ def check_result(system: System, result: WhatIfResult, state: State, as_of_us: i
 class _Outcome:
     actions: list[Action]
     is_burst: bool
+    time_us: int
     latency_ms: float = NEVER_MS
     job: WhatIfJob | None = None
 
@@ -87,8 +89,8 @@ class WhatIfLoad:
         burst_us = simulation.start_time_us + simulation.scenario.get_offset_us(clients.load_start_s)
         async with asyncio.TaskGroup() as group:
             for index, time_us in enumerate([*times_us, *[burst_us] * clients.what_if_burst_count]):
-                self._outcomes.append(_Outcome(self._choose_actions(index % 2 == 1), index >= len(times_us)))
-                group.create_task(self._run_job(self._outcomes[-1], time_us))
+                self._outcomes.append(_Outcome(self._choose_actions(index % 2 == 1), index >= len(times_us), time_us))
+                group.create_task(self._run_job(self._outcomes[-1]))
 
     def _choose_actions(self, is_severe: bool) -> list[Action]:
         """Lose one branch in each of several areas: a random one or, to provoke a cascade, the one with most flow."""
@@ -101,11 +103,11 @@ class WhatIfLoad:
             actions.append(Action("lose_branch", int(system.grid.branches.id[start[area] + row])))
         return actions
 
-    async def _run_job(self, outcome: _Outcome, time_us: int) -> None:
-        await sleep_until(time_us)
+    async def _run_job(self, outcome: _Outcome) -> None:
+        await sleep_until(outcome.time_us)
         outcome.job = await self._request_job(outcome.actions, None)
         if outcome.job is not None and outcome.job.result is not None and outcome.job.result.cannot_answer is None:
-            outcome.latency_ms = (get_system_time_us() - time_us) / 1000
+            outcome.latency_ms = (get_system_time_us() - outcome.time_us) / 1000
 
     async def _request_job(self, actions: list[Action], version: int | None) -> WhatIfJob | None:
         simulation = self._simulation
@@ -129,7 +131,8 @@ class WhatIfLoad:
             )
         findings.add_sum("what_if_count", len(self._outcomes))
         findings.add_sum("unanswered_what_if_count", sum(item.latency_ms == NEVER_MS for item in self._outcomes))
-        finished = [(item.job, item.job.result) for item in self._outcomes if item.job and item.job.result]
+        retained = [item for item in self._outcomes if item.time_us >= get_retained_start_us(self._simulation)]
+        finished = [(item.job, item.job.result) for item in retained if item.job and item.job.result]
         # While unfinished jobs occupy the workers, a repetition would only time out.
         repeat_count = REPEAT_COUNT if all(item.job for item in self._outcomes) else 0
         repetitions = asyncio.gather(*(self._check_repetition(job) for job, _ in finished[:repeat_count]))

@@ -13,7 +13,7 @@ import hashlib
 
 import msgspec
 
-from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.errors import DataDeletedError, GridtwinError, UnavailableError
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.log.tagged_blobs import SERIES_COUNT, create_series_tag
 from gridtwin.metadata.store import MetadataStore
@@ -118,7 +118,10 @@ class AnswerStore:
         return (_Bucket({}, []), 0) if stored is None else (decode_record(stored.value, _Bucket), stored.revision)
 
     async def _read_run(self, blob: BlobRef) -> dict[bytes, _Entry]:
-        return decode_record(await self._blob_store.get(blob), _Run).entries
+        try:
+            return decode_record(await self._blob_store.get(blob), _Run).entries
+        except DataDeletedError:
+            return {}  # Its answers were stored before it, so they have expired too. Other keys must stay usable.
 
     async def _find_entry(self, bucket: _Bucket, digest: bytes) -> _Entry | None:
         if digest in bucket.recent:
@@ -135,9 +138,12 @@ class AnswerStore:
     async def _seal_recent(self, bucket: _Bucket) -> None:
         """Merge runs of equal size, as a binary counter carries, so that their number grows logarithmically."""
         entries, bucket.recent = bucket.recent, {}
-        while bucket.sealed and bucket.sealed[-1][0] <= len(entries) <= MAX_RUN_COUNT // 2:
-            entries |= await self._read_run(bucket.sealed.pop()[1])
-        bucket.sealed.append((len(entries), await self._blob_store.put(encode_record(_Run(entries)))))
+        count = len(entries)
+        while bucket.sealed and bucket.sealed[-1][0] <= count <= MAX_RUN_COUNT // 2:
+            run_count, blob = bucket.sealed.pop()
+            entries |= await self._read_run(blob)
+            count += run_count
+        bucket.sealed.append((count, await self._blob_store.put(encode_record(_Run(entries)))))
 
 
 def _hash_key(key: str) -> tuple[bytes, str]:

@@ -1,0 +1,200 @@
+"""Moves a replica's old segments to the archive, and deletes those that are past the retention time."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Awaitable, Callable, Collection
+from typing import NamedTuple
+
+import msgspec
+import structlog
+
+from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.log import metrics
+from gridtwin.log.archive import Archive, require_safe_archive
+from gridtwin.log.blobs import BlobRef
+from gridtwin.log.catalog import is_compactable
+from gridtwin.log.disk import DiskState
+from gridtwin.log.maintenance import WORK_INTERVAL_S, Maintenance
+from gridtwin.log.replica import Replica
+from gridtwin.log.segment import Deletion, Segment
+from gridtwin.protocol.rpc import RpcServer
+from gridtwin.runtime.config import LogConfig
+
+CHANNEL = "log-archive"
+PEER_TIMEOUT_S = 30.0
+RETENTION_INTERVAL_S = 5.0
+PAGE_SEGMENT_COUNT = 64
+
+logger = structlog.get_logger()
+
+
+class ArchiveSegment(msgspec.Struct, array_like=True):
+    """Answered with the archived form, or with None if the receiver has no segment that can replace the sender's."""
+
+    stream_id: int
+    first_index: int
+    end_index: int
+    is_compactable: bool
+
+
+class RetentionState(NamedTuple):
+    published_us: int
+    """The as-of time of the newest version. Retention counts from it, so a cluster that was down loses nothing."""
+    pinned_blobs: Collection[BlobRef]
+    """What the cluster needs to run, however old it is."""
+
+
+FetchRetentionState = Callable[[], Awaitable[RetentionState | None]]
+
+
+class Archiver:
+    def __init__(
+        self, replica: Replica, maintenance: Maintenance, config: LogConfig, fetch_state: FetchRetentionState | None
+    ) -> None:
+        self._replica = replica
+        self._store = replica.store
+        self._maintenance = maintenance
+        self._config = config
+        self._fetch_state = fetch_state
+        self._upload_lock = asyncio.Lock()
+
+    def register_handlers(self, server: RpcServer) -> None:
+        server.register(ArchiveSegment, self._handle_request)
+
+    async def run(self) -> None:
+        with contextlib.suppress(OSError, UnavailableError):
+            await asyncio.to_thread(self._store.remove_replaced_files)
+        repeat = self._maintenance.repeat_work
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(repeat(self.archive_segments, WORK_INTERVAL_S))
+            tasks.create_task(repeat(self.repair_objects, WORK_INTERVAL_S))
+            tasks.create_task(repeat(self.expire_segments, RETENTION_INTERVAL_S))
+
+    async def archive_segments(self) -> None:
+        if (archive := self._store.archive) is None:
+            return
+        try:
+            await self._require_safe_archive(archive)
+            while await self._archive_oldest_segments(archive):
+                self._set_problem(None)
+        except (OSError, UnavailableError) as error:
+            self._set_problem(str(error))
+            raise
+        self._set_problem(None)
+
+    async def repair_objects(self) -> None:
+        """Repair a damaged object from the mirror, or find that it is readable again. Otherwise the peers supply it."""
+        store = self._store
+        for key in list(store.damaged_segments):
+            segment = await asyncio.to_thread(store.catalog.find_segment, *key)
+            if store.archive is not None and segment is not None and segment.is_archived:
+                with contextlib.suppress(UnavailableError):
+                    await self._require_safe_archive(store.archive)
+                    await asyncio.to_thread(store.archive.copy_segment, segment, store.archive.objects)
+                    store.damaged_segments.discard(key)
+
+    async def expire_segments(self) -> None:
+        if self._config.retention_s is None or self._fetch_state is None:
+            return
+        store, retention_us = self._store, round(self._config.retention_s * 1e6)
+        if not await asyncio.to_thread(store.catalog.find_expired_segments, store.get_time_us() - retention_us, 0, 1):
+            return
+        if (state := await self._fetch_state()) is None:
+            return
+        before_us = min(state.published_us, store.get_time_us()) - retention_us
+        pinned_blobs = [blob for blob in state.pinned_blobs if blob.shard == self._replica.shard]
+        kept_count = 0
+        while segments := await asyncio.to_thread(
+            store.catalog.find_expired_segments, before_us, kept_count, PAGE_SEGMENT_COUNT
+        ):
+            for segment in segments:
+                indexes = range(segment.first_index, segment.end_index)
+                is_pinned = any(blob.stream_id == segment.stream_id and blob.index in indexes for blob in pinned_blobs)
+                if is_pinned or segment.end_index > self._replica.core.streams[segment.stream_id].visible_count:
+                    kept_count += 1
+                else:
+                    await asyncio.to_thread(self._delete_segment, segment)
+                    metrics.SEGMENT_OPERATIONS.labels("expire").inc()
+
+    def _delete_segment(self, segment: Segment) -> None:
+        """The objects go first, so that a crash leaves none that no catalog names."""
+        if segment.is_archived:
+            if (archive := self._store.archive) is None:
+                raise UnavailableError(f"segment {segment} is archived, but log.archive is not configured")
+            require_safe_archive(archive.objects, self._config, self._store.directory.parent)
+            archive.delete_segment(segment)
+        self._store.replace_segment(segment, segment.create_tombstone(Deletion.EXPIRED))
+
+    def _set_problem(self, problem: str | None) -> None:
+        self._replica.archive_problem = problem
+        metrics.ARCHIVE_FAILING.set(problem is not None)
+
+    async def _require_safe_archive(self, archive: Archive) -> None:
+        await asyncio.to_thread(require_safe_archive, archive.objects, self._config, self._store.directory.parent)
+
+    async def _archive_oldest_segments(self, archive: Archive) -> bool:
+        """Return whether there were any."""
+        store, maintenance = self._store, self._maintenance
+        before_us = maintenance.get_due_time_us(self._config.archive_after_s)
+        segments = await maintenance.find_candidates(False, before_us)
+        # Readings wait for their compaction, unless that is off or cannot keep up.
+        if store.codec is None or not self._config.compaction or self._replica.core.disk_state >= DiskState.ALARM:
+            segments += await maintenance.find_candidates(True, before_us)
+        for segment in segments:
+            if not await self._share_archived_segment(archive, segment):
+                await self._upload_segment(archive, segment)
+        if segments:
+            return True
+        for segment in (segments := await asyncio.to_thread(store.catalog.find_unsummarized_segments)):
+            archived = await asyncio.to_thread(archive.store_index, segment)
+            await asyncio.to_thread(store.replace_segment, segment, archived)
+        return bool(segments)
+
+    async def _share_archived_segment(self, archive: Archive, segment: Segment) -> bool:
+        """The replicas' files differ, so one of them uploads a segment, and the others adopt its objects."""
+        core = self._replica.core
+        names = sorted(
+            core.membership.names, key=lambda name: hash((segment.stream_id, segment.first_index, *name.encode()))
+        )
+        contacts = {status.sender for status in core.get_current_statuses(time.monotonic())}
+        request = ArchiveSegment(segment.stream_id, segment.first_index, segment.end_index, is_compactable(segment))
+        for name in names[: names.index(core.name)]:
+            with contextlib.suppress(GridtwinError):
+                if name not in contacts:
+                    continue
+                client = self._replica.get_peer_client(name, CHANNEL)
+                if archived := await client.call(request, Segment | None, PEER_TIMEOUT_S):  # type: ignore[arg-type]
+                    await self._require_safe_archive(archive)
+                    await asyncio.to_thread(archive.verify_segment, archived)
+                    await self._evict_segment(segment, archived)
+                    return True
+        return False
+
+    async def _upload_segment(self, archive: Archive, segment: Segment) -> None:
+        store = self._store
+        async with self._upload_lock:
+            if await asyncio.to_thread(store.catalog.find_segment, segment.stream_id, segment.first_index) == segment:
+                await self._require_safe_archive(archive)
+                checked = await asyncio.to_thread(store.add_file_checksum, segment)
+                archived = await asyncio.to_thread(archive.store_segment, checked, store.get_sealed_path(segment))
+                await self._evict_segment(segment, archived)
+
+    async def _evict_segment(self, segment: Segment, archived: Segment) -> None:
+        await asyncio.to_thread(self._store.replace_segment, segment, archived)
+        metrics.SEGMENT_OPERATIONS.labels("archive").inc()
+
+    async def _handle_request(self, request: ArchiveSegment) -> Segment | None:
+        store, key = self._store, (request.stream_id, request.first_index)
+        segment = await asyncio.to_thread(store.catalog.find_segment, *key)
+        if store.archive is None or segment is None:
+            return None
+        if (segment.first_index, segment.end_index) != (request.first_index, request.end_index):
+            return None
+        if segment.local_bytes and (request.is_compactable or not is_compactable(segment)):
+            try:
+                await self._upload_segment(store.archive, segment)
+            except OSError as error:
+                raise UnavailableError(f"segment {segment} cannot be archived: {error}") from error
+            segment = await asyncio.to_thread(store.catalog.find_segment, *key)
+        return segment if segment is not None and segment.is_archived and segment.summary is not None else None

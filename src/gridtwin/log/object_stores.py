@@ -1,0 +1,286 @@
+"""Immutable objects in a directory or an S3 bucket. Nothing is ever listed. Everything here blocks."""
+
+import base64
+import contextlib
+import hashlib
+import io
+import os
+import uuid
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager
+from pathlib import Path
+from typing import IO, Protocol
+from urllib.parse import urlsplit
+
+from xxhash import xxh3_64, xxh3_64_intdigest
+
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.log.segment import CorruptSegmentError, drop_cached_pages
+from gridtwin.runtime.files import sync_directory
+
+CHUNK_BYTES = 2**20
+RETRY_DELAY_S = 1.0
+MARKER_KEY = "gridtwin-store"
+"""Present from the first use on. It tells a missing object from a missing mount or a missing S3 permission."""
+
+
+class MissingObjectError(CorruptSegmentError):
+    """The store answers, and has no object with the key."""
+
+
+class ObjectStore(Protocol):
+    """Any failure other than a missing object raises UnavailableError."""
+
+    location: str
+
+    def has_object(self, key: str) -> bool: ...
+
+    def open_object(self, key: str, byte_range: range | None = None) -> AbstractContextManager[IO[bytes]]:
+        """Read from the medium, not from a cache. Raises MissingObjectError."""
+        ...
+
+    def write_object(self, key: str, source: IO[bytes], *, may_replace: bool = False) -> None:
+        """Store the seekable `source` atomically and durably. An existing object stays, unless `may_replace`."""
+        ...
+
+    def delete_object(self, key: str) -> None: ...
+
+    def find_path(self, key: str) -> Path | None:
+        """Return the object's file if this machine can open it directly."""
+        ...
+
+
+def copy_chunks(source: IO[bytes], write_chunk: Callable[[bytes], object] | None = None) -> int:
+    """Read the rest of `source`, and return its checksum."""
+    digest = xxh3_64()
+    while chunk := source.read(CHUNK_BYTES):
+        digest.update(chunk)
+        if write_chunk is not None:
+            write_chunk(chunk)
+    return digest.intdigest()
+
+
+class DirectoryObjectStore:
+    def __init__(self, directory: Path) -> None:
+        self.location = str(directory)
+        self._directory = directory
+
+    def has_object(self, key: str) -> bool:
+        return self.find_path(key) is not None
+
+    def find_path(self, key: str) -> Path | None:
+        with self._translate_errors():
+            return path if (path := self._directory / key).exists() else None
+
+    @contextmanager
+    def open_object(self, key: str, byte_range: range | None = None) -> Iterator[IO[bytes]]:
+        if (path := self.find_path(key)) is None:
+            raise MissingObjectError(f"archive {self.location} has no object {key}")
+        with self._translate_errors(), path.open("rb", buffering=0) as file:
+            if byte_range is None:
+                drop_cached_pages(file.fileno())
+            yield file if byte_range is None else io.BytesIO(os.pread(file.fileno(), len(byte_range), byte_range.start))
+
+    def write_object(self, key: str, source: IO[bytes], *, may_replace: bool = False) -> None:
+        path = self._directory / key
+        temporary_path = self._directory / "temporary" / uuid.uuid4().hex
+        with self._translate_errors():
+            for directory in (path.parent, temporary_path.parent):
+                directory.mkdir(parents=True, exist_ok=True)
+            try:
+                with open(temporary_path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+
+                    def write_chunk(chunk: bytes) -> None:
+                        # One sync of the whole file would delay the log's syncs on the same disk.
+                        file.write(chunk)
+                        file.flush()
+                        os.fdatasync(file.fileno())
+
+                    copy_chunks(source, write_chunk)
+                    os.fsync(file.fileno())
+                if may_replace or not path.exists():
+                    temporary_path.replace(path)
+            finally:
+                temporary_path.unlink(missing_ok=True)
+            for directory in path.parents[: key.count("/") + 2]:
+                sync_directory(directory)
+            _remove_abandoned_files(temporary_path.parent, path.stat().st_mtime)
+
+    def delete_object(self, key: str) -> None:
+        with self._translate_errors():
+            (self._directory / key).unlink(missing_ok=True)
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            raise UnavailableError(f"archive {self.location} failed: {error}", RETRY_DELAY_S) from error
+
+
+ABANDONED_AGE_S = 600.0
+"""A temporary file that has not grown for this long stems from a writer that crashed."""
+
+
+def _remove_abandoned_files(directory: Path, now_s: float) -> None:
+    for path in directory.iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if path.stat().st_mtime < now_s - ABANDONED_AGE_S:
+                path.unlink()
+
+
+class S3ObjectStore:
+    """Credentials come only from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN."""
+
+    def __init__(self, url: str, endpoint_url: str | None) -> None:
+        try:
+            import boto3
+            from botocore.config import Config
+        except ImportError as error:
+            raise InvalidInputError(f"{url!r} needs boto3; install gridtwin[s3]") from error
+
+        parts = urlsplit(url)
+        if not parts.netloc:
+            raise InvalidInputError(f"{url!r} names no bucket; expected s3://BUCKET/PREFIX")
+        if not (os.environ.get("AWS_ACCESS_KEY_ID") and os.environ.get("AWS_SECRET_ACCESS_KEY")):
+            raise InvalidInputError(f"{url!r} needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+        self.location = url
+        self._bucket = parts.netloc
+        self._prefix = f"{parts.path.strip('/')}/".lstrip("/")
+        self._client = boto3.session.Session().client(
+            "s3",
+            endpoint_url=endpoint_url,
+            aws_access_key_id=os.environ["AWS_ACCESS_KEY_ID"],
+            aws_secret_access_key=os.environ["AWS_SECRET_ACCESS_KEY"],
+            aws_session_token=os.environ.get("AWS_SESSION_TOKEN"),
+            config=Config(
+                connect_timeout=5,
+                read_timeout=30,
+                retries={"total_max_attempts": 2},
+                # Objects are verified by their own checksum, and not every S3 server accepts trailers.
+                request_checksum_calculation="when_required",
+                response_checksum_validation="when_required",
+            ),
+        )
+
+    def has_object(self, key: str) -> bool:
+        try:
+            with self._translate_errors(key):
+                self._client.head_object(Bucket=self._bucket, Key=self._prefix + key)
+        except MissingObjectError:
+            return False
+        return True
+
+    def find_path(self, key: str) -> Path | None:
+        return None
+
+    @contextmanager
+    def open_object(self, key: str, byte_range: range | None = None) -> Iterator[IO[bytes]]:
+        options = {} if byte_range is None else {"Range": f"bytes={byte_range.start}-{byte_range.stop - 1}"}
+        with self._translate_errors(key):
+            response = self._client.get_object(Bucket=self._bucket, Key=self._prefix + key, **options)
+            with contextlib.closing(response["Body"]) as body:
+                yield body
+
+    def write_object(self, key: str, source: IO[bytes], *, may_replace: bool = False) -> None:
+        from botocore.exceptions import ClientError
+
+        # With Object Lock, S3 refuses an upload without Content-MD5, and keeps every replaced version.
+        digest = hashlib.md5(usedforsecurity=False)
+        options = {} if may_replace else {"IfNoneMatch": "*"}
+        with self._translate_errors():
+            copy_chunks(source, digest.update)
+            source.seek(0)
+            options["ContentMD5"] = base64.b64encode(digest.digest()).decode()
+            try:
+                self._client.put_object(Bucket=self._bucket, Key=self._prefix + key, Body=source, **options)
+            except ClientError as error:
+                if error.response["Error"].get("Code") != "PreconditionFailed":
+                    raise
+
+    def delete_object(self, key: str) -> None:
+        with self._translate_errors():
+            self._client.delete_object(Bucket=self._bucket, Key=self._prefix + key)
+
+    @contextmanager
+    def _translate_errors(self, read_key: str | None = None) -> Iterator[None]:
+        from botocore.exceptions import BotoCoreError, ClientError
+
+        try:
+            yield
+        except (BotoCoreError, ClientError, OSError) as error:
+            code = error.response["Error"].get("Code") if isinstance(error, ClientError) and read_key else None
+            # Without s3:ListBucket, S3 answers 403 for a missing key.
+            is_hidden = code in ("403", "AccessDenied") and (read_key == MARKER_KEY or self.has_object(MARKER_KEY))
+            if is_hidden or code in ("404", "NoSuchKey"):
+                raise MissingObjectError(f"archive {self.location} has no object {read_key}") from error
+            raise UnavailableError(f"archive {self.location} failed: {error}", RETRY_DELAY_S) from error
+
+
+def open_object_store(location: str, endpoint_url: str | None) -> ObjectStore:
+    if location.startswith("s3://"):
+        return S3ObjectStore(location, endpoint_url)
+    if not Path(location).is_absolute():
+        raise InvalidInputError(f"{location!r} is neither an absolute path nor s3://BUCKET/PREFIX")
+    return DirectoryObjectStore(Path(location))
+
+
+class VerifiedObjects:
+    """Objects with a known checksum, of which each store has a copy. Thread-safe."""
+
+    def __init__(self, stores: Sequence[ObjectStore]) -> None:
+        self.stores = stores
+
+    def create_markers(self) -> None:
+        for store in self.stores:
+            if not store.has_object(MARKER_KEY):
+                store.write_object(MARKER_KEY, io.BytesIO())
+
+    def has_object(self, key: str) -> bool:
+        return all(store.has_object(key) for store in self.stores)
+
+    def write_object(self, key: str, source: IO[bytes], checksum: int) -> None:
+        """Return once each store has been read back and found to hold `source`."""
+        for store in self.stores:
+            try:
+                _copy_object(store, key, checksum)
+            except CorruptSegmentError as error:
+                source.seek(0)
+                store.write_object(key, source, may_replace=not isinstance(error, MissingObjectError))
+                _copy_object(store, key, checksum)
+
+    def write_bytes(self, key: str, data: bytes) -> None:
+        self.write_object(key, io.BytesIO(data), xxh3_64_intdigest(data))
+
+    def verify_object(self, key: str, checksum: int) -> None:
+        for store in self.stores:
+            _copy_object(store, key, checksum)
+
+    def read_object(self, key: str, checksum: int, target: IO[bytes]) -> None:
+        """Fill `target` from the first store whose copy is intact."""
+        errors: list[UnavailableError] = []
+        for store in self.stores:
+            target.seek(0)
+            target.truncate()
+            try:
+                return _copy_object(store, key, checksum, target.write)
+            except UnavailableError as error:
+                errors.append(error)
+        # The object counts as damaged only if every store has answered.
+        raise min(errors, key=lambda error: isinstance(error, CorruptSegmentError))
+
+    def read_bytes(self, key: str, checksum: int) -> bytes:
+        self.read_object(key, checksum, target := io.BytesIO())
+        return target.getvalue()
+
+    def delete_object(self, key: str) -> None:
+        for store in self.stores:
+            store.delete_object(key)
+
+
+def _copy_object(
+    store: ObjectStore, key: str, checksum: int, write_chunk: Callable[[bytes], object] | None = None
+) -> None:
+    with store.open_object(key) as source:
+        if copy_chunks(source, write_chunk) != checksum:
+            raise CorruptSegmentError(f"object {key} in {store.location} fails its checksum")

@@ -1,0 +1,35 @@
+"""Finds the blobs that retention must keep: those of the newest version, of every model, and of the open alarms."""
+
+from gridtwin.alarms.store import list_alarm_blobs
+from gridtwin.errors import DataDeletedError
+from gridtwin.log.archiver import RetentionState
+from gridtwin.log.blobs import BlobRef, BlobStore
+from gridtwin.metadata.store import MetadataStore
+from gridtwin.rollout.records import ModelRecord
+from gridtwin.versions.manifest import HEAD_KEY, Head, decode_record
+
+
+class PinnedBlobFinder:
+    def __init__(self, metadata: MetadataStore, blobs: BlobStore) -> None:
+        self._metadata = metadata
+        self._blobs = blobs
+        self._records: dict[BlobRef, ModelRecord] = {}
+
+    async def fetch_state(self) -> RetentionState | None:
+        """Return None while there is no version, as after a loss of the metadata store."""
+        stored = await self._metadata.get(HEAD_KEY)
+        if stored is None or (manifest := decode_record(stored.value, Head).manifest) is None:
+            return None
+        blobs = [blob for part in manifest.parts for blob in (part.blob, part.keyframe_blob)]
+        if manifest.activation is not None:
+            for activation in (manifest.activation, *(await self._read_record(manifest.activation.record)).earlier):
+                blobs += [activation.record, *(await self._read_record(activation.record)).chunks]
+        return RetentionState(manifest.as_of_us, [*blobs, *await list_alarm_blobs(self._metadata)])
+
+    async def _read_record(self, blob: BlobRef) -> ModelRecord:
+        if blob not in self._records:
+            try:
+                self._records[blob] = decode_record(await self._blobs.get(blob), ModelRecord)
+            except DataDeletedError:
+                return ModelRecord(b"", [], [])
+        return self._records[blob]
