@@ -1,15 +1,11 @@
 """Compaction, copying, repair and archiving among running replicas: no cut ever changes its answer."""
 
 import asyncio
-import json
-import shutil
-import subprocess
 import time
 from unittest.mock import Mock
 
 import pytest
 
-from gridtwin.cluster.placement import allocate_ports
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.administration import compact_log
 from gridtwin.log.catalog import MAX_TIME_US
@@ -20,7 +16,6 @@ from gridtwin.log.replica import Replica
 from gridtwin.log.segment import RECORD_VERSION
 from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.config import LogConfig
-from gridtwin.runtime.launcher import bind_to_parent
 from tests.compaction.support import ThreadCodec, create_payloads, decode_batches
 from tests.log.harness import SECURITY, TIMEOUT_S, LogCluster, flip_byte, retry_call, wait_until
 
@@ -150,69 +145,6 @@ def test_an_invalid_archive_is_refused(location, cause, monkeypatch):
     monkeypatch.delenv("AWS_ACCESS_KEY_ID", raising=False)
     with pytest.raises(InvalidInputError, match=cause):
         open_object_store(location, "http://127.0.0.1:1")
-
-
-@pytest.fixture
-def s3_endpoint_url(tmp_path, monkeypatch):
-    """A SeaweedFS server on loopback with the bucket `readings`."""
-    if shutil.which("weed") is None:
-        pytest.skip("SeaweedFS (weed) is not on PATH")
-    import boto3
-    from botocore.config import Config
-    from botocore.exceptions import BotoCoreError, ClientError
-
-    for name, value in [
-        ("ACCESS_KEY_ID", "test"),
-        ("SECRET_ACCESS_KEY", "test-secret"),
-        ("DEFAULT_REGION", "us-east-1"),
-    ]:
-        monkeypatch.setenv(f"AWS_{name}", value)
-    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
-    directory = tmp_path / "seaweedfs"
-    directory.mkdir()
-    identity = {
-        "name": "test",
-        "credentials": [{"accessKey": "test", "secretKey": "test-secret"}],
-        "actions": ["Admin"],
-    }
-    (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
-    port = allocate_ports(8)
-    port_names = [
-        f"{service}.port{suffix}" for service in ("s3", "master", "volume", "filer") for suffix in ("", ".grpc")
-    ]
-    command = [
-        *("weed", "server", "-s3", "-ip=127.0.0.1", f"-dir={directory}", f"-s3.config={directory / 's3.json'}"),
-        *("-master.telemetry=false", "-master.volumeSizeLimitMB=16", "-volume.max=32", "-volume.minFreeSpace=0"),
-        "-s3.port.iceberg=0",
-        *(f"-{name}={port + index}" for index, name in enumerate(port_names)),
-    ]
-    url = f"http://127.0.0.1:{port}"
-    with (
-        (directory / "log").open("wb") as log,
-        subprocess.Popen(bind_to_parent(command), cwd=directory, stdout=log, stderr=log) as process,
-    ):
-        try:
-            client = boto3.session.Session().client("s3", endpoint_url=url, config=Config(retries={"max_attempts": 0}))
-            deadline_s = time.monotonic() + 2 * TIMEOUT_S
-            while True:
-                try:
-                    if not client.list_buckets()["Buckets"]:
-                        client.create_bucket(Bucket="readings")
-                    client.put_object(Bucket="readings", Key="probe", Body=bytes(100_000))
-                    break
-                except (BotoCoreError, ClientError):
-                    assert process.poll() is None, (directory / "log").read_text()
-                    assert time.monotonic() < deadline_s, (directory / "log").read_text()
-                    time.sleep(0.2)
-            yield url
-        finally:
-            process.kill()
-
-
-async def test_reads_go_through_an_s3_archive(small_system, codec, tmp_path, s3_endpoint_url):
-    await check_archiving(
-        small_system, codec, tmp_path, archive="s3://readings/grid", archive_endpoint_url=s3_endpoint_url
-    )
 
 
 @pytest.mark.parametrize(

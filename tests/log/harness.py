@@ -70,6 +70,7 @@ class LogCluster:
         self._codec = codec
         self._limits = limits or {}
         self._log_config = LogConfig(**log_settings)
+        self.retention_state = None
         self._servers = {}
         self._pools = {}
         self._tasks = {}
@@ -101,7 +102,10 @@ class LogCluster:
     async def start(self, *names):
         for name in names:
             service = LogService(
-                self._create_context(self.config.get_node(name)), self._create_listener(name), self._codec
+                self._create_context(self.config.get_node(name)),
+                self._create_listener(name),
+                self._codec,
+                self._fetch_retention_state,
             )
             service.limits = dataclasses.replace(service.limits, **self._limits)
             self.services[name] = service
@@ -166,6 +170,9 @@ class LogCluster:
         return await asyncio.to_thread(
             lambda: sorted(item.payload for item in self[name].scan_entries(start_us, end_us, cut))
         )
+
+    async def _fetch_retention_state(self):
+        return self.retention_state
 
     def _create_context(self, node):
         self._pools[node.name] = RpcPool(SECURITY)

@@ -4,6 +4,7 @@ Any API node may commit. One that loses the swap plans its change again on the w
 """
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -12,7 +13,7 @@ import zstandard
 from msgspec.structs import replace
 
 from gridtwin.alarms.table import PAGE_ALARM_COUNT, AlarmTable, Change, Checkpoint
-from gridtwin.errors import NotFoundError, UnavailableError
+from gridtwin.errors import DataDeletedError, NotFoundError, UnavailableError
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.metadata.store import MetadataStore
 from gridtwin.protocol.alarms import Alarm, AlarmHistory
@@ -46,14 +47,6 @@ class _Head(msgspec.Struct, frozen=True):
 
 class EvaluationLostError(Exception):
     """Another node has committed an evaluation since the one that this evaluation continues."""
-
-
-async def list_alarm_blobs(metadata: MetadataStore) -> list[BlobRef]:
-    """Return the blobs from which the present table is read."""
-    if (stored := await metadata.get(HEAD_KEY)) is None:
-        return []
-    head = decode_record(stored.value, _Head)
-    return [head.checkpoint, *head.changes]
 
 
 class AlarmStore:
@@ -119,6 +112,16 @@ class AlarmStore:
                     backup, self._backup_count = decode_record(data, _Head), self._backup_count + 1
                 self._backup_revision = backup.revision
 
+    async def list_blobs(self) -> list[BlobRef]:
+        """Return the blobs of the present table and of its newest backup, which retention must keep."""
+        async with self._backup_lock:
+            await self._find_newest_backup()
+        blobs = await self._answers.list_chunks(_get_backup_key(self._backup_count - 1))
+        if (stored := await self._metadata.get(HEAD_KEY)) is not None:
+            head = decode_record(stored.value, _Head)
+            blobs += [head.checkpoint, *head.changes]
+        return blobs
+
     async def archive_page(self) -> None:
         """Move the oldest closed alarms to the history, if there are enough. Every node would write the same page."""
         table = self.table
@@ -149,7 +152,12 @@ class AlarmStore:
             self.table, self._head, self._head_revision = AlarmTable(Checkpoint(revision=0)), None, 0
             return
         head = decode_record(stored.value, _Head)
-        self.table, self._head, self._head_revision = await self._load_table(head, self.table), head, stored.revision
+        try:
+            table = await self._load_table(head, self.table)
+        except DataDeletedError as error:
+            await self._metadata.compare_and_swap(HEAD_KEY, stored.revision, None)
+            raise UnavailableError(f"the alarm list is started again, because {error}", 0.5) from error
+        self.table, self._head, self._head_revision = table, head, stored.revision
 
     async def _load_table(self, head: _Head, table: AlarmTable | None) -> AlarmTable:
         """Return the table of `head`, which is `table` itself if that lacks only some of the head's changes."""
@@ -187,7 +195,10 @@ class AlarmStore:
             self._backup_count = self._backup_revision = 0
             backup = await self._find_newest_backup()
         if backup is not None:
-            checkpoint, progress = (await self._load_table(backup, None)).create_checkpoint(), backup.progress
+            with contextlib.suppress(DataDeletedError):
+                checkpoint, progress = (await self._load_table(backup, None)).create_checkpoint(), backup.progress
+        while not checkpoint.revision and await self._answers.list_chunks(_get_page_key(checkpoint.page_count)):
+            checkpoint.page_count += 1
         checkpoint.revision = checkpoint.archived_revision = max(self._read_time_us() // 1000, checkpoint.revision + 1)
         head = replace(await self._store_checkpoint(checkpoint), progress=progress)
         await self._metadata.compare_and_swap(HEAD_KEY, 0, encode_record(head))
@@ -196,7 +207,11 @@ class AlarmStore:
         """Advance `_backup_count` by an exponential search, and return the last backup that it passed."""
         newest, step = None, 1
         while step:
-            data = await self._answers.get_answer(_get_backup_key(self._backup_count + step - 1))
+            try:
+                data = await self._answers.get_answer(_get_backup_key(self._backup_count + step - 1))
+            except DataDeletedError:
+                newest, self._backup_count, step = None, self._backup_count + step, 2 * step
+                continue
             if data is None:
                 step //= 2
             else:

@@ -1,15 +1,22 @@
-"""An API node's audit trail on disk: `audit.jsonl`, and its full predecessors `audit.NNNNNN.jsonl`."""
+"""An API node's audit trail on disk: `audit.jsonl`, and its full predecessors `audit.NNNNNN.jsonl`.
 
+An empty `audit.NNNNNN.CHECKSUM.archived` stands for a file that has moved to the archive.
+"""
+
+import contextlib
 import os
 import threading
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
+from xxhash import xxh3_64_intdigest
 
+from gridtwin.errors import UnavailableError
+from gridtwin.log.object_stores import VerifiedObjects
 from gridtwin.protocol.operator import AuditRecord
-from gridtwin.runtime.files import sync_directory
+from gridtwin.runtime.files import sync_directory, write_file_atomically
 
 MAX_FILE_BYTES = 4 * 2**20
 MAX_LISTED_REFUSAL_COUNT = 20
@@ -67,7 +74,8 @@ def merge_records(records: list[AuditRecord], query: AuditQuery) -> list[AuditRe
 class AuditFiles:
     """Its methods may run in any thread."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, open_archive: Callable[[], VerifiedObjects | None] = lambda: None) -> None:
+        self._open_archive = open_archive
         self._path = directory / "audit.jsonl"
         self._lock = threading.Lock()
 
@@ -76,7 +84,7 @@ class AuditFiles:
         line = b"\n" + msgspec.json.encode(record)
         with self._lock:
             if self._path.exists() and self._path.stat().st_size >= MAX_FILE_BYTES:
-                self._path.rename(self._get_rotated_path(max(self._list_numbers(), default=0) + 1))
+                self._path.rename(self.get_path(max(self._list_numbers(), default=0) + 1))
             file = self._path.open("ab", buffering=0)
             if not file.tell():
                 sync_directory(self._path.parent)
@@ -88,26 +96,55 @@ class AuditFiles:
     def read_records(self, query: AuditQuery) -> list[AuditRecord]:
         return select_records(self._read_backwards(), query)
 
-    def _get_rotated_path(self, number: int) -> Path:
-        return self._path.with_suffix(f".{number:06d}.jsonl")
+    def get_path(self, number: int) -> Path:
+        """Number 0 is the file that is being written."""
+        return self._path.with_suffix(f".{number:06d}.jsonl") if number else self._path
 
-    def _list_numbers(self) -> list[int]:
-        texts = (path.name.split(".")[1] for path in self._path.parent.glob("audit.*.jsonl"))
-        return [int(text) for text in texts if text.isdecimal()]
+    def read_file(self, number: int) -> bytes:
+        with contextlib.suppress(FileNotFoundError):
+            return self.get_path(number).read_bytes()
+        if (checksum := self._list_archived_checksums(f"{number:06d}").get(number)) is None:
+            return b""
+        if (objects := self._open_archive()) is None:
+            raise UnavailableError(f"audit file {number} is archived, but log.archive is not configured")
+        return objects.read_bytes(self._get_key(number, checksum), checksum)
+
+    def list_checksums(self) -> dict[int, int]:
+        archived = self._list_archived_checksums()
+        return {
+            number: archived.get(number) or xxh3_64_intdigest(self.read_file(number)) for number in self._list_numbers()
+        }
+
+    def list_local_numbers(self, written_before_s: float) -> list[int]:
+        paths = {number: self.get_path(number) for number in sorted(self._list_numbers())}
+        return [number for number, path in paths.items() if path.exists() and path.stat().st_mtime < written_before_s]
+
+    def archive_file(self, number: int, objects: VerifiedObjects) -> None:
+        data = self.get_path(number).read_bytes()
+        objects.write_bytes(self._get_key(number, checksum := xxh3_64_intdigest(data)), data)
+        write_file_atomically(self._path.with_suffix(f".{number:06d}.{checksum:016x}.archived"))
+        self.get_path(number).unlink()
+
+    def _get_key(self, number: int, checksum: int) -> str:
+        return f"audit/{self._path.parent.name}/{number:06d}-{checksum:016x}.jsonl"
+
+    def _list_archived_checksums(self, number_pattern: str = "[0-9]*") -> dict[int, int]:
+        fields = (path.name.split(".") for path in self._path.parent.glob(f"audit.{number_pattern}.*.archived"))
+        return {int(number): int(checksum, 16) for _, number, checksum, _ in fields}
+
+    def _list_numbers(self) -> set[int]:
+        texts = [path.name.split(".")[1] for path in self._path.parent.glob("audit.*.jsonl")]
+        return {int(text) for text in texts if text.isdecimal()}.union(self._list_archived_checksums())
 
     def _read_backwards(self) -> Iterator[AuditRecord]:
         # Listing after the first file is read keeps a rotation meanwhile from hiding records.
-        yield from _read_file_backwards(self._path)
+        yield from _decode_backwards(self.read_file(0))
         for number in sorted(self._list_numbers(), reverse=True):
-            yield from _read_file_backwards(self._get_rotated_path(number))
+            yield from _decode_backwards(self.read_file(number))
 
 
-def _read_file_backwards(path: Path) -> Iterator[AuditRecord]:
-    try:
-        lines = path.read_bytes().split(b"\n")
-    except FileNotFoundError:
-        return
-    for line in reversed(lines):
+def _decode_backwards(data: bytes) -> Iterator[AuditRecord]:
+    for line in reversed(data.split(b"\n")):
         try:
             yield _decoder.decode(line)
         except (msgspec.DecodeError, UnicodeDecodeError):

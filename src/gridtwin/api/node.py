@@ -71,5 +71,6 @@ async def run_node(context: NodeContext) -> None:
         group.create_task(services.reader.witness.consult_log(context))
         group.create_task(export_silence_metrics(services.heads, services.reader))
         group.create_task(services.alarms.run())
+        group.create_task(services.audit.run_archiving())
         context.set_ready()
         await services.models.active.prepare()

@@ -1,4 +1,4 @@
-"""`gridtwin log`: inspect the shards, add and drain log nodes, and compact stored readings."""
+"""`gridtwin log`: inspect the shards, add and drain log nodes, compact stored readings, and accept a loss."""
 
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -131,6 +131,38 @@ def compact_readings(config_path: ConfigArgument, timeout_s: TimeoutOption = 360
     typer.echo("All stored readings are compacted")
 
 
+def accept_lost_entries(
+    config_path: ConfigArgument,
+    shard: Annotated[int, typer.Argument(min=0, help="The shard that is incomplete or has damaged segments.")],
+    confirm: Annotated[str | None, typer.Option(help="The code that this command prints without the option.")] = None,
+    start: Annotated[
+        str | None, typer.Option(help="A time before which no lost reading was taken, if you know one.")
+    ] = None,
+) -> None:
+    """List a shard's entries of which no copy is left and, with --confirm, give them up so that it serves again."""
+    from gridtwin.log import loss
+    from gridtwin.log.membership import fetch_membership
+    from gridtwin.model.times import parse_time
+    from gridtwin.runtime.config_file import load_config
+
+    async def accept(cluster: Connections) -> None:
+        membership, _ = await fetch_membership(cluster.store, cluster.config, shard)
+        found = await loss.find_loss(membership, cluster.peers, 0 if start is None else parse_time(start))
+        if not (lines := loss.describe_loss(found)):
+            typer.echo(f"Shard {shard} knows of no entry that is lost")
+            return
+        typer.echo("\n".join([f"No member of shard {shard} has an intact copy of:", *lines]))
+        if confirm is None:
+            raise UnavailableError(
+                "nothing was changed; first start any former member that still has its disk, and if there is none, "
+                f"repeat this with --confirm {loss.compute_confirmation_code(found)}"
+            )
+        await loss.accept_loss(membership, cluster.peers, found, confirm)
+        typer.echo("The loss is accepted. Reads that need these entries fail, and say so. Enter lost overrides again.")
+
+    run_operation(load_config(config_path), accept)
+
+
 def _format_row(name: str, status: "LogNodeStatus") -> tuple[str, ...]:
     shard = "" if status.shard is None else str(status.shard)
     if not status.peers:
@@ -155,4 +187,5 @@ def register(app: typer.Typer) -> None:
     group.command("add")(add_node)
     group.command("drain")(drain_node)
     group.command("compact")(compact_readings)
+    group.command("accept-loss")(accept_lost_entries)
     app.add_typer(group, name="log")

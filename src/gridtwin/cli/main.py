@@ -16,6 +16,7 @@ COMMAND_MODULES = (
     "credentials",
     "log",
     "metadata",
+    "backup",
     "estimate",
     "watch",
     "alarms",

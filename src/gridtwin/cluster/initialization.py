@@ -60,7 +60,7 @@ def initialize_cluster(
         save_config(config, config_path)
         config = load_config(config_path)
         save_profiles(config, system, Security.from_config(config).credentials, directory / CLIENTS_DIRECTORY_NAME)
-        _sync_tree(directory)
+        sync_tree(directory)
     except BaseException:
         for path in directory.iterdir():
             shutil.rmtree(path) if path.is_dir() else path.unlink()
@@ -112,7 +112,7 @@ def create_gateway_profiles(
     }
 
 
-def _sync_tree(directory: Path) -> None:
+def sync_tree(directory: Path) -> None:
     """A cluster that loses its model or its keys in a power failure cannot read its own log."""
     for path in (*directory.rglob("*"), directory):
         descriptor = os.open(path, os.O_RDONLY)

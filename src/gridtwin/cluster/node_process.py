@@ -117,6 +117,10 @@ async def _run_role(context: NodeContext) -> None:
                 await asyncio.wait_for(context.clock.synchronized.wait(), 10.0)
             except TimeoutError:
                 logger.warning("clock_unsynchronized", reason="no two reachable nodes agree on the time")
+    if context.node.role == "sequencer":
+        from gridtwin.backup.seed import apply_seed
+
+        await apply_seed(context)
     # A log node first serves blobs, among which are the models, and waits for its own model later.
     if context.node.role not in (*STORE_ROLES, "log"):
         await context.models.is_started.wait()

@@ -10,6 +10,7 @@ import threading
 import uuid
 from collections import OrderedDict
 from pathlib import Path
+from typing import IO
 
 import msgspec
 import zstandard
@@ -76,11 +77,10 @@ class Archive:
     def has_segment(self, segment: Segment) -> bool:
         return all(map(self.objects.has_object, self._list_objects(segment)))
 
-    def store_segment(self, segment: Segment, path: Path) -> Segment:
-        """Store the file at `path` and its index, read both back, and return the archived form of `segment`."""
+    def store_segment(self, segment: Segment, file: IO[bytes]) -> Segment:
+        """Store the segment's `file` and its index, read both back, and return the archived form of `segment`."""
         assert segment.file_checksum is not None
-        with path.open("rb") as file:
-            self.objects.write_object(self._get_file_key(segment), file, segment.file_checksum)
+        self.objects.write_object(self._get_file_key(segment), file, segment.file_checksum)
         return self.store_index(segment)
 
     def store_index(self, segment: Segment) -> Segment:

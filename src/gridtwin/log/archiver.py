@@ -1,6 +1,7 @@
 """Moves a replica's old segments to the archive, and deletes those that are past the retention time."""
 
 import asyncio
+import bisect
 import contextlib
 import time
 from collections.abc import Awaitable, Callable, Collection
@@ -23,7 +24,10 @@ from gridtwin.runtime.config import LogConfig
 
 CHANNEL = "log-archive"
 PEER_TIMEOUT_S = 30.0
-RETENTION_INTERVAL_S = 5.0
+RETENTION_STEP_FRACTION = 0.02
+MIN_RETENTION_STEP_S = 5.0
+MAX_RETENTION_STEP_S = 3600.0
+"""The horizon advances in steps, which the replicas take together because they share objects."""
 PAGE_SEGMENT_COUNT = 64
 
 logger = structlog.get_logger()
@@ -58,6 +62,7 @@ class Archiver:
         self._config = config
         self._fetch_state = fetch_state
         self._upload_lock = asyncio.Lock()
+        self._retention_step = 0
 
     def register_handlers(self, server: RpcServer) -> None:
         server.register(ArchiveSegment, self._handle_request)
@@ -69,7 +74,7 @@ class Archiver:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(repeat(self.archive_segments, WORK_INTERVAL_S))
             tasks.create_task(repeat(self.repair_objects, WORK_INTERVAL_S))
-            tasks.create_task(repeat(self.expire_segments, RETENTION_INTERVAL_S))
+            tasks.create_task(repeat(self.expire_segments, WORK_INTERVAL_S))
 
     async def archive_segments(self) -> None:
         if (archive := self._store.archive) is None:
@@ -98,20 +103,30 @@ class Archiver:
         if self._config.retention_s is None or self._fetch_state is None:
             return
         store, retention_us = self._store, round(self._config.retention_s * 1e6)
-        if not await asyncio.to_thread(store.catalog.find_expired_segments, store.get_time_us() - retention_us, 0, 1):
-            return
-        if (state := await self._fetch_state()) is None:
-            return
-        before_us = min(state.published_us, store.get_time_us()) - retention_us
-        pinned_blobs = [blob for blob in state.pinned_blobs if blob.shard == self._replica.shard]
+        step_s = min(
+            max(RETENTION_STEP_FRACTION * self._config.retention_s, MIN_RETENTION_STEP_S), MAX_RETENTION_STEP_S
+        )
+        step_us = round(step_s * 1e6)
+        # After this delay, a version has been published since the start of the step.
+        step = (store.get_time_us() - round(MIN_RETENTION_STEP_S * 1e6)) // step_us
+        if step != self._retention_step and (state := await self._fetch_state()) is not None:
+            await self._expire_before(min(step, state.published_us // step_us) * step_us - retention_us, state)
+            self._retention_step = step
+
+    async def _expire_before(self, before_us: int, state: RetentionState) -> None:
+        pinned = sorted(
+            (blob.stream_id, blob.index) for blob in state.pinned_blobs if blob.shard == self._replica.shard
+        )
         kept_count = 0
         while segments := await asyncio.to_thread(
-            store.catalog.find_expired_segments, before_us, kept_count, PAGE_SEGMENT_COUNT
+            self._store.catalog.find_expired_segments, before_us, kept_count, PAGE_SEGMENT_COUNT
         ):
             for segment in segments:
-                indexes = range(segment.first_index, segment.end_index)
-                is_pinned = any(blob.stream_id == segment.stream_id and blob.index in indexes for blob in pinned_blobs)
-                if is_pinned or segment.end_index > self._replica.core.streams[segment.stream_id].visible_count:
+                start, end = (
+                    bisect.bisect_left(pinned, (segment.stream_id, index))
+                    for index in (segment.first_index, segment.end_index)
+                )
+                if start < end or segment.end_index > self._replica.core.streams[segment.stream_id].visible_count:
                     kept_count += 1
                 else:
                     await asyncio.to_thread(self._delete_segment, segment)
@@ -177,7 +192,8 @@ class Archiver:
             if await asyncio.to_thread(store.catalog.find_segment, segment.stream_id, segment.first_index) == segment:
                 await self._require_safe_archive(archive)
                 checked = await asyncio.to_thread(store.add_file_checksum, segment)
-                archived = await asyncio.to_thread(archive.store_segment, checked, store.get_sealed_path(segment))
+                with store.get_sealed_path(segment).open("rb") as file:
+                    archived = await asyncio.to_thread(archive.store_segment, checked, file)
                 await self._evict_segment(segment, archived)
 
     async def _evict_segment(self, segment: Segment, archived: Segment) -> None:

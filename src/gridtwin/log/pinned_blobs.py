@@ -1,11 +1,13 @@
-"""Finds the blobs that retention must keep: those of the newest version, of every model, and of the open alarms."""
+"""Finds the blobs that retention must keep: the newest version, all models, the alarms and the index of answers."""
 
-from gridtwin.alarms.store import list_alarm_blobs
+from gridtwin.alarms.store import AlarmStore
 from gridtwin.errors import DataDeletedError
 from gridtwin.log.archiver import RetentionState
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.metadata.store import MetadataStore
+from gridtwin.model.times import get_system_time_us
 from gridtwin.rollout.records import ModelRecord
+from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.manifest import HEAD_KEY, Head, decode_record
 
 
@@ -13,6 +15,7 @@ class PinnedBlobFinder:
     def __init__(self, metadata: MetadataStore, blobs: BlobStore) -> None:
         self._metadata = metadata
         self._blobs = blobs
+        self._alarms = AlarmStore(metadata, blobs, get_system_time_us)
         self._records: dict[BlobRef, ModelRecord] = {}
 
     async def fetch_state(self) -> RetentionState | None:
@@ -24,7 +27,8 @@ class PinnedBlobFinder:
         if manifest.activation is not None:
             for activation in (manifest.activation, *(await self._read_record(manifest.activation.record)).earlier):
                 blobs += [activation.record, *(await self._read_record(activation.record)).chunks]
-        return RetentionState(manifest.as_of_us, [*blobs, *await list_alarm_blobs(self._metadata)])
+        blobs += await AnswerStore(self._metadata, self._blobs).list_runs()
+        return RetentionState(manifest.as_of_us, [*blobs, *await self._alarms.list_blobs()])
 
     async def _read_record(self, blob: BlobRef) -> ModelRecord:
         if blob not in self._records:

@@ -15,7 +15,9 @@ from gridtwin.log.client import LogPing
 from gridtwin.log.coordinator import Coordinator
 from gridtwin.log.donation import donate_entries
 from gridtwin.log.entries import EntryId, StreamKind
+from gridtwin.log.export import register_export_handlers
 from gridtwin.log.identity import IdentityFile
+from gridtwin.log.loss import LossService
 from gridtwin.log.maintenance import Maintenance
 from gridtwin.log.membership import Membership
 from gridtwin.log.recovery import has_catalog, open_store
@@ -124,6 +126,8 @@ class LogService:
                 replica.register_handlers(context.server)
                 transfer.register_handlers(context.server)
                 self.archiver.register_handlers(context.server)
+                LossService(replica, transfer, context.config.log).register_handlers(context.server)
+                register_export_handlers(context.server, replica)
                 await coordinator.run(replica)
                 logger.warning("log_node_removed", shard=membership.shard)
                 for task in tasks:

@@ -56,7 +56,7 @@ def count_bucket_entries(value: bytes) -> int:
 
 
 class AnswerStore:
-    """Both methods raise UnavailableError if the log or the metadata store is unreachable."""
+    """The methods raise UnavailableError if the log or the metadata store is unreachable."""
 
     def __init__(self, metadata: MetadataStore, blob_store: BlobStore) -> None:
         self._metadata = metadata
@@ -69,6 +69,16 @@ class AnswerStore:
             return None
         await self._log_bucket(bucket_key, bucket, revision)
         return await self._read_entry(key, entry)
+
+    async def list_chunks(self, key: str) -> list[BlobRef]:
+        digest, bucket_key = _hash_key(key)
+        entry = await self._find_entry((await self._read_bucket(bucket_key))[0], digest)
+        return [] if entry is None else list(entry.chunks)
+
+    async def list_runs(self) -> list[BlobRef]:
+        """Return the blobs of the index. With them, an expired answer is reported as such, and never replaced."""
+        buckets = (await self._metadata.list_prefix(BUCKET_PREFIX)).values()
+        return [blob for stored in buckets for _, blob in decode_record(stored.value, _Bucket).sealed]
 
     async def put_answer(self, key: str, answer: bytes) -> bytes:
         """Store `answer` unless `key` has one already. Returns the answer that `key` has from now on."""
@@ -121,7 +131,7 @@ class AnswerStore:
         try:
             return decode_record(await self._blob_store.get(blob), _Run).entries
         except DataDeletedError:
-            return {}  # Its answers were stored before it, so they have expired too. Other keys must stay usable.
+            return {}  # Retention keeps runs, so this one is lost. The bucket's other keys must stay usable.
 
     async def _find_entry(self, bucket: _Bucket, digest: bytes) -> _Entry | None:
         if digest in bucket.recent:

@@ -93,7 +93,7 @@ class HeadWriter:
                 self._store_manifest()
             assert self._manifest_blob is not None
             ancestors = create_ancestors(parent, await self._manifest_blob)
-            version = parent.version + (2 if self.head.is_successor_lost else 1)
+            version = self.head.get_newest_version() + 1
             time_us = max(time_us, parent.committed_at_us + 1)
             manifest = Manifest(version, as_of_us, time_us, model_hash, parts, ancestors, history_id=parent.history_id)
         if record is not None:

@@ -82,10 +82,12 @@ class Head(msgspec.Struct, frozen=True, omit_defaults=True):
     manifest: Manifest | None
     is_successor_lost: bool = False
     """`manifest` was recovered from the log. Clients may have seen one more version, whose number is never reused."""
+    skipped_version: int = 0
+    """`manifest` is from a backup. Clients may have seen any number up to this one."""
 
     def get_newest_version(self) -> int:
         """Return the highest version that clients may have seen."""
-        return self.manifest.version + self.is_successor_lost if self.manifest else 0
+        return max(self.manifest.version + self.is_successor_lost, self.skipped_version) if self.manifest else 0
 
 
 def create_ancestors(parent: Manifest, parent_blob: BlobRef) -> tuple[Ancestor, ...]:

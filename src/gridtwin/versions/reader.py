@@ -80,7 +80,7 @@ class VersionReader:
             raise NotFoundError(f"version={version} is not published; expected 1 to {newest.version}")
         manifest = await self._find_oldest(newest, lambda ancestor: ancestor.version >= version)
         if manifest.version != version:
-            raise NotFoundError(f"version={version} was skipped when the metadata store was restored")
+            raise NotFoundError(f"version={version} was skipped when the metadata store or a backup was restored")
         return manifest
 
     async def find_version_at(self, time_us: int) -> Manifest:

@@ -1,5 +1,6 @@
 """Health, the OpenAPI document, and what an administrator inspects."""
 
+import asyncio
 import functools
 from typing import Annotated, Any
 
@@ -9,6 +10,7 @@ from gridtwin.api.application import load_route_tables
 from gridtwin.api.limits import BULK, PUBLIC
 from gridtwin.api.openapi import create_openapi_document
 from gridtwin.api.routing import Call, Parameters, RouteTable
+from gridtwin.cluster.health import check_publication
 from gridtwin.model.times import format_time, parse_time
 from gridtwin.protocol.operator import AuditRecord, ClusterTime
 from gridtwin.runtime.status import get_cluster_status
@@ -54,8 +56,11 @@ async def get_time(call: Call) -> ClusterTime:
 
 @routes.add("GET", "/v1/cluster", role="administrator", rate_limit=BULK)
 async def get_cluster(call: Call) -> dict[str, Any]:
-    """Return every node's placement, readiness, resource use and role-specific status."""
-    return await get_cluster_status(call.services.context)
+    """Return every node's placement, readiness, resource use and status, and whether current versions are published."""
+    context = call.services.context
+    publication = check_publication(context.metadata, context.config, context.peers)
+    nodes, checked = await asyncio.gather(get_cluster_status(context), publication)
+    return {**nodes, "publication": msgspec.to_builtins(checked)}
 
 
 @routes.add("GET", "/v1/audit", role="administrator", rate_limit=BULK)

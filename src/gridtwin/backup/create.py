@@ -1,0 +1,226 @@
+"""Copies what a running cluster has added since the last backup.
+
+The metadata is read first. Whatever it names was acknowledged before, so it is among the entries listed afterwards.
+"""
+
+import asyncio
+import functools
+import io
+import tempfile
+import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import NamedTuple, TypeVar
+
+import msgspec
+from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
+
+from gridtwin.api.audit import ListAuditFiles, ReadAuditFile
+from gridtwin.backup.seed import Seed
+from gridtwin.backup.snapshots import Backup, ClusterState, ShardCounts, Snapshot
+from gridtwin.cluster.initialization import CLIENTS_DIRECTORY_NAME
+from gridtwin.errors import DataDeletedError, InvalidInputError, UnavailableError
+from gridtwin.log.archive import Archive
+from gridtwin.log.entries import Entry
+from gridtwin.log.export import DescribeEntries, EntryRange, GetEntryCounts
+from gridtwin.log.membership import fetch_membership
+from gridtwin.log.segment import Segment, encode_records, get_record_bytes
+from gridtwin.log.transfer import ReadSegmentEntries, ReadSegmentFile
+from gridtwin.model.storage import load_system
+from gridtwin.protocol.rpc import RpcClient
+from gridtwin.runtime.config import NodeConfig
+from gridtwin.runtime.config_file import CONFIG_FILE_NAME
+from gridtwin.runtime.context import NodeContext
+from gridtwin.runtime.security import SecretPaths
+from gridtwin.versions.answers import BUCKET_PREFIX
+from gridtwin.versions.manifest import HEAD_KEY, Head, Manifest, decode_record
+
+CHANNEL = "backup"
+REQUEST_TIMEOUT_S = 60.0
+PROGRESS_INTERVAL_S = 60.0
+RETRY_TIMEOUT_S = 60.0
+"""How long the replicas of a shard are tried in turn before the run fails."""
+RETRY_DELAY_S = 0.5
+MAX_CONCURRENT_SHARD_COUNT = 4
+"""Each holds one segment in memory."""
+
+Result = TypeVar("Result")
+
+
+class BackupResult(NamedTuple):
+    number: int
+    state: ClusterState
+    copied_bytes: int
+
+
+class BackupRun:
+    def __init__(self, context: NodeContext, config_path: Path, backup: Backup, report: Callable[[str], None]) -> None:
+        self._context, self._config_path, self._backup, self._report = context, config_path, backup, report
+        self._number = 0
+        self._snapshot = Snapshot("", {}, [])
+        self._snapshot_lock = asyncio.Lock()
+        self._saved_at_s = time.monotonic()
+        self._copied_bytes = 0
+        self._members: dict[int, list[NodeConfig]] = {}
+        """For each shard, the replicas that have not failed since its membership was read."""
+
+    async def run(self) -> BackupResult:
+        context, backup = self._context, self._backup
+        if backup.location.rstrip("/") in (location.rstrip("/") for location in context.config.log.archive_locations):
+            raise InvalidInputError(f"{backup.location} is the cluster's archive; expected a location of its own")
+        seed, manifest = await self._read_metadata()
+        entry_counts = await self._fetch_entry_counts()
+        logged_version = (await self._read_head())[1].version
+        previous_state = await asyncio.to_thread(self._open_backup, manifest)
+        semaphore = asyncio.Semaphore(MAX_CONCURRENT_SHARD_COUNT)
+
+        async def copy_shard(shard: int) -> None:
+            async with semaphore:
+                await self._copy_shard(shard, entry_counts[shard])
+
+        files = await asyncio.to_thread(self._copy_directory)
+        audit_files = await self._copy_audit_files(previous_state.audit_files if previous_state else {})
+        await asyncio.gather(*map(copy_shard, entry_counts))
+        metadata = await asyncio.to_thread(backup.write_file, msgspec.msgpack.encode(seed))
+        state = ClusterState(
+            manifest.version, manifest.as_of_us, logged_version, entry_counts, metadata, files, audit_files
+        )
+        await self._save_snapshot(state)
+        return BackupResult(self._number, state, self._copied_bytes)
+
+    async def _read_head(self) -> tuple[bytes, Manifest]:
+        stored = await self._context.metadata.get(HEAD_KEY)
+        if stored is None or (manifest := decode_record(stored.value, Head).manifest) is None:
+            raise UnavailableError("the metadata store has no version, so there is nothing to back up")
+        return stored.value, manifest
+
+    async def _read_metadata(self) -> tuple[Seed, Manifest]:
+        """The head is read last, so that no answer or alarm refers to a later version."""
+        metadata, registry = self._context.metadata, self._context.security.credentials
+        await registry.refresh_if_changed(metadata)
+        buckets = {key: item.value for key, item in (await metadata.list_prefix(BUCKET_PREFIX)).items()}
+        head, manifest = await self._read_head()
+        return Seed(head, buckets, registry.get_records()), manifest
+
+    async def _fetch_entry_counts(self) -> ShardCounts:
+        shards = range(self._context.config.total_shard_count)
+
+        async def fetch_counts(shard: int) -> dict[int, int]:
+            return await self._try_replicas(shard, lambda peer: peer.call(GetEntryCounts(shard), dict[int, int], 5.0))
+
+        return dict(zip(shards, await asyncio.gather(*map(fetch_counts, shards)), strict=True))
+
+    def _open_backup(self, manifest: Manifest) -> ClusterState | None:
+        """Continue from the last snapshot, and return the state of the last complete one."""
+        backup, secrets = self._backup, SecretPaths(Path(self._context.config.secrets_directory))
+        cluster_id = f"{xxh3_64_hexdigest(secrets.ca_certificate.read_bytes())}-{manifest.history_id}"
+        backup.objects.create_markers()
+        self._number = backup.find_last_number()
+        last = backup.read_snapshot(self._number) if self._number else Snapshot(cluster_id, {}, [])
+        if last.cluster_id != cluster_id:
+            raise InvalidInputError(
+                f"{backup.location} holds the backup of another cluster; expected an empty location"
+            )
+        self._snapshot = Snapshot(cluster_id, last.stored_counts, [])
+        complete = backup.find_complete_snapshot(self._number)
+        return complete[1] if complete else None
+
+    async def _save_snapshot(self, state: ClusterState | None) -> None:
+        async with self._snapshot_lock:
+            counts = {shard: dict(items) for shard, items in self._snapshot.stored_counts.items()}
+            snapshot = Snapshot(self._snapshot.cluster_id, counts, self._snapshot.segments, state)
+            self._snapshot.segments = []
+            await asyncio.to_thread(self._backup.write_snapshot, self._number + 1, snapshot)
+            self._number += 1
+
+    def _copy_directory(self) -> dict[str, int]:
+        config = self._context.config
+        load_system(Path(config.model_path))  # Raises InvalidInputError if it is damaged.
+        files = {CONFIG_FILE_NAME: self._config_path}
+        for name, directory in (
+            ("model", Path(config.model_path)),
+            ("secrets", Path(config.secrets_directory)),
+            (CLIENTS_DIRECTORY_NAME, self._config_path.parent / CLIENTS_DIRECTORY_NAME),
+        ):
+            files |= {f"{name}/{path.relative_to(directory)}": path for path in directory.rglob("*") if path.is_file()}
+        return {name: self._backup.write_file(path.read_bytes()) for name, path in files.items()}
+
+    async def _copy_audit_files(self, earlier: dict[str, dict[int, int]]) -> dict[str, dict[int, int]]:
+        """Every API node gets every record while it runs, so one that is down keeps its files of the last backup."""
+        copied: dict[str, dict[int, int]] = {}
+        for node in self._context.config.get_nodes("api"):
+            try:
+                copied[node.name] = await self._copy_node_audit_files(node)
+            except UnavailableError as error:
+                self._report(f"warning: the audit files of {node.name} were not copied: {error}")
+        if not copied:
+            raise UnavailableError("no API node supplied its audit files; start one")
+        return earlier | copied
+
+    async def _copy_node_audit_files(self, node: NodeConfig) -> dict[int, int]:
+        client = self._context.peers.get(node.rpc_address, CHANNEL)
+        # The current file comes first: if it is rotated meanwhile, the list has it.
+        current = await client.call(ReadAuditFile(0), bytes, REQUEST_TIMEOUT_S)
+        checksums = await client.call(ListAuditFiles(), dict[int, int], REQUEST_TIMEOUT_S)
+        for number, checksum in checksums.items():
+            if not await asyncio.to_thread(self._backup.has_file, checksum):
+                data = await client.call(ReadAuditFile(number), bytes, REQUEST_TIMEOUT_S)
+                checksums[number] = await asyncio.to_thread(self._backup.write_file, data)
+        return checksums | {0: await asyncio.to_thread(self._backup.write_file, current)}
+
+    async def _try_replicas(self, shard: int, attempt: Callable[[RpcClient], Awaitable[Result]]) -> Result:
+        context, deadline_s = self._context, time.monotonic() + RETRY_TIMEOUT_S
+        while True:
+            try:
+                if shard not in self._members:
+                    membership, _ = await fetch_membership(context.metadata, context.config, shard)
+                    self._members[shard] = list(membership.members)
+                return await attempt(context.peers.get(self._members[shard][0].rpc_address, CHANNEL))
+            except (DataDeletedError, UnavailableError) as error:  # The next description reports a deletion.
+                if time.monotonic() > deadline_s:
+                    raise UnavailableError(f"no replica of shard {shard} supplies its entries: {error}") from error
+                if len(members := self._members.pop(shard, [])) > 1:
+                    self._members[shard] = members[1:]
+                else:
+                    await asyncio.sleep(RETRY_DELAY_S)
+
+    async def _copy_shard(self, shard: int, entry_counts: dict[int, int]) -> None:
+        stored_counts = self._snapshot.stored_counts.setdefault(shard, {})
+        with tempfile.TemporaryDirectory(prefix="gridtwin-backup-") as directory:
+            archive = Archive(self._backup.objects, shard, Path(directory))
+            for stream_id, end_index in entry_counts.items():
+                while (start_index := stored_counts.get(stream_id, 0)) < end_index:
+                    request = DescribeEntries(shard, stream_id, start_index, end_index)
+                    segment, data = await self._try_replicas(shard, functools.partial(_fetch_segment, request))
+                    if segment.deletion is None:
+                        segment = await asyncio.to_thread(archive.store_segment, segment, io.BytesIO(data))
+                    self._copied_bytes += len(data)
+                    self._snapshot.segments.append((shard, segment))
+                    stored_counts[stream_id] = segment.end_index
+                    if time.monotonic() > self._saved_at_s + PROGRESS_INTERVAL_S:
+                        self._saved_at_s = time.monotonic()
+                        await self._save_snapshot(None)
+                        self._report(f"Copied {self._copied_bytes / 2**20:.0f} MiB")
+
+
+async def _fetch_segment(request: DescribeEntries, client: RpcClient) -> tuple[Segment, bytes]:
+    """Return the next segment and its file: the replica's if that has a checksum, or else one that is built here."""
+    described = await client.call(request, EntryRange, REQUEST_TIMEOUT_S)
+    if (segment := described.segment) is not None:
+        data = bytearray()
+        while len(data) < segment.file_bytes:
+            read = ReadSegmentFile(segment.stream_id, segment.first_index, len(data))
+            if not (chunk := await client.call(read, bytes, REQUEST_TIMEOUT_S)):
+                break
+            data += chunk
+        if segment.deletion is None and xxh3_64_intdigest(data) != segment.file_checksum:
+            raise UnavailableError(f"the copy of segment {segment} fails its checksum")
+        return segment, bytes(data)
+    entries: list[Entry] = []
+    while (index := request.start_index + len(entries)) < described.end_index:
+        entry_read = ReadSegmentEntries(request.stream_id, index, described.end_index)
+        entries += await client.call(entry_read, list[Entry], REQUEST_TIMEOUT_S)
+    data = bytearray(sum(get_record_bytes(len(entry.payload)) for entry in entries))
+    segment = Segment(request.stream_id, request.start_index, encode_records(entries, memoryview(data), 0), len(data))
+    segment.file_checksum, segment.sealed_us = xxh3_64_intdigest(data), described.sealed_us
+    return segment, bytes(data)

@@ -1,0 +1,200 @@
+"""Writes a cluster's directory, and its nodes' data, from a backup. The nodes must not be running.
+
+The configuration gets its name last, so an interrupted restore cannot be started, and can be repeated.
+"""
+
+import contextlib
+import os
+import secrets
+import shutil
+from collections.abc import Callable, Sequence
+from pathlib import Path, PurePosixPath
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from gridtwin.api.audit_files import AuditFiles
+from gridtwin.backup.seed import SEED_NAME, Seed
+from gridtwin.backup.snapshots import Backup, ClusterState
+from gridtwin.cluster.initialization import require_empty_directory, sync_tree
+from gridtwin.errors import InvalidInputError, NotFoundError
+from gridtwin.log.archive import Archive, open_archive_objects, require_safe_archive
+from gridtwin.log.entries import StreamKind, get_stream_kind
+from gridtwin.log.segment import Segment
+from gridtwin.log.store import SegmentStore
+from gridtwin.runtime.config import ClusterConfig, LogConfig, NodeConfig
+from gridtwin.runtime.config_file import CONFIG_FILE_NAME, save_config, validate_config
+from gridtwin.runtime.credentials import PUBLIC_ROLES
+from gridtwin.runtime.files import write_checked_json, write_file_atomically
+
+TOKEN_NAME = "restore.token"
+"""In each directory that an unfinished restore has created, and that its repetition may therefore delete."""
+NO_ARCHIVE = "none"
+
+
+class RestoreOptions(NamedTuple):
+    snapshot_number: int | None = None
+    host: str | None = None
+    data_directory: str | None = None
+    archive: str | None = None
+    archive_mirror: str | None = None
+    archive_is_redundant: bool = False
+
+
+def restore_cluster(
+    backup: Backup, directory: Path, options: RestoreOptions, report: Callable[[str], None]
+) -> ClusterState:
+    number, state = _select_snapshot(backup, options.snapshot_number)
+    config = msgspec.toml.decode(backup.read_file(state.files[CONFIG_FILE_NAME]), type=ClusterConfig)
+    config = replace(
+        config,
+        model_path="model",
+        secrets_directory="secrets",
+        data_directory=options.data_directory or config.data_directory,
+        log=_choose_archive(config.log, options, backup.location),
+    )
+    validate_config(config)
+    nodes = _select_nodes(config, options.host)
+    node_directories = {node.name: directory / config.data_directory / node.name for node in nodes}
+    _claim_directories(directory, list(node_directories.values()))
+    for name, checksum in state.files.items():
+        if PurePosixPath(name).is_absolute() or ".." in PurePosixPath(name).parts:
+            raise InvalidInputError(f"backup {backup.location} has the file {name!r}, which is outside its directory")
+        if name != CONFIG_FILE_NAME:
+            (directory / name).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            write_file_atomically(directory / name, backup.read_file(checksum))
+    seed = msgspec.msgpack.decode(backup.read_file(state.metadata), type=Seed)
+    for node in nodes:
+        _restore_node_files(backup, state, seed, node, node_directories[node.name])
+    with contextlib.ExitStack() as stack:
+        shards = {
+            shard: _ShardWriter(backup, config.log, shard, paths, stack)
+            for shard in range(config.total_shard_count)
+            if (paths := [node_directories[node.name] for node in nodes if node.shard == shard])
+        }
+        for current in range(1, number + 1):
+            for shard, segment in backup.read_snapshot(current).segments:
+                if shard in shards and segment.first_index < state.entry_counts[shard].get(segment.stream_id, 0):
+                    shards[shard].add_segment(segment)
+            if current < number:
+                report(f"Restored {current} of {number} snapshots")
+        for shard, writer in shards.items():
+            writer.require_entries(state.entry_counts[shard])
+    for path in (directory, *node_directories.values()):
+        sync_tree(path)
+    save_config(config, directory / CONFIG_FILE_NAME)
+    for path in (directory, *node_directories.values()):
+        (path / TOKEN_NAME).unlink()
+    return state
+
+
+def _select_snapshot(backup: Backup, number: int | None) -> tuple[int, ClusterState]:
+    if (found := backup.find_complete_snapshot(number or backup.find_last_number())) is None:
+        raise NotFoundError(f"{backup.location} holds no complete backup")
+    if number not in (None, found[0]):
+        raise NotFoundError(f"snapshot={number} is not the end of a backup; the one before it is {found[0]}")
+    return found
+
+
+def _choose_archive(config: LogConfig, options: RestoreOptions, backup_location: str) -> LogConfig:
+    if options.archive is None and config.archive:
+        raise InvalidInputError(
+            f"the cluster had log.archive={config.archive!r}; pass that as --archive only if that cluster will never "
+            f"run again, and otherwise another location, or {NO_ARCHIVE!r} to keep everything on the log nodes"
+        )
+    if backup_location.rstrip("/") in ((item or "").rstrip("/") for item in (options.archive, options.archive_mirror)):
+        raise InvalidInputError(f"{backup_location} is the backup; expected another location for the archive")
+    if options.archive == config.archive:
+        mirror, is_redundant = options.archive_mirror or config.archive_mirror, config.archive_is_redundant
+    else:
+        mirror, is_redundant = options.archive_mirror, None
+    return replace(
+        config,
+        archive=None if options.archive == NO_ARCHIVE else options.archive,
+        archive_mirror=mirror,
+        archive_is_redundant=options.archive_is_redundant or is_redundant,
+    )
+
+
+def _select_nodes(config: ClusterConfig, host: str | None) -> list[NodeConfig]:
+    hosts = sorted({node.host for node in config.nodes})
+    if host not in hosts and (host is not None or len(hosts) > 1):
+        raise InvalidInputError(f"--host={host}; run this on each machine, with one of {', '.join(hosts[:10])}")
+    return [node for node in config.nodes if host in (None, node.host)]
+
+
+def _claim_directories(directory: Path, node_directories: Sequence[Path]) -> None:
+    """Make each one empty but for a token. Only what an interrupted restore into `directory` has left is deleted."""
+    token_path, paths = directory / TOKEN_NAME, (directory, *node_directories)
+    is_repetition = token_path.exists() and not (directory / CONFIG_FILE_NAME).exists()
+    token = token_path.read_bytes() if is_repetition else secrets.token_hex(16).encode()
+    for path in paths:
+        if not (is_repetition and (path / TOKEN_NAME).exists() and (path / TOKEN_NAME).read_bytes() == token):
+            require_empty_directory(path)
+    for path in paths:
+        path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if not (path / TOKEN_NAME).exists():
+            (path / TOKEN_NAME).write_bytes(token)
+    for path in node_directories:
+        for child in path.iterdir():
+            if child.name != TOKEN_NAME:
+                shutil.rmtree(child) if child.is_dir() else child.unlink()
+    for name in ("model", "secrets", "clients"):
+        shutil.rmtree(directory / name, ignore_errors=True)
+
+
+def _restore_node_files(backup: Backup, state: ClusterState, seed: Seed, node: NodeConfig, directory: Path) -> None:
+    if node.role == "sequencer":
+        write_checked_json(directory / SEED_NAME, replace(seed, logged_version=state.logged_version))
+    if node.role in PUBLIC_ROLES:
+        write_checked_json(directory / "revocations.json", seed.credential_records)
+    if node.role == "api":
+        for number, checksum in state.audit_files.get(node.name, {}).items():
+            write_file_atomically(AuditFiles(directory).get_path(number), backup.read_file(checksum))
+
+
+class _ShardWriter:
+    """Fills the replicas of one shard that are on this machine. With an archive, the files go there instead."""
+
+    def __init__(
+        self, backup: Backup, config: LogConfig, shard: int, node_directories: list[Path], stack: contextlib.ExitStack
+    ) -> None:
+        self._shard = shard
+        self._stores = [
+            stack.enter_context(contextlib.closing(SegmentStore(path / f"shard-{shard}"))) for path in node_directories
+        ]
+        self._source = Archive(backup.objects, shard, self._stores[0].temporary_directory / "backup")
+        self._archive_objects = open_archive_objects(config)
+        self._entry_counts: dict[int, int] = {}
+        if self._archive_objects is not None:
+            for path in node_directories:
+                require_safe_archive(self._archive_objects, config, path)
+
+    def add_segment(self, segment: Segment) -> None:
+        if segment.first_index != self._entry_counts.get(segment.stream_id, 0):
+            raise InvalidInputError(f"the backup lacks the entries before segment {segment} of shard {self._shard}")
+        self._entry_counts[segment.stream_id] = segment.end_index
+        objects = None if get_stream_kind(segment.stream_id) == StreamKind.CHECKPOINT else self._archive_objects
+        if segment.deletion is None and objects is None:
+            self._install_file(segment)
+            return
+        if segment.deletion is None and objects is not None:
+            self._source.copy_segment(segment, objects)
+        for store in self._stores:
+            store.install_segment(segment, None)
+
+    def require_entries(self, entry_counts: dict[int, int]) -> None:
+        for stream_id, count in entry_counts.items():
+            if self._entry_counts.get(stream_id, 0) < count:
+                raise InvalidInputError(f"the backup lacks entries of stream {stream_id:016x} of shard {self._shard}")
+
+    def _install_file(self, segment: Segment) -> None:
+        local = replace(self._source.load_index(segment), is_archived=False, summary=None)
+        source_path = self._source.download_segment(segment)
+        for store in self._stores:
+            path = Path(shutil.copyfile(source_path, store.temporary_directory / "segment"))
+            with path.open("rb") as file:
+                os.fsync(file.fileno())
+            store.install_segment(local, path)
+        source_path.unlink()

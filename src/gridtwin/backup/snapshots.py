@@ -1,0 +1,116 @@
+"""The layout of a backup. No object is ever replaced or listed.
+
+snapshots/NNNNNNNN   what one run, or one minute of it, has added; numbered from 1
+files/CHECKSUM       a file of the cluster's directory, an audit file, or the metadata
+shard-N/...          segments, as in an archive
+"""
+
+import io
+
+import msgspec
+import zstandard
+from xxhash import xxh3_64_digest, xxh3_64_intdigest
+
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.log.object_stores import MissingObjectError, VerifiedObjects, open_object_store
+from gridtwin.log.segment import Segment
+
+SNAPSHOT_MAGIC = b"gridtwin backup 1\n"
+CHECKSUM_BYTES = 8
+MAX_GAP_COUNT = 8
+"""This many numbers after a missing snapshot are checked, so that its loss is not taken for the end."""
+
+ShardCounts = dict[int, dict[int, int]]
+"""For each shard, the number of entries of each stream."""
+
+
+class ClusterState(msgspec.Struct):
+    """Everything but the segments. Each integer among the files is the checksum of an object under `files/`."""
+
+    version: int
+    as_of_us: int
+    logged_version: int
+    """No manifest in the segments has a higher version."""
+    entry_counts: ShardCounts
+    metadata: int
+    files: dict[str, int]
+    """By path within the cluster's directory."""
+    audit_files: dict[str, dict[int, int]]
+    """By API node and file number."""
+
+
+class Snapshot(msgspec.Struct):
+    cluster_id: str
+    stored_counts: ShardCounts
+    """What this snapshot and the earlier ones hold together."""
+    segments: list[tuple[int, Segment]]
+    """With their shards. Each continues its stream."""
+    state: ClusterState | None = None
+    """None if this only records the progress of a run."""
+
+
+class Backup:
+    """Blocking."""
+
+    def __init__(self, location: str, endpoint_url: str | None) -> None:
+        self._store = open_object_store(location, endpoint_url)
+        self.objects = VerifiedObjects([self._store])
+        self.location = location
+
+    def find_last_number(self) -> int:
+        """Return 0 if there is no snapshot."""
+        number, step, is_growing = 0, 1, True
+        while True:
+            if self._store.has_object(_get_snapshot_key(number + step)):
+                number, step = number + step, 2 * step if is_growing else step
+            elif step > 1:
+                step, is_growing = step // 2, False
+            elif any(self._store.has_object(_get_snapshot_key(number + 2 + gap)) for gap in range(MAX_GAP_COUNT)):
+                raise InvalidInputError(f"backup {self.location} lacks {_get_snapshot_key(number + 1)}")
+            else:
+                return number
+
+    def read_snapshot(self, number: int) -> Snapshot:
+        key = _get_snapshot_key(number)
+        try:
+            with self._store.open_object(key) as file:
+                data = file.read()
+        except MissingObjectError:
+            raise InvalidInputError(f"backup {self.location} lacks {key}") from None
+        body = data[len(SNAPSHOT_MAGIC) + CHECKSUM_BYTES :]
+        if not data.startswith(SNAPSHOT_MAGIC + xxh3_64_digest(body)):
+            raise InvalidInputError(f"{key} of backup {self.location} is damaged, or stems from a later release")
+        return msgspec.msgpack.decode(zstandard.decompress(body), type=Snapshot)
+
+    def find_complete_snapshot(self, last_number: int) -> tuple[int, ClusterState] | None:
+        """Return the newest one up to `last_number` that ended a run."""
+        for number in range(last_number, 0, -1):
+            if (state := self.read_snapshot(number).state) is not None:
+                return number, state
+        return None
+
+    def write_snapshot(self, number: int, snapshot: Snapshot) -> None:
+        body, key = zstandard.compress(msgspec.msgpack.encode(snapshot)), _get_snapshot_key(number)
+        data = SNAPSHOT_MAGIC + xxh3_64_digest(body) + body
+        self._store.write_object(key, io.BytesIO(data))
+        with self._store.open_object(key) as file:
+            if file.read() != data:
+                raise UnavailableError(f"{key} of backup {self.location} differs; run only one backup at a time")
+
+    def write_file(self, data: bytes) -> int:
+        self.objects.write_bytes(_get_file_key(checksum := xxh3_64_intdigest(data)), data)
+        return checksum
+
+    def has_file(self, checksum: int) -> bool:
+        return self.objects.has_object(_get_file_key(checksum))
+
+    def read_file(self, checksum: int) -> bytes:
+        return self.objects.read_bytes(_get_file_key(checksum), checksum)
+
+
+def _get_snapshot_key(number: int) -> str:
+    return f"snapshots/{number:08d}"
+
+
+def _get_file_key(checksum: int) -> str:
+    return f"files/{checksum:016x}"

@@ -1,0 +1,71 @@
+"""`gridtwin backup` and `gridtwin restore`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from gridtwin.cli.connections import create_context, run_operation
+from gridtwin.cli.options import ConfigArgument
+
+if TYPE_CHECKING:
+    from gridtwin.backup.snapshots import Backup
+
+LocationArgument = Annotated[str, typer.Argument(metavar="BACKUP", help="A directory, or s3://BUCKET/PREFIX.")]
+EndpointOption = Annotated[str | None, typer.Option(help="Of an S3-compatible server that holds the backup.")]
+
+
+def _open_backup(location: str, endpoint_url: str | None) -> "Backup":
+    from gridtwin.backup.snapshots import Backup
+
+    return Backup(location if "://" in location else str(Path(location).resolve()), endpoint_url)
+
+
+def _report_progress(message: str) -> None:
+    typer.echo(message, err=True)
+
+
+def create_backup(config_path: ConfigArgument, location: LocationArgument, endpoint_url: EndpointOption = None) -> None:
+    """Copy what the running cluster has added since the last backup there. The backup includes the cluster's keys."""
+    from gridtwin.backup.create import BackupRun
+    from gridtwin.model.times import format_time
+    from gridtwin.runtime.config_file import load_config, resolve_config_path
+
+    backup, path = _open_backup(location, endpoint_url), resolve_config_path(config_path)
+    number, state, copied_bytes = run_operation(
+        load_config(path), lambda cluster: BackupRun(create_context(cluster), path, backup, _report_progress).run()
+    )
+    typer.echo(
+        f"Snapshot {number} has versions up to {state.version}, as of {format_time(state.as_of_us)}; "
+        f"{copied_bytes / 2**20:.1f} MiB of the log were new"
+    )
+
+
+def restore_backup(
+    location: LocationArgument,
+    directory: Annotated[Path, typer.Argument(help="The cluster's new directory, which must be empty or absent.")],
+    snapshot: Annotated[int | None, typer.Option(min=1, help="As `backup` printed it. Default: the newest.")] = None,
+    host: Annotated[str | None, typer.Option(help="With several machines, the one on which this runs.")] = None,
+    data_directory: Annotated[str | None, typer.Option(help="Replaces the configured one.")] = None,
+    archive: Annotated[str | None, typer.Option(help="The restored cluster's archive, or 'none'.")] = None,
+    archive_mirror: Annotated[str | None, typer.Option(help="A second location for the archive.")] = None,
+    archive_is_redundant: Annotated[
+        bool, typer.Option("--archive-is-redundant", help="The archive survives the loss of a disk.")
+    ] = False,
+    endpoint_url: EndpointOption = None,
+) -> None:
+    """Recreate a cluster, with its history, from a backup. Start it afterwards as usual."""
+    from gridtwin.backup.restore import RestoreOptions, restore_cluster
+    from gridtwin.model.times import format_time
+
+    options = RestoreOptions(snapshot, host, data_directory, archive, archive_mirror, archive_is_redundant)
+    state = restore_cluster(_open_backup(location, endpoint_url), directory.absolute(), options, _report_progress)
+    typer.echo(
+        f"Restored versions up to {state.version}, as of {format_time(state.as_of_us)}. "
+        "Repeat every revocation and override that was made after that time."
+    )
+
+
+def register(app: typer.Typer) -> None:
+    app.command("backup")(create_backup)
+    app.command("restore")(restore_backup)

@@ -1,0 +1,167 @@
+"""Finds committed entries of which no copy is left, and replaces them with tombstones once an administrator agrees."""
+
+import asyncio
+import contextlib
+import time
+
+import msgspec
+from xxhash import xxh3_64_hexdigest
+
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.log.archive import require_safe_archive
+from gridtwin.log.entries import READING_KINDS, StreamKind, create_stream_id, get_stream_kind
+from gridtwin.log.membership import Membership
+from gridtwin.log.replica import Replica
+from gridtwin.log.segment import CorruptSegmentError, Deletion, Segment, SegmentSummary
+from gridtwin.log.transfer import SegmentTransfer
+from gridtwin.model.times import format_time
+from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US
+from gridtwin.protocol.rpc import RpcPool, RpcServer
+from gridtwin.runtime.config import LogConfig
+
+LIVE_LATENESS_US = 60_000_000
+"""More than a live reading can precede those of the entry before it: the live window and the span of a batch."""
+REQUEST_TIMEOUT_S = 300.0
+LOST_DIRECTORY_NAME = "lost"
+
+
+class FindLoss(msgspec.Struct):
+    """Answered with a tombstone for each range of entries that neither this replica nor any peer can supply."""
+
+    shard: int
+    start_us: int
+    """The oldest event time that lost readings can have, where the log has no bound of its own."""
+
+
+class AcceptLoss(msgspec.Struct):
+    tombstones: list[Segment]
+
+
+class LossService:
+    def __init__(self, replica: Replica, transfer: SegmentTransfer, config: LogConfig) -> None:
+        self._replica = replica
+        self._store = replica.store
+        self._transfer = transfer
+        self._config = config
+
+    def register_handlers(self, server: RpcServer) -> None:
+        server.register(FindLoss, self._find_loss)
+        server.register(AcceptLoss, self._accept_loss)
+
+    def _require_all_members(self) -> None:
+        core = self._replica.core
+        if len(core.get_current_statuses(time.monotonic())) < len(core.peers):
+            raise UnavailableError(f"log node {core.name} does not reach every member, and one may have the entries")
+
+    async def _find_loss(self, request: FindLoss) -> list[Segment]:
+        core, tombstones = self._replica.core, []
+        if request.shard != self._replica.shard:
+            raise UnavailableError(f"log node {core.name} is not serving shard={request.shard}")
+        self._require_all_members()
+        committed_counts = {key: stream.committed_count for key, stream in core.unsettled_streams.items()}
+        for stream_id, start_index in core.find_missing_entries(committed_counts, time.monotonic()).items():
+            stream = core.streams[stream_id]
+            counts = {start_index, stream.durable_count, *(stream.peer_counts.get(name, 0) for name in core.peers)}
+            if len(counts) > 1 or start_index in core.salvageable_indexes.get(stream_id, ()):
+                raise UnavailableError(f"the members are still copying entries of stream {stream_id:016x}")
+            tombstones += await asyncio.to_thread(
+                self._describe_missing_entries, stream_id, range(start_index, stream.committed_count), request.start_us
+            )
+        for key in list(self._store.damaged_segments):
+            segment = await asyncio.to_thread(self._store.catalog.find_segment, *key)
+            if segment is not None and await self._is_beyond_repair(segment):
+                tombstones.append(segment.create_tombstone(Deletion.LOST))
+        self._require_all_members()
+        return tombstones
+
+    def _describe_missing_entries(self, stream_id: int, indexes: range, start_us: int) -> list[Segment]:
+        kind, now_us = get_stream_kind(stream_id), self._store.get_time_us()
+        if kind == StreamKind.LIVE and indexes.start:
+            previous = self._store.find_stored_segment(stream_id, indexes.start - 1)
+            previous_us = (
+                previous.locations[-1].min_event_us if previous.locations else previous.summarize().min_event_us
+            )
+            start_us = max(start_us, previous_us - LIVE_LATENESS_US)
+        summary = SegmentSummary(len(indexes), start_us, now_us + MAX_CLOCK_LEAD_US, deletion=Deletion.LOST)
+        tombstones = [Segment(stream_id, indexes.start, [], sealed_us=now_us, summary=summary)]
+        if kind == StreamKind.CHECKPOINT:
+            # The checkpoint named streams that nothing else may name. One tombstone of readings stands for them.
+            stand_in_id = create_stream_id(StreamKind.REPLAY, stream_id + indexes.start)
+            summary = msgspec.structs.replace(summary, entry_count=1)
+            tombstones.insert(0, Segment(stand_in_id, 0, [], sealed_us=now_us, summary=summary))
+        return tombstones
+
+    async def _is_beyond_repair(self, segment: Segment) -> bool:
+        if segment.is_archived:
+            if (archive := self._store.archive) is None:
+                raise UnavailableError(f"segment {segment} is archived, but log.archive is not configured")
+            await asyncio.to_thread(require_safe_archive, archive.objects, self._config, self._store.directory.parent)
+            with contextlib.suppress(CorruptSegmentError):
+                await asyncio.to_thread(archive.copy_segment, segment, archive.objects)
+                return False
+        try:
+            await self._transfer.repair_segment(segment)
+        except CorruptSegmentError:
+            return True
+        return False
+
+    async def _accept_loss(self, request: AcceptLoss) -> None:
+        for tombstone in request.tombstones:
+            stream_id, first_index = key = tombstone.stream_id, tombstone.first_index
+            if key in self._store.damaged_segments:
+                await asyncio.to_thread(self._replace_damaged_segment, tombstone)
+            elif self._replica.core.begin_install(stream_id, first_index, time.monotonic()):
+                installed_count = first_index
+                try:
+                    self._replica.writer.close_segment(stream_id)
+                    await asyncio.to_thread(self._store.seal_segments)
+                    await asyncio.to_thread(self._store.install_segment, tombstone, None)
+                    installed_count = tombstone.end_index
+                finally:
+                    self._replica.handle_installed(stream_id, installed_count)
+            elif self._replica.core.streams[stream_id].received_count <= first_index:
+                raise UnavailableError(f"log node {self._replica.core.name} is not storing entries; repeat the command")
+
+    def _replace_damaged_segment(self, tombstone: Segment) -> None:
+        """The file stays in `lost/`, because most of its records may be intact."""
+        segment = self._store.find_stored_segment(tombstone.stream_id, tombstone.first_index)
+        path, directory = self._store.get_sealed_path(segment), self._store.directory / LOST_DIRECTORY_NAME
+        if path.exists():
+            directory.mkdir(exist_ok=True)
+            path.replace(directory / path.name)
+        self._store.install_segment(tombstone, None)
+
+
+async def find_loss(membership: Membership, peers: RpcPool, start_us: int) -> dict[str, list[Segment]]:
+    """Return each member's tombstones. Raises UnavailableError unless all members answer and reach each other."""
+    request = FindLoss(membership.shard, start_us)
+    calls = (peers.get(node.rpc_address).call(request, list[Segment], REQUEST_TIMEOUT_S) for node in membership.members)
+    return dict(zip(membership.names, await asyncio.gather(*calls), strict=True))
+
+
+def _list_distinct(loss: dict[str, list[Segment]]) -> list[Segment]:
+    distinct = {(item.stream_id, item.first_index, item.end_index): item for items in loss.values() for item in items}
+    return [distinct[key] for key in sorted(distinct)]
+
+
+def compute_confirmation_code(loss: dict[str, list[Segment]]) -> str:
+    return xxh3_64_hexdigest(" ".join(f"{item}-{item.end_index}" for item in _list_distinct(loss)).encode())[:8]
+
+
+def describe_loss(loss: dict[str, list[Segment]]) -> list[str]:
+    lines = []
+    for item in _list_distinct(loss):
+        summary, kind = item.summarize(), get_stream_kind(item.stream_id)
+        content = "versions, answers, models or alarms" if kind == StreamKind.BLOB else "lists of streams"
+        if kind in READING_KINDS:
+            times = f"{format_time(summary.min_event_us)} and {format_time(summary.max_event_us)}"
+            content = f"readings and overrides between {times}"
+        lines.append(f"stream {item.stream_id:016x}, entries {item.first_index} to {item.end_index - 1}: {content}")
+    return lines
+
+
+async def accept_loss(membership: Membership, peers: RpcPool, loss: dict[str, list[Segment]], code: str) -> None:
+    if code != (expected_code := compute_confirmation_code(loss)):
+        raise InvalidInputError(f"confirm={code!r} does not name the present loss; review it, and pass {expected_code}")
+    for node in membership.members:
+        await peers.get(node.rpc_address).call(AcceptLoss(loss[node.name]), type(None), REQUEST_TIMEOUT_S)

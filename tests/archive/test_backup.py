@@ -1,0 +1,200 @@
+"""`gridtwin backup` and `gridtwin restore`, with real processes."""
+
+import asyncio
+import shutil
+from types import SimpleNamespace
+
+import pytest
+
+from gridtwin.backup import create
+from gridtwin.backup.restore import RestoreOptions, restore_cluster
+from gridtwin.backup.snapshots import Backup
+from gridtwin.cli.connections import create_context, run_operation
+from gridtwin.client.operator import OperatorClient
+from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
+from gridtwin.cluster.layout import Layout
+from gridtwin.cluster.supervisor import Supervisor
+from gridtwin.errors import AuthenticationError, GridtwinError, InvalidInputError, NotFoundError
+from gridtwin.log.object_stores import DirectoryObjectStore
+from gridtwin.log.store import SegmentStore
+from gridtwin.model.times import get_system_time_us
+from gridtwin.runtime.config import EstimationConfig, LogConfig
+from gridtwin.verification.model_edits import EditedModel
+from tests.alarms.test_cluster import wait_for_alarm
+from tests.cluster.test_commands import run_command
+from tests.console.field import MARKUP_NAME, Field, create_system
+from tests.log.harness import flip_byte
+from tests.polling import TIMEOUT_S
+from tests.rollout.support import save_model, wait_until
+
+
+def connect(config_path, role="administrator"):
+    return OperatorClient(get_profile_path(config_path, role), timeout_s=TIMEOUT_S)
+
+
+def interrupt_backup(supervisor, location, write_count):
+    """Run a backup that records its progress after each segment, and ends before write number `write_count`."""
+    write_object, keys = DirectoryObjectStore.write_object, []
+
+    def write_until_crash(store, key, source, **options):
+        keys.extend([key] * key.startswith(("shard", "snapshots")))
+        if len(keys) >= write_count:
+            raise GridtwinError("the process ends here")
+        write_object(store, key, source, **options)
+
+    def run_backup(cluster):
+        return create.BackupRun(create_context(cluster), supervisor.config_path, Backup(location, None), print).run()
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(create, "PROGRESS_INTERVAL_S", 0)
+        patch.setattr(DirectoryObjectStore, "write_object", write_until_crash)
+        with pytest.raises(GridtwinError, match="ends here"):
+            run_operation(supervisor.config, run_backup)
+
+
+async def ask_questions(client, update, offset_us):
+    """With another `offset_us`, the past state has not been asked for before."""
+    return [
+        await client.export_past_state(update.as_of_us - offset_us, update.version),
+        await client.export_state("csv", version=update.version),
+        (
+            await client.read_readings(
+                update.as_of_us - 3_000_000, update.as_of_us - 2_000_000, gateway_id=update.gateway_id
+            )
+        ).tobytes(),
+    ]
+
+
+async def record_history(supervisor, system, directory):
+    config_path, location = supervisor.config_path, str(directory / "backup")
+    record = SimpleNamespace(directory=directory, location=location, config_path=config_path, updates=[])
+
+    async def add_update():
+        start_us = get_system_time_us() + 3_000_000
+
+        async def get_later_update():
+            return (update := await client.get_update()).as_of_us > start_us and update
+
+        update = await wait_until(get_later_update)
+        gateway_id = system.sensors.gateway_id[0].decode()
+        record.updates.append(SimpleNamespace(version=update.version, as_of_us=update.as_of_us, gateway_id=gateway_id))
+
+    async with connect(config_path) as client:
+        await client.acknowledge_alarms([await wait_for_alarm(client, MARKUP_NAME, "unacknowledged")])
+        await client.suppress_sensor(system.sensors.id[-1].decode(), reason="test", duration_s=3600)
+        await add_update()
+        await asyncio.to_thread(run_command, "log", "compact", config_path)
+        for write_count in (2, 6):
+            await asyncio.to_thread(interrupt_backup, supervisor, location, write_count)
+        assert "no complete backup" in await asyncio.to_thread(
+            run_command, "restore", location, directory / "early", expected_status=1
+        )
+        await asyncio.to_thread(run_command, "backup", config_path, location)
+        record.first_objects = {path: path.stat().st_mtime_ns for path in directory.glob("backup/*/**/*.*")}
+
+        model = EditedModel(system.grid, system.sensors).add_open_line(9000, *system.grid.buses.id[:2].tolist())
+        await asyncio.to_thread(
+            run_command, "model", "apply", config_path, "--model", save_model(model, directory / "next")
+        )
+        await asyncio.to_thread(run_command, "credentials", "revoke", config_path, "viewer")
+        await add_update()
+        record.stored_answers = [await ask_questions(client, update, 1) for update in record.updates]
+        record.model_hash, record.overrides = (await client.get_model()).model_hash, await client.list_overrides()
+        record.alarm = await wait_for_alarm(client, MARKUP_NAME, "acknowledged")
+        record.audit_records = await client.list_audit_records()
+        supervisor.kill_node("log-0-0", restart=False)
+        await asyncio.to_thread(run_command, "backup", config_path, location)
+        await asyncio.to_thread(interrupt_backup, supervisor, location, 4)
+
+        record.new_answers = [await ask_questions(client, update, 2) for update in record.updates]
+        await add_update()
+        record.last_version = record.updates.pop().version
+    return record
+
+
+@pytest.fixture(scope="module")
+def record(tmp_path_factory):
+    """What a cluster answered before it was destroyed. It ran on after its last backup."""
+    directory, system = tmp_path_factory.mktemp("backup"), create_system()
+    layout = Layout(1, 1, worker_count=1, sequencer_count=2, api_count=1, history_count=1, whatif_count=0)
+    log = LogConfig(
+        archive=str(directory / "archive"), archive_is_redundant=True, archive_after_s=1, segment_bytes=200_000
+    )
+    estimation = EstimationConfig(version_interval_ms=200.0)
+    with Supervisor(
+        initialize_cluster(directory / "cluster", system, layout, log=log, estimation=estimation)
+    ) as supervisor:
+        supervisor.wait_until_ready()
+        with Field(system, supervisor.config_path):
+            recorded = asyncio.run(record_history(supervisor, system, directory))
+    for name in ("cluster", "archive"):
+        shutil.rmtree(directory / name)
+    return recorded
+
+
+def test_a_backup_replaces_no_object(record):
+    assert record.first_objects
+    assert record.first_objects == {path: path.stat().st_mtime_ns for path in record.first_objects}
+
+
+async def test_restored_clusters_have_the_history_and_reuse_no_version(record, tmp_path, monkeypatch):
+    assert "--archive" in run_command("restore", record.location, tmp_path / "first", expected_status=1)
+    with monkeypatch.context() as patch:
+        patch.setattr(SegmentStore, "close", lambda store: store.catalog.close() or 1 / 0)
+        with pytest.raises(ZeroDivisionError):
+            restore_cluster(Backup(record.location, None), tmp_path / "first", RestoreOptions(archive="none"), print)
+    assert not (tmp_path / "first" / "cluster.toml").exists()
+
+    seen_version = record.last_version
+    for name, options in (("first", ["none"]), ("second", [tmp_path / "archive", "--archive-is-redundant"])):
+        run_command("restore", record.location, tmp_path / name, "--archive", *options)
+        assert "not empty" in run_command(
+            "restore", record.location, tmp_path / name, "--archive", "none", expected_status=1
+        )
+        with Supervisor(tmp_path / name / "cluster.toml") as supervisor:
+            supervisor.wait_until_ready()
+            async with connect(supervisor.config_path) as client, connect(supervisor.config_path, "viewer") as viewer:
+                with pytest.raises(AuthenticationError):
+                    await viewer.get_status()
+                assert (await client.get_status()).version > seen_version
+                with pytest.raises(NotFoundError, match="skipped"):
+                    await client.get_version(seen_version)
+                assert [await ask_questions(client, update, 1) for update in record.updates] == record.stored_answers
+                assert [await ask_questions(client, update, 2) for update in record.updates] == record.new_answers
+                assert (await client.get_model()).model_hash == record.model_hash
+                assert [item.created_at for item in await client.list_overrides()] == [record.overrides[0].created_at]
+                alarm = await wait_for_alarm(client, MARKUP_NAME, "acknowledged")
+                assert (alarm.id, alarm.acknowledged_at) == (record.alarm.id, record.alarm.acknowledged_at)
+                assert (await client.list_audit_records())[-len(record.audit_records) :] == record.audit_records
+                status = await client.get_cluster_status()
+                assert status["publication"]["problem"] is None
+                seen_version = status["publication"]["version"]
+                await client.export_past_state(get_system_time_us() - 10**6, seen_version)
+    assert list(tmp_path.glob("archive/shard-0/live/*"))
+    assert not list(tmp_path.glob("second/data/log-0-0/shard-0/sealed/live/*/*.parquet"))
+
+
+@pytest.mark.parametrize("pattern", ["snapshots/00000001", "files/*", "shard-0/live/*.parquet", "shard-1/blob/*.index"])
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_a_damaged_backup_gives_no_cluster(record, tmp_path, pattern, is_missing):
+    shutil.copytree(record.location, tmp_path / "backup")
+    for path in (tmp_path / "backup").glob(pattern):
+        path.unlink() if is_missing else path.stat().st_size and flip_byte(path, -1)
+    with pytest.raises(GridtwinError, match=r"checksum|damaged|lacks|has no object"):
+        restore_cluster(
+            Backup(str(tmp_path / "backup"), None), tmp_path / "cluster", RestoreOptions(archive="none"), print
+        )
+    assert not (tmp_path / "cluster" / "cluster.toml").exists()
+
+
+def test_a_restore_never_touches_the_data_of_another_cluster(record, tmp_path):
+    (tmp_path / "data" / "log-0-1").mkdir(parents=True)
+    (tmp_path / "data" / "log-0-1" / "log.identity").touch()
+    options = RestoreOptions(data_directory=str(tmp_path / "data"), archive="none")
+    with pytest.raises(InvalidInputError, match="not empty"):
+        restore_cluster(Backup(record.location, None), tmp_path / "cluster", options, print)
+    assert [path.name for path in tmp_path.rglob("*")] == ["data", "log-0-1", "log.identity"]
+
+
+def test_another_cluster_is_not_backed_up_to_the_same_location(record, running_cluster):
+    assert "another cluster" in run_command("backup", running_cluster.config_path, record.location, expected_status=1)

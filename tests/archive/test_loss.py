@@ -1,0 +1,104 @@
+"""Entries of which every copy is destroyed."""
+
+import pytest
+
+from gridtwin.errors import DataDeletedError, InvalidInputError, UnavailableError
+from gridtwin.log import loss
+from gridtwin.log.cuts import encode_cut
+from gridtwin.log.entries import EntryId, StreamKind, create_stream_id
+from gridtwin.model.times import get_system_time_us
+from gridtwin.protocol.rpc import RpcPool
+from tests.archive.support import NAMES, append_segments
+from tests.log.harness import SECURITY, TIMEOUT_S, LogCluster, flip_byte, retry_call, wait_until
+
+OLD_US = 10**15
+
+
+@pytest.fixture
+def peers():
+    pool = RpcPool(SECURITY)
+    yield pool
+    pool.close()
+
+
+async def accept_loss(cluster, peers):
+    membership = cluster["a0"].core.membership
+    found = await retry_call(loss.find_loss, membership, peers, 0)
+    with pytest.raises(InvalidInputError, match="present loss"):
+        await loss.accept_loss(membership, peers, found, "0")
+    await retry_call(loss.accept_loss, membership, peers, found, loss.compute_confirmation_code(found))
+    return loss.describe_loss(found)
+
+
+async def wait_until_incomplete(cluster, names):
+    await wait_until(lambda: all(cluster.services[name].get_status().state == "incomplete" for name in names))
+
+
+async def test_an_incomplete_shard_serves_again_and_refuses_only_the_lost_range(tmp_path, peers):
+    async with LogCluster(tmp_path) as cluster:
+        await cluster.append("a0", b"old", OLD_US)
+        await cluster.append("a0", b"intact", OLD_US + 10**9)
+        await cluster.wait_until_replicated(*NAMES)
+        earlier_cut = cluster["a0"].get_cut()
+        await cluster.stop("c0")
+        await cluster.append("a0", b"lost", OLD_US + 2 * 10**9)
+        await cluster.publish_cut(cut := await cluster["a0"].wait_until_complete(TIMEOUT_S))
+        await cluster.stop("a0", "b0")
+        cluster.wipe("a0")
+        await cluster.start("a0", "c0")
+        await wait_until_incomplete(cluster, ("a0", "c0"))
+        with pytest.raises(UnavailableError):
+            await loss.find_loss(cluster["a0"].core.membership, peers, 0)
+        cluster.wipe("b0")
+        await cluster.start("b0")
+        await wait_until_incomplete(cluster, NAMES)
+
+        (line,) = await accept_loss(cluster, peers)
+        assert "entries 2 to 2: readings and overrides between 2001-09-09T02:02:20.000Z and" in line
+        await cluster.wait_until_serving(*NAMES)
+        await cluster.stop(*NAMES)
+        cluster.wipe("c0")
+        await cluster.start(*NAMES)
+        await cluster.wait_until_serving(*NAMES)
+        later_us = get_system_time_us() + 10**7
+        await cluster.append("b0", b"later", later_us)
+        for name in NAMES:
+            with pytest.raises(DataDeletedError, match="lost"):
+                await cluster.read_payloads(name, cut)
+            assert await cluster.read_payloads(name, cut, 0, OLD_US) == [b"old"]
+            assert await cluster.read_payloads(name, earlier_cut) == [b"intact", b"old"]
+            assert await cluster.read_payloads(name, None, later_us) == [b"later"]
+        assert await accept_loss(cluster, peers) == []
+
+
+async def test_a_lost_checkpoint_does_not_hide_the_streams_that_it_named(tmp_path, peers):
+    async with LogCluster(tmp_path) as cluster:
+        await cluster.stop(*NAMES)
+        await cluster.publish_cut(cut := encode_cut(EntryId(create_stream_id(StreamKind.CHECKPOINT, 7), 0), {}))
+        await cluster.start(*NAMES)
+        await wait_until_incomplete(cluster, NAMES)
+        await accept_loss(cluster, peers)
+        await cluster.wait_until_serving(*NAMES)
+        assert cluster["a0"].contains_cut(cut)
+        for selected_cut in (cut, None):
+            with pytest.raises(DataDeletedError, match="lost"):
+                await cluster.read_payloads("a0", selected_cut)
+
+
+async def test_a_segment_is_given_up_only_if_no_replica_can_repair_it(tmp_path, peers):
+    async with LogCluster(tmp_path) as cluster:
+        written = await append_segments(cluster, 2)
+        for name in NAMES:
+            first, second = sorted(cluster.get_shard_directory(name).glob("sealed/live/*/*"))
+            flip_byte(first, 60)
+            flip_byte(second, 60 + 4096 * NAMES.index(name))
+        for name in NAMES:
+            await cluster.services[name].maintenance.scrub_segments()
+        (line,) = await accept_loss(cluster, peers)
+        assert "entries 0 to 3" in line
+        await wait_until(lambda: not any(cluster[name].store.damaged_segments for name in NAMES))
+        for name in NAMES:
+            with pytest.raises(DataDeletedError, match="lost"):
+                await cluster.read_payloads(name)
+            assert await cluster.read_payloads(name, None, 5) == written.payloads[4:]
+            assert len(list(cluster.get_shard_directory(name).glob("lost/*"))) == 1

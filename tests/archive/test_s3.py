@@ -1,0 +1,79 @@
+"""An S3 archive without the permission to list, and with Object Lock."""
+
+import asyncio
+import base64
+import hashlib
+from collections import Counter
+
+import pytest
+from aiohttp import web
+
+from gridtwin.errors import UnavailableError
+from gridtwin.log.object_stores import MissingObjectError, VerifiedObjects, open_object_store
+from tests.archive.support import NAMES, append_segments, archive_all, check_payloads
+from tests.log.harness import LogCluster
+
+
+async def test_a_locked_bucket_gets_each_object_once(tmp_path, s3):
+    settings = {"archive": "s3://readings/grid", "archive_endpoint_url": s3.url, "archive_after_s": 0}
+    async with LogCluster(tmp_path, **settings) as cluster:
+        written = await append_segments(cluster)
+        await archive_all(cluster)
+        await cluster.stop("a0")
+        cluster.wipe("a0")
+        await cluster.start("a0")
+        await check_payloads(cluster, written, NAMES)
+    keys = [item["Key"] for item in s3.client.list_object_versions(Bucket="readings", Prefix="grid/shard")["Versions"]]
+    assert set(Counter(keys).values()) == {1}
+    assert s3.client.head_object(Bucket="readings", Key=keys[0])["ObjectLockMode"] == "COMPLIANCE"
+
+
+@pytest.fixture
+async def strict_bucket(s3_environment):
+    """Answers as Amazon documents it for a locked bucket and no s3:ListBucket. SeaweedFS is more lenient in both."""
+    objects, state = {}, {"is_permitted": True}
+
+    def refuse(status, code):
+        return web.Response(status=status, text=f"<Error><Code>{code}</Code></Error>")
+
+    async def handle_request(request):
+        body = await request.read()
+        if not state["is_permitted"] or (request.method != "PUT" and request.path not in objects):
+            return refuse(403, "AccessDenied")
+        if request.method != "PUT":
+            return web.Response(body=objects[request.path])
+        if request.headers.get("Content-MD5") != base64.b64encode(hashlib.md5(body).digest()).decode():
+            return refuse(400, "InvalidRequest")
+        if request.path in objects and request.headers.get("If-None-Match") == "*":
+            return refuse(412, "PreconditionFailed")
+        objects[request.path] = body
+        return web.Response()
+
+    application = web.Application()
+    application.router.add_route("*", "/{key:.*}", handle_request)
+    runner = web.AppRunner(application)
+    await runner.setup()
+    await web.TCPSite(runner, "127.0.0.1", 0).start()
+    yield f"http://127.0.0.1:{runner.addresses[0][1]}", objects, state
+    await runner.cleanup()
+
+
+async def test_status_403_means_missing_only_while_the_marker_is_readable(strict_bucket):
+    url, stored, state = strict_bucket
+
+    def use_bucket():
+        objects = VerifiedObjects([open_object_store("s3://bucket/grid", url)])
+        objects.create_markers()
+        assert not objects.has_object("key")
+        with pytest.raises(MissingObjectError):
+            objects.verify_object("key", 0)
+        objects.write_bytes("key", b"content")
+        stored["/bucket/grid/key"] = b"damaged"
+        objects.write_bytes("key", b"content")
+        assert stored["/bucket/grid/key"] == b"content"
+        state["is_permitted"] = False
+        with pytest.raises(UnavailableError, match="403") as raised:
+            objects.has_object("key")
+        assert not isinstance(raised.value, MissingObjectError)
+
+    await asyncio.to_thread(use_bucket)
