@@ -37,8 +37,29 @@ One function maps a gateway's age and flush interval to current, late, silent or
 | **The largest advance in the last two windows of 2.35 s, starting from 2 s** | Chosen. An outage is longer than a window, so it is not learned. |
 
 Three withholding times (1, 2 and 3 s) became one, 1 s after the missed flush. On 8 random instances with 2 s flushes and no
-fault, coverage rose from 0.907 to 0.974. Withholding nothing at a current gateway was tried and failed a test: after a trip nearby,
-its old flows and newer ones gave an inferred power that was never true. So such a gateway still loses its inferred powers.
+fault, coverage rose from 0.907 to 0.974. A current gateway at first still lost its inferred powers after a step nearby, because its old
+flows and newer ones can give a power that was never true. Once the change hypothesis covered that, dropping the rule raised coverage from 0.925
+to 0.993 on 60 instances with slow flushes. One instance had a false value for over 1 s in both; the share of false values went from 2e-5 to 4e-5.
+
+The sequencer had its own definition, and it was the costliest. A gateway's reported time is clipped to the as-of time, so a slow gateway
+seemed to advance and be late once per flush. The extra lag ran to its maximum, and versions of `field_radial.toml` were 1.65 s old.
+Excusing gateways that had been 150 ms behind within 2.35 s gave 1.04 s: each added lag made more of them look fast. With a memory of 60 s, 0.58 s.
+
+## Sigmas under slow timing
+
+24 instances without a fault for each timing, all versions:
+
+| Timing | Within 1 sigma | Beyond 3 sigma | With steps up to about 10 sigma in the lag term |
+|---|---|---|---|
+| Prompt | 73.5% | 0.23% | Unchanged |
+| Scans of 4 s | 72.9% | 1.13% | 0.94% |
+| Flushes of 2 s | 73.8% | 0.61% | 0.55% |
+| Deadbands | 78.5% | 0.21% | Not run |
+| Mixed | 75.0% | 0.66% | 0.61% |
+
+The lag term left out changes that sensors report at once, which slow scans do not. Raising the cap on the mean age as well gave 0.85%, but the
+search uses that cap too, and recovered later. Weights do not fall with age beyond the frames' factor: that error is common to all
+readings ([sigma calibration](sigma-calibration.md)).
 
 ## Strong noise bursts
 

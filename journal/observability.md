@@ -136,3 +136,7 @@ others, where sigmas of tens of MW make the linearization invalid.
 Two more causes showed only on large grids and in replay. A stiff phase shifter started flat with 425 per unit of flow, and the voltages of
 the RTE cases collapsed; the shift is now spread over its loop first. And the retry of relaxed branches, once per second, withheld a third of a
 feeder's voltages for one version each time. It now follows new rank, and otherwise runs every 10 s.
+
+In `field_small.toml` and `field_radial.toml` (seed 1), 7.7 and 7.4% of the determinable values were `not_converged`. One bus without a solution kept
+every screening step short, so its whole area failed; such a bus now becomes a pocket. And relaxations were deferred to the next version at any
+time, now only in the 2 s after an outage starts or ends. That left 2.6 and 1.8%.

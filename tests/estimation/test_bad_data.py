@@ -168,7 +168,7 @@ def test_load_steps_show_at_once_although_the_flow_sensors_around_them_have_not_
     assert len(state.rejections) < 0.001 * len(sensors)
 
 
-def test_a_reading_that_returns_joins_the_quarantine_of_its_gateway(system):
+def test_voltages_that_return_do_not_readmit_the_reversed_powers_of_their_gateway(system):
     sensors, estimator = system.sensors, Estimator(system)
     gateway = sensors.gateway_index[find_flow_sensors(create_case(system), False, 3)[-1]]
     is_voltage = (sensors.gateway_index == gateway) & (sensors.kind == SensorKind.VOLTAGE_PU)
@@ -177,7 +177,8 @@ def test_a_reading_that_returns_joins_the_quarantine_of_its_gateway(system):
         case.value[(sensors.gateway_index == gateway) & np.isin(sensors.kind, POWER_KINDS)] *= -1
         case.is_present[is_voltage] = step == 2
         state = case.estimate(estimator, is_live=step > 0)
-    assert (state.buses["label"][sensors.element_index[is_voltage], 0] != Label.OBSERVED).all()
+        assert get_errors(case, state).max() < 6
+        assert (state.buses["label"][sensors.element_index[is_voltage], 2:] != Label.OBSERVED).all()
 
 
 def test_two_faulty_sensors_after_a_switching_event_do_not_discount_all_earlier_readings(system):

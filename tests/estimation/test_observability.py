@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from gridtwin.estimation.estimator import Estimator
+from gridtwin.estimation.explanations.screening import Screening
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.sensors import Readings, SensorKind
 from gridtwin.model.state import Label, Reason, ValueFlag
@@ -241,3 +242,28 @@ def test_the_labels_around_an_unobservable_region_do_not_change_every_second():
 def test_a_flat_start_converges_with_stiff_phase_shifters():
     case = create_plan_case("case6470rte", "both", 1)
     assert get_coverage(case.estimate()) > 0.99
+
+
+def test_screening_blames_a_bus_without_a_solution_and_not_its_area(monkeypatch):
+    case, worst_rows, run = create_case(create_system(300, 1)), [], Screening.run
+
+    def record_worst_row(screening, is_flat):
+        is_analyzed = run(screening, is_flat)
+        worst_rows.extend([screening.scores.argmax()] if screening.score > 50 else [])
+        return is_analyzed
+
+    monkeypatch.setattr(Screening, "run", record_worst_row)
+    bus, branch, side = find_leaf(case, FLOW_KINDS)
+    estimator = Estimator(case.system)
+    case.estimate(estimator)
+    case.is_present[case.find_sensors(range(4), bus)] = case.is_present[case.find_sensors(range(4, 7), branch)] = False
+    silence_balance(case, branch, 1 - side)
+    sensors = [case.find_sensors(kind, branch, side)[0] for kind in FLOW_KINDS]
+    transfer_limit_mw = case.system.grid.base_mva / case.system.grid.branches.reactance_pu[branch]
+    case.is_present[sensors], case.value[sensors] = True, (-2 * transfer_limit_mw, 0)
+    for _ in range(3):
+        case.time_us[:] = case.as_of_us = case.as_of_us + 100_000
+        state = case.estimate(estimator, is_live=True)
+    assert worst_rows[0] == 2 * bus + 1
+    assert state.buses["label"][bus, 0] == Label.UNKNOWN
+    assert get_coverage(state) > 0.95

@@ -7,7 +7,7 @@ import numpy as np
 from gridtwin.estimation.explanations import residuals
 from gridtwin.estimation.measurements import readings
 from gridtwin.estimation.network import breakers, islands, physics
-from gridtwin.estimation.network.layout import COMPONENT_DTYPE, Structure, Tables
+from gridtwin.estimation.network.layout import COMPONENT_DTYPE, MODE_SERIES, Structure, Tables
 from gridtwin.estimation.solver import convergence, sparse, starts
 
 DAMPING = 0.3
@@ -41,7 +41,9 @@ class Screening:
         if self._error > MAX_TRUSTED_SIGMAS and not is_flat:
             residual = self._fit(True)
         is_analyzed, self.score = residual >= QUIET_RESIDUAL_SIGMAS, 0.0
-        if is_analyzed:
+        if self._error == np.inf and self._score_runaway_buses():
+            is_analyzed = False
+        elif is_analyzed:
             self._solve(0.0)
             tables.variance_error[0], self.has_analyzed = 0.0, True
             sparse.compute_variances(tables, self._structure, False)
@@ -52,6 +54,20 @@ class Screening:
         is_plausible = np.abs(tables.point[: len(buses), 1][is_live] - 1).max(initial=0.0) < MAX_DEVIATION_PU
         self.is_trusted = bool(is_plausible and max(self.score, self._error, residual) < MAX_TRUSTED_SIGMAS)
         return is_analyzed
+
+    def _score_runaway_buses(self) -> bool:
+        """Score the buses whose steps never became short enough, so that they fail and not the area. Return if any."""
+        tables, structure = self._tables, self._structure
+        step = np.zeros_like(tables.point)
+        step[structure.variable_slot] = np.nan_to_num(structure.solution[:, :, 0])
+        excess = np.abs(step[: tables.own_count, 1]) / physics.MAX_MAGNITUDE_STEP_PU
+        ends = tables.ends[tables.ends["mode"] == MODE_SERIES]
+        angle_step = np.abs(step[ends["bus"], 0] - step[ends["far_bus"], 0])
+        np.maximum.at(excess, ends["bus"], angle_step / physics.MAX_ANGLE_STEP_RAD)
+        self.scores[:] = 0.0
+        self.scores[1 : 2 * tables.own_count : 2] = MAX_TRUSTED_SIGMAS * np.minimum(excess, 1e6) * (excess > 1)
+        self.score = float(self.scores.max())
+        return self.score > 0
 
     def _solve(self, damping: float) -> None:
         tables, structure = self._tables, self._structure

@@ -192,9 +192,10 @@ class Relaxation:
     def __init__(self, tables: Tables, gateway_count: int) -> None:
         self._tables = tables
         self._absent_at_us = np.zeros(gateway_count, np.int64)
-        self._last_absence_us = self._weak_at_us = 0
+        self._last_absence_us = self._weak_at_us = self._absent_count = self._absence_changed_at_us = 0
         self.was_weak = False
-        """Whether any branch has been relaxed recently."""
+        """Whether branches are being relaxed as an outage starts or ends. That recurs in many attempts, so each may
+        leave it to the next. Otherwise a relaxation gets its own round, and the values around it do not flicker."""
         self.has_new_relaxation = False
         """Whether a branch has been relaxed in this attempt."""
         self._has_relaxed = self._is_retry_due = False
@@ -225,13 +226,14 @@ class Relaxation:
         previous_us, self._loaded_at_us = self._loaded_at_us, as_of_us
         self._weak_at_us = as_of_us if self._has_relaxed else self._weak_at_us
         self.was_weak = as_of_us - self._weak_at_us < RETRY_INTERVAL_US
+        self.was_weak &= as_of_us - self._absence_changed_at_us < RETURN_DURATION_US
         if not self._has_relaxed:
             return False
         self._is_retry_due |= self._has_gained_evidence(tie_table, was_solve_final)
         is_steady = is_live and as_of_us - self._changed_at_us > RETURN_DURATION_US
         interval_us = STEADY_RETRY_INTERVAL_US if is_steady else RETRY_INTERVAL_US
         if is_timed := as_of_us // interval_us != previous_us // interval_us and not self._is_retry_due:
-            self._timed_retry_at_us, self.was_weak = as_of_us, not is_steady
+            self._timed_retry_at_us = as_of_us
         is_too_soon = is_live and 0 <= as_of_us - self._restored_at_us < MIN_RESTORATION_INTERVAL_US
         if is_timed or (self._is_retry_due and not is_too_soon):
             self._was_relaxed = self._tables.branches["is_relaxed"].copy() if is_timed else None
@@ -258,7 +260,10 @@ class Relaxation:
 
     def relax_returning_gateways(self, as_of_us: int, gateway_age_us: IndexArray) -> None:
         """Relax unmeasured branches in advance at gateways whose readings are still arriving after an outage."""
-        if gateway_age_us.max(initial=0) > MAX_READING_AGE_US:
+        absent_count = int(np.count_nonzero(gateway_age_us > MAX_READING_AGE_US))
+        if absent_count != self._absent_count:
+            self._absent_count, self._absence_changed_at_us = absent_count, as_of_us
+        if absent_count:
             self._absent_at_us[gateway_age_us > MAX_READING_AGE_US] = self._last_absence_us = as_of_us
         if as_of_us - self._last_absence_us < RETURN_DURATION_US:
             is_returning = (as_of_us - self._absent_at_us < RETURN_DURATION_US) & (self._absent_at_us < as_of_us)
