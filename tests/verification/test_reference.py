@@ -75,7 +75,7 @@ def test_flows_match_the_pi_model():
 
 @pytest.mark.parametrize("seed", range(12))
 def test_sigmas_and_determinability_match_a_dense_svd(seed):
-    kinds = [kind for kind in tuple(SensorKind)[:-1] if kind != SensorKind.CURRENT_KA]
+    kinds = tuple(SensorKind)[: SensorKind.CURRENT_KA]
     generator, grid, sensors, is_closed, network, variables = create_case(seed, kinds)
     # Whole elements lose their sensors; the slack bus keeps its angle sensor, which fixes the reference.
     is_kept = generator.random((2, len(grid.branches))) < 0.4
