@@ -245,4 +245,4 @@ def test_the_checker_passes_ten_changes_and_finds_a_planted_bug(tmp_path):
         reports.append(json.loads((tmp_path / "report.json").read_text()))
     assert "P13" in reports[0]["checked_promises"]
     assert reports[0]["violations"] == []
-    assert any(re.match("P13 .*after a model change", violation) for violation in reports[1]["violations"])
+    assert any(re.match("P13 .*probe-.* sent .* readings", violation) for violation in reports[1]["violations"])

@@ -1,5 +1,7 @@
 """A stored reading reaches its own sensor in every model, or none."""
 
+import itertools
+
 import numpy as np
 import pytest
 
@@ -10,13 +12,17 @@ from gridtwin.history.scanner import Scanner
 from gridtwin.history.tables import read_past_table
 from gridtwin.ingest.points import GatewayPoints
 from gridtwin.ingest.validation import RESULT_DTYPE, validate_batches
+from gridtwin.log.entries import Entry
 from gridtwin.model.catalog import PointCatalog, get_keys
 from gridtwin.model.sensors import SensorKind
 from gridtwin.protocol.batch import create_batches, encode_batch
 from gridtwin.protocol.gateway import ACKNOWLEDGEMENT
 from gridtwin.protocol.packing import BatchPacker
 from gridtwin.rollout.successor import build_successor
+from gridtwin.telemetry.columns import encode_columns
 from gridtwin.telemetry.layout import TableLayout
+from gridtwin.telemetry.live_table import LiveTable
+from gridtwin.telemetry.overrides import Override, encode_override
 from gridtwin.verification.model_plan import plan_changes
 from tests.history.test_scans import STREAM_IDS, Log
 from tests.telemetry.support import get_time_us
@@ -92,3 +98,31 @@ def test_every_model_reads_the_entries_of_earlier_and_later_models(systems, stor
     assert (len(cache._summaries) >= len(systems)) == (storage == "summarized")
     log.view.catalog.close()
     log.store.close()
+
+
+async def test_a_table_that_starts_as_a_copy_has_the_frames_of_a_rebuilt_one(systems):
+    areas, copy_count = list(range(systems[0].partition.area_count)), 0
+    for old, new in itertools.pairwise(systems):
+        override = Override("suppression", 7, "a", "b", get_time_us(1), get_time_us(60))
+        entries = [Entry(0, 0, get_time_us(s - 0.001), get_time_us(s), create_entry(old, s)) for s in range(3, 9)]
+        entries.append(Entry(0, 0, get_time_us(1), get_time_us(60), encode_override(override)))
+        scanned_counts = []
+
+        async def run_scan(function, entries=entries, scanned_counts=scanned_counts):
+            def scan(start_us, end_us, areas):
+                selected = [entry for entry in entries if entry.max_event_us >= start_us]
+                scanned_counts.append(len(selected))
+                return selected
+
+            return function(scan)
+
+        tables = []
+        for system in (old, new, new):
+            tables.append(LiveTable(TableLayout(system), areas, tables[0].table if len(tables) == 1 else None))
+            await tables[-1].rebuild(run_scan, lambda: np.full(len(areas), get_time_us(7.5)))
+        copy_count += scanned_counts[1] < scanned_counts[2]
+        for time_s in (7.5, 8.5):
+            copied, rebuilt = (item.table.build_columns(areas, get_time_us(time_s)) for item in tables[1:])
+            assert list(map(bytes, encode_columns(copied))) == list(map(bytes, encode_columns(rebuilt)))
+    # Only the last change brings sensors back.
+    assert copy_count == len(systems) - 2

@@ -36,7 +36,7 @@ from gridtwin.runtime.pipes import open_reply_stream, read_message
 from gridtwin.versions.codec import decode_keyframe, decode_state
 
 NICENESS = 10
-MAX_MODEL_COUNT = 2
+MAX_MODEL_COUNT = 1
 
 
 def decode_version(source: EncodedVersion) -> State:

@@ -51,7 +51,14 @@ class _Session:
         return None if text is None else self.parse_time(text, option)
 
 
-def _run_query(profile: Path, query: Callable[[_Session], Awaitable[Result]], **elements: str | None) -> Result:
+def _run_query(
+    profile: Path,
+    query: Callable[[_Session], Awaitable[Result]],
+    time: str | None = None,
+    known_at: int | None = None,
+    **elements: str | None,
+) -> Result:
+    """`elements` are resolved in the model of `time` as known at `known_at`, whose IDs the query takes."""
     import asyncio
 
     from gridtwin.client.operator import OperatorClient
@@ -60,8 +67,9 @@ def _run_query(profile: Path, query: Callable[[_Session], Awaitable[Result]], **
         async with OperatorClient(profile) as client:
             now_us = parse_time((await client.get_typed("/v1/time", {}, ClusterTime)).time)
             client.timeout_s = QUERY_TIMEOUT_S
+            time_us = _Session(client, now_us, {}).parse_optional_time(time, "--time or --end")
             element_ids = {
-                f"{kind}_id": find_element_id(await client.get_model(), kind, text)
+                f"{kind}_id": find_element_id(await client.get_past_model(time_us, known_at), kind, text)
                 for kind, text in elements.items()
                 if text is not None
             }
@@ -147,6 +155,8 @@ def show_series(
             point_count=point_count,
             revised=not published,
         ),
+        time=end,
+        known_at=known_at,
         bus=bus,
         branch=branch,
         breaker=breaker,
@@ -178,6 +188,8 @@ def show_events(
             **session.element_ids,
             limit=limit,
         ),
+        time=end,
+        known_at=known_at,
         breaker=breaker,
     )
     _print_answer(report, _format_events(report), as_json)
@@ -200,6 +212,8 @@ def show_provenance(
             version=known_at,
             time_us=session.parse_optional_time(time, "--time"),
         ),
+        time=time,
+        known_at=known_at,
         bus=bus,
         branch=branch,
         breaker=breaker,

@@ -7,11 +7,13 @@ import typer
 
 from gridtwin.cli.connections import Connections, create_context, run_operation
 from gridtwin.cli.options import ConfigArgument, print_progress
+from gridtwin.runtime.process import suspend_garbage_collection
 
 if TYPE_CHECKING:
     from gridtwin.model.system import System
 
 
+@suspend_garbage_collection()
 def apply_model(
     config_path: ConfigArgument,
     model: Annotated[Path, typer.Option(help="The whole new model, in any format of `model import`.")],

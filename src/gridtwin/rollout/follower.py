@@ -104,6 +104,10 @@ class ModelFollower:
         is_confirmed = time.monotonic() - self._confirmed_at_s < 2 * POLL_INTERVAL_S * self._poll_factor
         return self._candidate is not None or self._incoming_hash is not None or not is_confirmed
 
+    def is_proposed(self, system: System, base: System) -> bool:
+        """Return whether `system` directly follows the active model `base`, and no version is known to have it yet."""
+        return base is self._system and self._incoming_hash is None and self.is_incoming(system)
+
     def is_incoming(self, system: System) -> bool:
         """Return whether `system` is being prepared to become the active model."""
         return system.content_hash in (self._incoming_hash, self._candidate and self._candidate.change.model_hash)

@@ -6,6 +6,7 @@ import fcntl
 import os
 import shutil
 import time
+from collections.abc import Iterable
 from pathlib import Path
 
 import zstandard
@@ -16,15 +17,15 @@ from gridtwin.model.storage import MANIFEST_NAME, load_system, read_content_hash
 from gridtwin.model.system import System
 from gridtwin.rollout.records import ModelRecord
 from gridtwin.runtime.config import ClusterConfig
-from gridtwin.runtime.files import write_file_atomically
 from gridtwin.versions.manifest import Activation, Manifest, decode_record, encode_record
 
 COPIES_DIRECTORY_NAME = "_models"
 """No node can have this name."""
 IN_USE_MARKER_NAME = "in-use"
 """In the directory of a cluster's first model, which `model import` then refuses to replace."""
-CHUNK_BYTES = 2 << 20
+CHUNK_BYTES = 4 << 20
 """Before compression. A model is transferred in pieces, so that it never holds up a result part for long."""
+CONCURRENT_CHUNK_COUNT = 4
 KEPT_COPY_COUNT = 4
 MIN_COPY_LIFETIME_S = 300.0
 """A copy stays for this long after its last use, because a child process may be about to open it."""
@@ -41,10 +42,14 @@ class ModelStore:
 
     async def put_model(self, description: bytes, arrays: bytes, earlier: list[Activation]) -> BlobRef:
         """Store the two files of a system directory, and return their ModelRecord."""
-        view, chunks = memoryview(arrays), []
-        for start in range(0, len(arrays), CHUNK_BYTES):
-            data = await asyncio.to_thread(zstandard.compress, view[start : start + CHUNK_BYTES], 1)
-            chunks.append(await self._blobs.put(data))
+        view, semaphore = memoryview(arrays), asyncio.Semaphore(CONCURRENT_CHUNK_COUNT)
+
+        async def put_chunk(start: int) -> BlobRef:
+            async with semaphore:
+                data = await asyncio.to_thread(zstandard.compress, view[start : start + CHUNK_BYTES], 1)
+                return await self._blobs.put(data)
+
+        chunks = await asyncio.gather(*map(put_chunk, range(0, len(arrays), CHUNK_BYTES)))
         return await self._blobs.put(encode_record(ModelRecord(description, chunks, earlier)))
 
     async def list_activations(self, manifest: Manifest) -> list[Activation]:
@@ -102,9 +107,15 @@ class ModelStore:
 
     async def _download_model(self, model_hash: str, reference: BlobRef, path: Path) -> None:
         record = decode_record(await self._blobs.get(reference), ModelRecord)
-        chunks = [await asyncio.to_thread(zstandard.decompress, await self._blobs.get(ref)) for ref in record.chunks]
-        await asyncio.to_thread(_write_copy, path / f"{model_hash}.bin", chunks)
-        await asyncio.to_thread(write_file_atomically, path / MANIFEST_NAME, record.description)
+        semaphore = asyncio.Semaphore(CONCURRENT_CHUNK_COUNT)
+
+        async def get_chunk(chunk: BlobRef) -> bytes:
+            async with semaphore:
+                return await self._blobs.get(chunk)
+
+        chunks = await asyncio.gather(*map(get_chunk, record.chunks))
+        await asyncio.to_thread(_write_copy, path / f"{model_hash}.bin", map(zstandard.decompress, chunks))
+        await asyncio.to_thread(_write_copy, path / MANIFEST_NAME, [record.description])
 
 
 def record_use(path: Path) -> bool:
@@ -116,13 +127,11 @@ def record_use(path: Path) -> bool:
     return False
 
 
-def _write_copy(path: Path, chunks: list[bytes]) -> None:
-    """Sync piece by piece: one sync of the whole file would delay the log's syncs on the same disk."""
+def _write_copy(path: Path, chunks: Iterable[bytes]) -> None:
+    """A sync would delay the log's syncs on the same disk. A copy that a crash has damaged fails its hash."""
     temporary_path = path.with_suffix(".tmp")
-    with temporary_path.open("wb", buffering=0) as file:
-        for chunk in chunks:
-            file.write(chunk)
-            os.fdatasync(file.fileno())
+    with temporary_path.open("wb") as file:
+        file.writelines(chunks)
     temporary_path.replace(path)
 
 

@@ -4,8 +4,6 @@ from dataclasses import replace
 from typing import Any
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from gridtwin.arrays import IndexArray, TextArray
@@ -122,8 +120,7 @@ def _assign_points(points: Points, known: Points, gateway_count: int) -> Points:
     dtype = np.dtype(
         [(name, np.result_type(getattr(points, name), getattr(known, name))) for name in _IDENTITY_COLUMNS]
     )
-    found = pc.index_in(_encode_identities(points, dtype), _encode_identities(known, dtype))
-    rows = np.nan_to_num(found.to_numpy(zero_copy_only=False), nan=-1).astype(np.int32)
+    rows = _find_identities(_encode_identities(points, dtype), _encode_identities(known, dtype))
     points.sensor_key[:], points.wire_index[:] = known.sensor_key[rows], known.wire_index[rows]
     added = np.flatnonzero(rows < 0)
     added = added[np.argsort(points.gateway_key[added], kind="stable")]
@@ -137,11 +134,27 @@ def _assign_points(points: Points, known: Points, gateway_count: int) -> Points:
     return select_rows(known, retired_rows[np.argsort(known.sensor_key[retired_rows])])
 
 
-def _encode_identities(points: Points, dtype: np.dtype[Any]) -> pa.Array:
-    records = np.empty(len(points), dtype)
+def _encode_identities(points: Points, dtype: np.dtype[Any]) -> NDArray[np.uint64]:
+    """Return shape (len(points), word_count)."""
+    words = np.zeros((len(points), -(-dtype.itemsize // 8)), np.uint64)
+    records = np.ndarray(len(points), dtype, words, strides=words.strides[:1])
     for name in _IDENTITY_COLUMNS:
         records[name] = getattr(points, name)
-    return pa.Array.from_buffers(pa.binary(dtype.itemsize), len(records), [None, pa.py_buffer(records.view(np.uint8))])
+    return words
+
+
+def _find_identities(queries: NDArray[np.uint64], known: NDArray[np.uint64]) -> IndexArray:
+    """Return each query's row in `known`, or -1. Sorting hashes is several times faster than sorting identities."""
+    generator = np.random.default_rng(0)
+    while True:
+        factors = generator.integers(2**64, size=known.shape[1], dtype=np.uint64) | np.uint64(1)
+        known_hashes, hashes = ((words ^ words >> np.uint64(32)) @ factors for words in (known, queries))
+        order, query_order = np.argsort(known_hashes), np.argsort(hashes)
+        if np.diff(known_hashes[order]).all():
+            break
+    rows = np.empty(len(queries), np.int32)
+    rows[query_order] = order[np.minimum(np.searchsorted(known_hashes[order], hashes[query_order]), len(known) - 1)]
+    return np.where((known[rows] == queries).all(axis=1), rows, -1).astype(np.int32)
 
 
 def _list_earlier_tables(old: PointCatalog, new: PointCatalog) -> TextArray:

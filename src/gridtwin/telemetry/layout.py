@@ -1,9 +1,10 @@
 """The arrays of a latest-value table, and the sensor groupings through which its kernels read them."""
 
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array, RecordArray
 from gridtwin.model.catalog import PointCatalog
@@ -112,7 +113,7 @@ class TableLayout:
         """The gateway of each quantity's first sensor."""
         self.max_group_size = int(np.diff(self.quantity_groups.start).max(initial=1))
 
-    def get_lookback_us(self, sensors: BoolArray | slice) -> Int64Array:
+    def get_lookback_us(self, sensors: NDArray[Any] | slice) -> Int64Array:
         """Return, for each of `sensors`, the age of the oldest reading that a frame needs."""
         on_change_us = ANALOG_INTEGRITY_INTERVAL_US + MAX_READING_AGE_US + MAX_CLOCK_LEAD_US
         periodic_us = 1000 * self.timing["max_age_ms"][sensors].astype(np.int64)

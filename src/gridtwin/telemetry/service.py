@@ -153,7 +153,10 @@ class FrameService:
 
     async def _prepare_table(self, system: System) -> LiveTable:
         await self.ready.wait()
-        table = LiveTable(await asyncio.to_thread(TableLayout, system), self._areas)
+        layout = await asyncio.to_thread(TableLayout, system)
+        active = self.models.active
+        is_successor = self._context.models.is_proposed(system, active.layout.system)
+        table = LiveTable(layout, self._areas, active.table if is_successor else None)
         self._tables.append(table)
         try:
             await self._rebuild_table(table)

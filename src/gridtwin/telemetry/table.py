@@ -36,7 +36,7 @@ class TelemetryTable:
         self.arrays = layout.create_arrays()
         self._is_area_included = np.zeros(area_count, np.bool_)
         self._is_area_included[list(areas)] = True
-        self._area_has_future = np.zeros(area_count, np.bool_)
+        self.area_has_future = np.zeros(area_count, np.bool_)
         self._payloads = apply.create_payload_list()
         self._first_payload_number = 0
         self._pending: RecordArray = np.empty(0, apply.PENDING_DTYPE)
@@ -62,7 +62,7 @@ class TelemetryTable:
             self.layout.gateway_area,
             self._is_area_included,
             self.area_as_of_us,
-            self._area_has_future,
+            self.area_has_future,
             self._payloads,
             self._first_payload_number,
             self._pending,
@@ -73,7 +73,7 @@ class TelemetryTable:
 
     def add_readings(self, readings: Readings) -> None:
         """Add valid readings that are at or before the as-of time or marked FUTURE, in float64."""
-        self._area_has_future[:] = True
+        self.area_has_future[:] = True
         apply.apply_columns(
             self.arrays,
             np.array(readings.sensor_index, np.int32),
@@ -137,7 +137,7 @@ class TelemetryTable:
         excluded_count = voting.exclude_unusable_readings(
             self._voting,
             self.arrays.marks,
-            self._area_has_future,
+            self.area_has_future,
             suppressed,
             layout.sensor_start,
             areas,

@@ -36,6 +36,7 @@ PROBE_STEP_PU = 2.0**-12
 OFFLINE_CHANGE_INDICES = range(3, 7)
 """During these changes the probe gateway is disconnected, and spools with its first point list."""
 TIMEOUT_S = 60.0
+CONCURRENT_CHECK_COUNT = 4
 
 
 @dataclass(frozen=True)
@@ -182,12 +183,17 @@ class ModelChanger:
             self._findings.add_note(f"a request before a model change failed: {error}")
 
     async def _check_answers(self) -> None:
-        for description, request, answer in self._answers:
+        semaphore = asyncio.Semaphore(CONCURRENT_CHECK_COUNT)
+
+        async def check_answer(description: str, request: Callable[[], Awaitable[Any]], answer: Any) -> None:
             try:
-                if await request() != answer:
-                    self._findings.add_violation("P13", f"{description} differs after a model change")
+                async with semaphore:
+                    if await request() != answer:
+                        self._findings.add_violation("P13", f"{description} differs after a model change")
             except GridtwinError as error:
                 self._findings.add_violation("P13", f"{description} is unreadable after a model change: {error}")
+
+        await asyncio.gather(*(check_answer(*item) for item in self._answers))
 
     async def _check_activations(self, client: OperatorClient) -> None:
         """Each model is in force from exactly the version that the command printed, and is the one that it read."""
