@@ -42,7 +42,8 @@ def measure_instance(seed):
             verdict = "unknown" if row["label"] == Label.UNKNOWN else "right" if row["value"] == true_value else "wrong"
             counts[f"{sensor}.{verdict}"] += 1
             counts[f"{sensor}.conflict"] += bool(row["flags"] & ValueFlag.CONFLICT.value)
-            if verdict == "wrong":
+            counts[f"{sensor}.critical"] += bool(row["flags"] & ValueFlag.CRITICAL.value)
+            if verdict == "wrong" and not row["flags"]:
                 print(f"seed {seed}: {instance.faults[0]} ({result.description}) published {row} for {true_value}")
     return instance.faults[0], counts
 

@@ -5,6 +5,7 @@ import io
 import json
 
 import numpy as np
+import pandapower
 import pytest
 
 from gridtwin.model.export import export_state
@@ -19,6 +20,7 @@ from tests.settings.network import (
     get_settings,
     is_estimate_right,
     list_points,
+    solve_network,
     write_model,
 )
 
@@ -33,9 +35,9 @@ def directory(tmp_path_factory):
     return directory
 
 
-def estimate_exports(directory, net, reported):
+def estimate_exports(directory, net, reported, omitted=None):
     """Return a function from a format to that export of the estimate."""
-    rows = [f"{point[0]},{EVENT_TIME},{point[-1]}" for point in list_points(net, reported)]
+    rows = [f"{point[0]},{EVENT_TIME},{point[-1]}" for point in list_points(net, reported) if point[0] != omitted]
     (directory / "readings.csv").write_text("\n".join(["sensor_id,event_time,value", *rows]))
     result = estimate_files(directory / "net.json", directory / "sensors.csv", directory / "readings.csv", None, 2)
     return lambda file_format: export_state(result.system, result.state, None, 1, result.as_of_us, file_format)
@@ -89,3 +91,20 @@ def test_settings_are_unknown_without_a_frame(tmp_path):
     state = create_unknown_state(len(system.grid.buses), len(system.grid.branches), 0)
     document = json.loads(export_state(system, state, None, 1, 1, "json"))
     assert get_settings(document) == dict.fromkeys(MOVED, (None, "unknown", []))
+
+
+def test_a_shunt_step_that_nothing_can_check_is_critical(directory):
+    document = json.loads(estimate_exports(directory, create_network(MOVED), MOVED, omitted="q-6")("json"))
+    assert get_settings(document)["capacitor"] == (3, "observed", ["critical"])
+
+
+def test_a_stuck_shunt_at_a_metered_bus_without_load(tmp_path):
+    """The bus's Q sensor and its zero injection agree with each other, so neither has a residual by itself."""
+    write_model(tmp_path)
+    nets = [create_network(MODEL_SETTINGS | {"capacitor": step}) for step in (1, 3)]
+    for net in nets:
+        net.load.loc[net.load.bus == 6, "in_service"] = False
+    pandapower.to_json(nets[0], str(tmp_path / "net.json"))
+    document = json.loads(estimate_exports(tmp_path, solve_network(nets[1]), MODEL_SETTINGS)("json"))
+    assert get_settings(document)["capacitor"] == (3, "inferred", ["conflict"])
+    assert is_estimate_right(document, nets[1])

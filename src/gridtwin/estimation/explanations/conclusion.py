@@ -79,6 +79,9 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     assumptions = hypotheses.create_assumptions(frozenset(h for h in shared if h.kind != Kind.REVERSED_GATEWAY))
     lasting, obsolete, is_rejected = _divide_variances(search, plausible, shared)
     assumptions.added_variances[: len(lasting)] = np.maximum(lasting, obsolete)
+    # An injection reading excludes the shunt, so it constrains the flows only as far as the shunt is known.
+    for rows, shunt_variance in (hypotheses.get_effect(item) for item in shared if item.kind == Kind.SHUNT):
+        assumptions.added_variances.flat[rows] = np.maximum(assumptions.added_variances.flat[rows], shunt_variance)
     reports = hypotheses.get_trusted_reports(shared).copy()
     reports[[item.subject for item in shared if item.kind == Kind.POSITION]] = UNREPORTED
     # Near a disturbance, a status that has not followed the far end's opening needs the flows' confirmation.

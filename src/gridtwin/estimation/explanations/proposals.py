@@ -27,7 +27,10 @@ def rank_local_hypotheses(hypotheses: Hypotheses, analysis: Analysis) -> list[tu
     shunt_variances = hypotheses.shunt_variances[:, None]
     shunt_gains = analysis.compute_gains(slice(bus_count, 2 * bus_count), shunt_variances)[:, 1]
     constrained = layout.constrained_buses
-    shunt_gains[constrained] += analysis.compute_gains(constraints, shunt_variances[constrained])[:, 1]
+    constraint_elements = np.arange(layout.constraint_start, layout.prior_start)
+    shunt_gains[constrained] = analysis.compute_joint_gains(
+        bus_count + constrained.astype(np.int64), constraint_elements, shunt_variances[constrained]
+    )[:, 1]
     impedance_gains = sum(
         analysis.compute_gains(block, parameters.IMPEDANCE_SIGMA**2 * analysis.sensitivities[block]).max(axis=1)
         for block in (links, balances)

@@ -33,6 +33,8 @@ class SettingLabeller:
         is_member = (system.sensors.kind[first:stop] != SensorKind.BREAKER) & (setting >= 0)
         self._sensors, self._sensor_setting = first + np.flatnonzero(is_member), setting[is_member]
 
+        is_loaded = ~system.grid.buses.is_zero_injection[self._bus_index]
+        self._loaded_shunts = np.flatnonzero((rows["kind"] == SettingKind.SHUNT_STEP) & is_loaded)
         generators = system.grid.generators
         self._statuses = np.flatnonzero(rows["kind"] == SettingKind.GENERATOR_STATUS)
         self._generator_buses, self._status_bus = np.unique(self._bus_index[self._statuses], return_inverse=True)
@@ -55,6 +57,14 @@ class SettingLabeller:
         rows = reports.rows.copy()
         rows["reason"] = Reason.NO_EVIDENCE
         _set_values(rows, reports.is_fresh, rows["reported_value"], Label.OBSERVED, Reason.MEASURED)
+        if len(self._loaded_shunts):
+            # At a bus with an injection, only a Q sensor can tell that injection from a shunt.
+            is_unchecked = (
+                state.buses["label"][self._bus_index[self._loaded_shunts] - self._first_bus, 3] != Label.OBSERVED
+            )
+            rows["flags"][self._loaded_shunts] = ValueFlag.CRITICAL.value * (
+                is_unchecked & reports.is_fresh[self._loaded_shunts]
+            )
         for index in self._find_suspects(parameters):
             self._test_position(rows, index, parameters)
         if len(self._statuses):
@@ -142,7 +152,8 @@ class SettingLabeller:
         _set_values(rows, is_stopped & ~is_offline, 0, Label.INFERRED, Reason.INFERRED_FROM_FLOWS)
         # The unit's own breaker may well be closed on a de-energized bus.
         is_conflict = (has_output & is_offline) | (is_stopped & is_online & ~is_dead)
-        rows["flags"] = ValueFlag.CONFLICT.value * is_conflict
+        is_unchecked = np.isnan(p_mw) & ~is_dead & (is_online | is_offline)
+        rows["flags"] = ValueFlag.CONFLICT.value * is_conflict + ValueFlag.CRITICAL.value * is_unchecked
 
     def _add_rejections(self, rejections: RecordArray, is_conflict: BoolArray) -> RecordArray:
         is_new = is_conflict[self._sensor_setting] & ~np.isin(self._sensors, rejections["sensor_index"])
