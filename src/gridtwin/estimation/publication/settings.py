@@ -152,7 +152,9 @@ class SettingLabeller:
         _set_values(rows, is_stopped & ~is_offline, 0, Label.INFERRED, Reason.INFERRED_FROM_FLOWS)
         # The unit's own breaker may well be closed on a de-energized bus.
         is_conflict = (has_output & is_offline) | (is_stopped & is_online & ~is_dead)
-        is_unchecked = np.isnan(p_mw) & ~is_dead & (is_online | is_offline)
+        is_unchecked = (np.isnan(p_mw) | (is_online & (np.abs(p_mw) <= tolerance_mw))) & (
+            rows["label"] == Label.OBSERVED
+        )
         rows["flags"] = ValueFlag.CONFLICT.value * is_conflict + ValueFlag.CRITICAL.value * is_unchecked
 
     def _add_rejections(self, rejections: RecordArray, is_conflict: BoolArray) -> RecordArray:
