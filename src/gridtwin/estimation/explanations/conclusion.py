@@ -213,7 +213,6 @@ def _divide_variances(
         else:
             is_old = bool(hypotheses.is_obsolete.flat[rows].all())
             is_near = late_hop_counts[hypotheses.find_buses(hypothesis)].min() <= parameters.CLUSTER_HOP_COUNT
-            is_near |= late_hop_counts.min() == 0 and hypotheses.evidence.readings["is_late"].flat[rows].all()
             is_faulty = hypothesis in likeliest and not (is_old or is_near)
         target = obsolete if is_old else lasting
         target.flat[rows] = np.maximum(target.flat[rows], variances)

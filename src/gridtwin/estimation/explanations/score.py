@@ -124,6 +124,7 @@ class Scorer:
         self._flow_limits = np.minimum(
             parameters.MAX_DROP_PU / np.maximum(np.abs(evidence.ends["impedance"]), 1e-3), supply
         )
+        self._reading_count = np.count_nonzero(np.isfinite(self.variances[: len(readings)]))
         self.solve_count = 0
 
     def create_start(self, assumptions: Assumptions) -> FloatArray:
@@ -167,7 +168,8 @@ class Scorer:
             squares, error = equations.take_region_step(layout, problem, structure, point, self._rows)
             if not np.isfinite(squares):
                 return Fit(np.inf, start, False)
-            if parameters.EQUATION_TOLERANCE_RATIO * error < max(0.5, 0.05 * np.sqrt(squares)):
+            misfit = np.sqrt(max(squares - self._reading_count, 0.0))
+            if parameters.EQUATION_TOLERANCE_RATIO * error < max(0.5, 0.05 * misfit):
                 return Fit(squares, point, True)
         return Fit(squares, point, False)
 

@@ -47,7 +47,6 @@ class Search:
     def __init__(self, scorer: Scorer) -> None:
         self.scorer, self.hypotheses = scorer, Hypotheses(scorer)
         self.best = self.carried = EMPTY
-        self.is_complete = False
         self.costs: dict[Explanation, float] = {}
         """Of the solved explanations, and as predicted for their neighbours."""
         self._fits: dict[Explanation, Fit] = {}
@@ -72,10 +71,7 @@ class Search:
         self._redundancies, self._freedom = analysis.redundancies.ravel(), analysis.freedom
         yield from self._solve(carried)
         yield from self._explore(self.best, EMPTY)
-        if any(item.kind >= Kind.FAILED_GATEWAY for item in self.best):
-            # A hypothesis about many rows may have made the single ones before it superfluous.
-            for hypothesis in sorted(item for item in self.best - failures if item.kind < Kind.FAILED_GATEWAY):
-                yield from self._solve(self.best - {hypothesis})
+        yield from self._prune()
         challenged: set[Explanation] = set()
         while self.scorer.solve_count < MAX_SOLVE_COUNT:
             best = self.best
@@ -93,7 +89,19 @@ class Search:
                 yield from self._explore(best - removed, removed, 1)
             if self.best != best:
                 yield from self._explore(self.best, EMPTY)
-        self.is_complete = self.scorer.solve_count < MAX_SOLVE_COUNT
+        if self.scorer.solve_count >= MAX_SOLVE_COUNT:
+            yield from self._prune()
+
+    def _prune(self) -> Steps[None]:
+        """Drop the single hypotheses that one about many rows has made superfluous, or that only helped it converge."""
+        if all(item.kind < Kind.FAILED_GATEWAY for item in self.best):
+            return
+        for hypothesis in sorted(self.best - self.hypotheses.evident_failures):
+            reduced, self._start = self.best - {hypothesis}, self._fits[self.best].point
+            if hypothesis.kind < Kind.FAILED_GATEWAY and reduced != self.best:
+                self._fits.pop(reduced, None)
+                self._analyses.pop(reduced, None)
+                yield from self._solve(reduced)
 
     def get_fit(self, explanation: Explanation) -> Fit:
         return self._fits[explanation]
