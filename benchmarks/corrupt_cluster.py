@@ -44,7 +44,7 @@ TARGETS = {
     "log": ("open_segment", "sealed_segment", "compacted_segment", "catalog", "catalog", "identity"),
     "etcd": ("head", "head", "other_key", "other_key", "database_page", "write_ahead_log", "revisions"),
 }
-LOG_SETTINGS = {"segment_bytes": 2**19, "compact_after_s": 15.0, "scrub_interval_s": 10.0}
+LOG_SETTINGS = {"segment_bytes": 2**19, "compaction": True, "compact_after_s": 15.0, "scrub_interval_s": 10.0}
 """Small segments and short intervals, so that a run of minutes has every kind of file and several scrubs."""
 
 

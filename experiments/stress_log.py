@@ -77,6 +77,7 @@ async def run_stress(directory, duration_s):
     codec = ThreadCodec(build_system(grid, create_sensors(grid, 500, 4, 1), 2))
     settings = {"segment_bytes": 100_000, "compact_after_s": 1, "archive_after_s": 6, "replace_after_s": 3}
     settings["archive_is_redundant"] = True
+    settings["compaction"] = True
     limits = {"window_bytes": 50_000}
     acknowledged, answers, faults = set(), {}, Counter()
     async with LogCluster(directory, 1, 1, codec, limits, archive=str(directory / "archive"), **settings) as cluster:

@@ -40,7 +40,7 @@ def create_cluster(name, directory):
         build_system(grid, create_sensors(grid, 1500, 12, seed=1), 4),
         Layout(**counts | getattr(get_schedule(name), "layout", {})),
         estimation=EstimationConfig(version_interval_ms=200.0),
-        log=LogConfig(replace_after_s=8.0, compact_after_s=20.0),
+        log=LogConfig(replace_after_s=8.0, compaction=True, compact_after_s=20.0),
     )
 
 

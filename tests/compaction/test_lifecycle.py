@@ -88,6 +88,15 @@ async def test_answers_survive_compaction_a_restart_corruption_and_the_loss_of_a
         assert list_files(cluster, "a0", "*/*/*.parquet")
 
 
+async def test_no_segment_is_rewritten_by_default(small_system, codec, tmp_path):
+    async with LogCluster(tmp_path, codec=codec, segment_bytes=12_000, compact_after_s=0) as cluster:
+        await append_readings(cluster, small_system)
+        await cluster.seal(*NAMES)
+        for name in NAMES:
+            await cluster.services[name].maintenance.compact_segments()
+            assert {path.suffix for path in list_files(cluster, name)} == {".seg"}
+
+
 async def test_a_returning_replica_gets_recent_readings_that_were_compacted_meanwhile(small_system, codec, tmp_path):
     async with LogCluster(tmp_path, codec=codec, segment_bytes=12_000) as cluster:
         await append_readings(cluster, small_system)
@@ -102,6 +111,7 @@ async def test_a_returning_replica_gets_recent_readings_that_were_compacted_mean
 
 
 async def check_archiving(system, codec, directory, **settings):
+    settings["compaction"] = True
     async with LogCluster(directory, codec=codec, compact_after_s=0, archive_after_s=0, **settings) as cluster:
         answers = await append_readings(cluster, system)
         ref = await retry_call(cluster.blobs.put, b"result")

@@ -74,6 +74,7 @@ def test_packing_changes_no_frame(as_of_s):
     readings = [("p1", -tenths / 10, tenths, 2 * (tenths < 8)) for tenths in range(30)]
     readings += [("cb-change", -tenths / 10, 1 + tenths // 7 % 2) for tenths in range(30)]
     readings += [("v", -tenths / 10, 1.0) for tenths in range(30)] + [("v", -2.0, 1.5)]
-    plain, packed = (create_payload("gw-a", readings, (-5, 0), can_pack=can_pack) for can_pack in (False, True))
+    packed = create_payload("gw-a", readings, (-5, 0))
+    plain = unpack_payload(packed)
     assert len(packed) < len(plain)
     assert build_view(packed, as_of_s=as_of_s).encode() == build_view(plain, as_of_s=as_of_s).encode()

@@ -91,7 +91,7 @@ def get_area(sensor_id):
     return int(layout.gateway_area[layout.sensor_gateway[get_sensor(sensor_id)]])
 
 
-def create_payload(gateway_id, readings=(), claim=None, arrival_s=None, clock_lead_s=0.0, can_pack=True):
+def create_payload(gateway_id, readings=(), claim=None, arrival_s=None, clock_lead_s=0.0):
     """`readings` are (sensor_id, offset_s, value[, quality]); `claim` is (from, until) in seconds from NOW_US."""
     layout = get_layout()
     rows = [(get_wire_index(name), get_time_us(time_s), value, *rest, 0)[:4] for name, time_s, value, *rest in readings]
@@ -110,7 +110,7 @@ def create_payload(gateway_id, readings=(), claim=None, arrival_s=None, clock_le
         results := np.zeros(len(batches), RESULT_DTYPE),
         np.zeros(len(batches) * ACKNOWLEDGEMENT.size, np.uint8),
     )
-    return _PACKER.pack_batches(payload, results["offset"].copy(), can_pack)
+    return _PACKER.pack_batches(payload, results["offset"].copy())
 
 
 class FrameView:

@@ -19,11 +19,11 @@ from gridtwin.ingest.points import GatewayPoints
 from gridtwin.ingest.shares import MAX_BATCHES_PER_S, GatewayShares
 from gridtwin.ingest.validation import RESULT_DTYPE, Verdict, create_rejection, validate_batches
 from gridtwin.log.entries import EntryId, StreamKind
+from gridtwin.log.segment import get_record_bytes
 from gridtwin.protocol.batch import READING_SIZE
 from gridtwin.protocol.gateway import ACKNOWLEDGEMENT, Refusal, RefusalCause, encode_control
 from gridtwin.protocol.packing import BatchPacker
 
-PACKED_RECORD_VERSION = 2
 MAX_GROUP_BYTES = 2 << 20
 MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 4.0
@@ -50,8 +50,6 @@ class WritableLog(Protocol):
     free_bytes: float
 
     def get_pending_bytes(self, kind: StreamKind) -> int: ...
-
-    def get_common_record_version(self) -> int: ...
 
     def append(
         self, kind: StreamKind, payload: bytes, min_event_us: int, max_event_us: int, plain_bytes: int
@@ -106,7 +104,7 @@ class Committer:
         shares: GatewayShares,
         get_time_us: Callable[[], int],
     ) -> None:
-        self.replayed_reading_count = 0
+        self.replayed_reading_count = self.written_reading_count = self.written_bytes = 0
         self.points = points
         self._log = log
         self._admission = admission
@@ -230,8 +228,9 @@ class Committer:
         max_time_us: int,
         responses: _Responses,
     ) -> None:
-        can_pack = self._log.get_common_record_version() >= PACKED_RECORD_VERSION
-        entry = self._packer.pack_batches(payload, batches["offset"].copy(), can_pack)
+        entry = self._packer.pack_batches(payload, batches["offset"].copy())
+        self.written_reading_count += responses.reading_count
+        self.written_bytes += get_record_bytes(len(entry))
         future = self._log.append(kind, entry, min_time_us, max_time_us, responses.reading_count * READING_SIZE)
         future.add_done_callback(functools.partial(self._answer_entry, kind, responses))
 

@@ -253,6 +253,8 @@ class IngestServer:
             "connection_count": len(self._connections),
             "backlog_reading_count": self._count_backlog_readings(),
             "replay_readings_per_s": round(self._replay_readings_per_s),
+            "written_reading_count": self._committer.written_reading_count,
+            "written_bytes": self._committer.written_bytes,
         }
 
     def _close_revoked_connections(self) -> None:

@@ -179,14 +179,14 @@ def _copy_bytes(source: ByteArray, target: ByteArray) -> None:
 
 @compile_leaf_kernel
 def _pack_batches(
-    payload: ByteArray, offsets: IndexArray, can_pack: bool, output: ByteArray, scratch: RecordArray, rows: IndexArray
+    payload: ByteArray, offsets: IndexArray, output: ByteArray, scratch: RecordArray, rows: IndexArray
 ) -> int:
     end = 0
     for offset in offsets:
         header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
         plain_size, target = HEADER_SIZE + header["reading_count"] * READING_SIZE, output[end:]
         readings = payload[offset + HEADER_SIZE : offset + plain_size].view(_WORD_READING_DTYPE)
-        size = min(_pack_readings(readings, target, scratch, rows), plain_size) if can_pack else plain_size
+        size = min(_pack_readings(readings, target, scratch, rows), plain_size)
         _copy_bytes(payload[offset : offset + (HEADER_SIZE if size < plain_size else size)], target)
         header = target[:HEADER_SIZE].view(HEADER_DTYPE)[0]
         header["size"] = size
@@ -203,13 +203,11 @@ class BatchPacker:
         self._scratch = np.empty(MAX_READING_COUNT, _WORD_READING_DTYPE)
         self._rows = np.empty((3, MAX_READING_COUNT + MIN_RUN_COUNT), np.int32)
 
-    def pack_batches(self, payload: bytearray, offsets: IndexArray, can_pack: bool = True) -> bytes:
+    def pack_batches(self, payload: bytearray, offsets: IndexArray) -> bytes:
         """Return an entry of the validated batches at `offsets`. A batch that would not shrink keeps its form."""
         if len(self._output) < len(payload) + MAX_BATCH_SIZE:  # An attempt can be up to a fifth larger than its batch.
             self._output = np.empty(len(payload) + 2 * MAX_BATCH_SIZE, np.uint8)
-        size = _pack_batches(
-            np.frombuffer(payload, np.uint8), offsets, can_pack, self._output, self._scratch, self._rows
-        )
+        size = _pack_batches(np.frombuffer(payload, np.uint8), offsets, self._output, self._scratch, self._rows)
         return self._output[:size].tobytes()
 
 

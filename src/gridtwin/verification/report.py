@@ -53,6 +53,7 @@ RATIOS = {
     "acknowledged_within_1_s_fraction": ("promptly_acknowledged_reading_count", "sent_reading_count"),
     "received_version_fraction": ("received_version_count", "subscribed_version_count"),
     "stored_bytes_per_reading": ("compacted_bytes", "compacted_reading_count"),
+    "written_bytes_per_reading": ("written_bytes", "written_reading_count"),
 }
 PERCENTILES = {
     "freshness_p50_ms": ("freshness_by_area", 50),

@@ -95,8 +95,10 @@ def read_run_queue_waits(nodes: Sequence[NodeConfig], pids: Mapping[str, int]) -
 
 
 def add_node_details(nodes: Sequence[Mapping[str, Any]], findings: Findings) -> None:
-    """Copy the durations of the pipeline's stages from the status of the sequencer that committed last."""
+    """Copy the log nodes' totals, and the stages' durations from the status of the sequencer that committed last."""
     details = [node["process"]["details"] for node in nodes if node["process"]]
+    for name in ("written_bytes", "written_reading_count"):
+        findings.add_sum(name, sum(detail.get("ingest", {}).get(name, 0) for detail in details))
     sequencers = [detail["sequencer"] for detail in details if "sequencer" in detail]
     leader: Mapping[str, Any] = max(sequencers, key=lambda status: status.get("version", 0), default={})
     for stage, (median_ms, tail_ms) in leader.get("stage_p50_p99_ms", {}).items():
