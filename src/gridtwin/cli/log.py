@@ -117,7 +117,7 @@ def drain_node(
 
 
 def compact_readings(config_path: ConfigArgument, timeout_s: TimeoutOption = 3600.0) -> None:
-    """Convert all stored readings to Parquet now, instead of after log.compact_after_s."""
+    """Convert all stored readings to Parquet files, which DuckDB and pandas open."""
     from gridtwin.log.administration import compact_log, fetch_memberships
     from gridtwin.runtime.config_file import load_config
 

@@ -34,6 +34,7 @@ def get_cluster_settings(scenario: Scenario, archive_directory: Path | None = No
         estimation = replace(estimation, as_of_lag_ms=cluster.as_of_lag_ms)
     names = ("replace_after_s", "compact_after_s", "scrub_interval_s", "archive_after_s", "retention_s")
     log = LogConfig(**{name: value for name in names if (value := getattr(cluster, name)) is not None})
+    log = replace(log, compaction=cluster.compact_after_s is not None)
     if cluster.archive_after_s is not None and archive_directory is not None:
         log = replace(log, archive=str(archive_directory.absolute()), archive_is_redundant=True)
     return {"tls": "always" if cluster.tls else "off_loopback", "log": log, "estimation": estimation}
