@@ -118,7 +118,11 @@ def record(tmp_path_factory):
     directory, system = tmp_path_factory.mktemp("backup"), create_system()
     layout = Layout(1, 1, worker_count=1, sequencer_count=2, api_count=1, history_count=1, whatif_count=0)
     log = LogConfig(
-        archive=str(directory / "archive"), archive_is_redundant=True, archive_after_s=1, segment_bytes=200_000
+        compaction=True,
+        archive=str(directory / "archive"),
+        archive_is_redundant=True,
+        archive_after_s=1,
+        segment_bytes=200_000,
     )
     estimation = EstimationConfig(version_interval_ms=200.0)
     with Supervisor(

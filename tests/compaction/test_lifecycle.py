@@ -1,7 +1,9 @@
 """Compaction, copying, repair and archiving among running replicas: no cut ever changes its answer."""
 
 import asyncio
+import glob
 import time
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
@@ -64,7 +66,8 @@ async def compact_all(cluster, names=NAMES):
 
 
 def list_files(cluster, name, pattern="*/*/*"):
-    return sorted((cluster.get_shard_directory(name) / "sealed").glob(pattern))
+    # Unlike Path.glob, this tolerates a directory that the archiver removes meanwhile.
+    return sorted(map(Path, glob.glob(str(cluster.get_shard_directory(name) / "sealed" / pattern))))
 
 
 async def test_answers_survive_compaction_a_restart_corruption_and_the_loss_of_a_disk(small_system, codec, tmp_path):
