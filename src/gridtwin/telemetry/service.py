@@ -101,8 +101,7 @@ class FrameService:
         self._replica.add_listener(self._add_entry)
         while True:
             try:
-                for table in list(self.models.values.values()):
-                    await self._rebuild_table(table)
+                await self._rebuild_tables()
             except UnavailableError as error:
                 logger.warning("table_rebuild_failed", error=str(error))
                 await asyncio.sleep(1.0)
@@ -167,6 +166,10 @@ class FrameService:
 
     def _release_table(self, table: LiveTable) -> None:
         self._tables.remove(table)
+
+    async def _rebuild_tables(self) -> None:
+        for table in list(self.models.values.values()):
+            await self._rebuild_table(table)
 
     async def _rebuild_table(self, table: LiveTable) -> None:
         await table.rebuild(

@@ -11,6 +11,7 @@ from gridtwin.client.operator_update import Update
 from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS
 from gridtwin.model.system import System
 from gridtwin.model.times import parse_time
+from gridtwin.verification.model_projection import get_own_rows
 from gridtwin.verification.summary import Findings
 
 LABELS = ("unknown", "observed", "inferred")
@@ -45,6 +46,7 @@ def check_csv_export(content: bytes, version: int, context: str, findings: Findi
 
 def find_differences(system: System, document: dict[str, Any], update: Update) -> Iterator[str]:
     """Yield the analog values and labels of `update` that `document` states differently."""
+    system, update = get_own_rows(system, update)
     if (document["version"], parse_time(document["as_of"])) != (update.version, update.as_of_us):
         yield f"version={document['version']}, as_of={document['as_of']}; expected {update.version}, {update.as_of_us}"
     for table, columns, start in (

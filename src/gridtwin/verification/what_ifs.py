@@ -30,7 +30,8 @@ def compute_state_sha256(state: State) -> str:
     columns = []
     for table in (state.buses, state.branches):
         columns += [np.where(table["label"] == Label.UNKNOWN, 0.0, table["value"]).astype("<f8"), table["label"]]
-    return hashlib.sha256(b"".join(column.tobytes() for column in (*columns, state.breakers["position"]))).hexdigest()
+    columns += [state.breakers["position"], np.nan_to_num(state.settings["value"]).astype("<f8")]
+    return hashlib.sha256(b"".join(column.tobytes() for column in columns)).hexdigest()
 
 
 def check_result(system: System, result: WhatIfResult, state: State, as_of_us: int, findings: Findings) -> None:
