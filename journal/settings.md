@@ -37,14 +37,17 @@ version with the truth. Of 6,070 settings with a right sensor, one was unknown a
 
 | Stuck sensor, 40 each | Inferred, right | Unknown | Still as reported |
 |---|---|---|---|
-| Tap | 14 | 21 | 5 |
+| Tap | 14 | 22 | 4 |
 | Capacitor | 4 | 17 | 19 |
-| Generator | 14 | 22 | 4 |
+| Generator | 13 | 22 | 5 |
 
-Before the hypotheses existed, all 10 stuck taps and all 10 stuck capacitors of a smaller run stayed as reported. Each of the 5 taps
-has a terminal without a voltage sensor, and the 19 capacitors are at buses with a load and no usable Q reading. Two generators have an
-unknown injection, and two produce 48 MW beside a load of 113 MW. These capacitors and generators are flagged `critical`. The taps are not:
-that needs the redundancy of the branch's equation, which only a search computes.
+Before the hypotheses existed, all 10 stuck taps and all 10 stuck capacitors of a smaller run stayed as reported. Each of the 4 taps
+has a terminal without a voltage sensor, and the 19 capacitors are at buses with a load and no usable Q reading. The generators have an
+unknown injection, or an output that their bus's load can hide (48 MW beside 113 MW). These capacitors and generators are flagged
+`critical`. The taps are not: that needs the redundancy of the branch's equation, which only a search computes.
+
+33 of the 240 instances fail one of the replay's checks of the estimate (false values, past states or coverage), 17 of them with
+right sensors. Their causes have not been analysed.
 
 An area with 40 settings spends 18 us reading them, 136 us labelling them and 31 us encoding them in each attempt, on a busy machine.
 Without settings these steps are skipped. The labels are NumPy calls on short arrays, and would gain most from a kernel.
