@@ -57,7 +57,7 @@ def test_undeclared_columns_are_not_stored(tmp_path):
     ("old", "new", "message"),
     [
         ("1.5,,0.25", "1.5,,0.5", "flush_interval_s='0.5'; expected the value of the gateway's other rows"),
-        ("0.25", "250", "gateway 'gw-1': flush_interval_s=250.0; expected 0 to 4"),
+        ("0.25", "250", "gateway 'gw-1': flush_interval_s=250.0; expected 0 to 3"),
         ("1.25", "1%", "deadband='1%'; expected a number"),
         ("1.25", "-1", "sensor 'change': deadband=-1.0"),
         ("1.5", "1500", "scan_period_s=1500.0; expected 0 to 60"),

@@ -342,7 +342,13 @@ class Area:
         if score == 0 and residual > self._max_residual:
             error = max(error, residual)  # No single reading is to blame, so this is a false solution.
         is_converged = fraction == 1 and error < (convergence.SETTLED_SIGMAS if may_defer else TOLERANCE_SIGMAS)
-        if is_converged or (error < 0.2 * score and current.is_settled) or current.index >= UNSETTLED_ROUND_COUNT:
+        is_testable = is_converged or (error < 0.2 * score and current.is_settled)
+        if self._is_cold and not current.is_live and not starts.can_solve_alone(tables):
+            # Without flow readings, residuals come from wherever the flat start has not converged yet.
+            is_testable = (is_converged and current.is_settled) or current.index >= 2 * starts.MAX_APPROACH_ROUND_COUNT
+        else:
+            is_testable |= current.index >= UNSETTLED_ROUND_COUNT
+        if is_testable:
             self.residual_score = score
             if misfit > MISFIT_SIGMAS and is_converged:
                 self.explainer.report_misfit()

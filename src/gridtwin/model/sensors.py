@@ -13,8 +13,8 @@ MAX_READING_AGE_US = 5_000_000
 SCAN_DELIVERY_ALLOWANCE_US = 3_000_000
 """The time in which the next scan must arrive: a flush interval of 2 s, and 1 s for the link and the clocks."""
 MAX_SCAN_PERIOD_S = 60.0
-MAX_FLUSH_INTERVAL_S = 4.0
-"""With a longer interval, readings would expire before the next flush arrives."""
+MAX_FLUSH_INTERVAL_S = 3.0
+"""With a longer interval, live versions would drop a gateway's readings, at 4 s, before it counts as silent."""
 
 
 class SensorKind(IntEnum):

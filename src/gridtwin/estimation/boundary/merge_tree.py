@@ -11,8 +11,8 @@ from gridtwin.errors import InvalidInputError
 from gridtwin.estimation.boundary.blocks import Attempt, Boundary, BoundaryBlock
 from gridtwin.estimation.boundary.exchange import create_tag
 from gridtwin.estimation.boundary.fronts import Front, eliminate_front, solve_front
-from gridtwin.estimation.measurements.parameters import RANK_PIVOT_RATIO
 from gridtwin.estimation.network.layout import SIDE_COUNT
+from gridtwin.estimation.parameters import RANK_PIVOT_RATIO
 from gridtwin.estimation.solver.blas import MAX_DIMENSION
 
 COVARIANCE_PERIOD = 16

@@ -32,8 +32,8 @@ from gridtwin.estimation.network.physics import wrap_angle
 from gridtwin.model.frame import NO_AGE_US, Evidence
 from gridtwin.model.sensors import MAX_READING_AGE_US
 
-SILENT_GATEWAY_AGE_US = 20_000
-"""A gateway that has not reported this close to the as-of time may hold back a change."""
+CLOCK_TOLERANCE_US = 20_000
+"""A gateway that has not reported this close to the as-of time may hold back a change, even if it is current."""
 INNOVATION_SIGMAS = 10.0
 """A reading this far from the previous estimate, in its sensor's sigma, is a step or an error."""
 NOISY_INNOVATION_SIGMAS = 5.0
@@ -107,7 +107,7 @@ def load_reports(tables: Tables, breakers: RecordArray, gateway_age_us: RecordAr
         has_position = breaker.evidence in (_FRESH, _OVERRIDE) and breaker.position in (OPEN, CLOSED)
         end.is_override = breaker.evidence == _OVERRIDE
         # Both ends of a branch usually operate together, so a report from before the far end's operation is void.
-        is_silent = gateway_age_us[end.gateway] > SILENT_GATEWAY_AGE_US and breaker.evidence == _FRESH
+        is_silent = gateway_age_us[end.gateway] > CLOCK_TOLERANCE_US and breaker.evidence == _FRESH
         end.silence_us = breaker.evidence_age_us if is_silent else 0
         if is_silent:
             far_end = tables.ends[index ^ 1]
@@ -177,7 +177,7 @@ def load_quantities(
         was_unsolved = was_present and row.weight == 0 and row.verdict == ACCEPTED
         row.measured, row.reading_weight = value, min(1 / variance, MAX_WEIGHT)
         row.age_us, row.sensor_count = age_us, quantity.sensor_count
-        row.is_stale = gateway_age_us[target.gateway] > SILENT_GATEWAY_AGE_US or age_us > switching_age_us
+        row.is_stale = gateway_age_us[target.gateway] > CLOCK_TOLERANCE_US or age_us > switching_age_us
         innovation = wrap_angle(value - estimates[target.row]) if is_angle else value - estimates[target.row]
         limit = max((INNOVATION_SIGMAS * past.sensor_sigma) ** 2, NOISY_INNOVATION_SIGMAS**2 * variance)
         limit += NOISY_INNOVATION_SIGMAS**2 * past.doubt_variance

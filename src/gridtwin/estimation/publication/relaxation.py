@@ -13,7 +13,10 @@ import numpy as np
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray, RecordArray
 from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper
 from gridtwin.estimation.explanations.residuals import MIN_REDUNDANCY
-from gridtwin.estimation.measurements.parameters import (
+from gridtwin.estimation.measurements.readings import is_determined, is_observed, is_usable
+from gridtwin.estimation.network.breakers import is_decided
+from gridtwin.estimation.network.layout import LIVE, MODE_SERIES, MODE_SHORT, UNREPORTED, Structure, Tables
+from gridtwin.estimation.parameters import (
     MAX_DROP_SIGMA,
     MAX_LOSS_SHARE,
     MAX_TEST_COUNT,
@@ -24,9 +27,6 @@ from gridtwin.estimation.measurements.parameters import (
     ROOT_SIGMAS,
     SHARE_TOLERANCE,
 )
-from gridtwin.estimation.measurements.readings import is_determined, is_observed, is_usable
-from gridtwin.estimation.network.breakers import is_decided
-from gridtwin.estimation.network.layout import LIVE, MODE_SERIES, MODE_SHORT, UNREPORTED, Structure, Tables
 from gridtwin.estimation.solver.sparse import multiply_covariance
 from gridtwin.model.sensors import MAX_READING_AGE_US
 

@@ -18,8 +18,8 @@ from gridtwin.estimation.compilation import (
     compile_inline,
     make_unsigned,
 )
-from gridtwin.estimation.measurements.parameters import RANK_PIVOT_RATIO
 from gridtwin.estimation.network.layout import CRITICAL_SIDE, PROBE_COUNT, SIDE_COUNT, Structure, Tables
+from gridtwin.estimation.parameters import RANK_PIVOT_RATIO
 
 REMOVED_WEIGHT_RATIO = 0.15
 MAX_REMOVED_LEVERAGE = 0.6
@@ -254,6 +254,9 @@ def compute_variances(tables: Tables, structure: Structure, is_global: bool) -> 
             b0, b1, b2, b3 = jacobian[right, 0], jacobian[right, 1], jacobian[right, 2], jacobian[right, 3]
             first += count * (jacobian[left, 0] * (z0 * b0 + z1 * b1) + jacobian[left, 1] * (z2 * b0 + z3 * b1))
             second += count * (jacobian[left, 2] * (z0 * b2 + z1 * b3) + jacobian[left, 3] * (z2 * b2 + z3 * b3))
+        # The merge tree can amplify rounding errors until a variance is negative. The error then bounds the variance.
+        if is_global:
+            first, second = abs(first), abs(second)
         rows[2 * element].variance, rows[2 * element + 1].variance = max(first, 0.0), max(second, 0.0)
         for index in range(2 * element, 2 * element + 2 * is_global):
             tables.variance_basis[index, 0], tables.variance_basis[index, 1] = rows[index].weight, rows[index].variance

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from gridtwin.estimation.measurements.parameters import MIN_MEASURED_SHARE
 from gridtwin.estimation.network.layout import MODE_SERIES, MODE_SHORT, Tables
+from gridtwin.estimation.parameters import MIN_MEASURED_SHARE
 
 MAX_APPROACH_ROUND_COUNT = 6
 """Fitted. A flat start that has not settled after this many rounds is tested for weak branches anyway."""
