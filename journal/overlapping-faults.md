@@ -28,7 +28,8 @@ every answer, and reads them back. `replace_after_s` is 8 and `compact_after_s` 
 
 The witness only raises a suspicion; the exact search of the log decides. Otherwise a standby that outlives an erasure of the cluster
 would delete a good head. The old head is deleted instead of marked, which leaves the one state, a lost store, that every reader and
-`metadata restore` already handle. The price is that this double fault needs an administrator.
+`metadata restore` already handle. The price is that this double fault needs an administrator. The third etcd member then returns
+with a history that the others have left, logs nothing, and is healthy again after 62 s.
 
 Two limits remain. A rollback by exactly the one version whose manifest is not yet in the log cannot be seen after a total power loss.
 And if the shard with the newest manifests starts over 5 s after another, the witness is informed without it; waiting for every
@@ -66,5 +67,5 @@ not compiled. The upgrade schedules run 0.2.0's nodes on a configuration and a m
 
 Debian 12 has 3.4.23 and conda-forge 3.4.16, so nothing ran on a later version. The 3.7 upgrade guide and change log remove the
 `experimental-` flags and the v2 store. Our only such flag has its new name from 3.6 on. `--snapshot-count` was to be removed in 3.7, and
-was kept (etcd pull request 21162). The other flags are in 3.5's help, and I found no removal of them. I could not confirm from 3.7's source that the
-gateway's JSON keeps its field names after the change of protobuf library.
+was kept (etcd pull request 21162). The other flags are in 3.5's help, and I found no removal of them. The gateway's source, since its move to
+grpc-gateway 2, sets `UseProtoNames` and omits default values, as our client expects; that copy of the source named no release.
