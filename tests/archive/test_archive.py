@@ -17,6 +17,8 @@ from gridtwin.log.archiver import RetentionState
 from gridtwin.log.catalog import MAX_TIME_US, Catalog
 from gridtwin.log.disk import FillForecast
 from gridtwin.log.object_stores import DirectoryObjectStore, VerifiedObjects
+from gridtwin.log.retention import advance_retention_clock
+from gridtwin.metadata.memory import MemoryStore
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.operator import AuditRecord
 from tests.archive.support import NAMES, append_segments, archive_all, check_payloads, list_local_files
@@ -169,6 +171,23 @@ async def test_retention_deletes_all_but_pinned_blobs_and_reads_say_so(tmp_path,
         assert cluster["c0"].store.read_entry(pinned.stream_id, pinned.index).payload == written.blobs[pinned]
         assert len(list(tmp_path.glob("archive/shard-0/live/*.seg"))) <= has_archive
         assert len(list_local_files(cluster, "a0")) <= 2
+
+
+async def test_a_clock_that_jumps_ahead_only_doubles_the_speed_of_retention():
+    metadata, hour_us = MemoryStore(), 3600 * 10**6
+    hours = [100, 101, 101, 9000, 9000, 9001, 104, 105]
+    times_us = [await advance_retention_clock(metadata, 1e7, hour * hour_us + 5) for hour in hours]
+    assert [time_us / hour_us for time_us in times_us] == [100, 101, 101, 103, 103, 105, 104, 105]
+
+
+async def test_what_a_restart_reads_stays_local(tmp_path):
+    async with create_cluster(tmp_path) as cluster:
+        await cluster.append("b0", b"override", 1, max_event_us=get_system_time_us() + 10**9)
+        await append_segments(cluster, 1)
+        await wait_until(lambda: all(len(list_local_files(cluster, name)) == 1 for name in NAMES))
+        await cluster.services["a0"].archiver.archive_segments()
+        (tmp_path / "archive").rename(tmp_path / "unmounted")
+        assert await cluster.read_payloads("a0", None, get_system_time_us()) == [b"override"]
 
 
 async def test_nothing_expires_without_the_setting(tmp_path):

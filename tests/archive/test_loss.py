@@ -1,15 +1,23 @@
 """Entries of which every copy is destroyed."""
 
+import asyncio
+
 import pytest
 
+from gridtwin.client.operator import OperatorClient
+from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.errors import DataDeletedError, InvalidInputError, UnavailableError
 from gridtwin.log import loss
 from gridtwin.log.cuts import encode_cut
 from gridtwin.log.entries import EntryId, StreamKind, create_stream_id
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.rpc import RpcPool
+from tests.alarms.test_cluster import wait_for_alarm
 from tests.archive.support import NAMES, append_segments
+from tests.console.cluster import run_cluster
+from tests.console.field import MARKUP_NAME, Field, create_system
 from tests.log.harness import SECURITY, TIMEOUT_S, LogCluster, flip_byte, retry_call, wait_until
+from tests.rollout.support import run_command
 
 OLD_US = 10**15
 
@@ -102,3 +110,35 @@ async def test_a_segment_is_given_up_only_if_no_replica_can_repair_it(tmp_path, 
                 await cluster.read_payloads(name)
             assert await cluster.read_payloads(name, None, 5) == written.payloads[4:]
             assert len(list(cluster.get_shard_directory(name).glob("lost/*"))) == 1
+
+
+async def test_a_cluster_publishes_again_after_every_disk_of_its_only_shard_is_lost(tmp_path):
+    system = create_system()
+    with run_cluster(tmp_path, system) as supervisor, Field(system, supervisor.config_path):
+        config_path, names = supervisor.config_path, [node.name for node in supervisor.config.get_nodes("log")]
+        async with OperatorClient(get_profile_path(config_path, "administrator"), timeout_s=TIMEOUT_S) as client:
+            await wait_for_alarm(client, MARKUP_NAME, "unacknowledged")
+            lost = await client.get_update()
+            for node in supervisor.nodes:
+                if node.role != "metadata":
+                    supervisor.kill_node(node.name, restart=False)
+            for node in supervisor.nodes:
+                if node.role != "metadata":
+                    (supervisor.wipe_node if node.name in names else supervisor.start_node)(node.name)
+
+            async with asyncio.timeout(TIMEOUT_S):
+                while "--confirm" not in (output := (await run_command("log", "accept-loss", config_path, 0))[1]):
+                    pass
+            assert (await client.get_cluster_status())["publication"]["problem"]
+            status, output = await run_command("log", "accept-loss", config_path, 0, "--confirm", output.split()[-1])
+            assert status == 0, output
+            async with asyncio.timeout(TIMEOUT_S):
+                while (await client.get_cluster_status())["publication"]["problem"]:
+                    pass
+            assert (await client.get_update()).version > lost.version
+            await wait_for_alarm(client, MARKUP_NAME, "unacknowledged")
+            with pytest.raises(DataDeletedError, match="lost"):
+                await client.export_past_state(lost.as_of_us)
+            with pytest.raises(DataDeletedError, match="lost"):
+                await client.get_update(version=lost.version)
+            assert not any(supervisor.processes.get_crash_counts().values())

@@ -54,6 +54,11 @@ def restore_cluster(
         data_directory=options.data_directory or config.data_directory,
         log=_choose_archive(config.log, options, backup.location),
     )
+    if config.log.retention_s is not None:
+        report(
+            f"log.retention_s={config.log.retention_s:g} is not restored, because it could delete the history at once"
+        )
+        config = replace(config, log=replace(config.log, retention_s=None))
     validate_config(config)
     nodes = _select_nodes(config, options.host)
     node_directories = {node.name: directory / config.data_directory / node.name for node in nodes}

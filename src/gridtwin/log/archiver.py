@@ -14,7 +14,7 @@ from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log import metrics
 from gridtwin.log.archive import Archive, require_safe_archive
 from gridtwin.log.blobs import BlobRef
-from gridtwin.log.catalog import is_compactable
+from gridtwin.log.catalog import MAX_TIME_US, is_compactable
 from gridtwin.log.disk import DiskState
 from gridtwin.log.maintenance import WORK_INTERVAL_S, Maintenance
 from gridtwin.log.replica import Replica
@@ -27,7 +27,10 @@ PEER_TIMEOUT_S = 30.0
 RETENTION_STEP_FRACTION = 0.02
 MIN_RETENTION_STEP_S = 5.0
 MAX_RETENTION_STEP_S = 3600.0
-"""The horizon advances in steps, which the replicas take together because they share objects."""
+IDLE_CHECK_INTERVAL_S = 60.0
+"""How often an archive is checked while there is nothing to move, so that a problem shows before it matters."""
+LIVE_LOOKBACK_US = 75_000_000
+"""A restart rebuilds the frames from newer readings and overrides. They stay local, so that it needs no archive."""
 PAGE_SEGMENT_COUNT = 64
 
 logger = structlog.get_logger()
@@ -44,12 +47,17 @@ class ArchiveSegment(msgspec.Struct, array_like=True):
 
 class RetentionState(NamedTuple):
     published_us: int
-    """The as-of time of the newest version. Retention counts from it, so a cluster that was down loses nothing."""
+    """The time from which retention counts back: at most the as-of time of the newest version."""
     pinned_blobs: Collection[BlobRef]
     """What the cluster needs to run, however old it is."""
 
 
 FetchRetentionState = Callable[[], Awaitable[RetentionState | None]]
+
+
+def get_retention_step_us(retention_s: float) -> int:
+    """The horizon advances in steps, which the replicas take together because they share objects."""
+    return round(min(max(RETENTION_STEP_FRACTION * retention_s, MIN_RETENTION_STEP_S), MAX_RETENTION_STEP_S) * 1e6)
 
 
 class Archiver:
@@ -63,6 +71,8 @@ class Archiver:
         self._fetch_state = fetch_state
         self._upload_lock = asyncio.Lock()
         self._retention_step = 0
+        self._pending_state: RetentionState | None = None
+        self._check_due_s = 0.0
 
     def register_handlers(self, server: RpcServer) -> None:
         server.register(ArchiveSegment, self._handle_request)
@@ -80,7 +90,9 @@ class Archiver:
         if (archive := self._store.archive) is None:
             return
         try:
-            await self._require_safe_archive(archive)
+            if self._replica.archive_problem or time.monotonic() >= self._check_due_s:
+                self._check_due_s = time.monotonic() + IDLE_CHECK_INTERVAL_S
+                await self._require_safe_archive(archive)
             while await self._archive_oldest_segments(archive):
                 self._set_problem(None)
         except (OSError, UnavailableError) as error:
@@ -103,15 +115,14 @@ class Archiver:
         if self._config.retention_s is None or self._fetch_state is None:
             return
         store, retention_us = self._store, round(self._config.retention_s * 1e6)
-        step_s = min(
-            max(RETENTION_STEP_FRACTION * self._config.retention_s, MIN_RETENTION_STEP_S), MAX_RETENTION_STEP_S
-        )
-        step_us = round(step_s * 1e6)
+        step_us = get_retention_step_us(self._config.retention_s)
         # After this delay, a version has been published since the start of the step.
         step = (store.get_time_us() - round(MIN_RETENTION_STEP_S * 1e6)) // step_us
         if step != self._retention_step and (state := await self._fetch_state()) is not None:
+            self._retention_step, self._pending_state = step, state
+        if (state := self._pending_state) is not None:
             await self._expire_before(min(step, state.published_us // step_us) * step_us - retention_us, state)
-            self._retention_step = step
+            self._pending_state = None
 
     async def _expire_before(self, before_us: int, state: RetentionState) -> None:
         pinned = sorted(
@@ -152,10 +163,12 @@ class Archiver:
         """Return whether there were any."""
         store, maintenance = self._store, self._maintenance
         before_us = maintenance.get_due_time_us(self._config.archive_after_s)
-        segments = await maintenance.find_candidates(False, before_us)
+        is_alarmed = self._replica.core.disk_state >= DiskState.ALARM
+        read_before_us = MAX_TIME_US if is_alarmed else store.get_time_us() - LIVE_LOOKBACK_US
+        segments = await maintenance.find_candidates(False, before_us, read_before_us)
         # Readings wait for their compaction, unless that is off or cannot keep up.
-        if store.codec is None or not self._config.compaction or self._replica.core.disk_state >= DiskState.ALARM:
-            segments += await maintenance.find_candidates(True, before_us)
+        if store.codec is None or not self._config.compaction or is_alarmed:
+            segments += await maintenance.find_candidates(True, before_us, read_before_us)
         for segment in segments:
             if not await self._share_archived_segment(archive, segment):
                 await self._upload_segment(archive, segment)

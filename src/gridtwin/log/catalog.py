@@ -272,12 +272,19 @@ class Catalog:
             raise self.report_corruption("the two event-time indexes differ")
         return keys
 
-    def find_local_segments(self, awaits_compaction: bool, sealed_before_us: int, limit: int) -> list[Segment]:
-        """Return the oldest segments that are not archived. The event loop reads checkpoints, so they are omitted."""
+    def find_local_segments(
+        self, awaits_compaction: bool, sealed_before_us: int, limit: int, read_before_us: int = MAX_TIME_US
+    ) -> list[Segment]:
+        """Return the oldest segments that are not archived, and have no readings later than `read_before_us`.
+
+        The event loop reads checkpoints, so they are omitted.
+        """
         condition = (
-            "local_bytes > 0 AND is_compactable = ? AND sealed_us < ? AND stream_id & 3 != ? ORDER BY sealed_us LIMIT ?"
+            "local_bytes > 0 AND is_compactable = ? AND sealed_us < ? AND stream_id & 3 != ?"
+            " AND (span_bits IS NULL OR max_event_us <= ?) ORDER BY sealed_us LIMIT ?"
         )
-        segments = self._select(condition, awaits_compaction, sealed_before_us, StreamKind.CHECKPOINT, limit)
+        parameters = awaits_compaction, sealed_before_us, StreamKind.CHECKPOINT, read_before_us, limit
+        segments = self._select(condition, *parameters)
         if any(not segment.local_bytes or is_compactable(segment) != awaits_compaction for segment in segments):
             raise self.report_corruption("the index by age contradicts a segment")
         return segments

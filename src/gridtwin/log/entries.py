@@ -28,6 +28,10 @@ def create_stream_id(kind: StreamKind, random_bits: int) -> int:
     return (random_bits % 2**61) << 2 | kind
 
 
+LOSS_MARKER_STREAM_ID = create_stream_id(StreamKind.BLOB, 0)
+"""It has one entry, a tombstone, once a loss has been accepted. Not every lost entry is known by then."""
+
+
 def get_stream_kind(stream_id: int) -> StreamKind:
     return _KINDS[stream_id & 3]
 

@@ -9,7 +9,7 @@ from xxhash import xxh3_64_hexdigest
 
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.archive import require_safe_archive
-from gridtwin.log.entries import READING_KINDS, StreamKind, create_stream_id, get_stream_kind
+from gridtwin.log.entries import LOSS_MARKER_STREAM_ID, READING_KINDS, StreamKind, create_stream_id, get_stream_kind
 from gridtwin.log.membership import Membership
 from gridtwin.log.replica import Replica
 from gridtwin.log.segment import CorruptSegmentError, Deletion, Segment, SegmentSummary
@@ -106,7 +106,8 @@ class LossService:
         return False
 
     async def _accept_loss(self, request: AcceptLoss) -> None:
-        for tombstone in request.tombstones:
+        marker = Segment(LOSS_MARKER_STREAM_ID, 0, [], summary=SegmentSummary(1, 0, 0, deletion=Deletion.LOST))
+        for tombstone in (marker, *request.tombstones):
             stream_id, first_index = key = tombstone.stream_id, tombstone.first_index
             if key in self._store.damaged_segments:
                 await asyncio.to_thread(self._replace_damaged_segment, tombstone)

@@ -12,6 +12,7 @@ import structlog
 
 from gridtwin.errors import DataDeletedError, InvalidInputError, UnavailableError
 from gridtwin.log import metrics
+from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.log.disk import DiskState, FillForecast, classify_disk_usage, compute_free_bytes, measure_capacity
 from gridtwin.log.replica import Replica
 from gridtwin.log.segment import RECORD_VERSION, CorruptSegmentError, Segment, SegmentFormat, compute_file_checksum
@@ -155,9 +156,11 @@ class Maintenance:
                 logger.warning("log_maintenance_failed", work=work.__name__, error=str(error))
             await asyncio.sleep(interval_s)
 
-    async def find_candidates(self, is_compactable: bool, sealed_before_us: int) -> list[Segment]:
+    async def find_candidates(
+        self, is_compactable: bool, sealed_before_us: int, read_before_us: int = MAX_TIME_US
+    ) -> list[Segment]:
         segments = await asyncio.to_thread(
-            self._store.catalog.find_local_segments, is_compactable, sealed_before_us, CANDIDATE_COUNT
+            self._store.catalog.find_local_segments, is_compactable, sealed_before_us, CANDIDATE_COUNT, read_before_us
         )
         streams = self._replica.core.streams
         return [

@@ -8,8 +8,8 @@ from gridtwin.history.shard_service import ShardHistory
 from gridtwin.ingest.server import IngestServer
 from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
-from gridtwin.log.pinned_blobs import PinnedBlobFinder
 from gridtwin.log.replica import Replica
+from gridtwin.log.retention import RetentionPlanner
 from gridtwin.log.service import LogService
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.process import retain_freed_memory
@@ -40,8 +40,9 @@ async def run_node(context: NodeContext) -> None:
 
     codec = ParquetCodec(context.models.locate_active_model, context.data_directory.parent)
     context.add_status("compaction", codec.get_status)
-    pinned_blobs = PinnedBlobFinder(context.metadata, BlobStore(ShardClient(context)))
+    retention_s, blobs = context.config.log.retention_s, BlobStore(ShardClient(context))
+    fetch_state = RetentionPlanner(context.metadata, blobs, retention_s).fetch_state if retention_s else None
     try:
-        await LogService(context, run_application, codec, pinned_blobs.fetch_state).run()
+        await LogService(context, run_application, codec, fetch_state).run()
     finally:
         codec.close()

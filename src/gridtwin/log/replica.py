@@ -15,7 +15,15 @@ from gridtwin.log import metrics
 from gridtwin.log.completeness import CompletenessTracker
 from gridtwin.log.core import ReplicationCore
 from gridtwin.log.cuts import CutTracker, decode_cut
-from gridtwin.log.entries import MAX_PAYLOAD_BYTES, READING_KINDS, Entry, EntryId, StreamKind, get_stream_kind
+from gridtwin.log.entries import (
+    LOSS_MARKER_STREAM_ID,
+    MAX_PAYLOAD_BYTES,
+    READING_KINDS,
+    Entry,
+    EntryId,
+    StreamKind,
+    get_stream_kind,
+)
 from gridtwin.log.membership import Membership
 from gridtwin.log.messages import LogEntries, LogEpochNotice, LogFetch, LogSegmentOffer, LogStatus, PeerMessage
 from gridtwin.log.published import PublishedEntries
@@ -207,7 +215,16 @@ class Replica:
         return self._is_complete_since(self.core.live_completeness, time.monotonic() - max_age_s)
 
     async def wait_for_cut(self, cut: bytes, timeout_s: float) -> None:
-        await self._wait_until(lambda: self.contains_cut(cut), timeout_s, "does not contain the requested cut")
+        start_s = time.monotonic()
+
+        def is_contained() -> bool:
+            if self.contains_cut(cut):
+                return True
+            if self._has_accepted_loss() and self._is_complete_since(self.core.history_completeness, start_s):
+                raise DataDeletedError("some readings of this version are lost with all of their copies")
+            return False
+
+        await self._wait_until(is_contained, timeout_s, "does not contain the requested cut")
 
     async def wait_until_complete(self, timeout_s: float) -> bytes:
         """Return a cut that contains every live and replayed entry that was acknowledged before this call."""
@@ -234,9 +251,25 @@ class Replica:
         payload = self._blobs.get(entry_id)
         if payload is not None:
             return payload
+        if self._has_accepted_loss() and not self._has_entry(entry_id):
+            return asyncio.ensure_future(self._read_missing_blob(entry_id))
         return self._loop.run_in_executor(
             self._read_executor, lambda: self.store.read_entry(entry_id.stream_id, entry_id.index).payload
         )
+
+    def _has_entry(self, entry_id: EntryId) -> bool:
+        stream = self.core.streams.get(entry_id.stream_id)
+        return stream is not None and entry_id.index < stream.durable_count
+
+    def _has_accepted_loss(self) -> bool:
+        return self._has_entry(EntryId(LOSS_MARKER_STREAM_ID, 0))
+
+    async def _read_missing_blob(self, entry_id: EntryId) -> bytes:
+        """A blob was acknowledged before anyone could ask for it, so it is lost if a complete replica lacks it."""
+        await self.wait_until_complete(self.core.limits.contact_timeout_s)
+        if not self._has_entry(entry_id):
+            raise DataDeletedError("this version or answer is lost with all of its copies")
+        return (await asyncio.to_thread(self.store.read_entry, entry_id.stream_id, entry_id.index)).payload
 
     def handle_installed(self, stream_id: int, entry_count: int, recent_entries: Sequence[Entry] = ()) -> None:
         """End the copying of a committed segment from a peer; `entry_count` is unchanged if it failed."""
@@ -257,8 +290,7 @@ class Replica:
             await asyncio.sleep(POLL_INTERVAL_S)
 
     def _read_checkpoint(self, entry_id: EntryId) -> bytes:
-        stream = self.core.streams.get(entry_id.stream_id)
-        if stream is None or stream.durable_count <= entry_id.index:
+        if not self._has_entry(entry_id):
             raise UnavailableError(f"log node {self.core.name} does not have checkpoint {entry_id}")
         return self.store.read_entry(entry_id.stream_id, entry_id.index).payload
 
