@@ -89,6 +89,22 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is short of disk space."
 
+      - alert: GridtwinDiskFullWithinAWeek
+        expr: >-
+          gridtwin_log_days_until_full < 7
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} will refuse readings within a week at the last hour's rate."
+
+      - alert: GridtwinArchiveFailing
+        expr: >-
+          gridtwin_log_archive_failing > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot move segments to the archive; `gridtwin log status` has the cause."
+
       - alert: GridtwinDiskRefusingReadings
         expr: >-
           gridtwin_log_disk_state >= 3
