@@ -4,7 +4,6 @@ import asyncio
 import glob
 import time
 from pathlib import Path
-from unittest.mock import Mock
 
 import pytest
 
@@ -12,12 +11,8 @@ from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.administration import compact_log
 from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.log.entries import StreamKind
-from gridtwin.log.maintenance import Maintenance
 from gridtwin.log.object_stores import open_object_store
-from gridtwin.log.replica import Replica
-from gridtwin.log.segment import RECORD_VERSION
 from gridtwin.protocol.rpc import RpcPool
-from gridtwin.runtime.config import LogConfig
 from tests.compaction.support import ThreadCodec, create_payloads, decode_batches
 from tests.log.harness import SECURITY, TIMEOUT_S, LogCluster, flip_byte, retry_call, wait_until
 
@@ -158,20 +153,3 @@ def test_an_invalid_archive_is_refused(location, cause, monkeypatch):
     monkeypatch.delenv("AWS_ACCESS_KEY_ID", raising=False)
     with pytest.raises(InvalidInputError, match=cause):
         open_object_store(location, "http://127.0.0.1:1")
-
-
-@pytest.mark.parametrize(
-    ("record_version", "stored_version", "search_count"),
-    [(1, RECORD_VERSION, 0), (RECORD_VERSION, 0, 0), (RECORD_VERSION, RECORD_VERSION, 1)],
-)
-async def test_compaction_waits_for_an_older_peer_and_for_one_that_was_never_heard(
-    record_version, stored_version, search_count
-):
-    replica = Mock(stored_record_version=stored_version)
-    replica.get_common_record_version = lambda: Replica.get_common_record_version(replica)
-    replica.core.streams = {}
-    replica.store.get_time_us.return_value = 0
-    replica.core.peers = {"silent": Mock(status=None), "other": Mock(status=Mock(record_version=record_version))}
-    replica.store.catalog.find_local_segments.return_value = []
-    await Maintenance(replica, Mock(), LogConfig()).compact_segments()
-    assert replica.store.catalog.find_local_segments.call_count == search_count

@@ -55,6 +55,9 @@ class MemoryLog:
     def get_members(self):
         return self._members
 
+    def get_replay_bytes_per_s(self):
+        return float("inf")
+
     def get_pending_bytes(self, kind):
         return self.extra_pending_bytes + sum(size for entry, size, _ in self._stalled if entry.kind == kind)
 

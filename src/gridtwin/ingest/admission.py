@@ -38,7 +38,10 @@ RETRY_SHARE = 0.2
 """Reading a refused batch takes CPU time too. While that is the limit, the rate is this share of the accepted rate."""
 
 MIN_REPLAY_RATE = 300_000.0
-"""In readings per second and per log node. With a minimum, replay also ends on a node that is never idle."""
+"""In readings per second and per log node. With a minimum, replay also ends on a node that is never idle. The disks'
+budget, which has its own minimum, can be lower."""
+REPLAY_BYTES_PER_READING = 4
+"""On the disk."""
 MAX_REPLAY_RATE = 20_000_000.0
 REPLAY_RATE_STEP = 30_000.0
 MIN_CREDIT = 8192
@@ -109,6 +112,8 @@ class ReplayRate:
 
     def __init__(self) -> None:
         self.readings_per_s = MIN_REPLAY_RATE
+        self.max_bytes_per_s = math.inf
+        """What the disks have to spare."""
         self._idle_delay_s = 0.0
         self._delays_s: list[float] = []
 
@@ -124,9 +129,10 @@ class ReplayRate:
             self._idle_delay_s += 0.1 * (min(delay_s, 0.05) - self._idle_delay_s)
             self.readings_per_s += 0.1 * (MIN_REPLAY_RATE - self.readings_per_s)
         elif delay_s > self._idle_delay_s + max(LIVE_DELAY_LIMIT_S, min(self._idle_delay_s, MAX_LIVE_DELAY_LIMIT_S)):
-            self.readings_per_s = max(MIN_REPLAY_RATE, 0.8 * self.readings_per_s)
+            self.readings_per_s = max(min(MIN_REPLAY_RATE, self.readings_per_s), 0.8 * self.readings_per_s)
         else:
             self.readings_per_s = min(MAX_REPLAY_RATE, 1.05 * self.readings_per_s + REPLAY_RATE_STEP)
+        self.readings_per_s = min(self.readings_per_s, self.max_bytes_per_s / REPLAY_BYTES_PER_READING)
 
 
 class Admission(Generic[Waiter]):

@@ -215,6 +215,7 @@ class IngestServer:
                 self._report_periodically()
 
     def _grant_credits(self, elapsed_s: float) -> None:
+        self._admission.replay_rate.max_bytes_per_s = self._replica.get_replay_bytes_per_s()
         self._admission.advance_time(elapsed_s)
         for connection, credit in self._admission.grant_credits(self._replica.get_pending_bytes(StreamKind.REPLAY)):
             connection.send_control(wire.Credit(credit))

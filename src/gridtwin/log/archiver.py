@@ -14,6 +14,7 @@ from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log import metrics
 from gridtwin.log.archive import Archive, require_safe_archive
 from gridtwin.log.blobs import BlobRef
+from gridtwin.log.budget import Arguments, Result
 from gridtwin.log.catalog import MAX_TIME_US, is_compactable
 from gridtwin.log.disk import DiskState
 from gridtwin.log.maintenance import WORK_INTERVAL_S, Maintenance
@@ -108,7 +109,7 @@ class Archiver:
             if store.archive is not None and segment is not None and segment.is_archived:
                 with contextlib.suppress(UnavailableError):
                     await self._require_safe_archive(store.archive)
-                    await asyncio.to_thread(store.archive.copy_segment, segment, store.archive.objects)
+                    await self._run_transfer(store.archive.copy_segment, segment, store.archive.objects)
                     store.damaged_segments.discard(key)
 
     async def expire_segments(self) -> None:
@@ -152,6 +153,12 @@ class Archiver:
             archive.delete_segment(segment)
         self._store.replace_segment(segment, segment.create_tombstone(Deletion.EXPIRED))
 
+    async def _run_transfer(self, function: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
+        """A disk that fills up will refuse readings, which is worse than slow syncs."""
+        if self._replica.core.disk_state >= DiskState.ALARM:
+            return await asyncio.to_thread(function, *arguments)
+        return await self._store.budget.run_in_thread(function, *arguments)
+
     def _set_problem(self, problem: str | None) -> None:
         self._replica.archive_problem = problem
         metrics.ARCHIVE_FAILING.set(problem is not None)
@@ -194,7 +201,7 @@ class Archiver:
                 client = self._replica.get_peer_client(name, CHANNEL)
                 if archived := await client.call(request, Segment | None, PEER_TIMEOUT_S):  # type: ignore[arg-type]
                     await self._require_safe_archive(archive)
-                    await asyncio.to_thread(archive.verify_segment, archived)
+                    await self._run_transfer(archive.verify_segment, archived)
                     await self._evict_segment(segment, archived)
                     return True
         return False
@@ -204,9 +211,9 @@ class Archiver:
         async with self._upload_lock:
             if await asyncio.to_thread(store.catalog.find_segment, segment.stream_id, segment.first_index) == segment:
                 await self._require_safe_archive(archive)
-                checked = await asyncio.to_thread(store.add_file_checksum, segment)
+                checked = await self._run_transfer(store.add_file_checksum, segment)
                 with store.get_sealed_path(segment).open("rb") as file:
-                    archived = await asyncio.to_thread(archive.store_segment, checked, file)
+                    archived = await self._run_transfer(archive.store_segment, checked, file)
                 await self._evict_segment(segment, archived)
 
     async def _evict_segment(self, segment: Segment, archived: Segment) -> None:

@@ -72,6 +72,7 @@ class ReplicationCore:
         self.salvageable_indexes: dict[int, Collection[int]] = {}
         """For each stream, the entries that the caller can supply from damaged files."""
         self.has_damaged_segments = False
+        self.replay_bytes_per_s = math.inf
         self.is_epoch_confirmed = False
         """The caller sets this too, after it has read the membership from the metadata store and applied it."""
         self.is_draining = False
@@ -418,6 +419,7 @@ class ReplicationCore:
             suspects=self.get_suspects(now_s),
             record_version=RECORD_VERSION,
             has_damaged_segments=self.has_damaged_segments,
+            replay_bytes_per_s=self.replay_bytes_per_s,
         )
         peer.sent_s, peer.is_status_due = now_s, False
         self._actions.append(SendMessage(peer.name, status))

@@ -12,10 +12,11 @@ import structlog
 
 from gridtwin.errors import DataDeletedError, InvalidInputError, UnavailableError
 from gridtwin.log import metrics
+from gridtwin.log.budget import CONTROL_INTERVAL_S
 from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.log.disk import DiskState, FillForecast, classify_disk_usage, compute_free_bytes, measure_capacity
 from gridtwin.log.replica import Replica
-from gridtwin.log.segment import RECORD_VERSION, CorruptSegmentError, Segment, SegmentFormat, compute_file_checksum
+from gridtwin.log.segment import CorruptSegmentError, Segment, SegmentFormat, compute_file_checksum
 from gridtwin.log.status import count_missing_entries
 from gridtwin.log.transfer import SegmentTransfer
 from gridtwin.runtime.config import LogConfig
@@ -50,6 +51,7 @@ class Maintenance:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.repeat_work(self.check_disk, DISK_CHECK_INTERVAL_S))
+            tasks.create_task(self.repeat_work(self.adjust_budget, CONTROL_INTERVAL_S))
             for work in (self.seal_segments, self.repair_segments, self.compact_segments):
                 tasks.create_task(self.repeat_work(work, WORK_INTERVAL_S))
             # The first pass starts at a random time, so that nodes that restart often are scrubbed too.
@@ -73,6 +75,13 @@ class Maintenance:
         metrics.DATA_BYTES.set(used_bytes)
         metrics.CAPACITY_BYTES.set(capacity_bytes)
         metrics.DISK_STATE.set(state)
+
+    async def adjust_budget(self) -> None:
+        budget, latencies_s = self._store.budget, self._replica.writer.take_latencies_s()
+        budget.adjust_rate(latencies_s)
+        self._replica.core.replay_bytes_per_s = budget.get_unreserved_bytes_per_s()
+        metrics.SYNC_SECONDS.set(max(latencies_s, default=0.0))
+        metrics.BUDGET_BYTES_PER_S.set(budget.bytes_per_s)
 
     async def seal_segments(self) -> None:
         core = self._replica.core
@@ -118,7 +127,7 @@ class Maintenance:
                 assert segment is not None
                 if segment.local_bytes:
                     with contextlib.suppress(CorruptSegmentError):
-                        await asyncio.to_thread(self._store.verify_file, segment)
+                        await self._store.budget.run_in_thread(self._store.verify_file, segment)
                     metrics.SEGMENT_OPERATIONS.labels("scrub").inc()
                     await asyncio.sleep(segment.file_bytes / SCRUB_BYTES_PER_S)
                 index = segment.end_index
@@ -133,9 +142,7 @@ class Maintenance:
 
     async def compact_segments(self) -> None:
         """Compact the segments for which this replica is responsible, and copy the others from its peers."""
-        # During an upgrade, an older peer would copy files that it cannot read.
-        is_readable = self._replica.get_common_record_version() >= RECORD_VERSION
-        has_progressed = self._store.codec is not None and is_readable
+        has_progressed = self._store.codec is not None
         while has_progressed:
             has_progressed = False
             before_us = self.get_due_time_us(self._config.compact_after_s) if self._config.compaction else 0
@@ -187,6 +194,8 @@ class Maintenance:
         assert store.codec is not None
         with self._transfer.create_temporary_path() as path:
             try:
+                # The child process reads the file from the page cache.
+                await store.budget.run_in_thread(store.verify_file, segment)
                 await store.codec.compact_segment(segment, store.get_sealed_path(segment), path)
             except UnavailableError:
                 await asyncio.to_thread(store.verify_file, segment)
@@ -199,7 +208,7 @@ class Maintenance:
                 segment,
                 format=SegmentFormat.COMPACTED,
                 file_bytes=path.stat().st_size,
-                file_checksum=await asyncio.to_thread(compute_file_checksum, path),
+                file_checksum=await store.budget.run_in_thread(compute_file_checksum, path),
             )
             await asyncio.to_thread(store.replace_segment, segment, compacted, path)
         metrics.SEGMENT_OPERATIONS.labels("compact").inc()

@@ -1,5 +1,7 @@
 """Messages between the replicas of a shard. Any of them may be lost, duplicated, delayed or reordered."""
 
+import math
+
 import msgspec
 
 from gridtwin.log.disk import DiskState
@@ -44,7 +46,9 @@ class LogStatus(msgspec.Struct, frozen=True, array_like=True, gc=False):
     record_version: int
     """The newest RECORD_VERSION that the sender understands."""
     has_damaged_segments: bool = False
-    """Release 0.2.0 omits the field, and ignores it."""
+    """Release 0.2.0 omits this field and the next, and ignores them."""
+    replay_bytes_per_s: float = math.inf
+    """What the sender's disk has to spare for the replay of all members."""
 
 
 class LogEntries(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -12,13 +12,12 @@ from pathlib import Path
 from typing import IO, Protocol
 from urllib.parse import urlsplit
 
-from xxhash import xxh3_64, xxh3_64_intdigest
+from xxhash import xxh3_64_intdigest
 
 from gridtwin.errors import InvalidInputError, UnavailableError
-from gridtwin.log.segment import CorruptSegmentError, drop_cached_pages
+from gridtwin.log.segment import CorruptSegmentError, copy_chunks, drop_cached_pages
 from gridtwin.runtime.files import sync_directory
 
-CHUNK_BYTES = 2**20
 RETRY_DELAY_S = 1.0
 MARKER_KEY = "gridtwin-store"
 """Present from the first use on. It tells a missing object from a missing mount or a missing S3 permission."""
@@ -48,16 +47,6 @@ class ObjectStore(Protocol):
     def find_path(self, key: str) -> Path | None:
         """Return the object's file if this machine can open it directly."""
         ...
-
-
-def copy_chunks(source: IO[bytes], write_chunk: Callable[[bytes], object] | None = None) -> int:
-    """Read the rest of `source`, and return its checksum."""
-    digest = xxh3_64()
-    while chunk := source.read(CHUNK_BYTES):
-        digest.update(chunk)
-        if write_chunk is not None:
-            write_chunk(chunk)
-    return digest.intdigest()
 
 
 class DirectoryObjectStore:

@@ -63,6 +63,14 @@ class _PendingAppend(NamedTuple):
     future: asyncio.Future[EntryId]
 
 
+def _is_bulk(request: LogFetch) -> bool:
+    return request.end_index - request.start_index >= BULK_FETCH_ENTRY_COUNT
+
+
+def _count_payload_bytes(entries: Sequence[Entry]) -> int:
+    return sum(len(entry.payload) for entry in entries)
+
+
 class Replica:
     """Every method runs on the event loop, except that `scan_entries` and `contains_cut` may run on any thread."""
 
@@ -167,6 +175,11 @@ class Replica:
     def get_pending_bytes(self, kind: StreamKind) -> int:
         """Return the decoded size of the payloads that were appended here and are not yet acknowledged."""
         return self._pending_bytes[kind]
+
+    def get_replay_bytes_per_s(self) -> float:
+        """Return this writer's share of what the slowest member's disk has to spare."""
+        rates = [status.replay_bytes_per_s for status in self.core.get_storing_statuses(time.monotonic())]
+        return min([self.core.replay_bytes_per_s, *rates]) / (1 + len(rates))
 
     def append(
         self, kind: StreamKind, payload: bytes, min_event_us: int, max_event_us: int, plain_bytes: int = 0
@@ -323,6 +336,8 @@ class Replica:
 
     def handle_message(self, message: PeerMessage) -> None:
         if not self._is_closed:
+            if isinstance(message, LogEntries) and message.is_response and message.stream_id & 3 != StreamKind.REPLAY:
+                self.store.budget.charge_bytes(_count_payload_bytes(message.entries))
             self.core.handle_message(message, time.monotonic())
             self._execute_actions()
 
@@ -339,7 +354,10 @@ class Replica:
         publications = []
         for action in self.core.take_actions(time.monotonic()):
             if isinstance(action, SendMessage):
-                self._send_message(*action)
+                if isinstance(action.message, LogFetch) and _is_bulk(action.message):
+                    self._loop.call_later(self.store.budget.get_delay_s(), self._send_message, *action)
+                else:
+                    self._send_message(*action)
             elif isinstance(action, WriteEntry):
                 self._write_entry(action.entry)
             elif isinstance(action, PublishEntries):
@@ -367,6 +385,8 @@ class Replica:
         kind = entry.kind
         if kind in READING_KINDS:
             self._publisher.add_entry(entry)
+            if kind == StreamKind.REPLAY:
+                self.store.budget.charge_bytes(len(entry.payload))
         elif kind == StreamKind.BLOB and (entry_id := EntryId(entry.stream_id, entry.index)) not in self._blobs:
             self._blobs[entry_id] = entry.payload
             self._blob_bytes += len(entry.payload) + 256
@@ -396,12 +416,13 @@ class Replica:
                 del self._pending[stream_id]
 
     def _schedule_fetch(self, request: LogFetch) -> None:
-        """Delay a bulk copy while live replication lags. It is never refused, so redundancy is always restored."""
-        is_bulk = request.end_index - request.start_index >= BULK_FETCH_ENTRY_COUNT
-        if is_bulk and self.is_complete(self.core.limits.contact_timeout_s) and not self.is_complete(BUSY_AGE_S):
+        """Delay a bulk copy while replication or the disk is busy. It is never refused, so redundancy is restored."""
+        if not _is_bulk(request):
+            self._start_fetch(request)
+        elif self.is_complete(self.core.limits.contact_timeout_s) and not self.is_complete(BUSY_AGE_S):
             self._loop.call_later(BULK_FETCH_DELAY_S, self._start_fetch, request)
         else:
-            self._start_fetch(request)
+            self._loop.call_later(self.store.budget.get_delay_s(), self._start_fetch, request)
 
     def _start_fetch(self, request: LogFetch) -> None:
         if not self._is_closed:
@@ -422,6 +443,7 @@ class Replica:
                 # Any read of a compacted segment decodes all of it, so fewer and larger responses are cheaper.
                 max_bytes = FETCH_BYTES if is_raw else 8 * FETCH_BYTES
                 entries = self.store.read_entries(stream_id, request.start_index, request.end_index, max_bytes)
+                self.store.budget.charge_bytes(_count_payload_bytes(entries))
                 response = LogEntries(name, stream_id, entries, True)
         except (OSError, DataDeletedError, UnavailableError) as error:
             logger.warning("log_fetch_failed", peer=request.sender, error=str(error))

@@ -10,15 +10,16 @@ import os
 import re
 import struct
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from enum import IntEnum
 from pathlib import Path
-from typing import NamedTuple
+from typing import IO, NamedTuple
 
 import msgspec
 from xxhash import xxh3_64, xxh3_64_intdigest
 
 from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.log.budget import CHUNK_BYTES, pace_io
 from gridtwin.log.entries import MAX_PAYLOAD_BYTES, Entry
 from gridtwin.runtime.files import sync_directory
 
@@ -199,7 +200,8 @@ def read_record(descriptor: int, offset: int, stream_id: int, index: int) -> Ent
     header = decode_header(os.pread(descriptor, HEADER_BYTES, offset), stream_id)
     if header is None or header.entry_index != index:
         return None
-    payload = os.pread(descriptor, header.payload_bytes, offset + HEADER_BYTES)
+    with pace_io(header.payload_bytes):
+        payload = os.pread(descriptor, header.payload_bytes, offset + HEADER_BYTES)
     if xxh3_64_intdigest(payload) != header.payload_checksum:
         return None
     return Entry(stream_id, index, header.min_event_us, header.max_event_us, payload, header.starts_segment)
@@ -211,14 +213,25 @@ def drop_cached_pages(descriptor: int) -> None:
         os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
+def copy_chunks(source: IO[bytes], write_chunk: Callable[[bytes], object] | None = None) -> int:
+    """Read the rest of `source`, and return its checksum."""
+    digest, size = xxh3_64(), 0
+    while True:
+        # The size of a chunk is known only afterwards, so each waits for the one before it.
+        with pace_io(size):
+            if not (chunk := source.read(CHUNK_BYTES)):
+                return digest.intdigest()
+            if write_chunk is not None:
+                write_chunk(chunk)
+        digest.update(chunk)
+        size = len(chunk) * (1 if write_chunk is None else 2)
+
+
 def compute_file_checksum(path: Path) -> int:
     """Return the checksum of the file as it is on the disk."""
-    digest = xxh3_64()
     with path.open("rb", buffering=0) as file:
         drop_cached_pages(file.fileno())
-        while chunk := file.read(2**20):
-            digest.update(chunk)
-    return digest.intdigest()
+        return copy_chunks(file)
 
 
 def recover_segment(path: Path, stream_id: int, first_index: int) -> tuple[Segment, bool]:

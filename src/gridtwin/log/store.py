@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from gridtwin.errors import DataDeletedError, UnavailableError
 from gridtwin.log.archive import Archive
+from gridtwin.log.budget import DiskBudget
 from gridtwin.log.catalog import Catalog
 from gridtwin.log.entries import READING_KINDS, Entry, get_stream_kind
 from gridtwin.log.segment import (
@@ -85,6 +86,7 @@ class SegmentStore:
         self.directory = directory
         self.codec = codec
         self.archive = archive
+        self.budget = DiskBudget()
         self.get_time_us = get_system_time_us
         """A log node sets the cluster clock, because retention counts from the time of sealing."""
         self.temporary_directory = directory / "temporary"
@@ -142,6 +144,7 @@ class SegmentStore:
     def close(self) -> None:
         for stream_id in list(self._writers):
             self.close_segment(stream_id)
+        self.budget.close()
         self.catalog.close()
 
     def get_used_bytes(self) -> int:

@@ -7,6 +7,7 @@ import uuid
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 import structlog
@@ -34,6 +35,9 @@ DONOR_TIMEOUT_S = 10.0
 """A former member counts as a source for repairs for this long after its last offer."""
 LISTENER_HORIZON_US = 60_000_000
 """Listeners keep no older readings, so those are not expanded for them when a compacted segment is copied."""
+
+Request = TypeVar("Request")
+Response = TypeVar("Response")
 
 logger = structlog.get_logger()
 
@@ -69,12 +73,21 @@ class OfferEntries(msgspec.Struct, array_like=True):
 
 
 def register_entry_reader(server: RpcServer, store: SegmentStore) -> None:
-    server.register(
-        ReadSegmentEntries,
-        lambda item: asyncio.to_thread(
-            store.read_entries, item.stream_id, item.start_index, item.end_index, REPAIR_BYTES
-        ),
-    )
+    def read_entries(request: ReadSegmentEntries) -> list[Entry]:
+        # Any read of a compacted segment decodes all of it.
+        is_raw = store.find_segment(request.stream_id, request.start_index).format == SegmentFormat.RAW
+        max_bytes = CHUNK_BYTES if is_raw else REPAIR_BYTES
+        entries = store.read_entries(request.stream_id, request.start_index, request.end_index, max_bytes)
+        store.budget.charge_bytes(sum(len(entry.payload) for entry in entries))
+        return entries
+
+    server.register(ReadSegmentEntries, lambda request: _serve_read(store, read_entries, request))
+
+
+async def _serve_read(store: SegmentStore, read: Callable[[Request], Response], request: Request) -> Response:
+    """The delay is bounded, so a request never times out for lack of budget."""
+    await asyncio.sleep(store.budget.get_delay_s())
+    return await asyncio.to_thread(read, request)
 
 
 class SegmentTransfer:
@@ -89,7 +102,7 @@ class SegmentTransfer:
     def register_handlers(self, server: RpcServer) -> None:
         server.register(LogSegmentOffer, self._handle_offer)
         server.register(MatchSegment, lambda request: asyncio.to_thread(self._match_segment, request))
-        server.register(ReadSegmentFile, lambda request: asyncio.to_thread(self._read_chunk, request))
+        server.register(ReadSegmentFile, lambda request: _serve_read(self._store, self._read_chunk, request))
         server.register(OfferEntries, self._handle_donor_offer)
         register_entry_reader(server, self._store)
 
@@ -139,9 +152,14 @@ class SegmentTransfer:
                 while repaired.end_index < segment.end_index:
                     entries = await self._fetch_entries(segment, repaired.end_index)
                     await asyncio.to_thread(writer.write_entries, entries)
+                    await self._pace_write(sum(len(entry.payload) for entry in entries))
             finally:
                 writer.close()
             await asyncio.to_thread(self._store.install_segment, repaired, path)
+
+    async def _pace_write(self, byte_count: int) -> None:
+        self._store.budget.charge_bytes(byte_count)
+        await asyncio.sleep(self._store.budget.get_delay_s())
 
     def _match_segment(self, request: MatchSegment) -> SegmentMatch:
         segment = self._store.find_stored_segment(request.stream_id, request.first_index)
@@ -235,8 +253,9 @@ class SegmentTransfer:
                         break
                     await asyncio.to_thread(file.write, chunk)
                     await asyncio.to_thread(os.fsync, file.fileno())
+                    await self._pace_write(len(chunk))
                     await asyncio.sleep(min(0.1, PAUSE_FRACTION * (time.monotonic() - start_s)))
-            if await asyncio.to_thread(compute_file_checksum, path) != segment.file_checksum:
+            if await store.budget.run_in_thread(compute_file_checksum, path) != segment.file_checksum:
                 raise UnavailableError(f"the copy of segment {segment} from {peer_name} fails its checksum")
             await asyncio.to_thread(
                 store.install_segment, msgspec.structs.replace(segment, is_archived=False, summary=None), path
@@ -247,6 +266,7 @@ class SegmentTransfer:
         segment = self._store.find_segment(request.stream_id, request.first_index)
         if request.offset == 0 and not segment.is_archived:
             self._store.verify_file(segment)
+        self._store.budget.charge_bytes(min(CHUNK_BYTES, max(0, segment.file_bytes - request.offset)))
         try:
             with self._store.locate_file(segment).open("rb") as file:
                 return os.pread(file.fileno(), CHUNK_BYTES, request.offset)

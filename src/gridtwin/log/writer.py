@@ -13,11 +13,12 @@ from typing import TypeAlias
 import structlog
 
 from gridtwin.log import metrics
+from gridtwin.log.budget import CHUNK_BYTES
 from gridtwin.log.entries import Entry, StreamKind
 from gridtwin.log.segment import REUSED_BUFFER_BYTES, get_record_bytes
 from gridtwin.log.store import SegmentStore
 
-THREAD_COUNTS = {StreamKind.LIVE: 4, StreamKind.REPLAY: 2, StreamKind.BLOB: 4, StreamKind.CHECKPOINT: 1}
+THREAD_COUNTS = {StreamKind.LIVE: 4, StreamKind.REPLAY: 1, StreamKind.BLOB: 4, StreamKind.CHECKPOINT: 1}
 REPLAY_WRITE_DELAY_S = 0.005
 """One group commit of replay is many entries, which then share a write and a sync."""
 
@@ -48,6 +49,9 @@ class DiskWriter:
         self._loop = asyncio.get_running_loop()
         self._streams: dict[int, _StreamQueue] = {}
         self._is_closed = False
+        self._latencies_s: deque[float] = deque(maxlen=1024)
+        self._start_times_s: dict[_Mailbox, float] = {}
+        """Of the writes in progress, other than replay."""
         self._waiting_writes: dict[StreamKind, deque[list[Entry]]] = {kind: deque() for kind in StreamKind}
         # Each thread has its own mailbox: a shared queue would wake two threads for each write.
         self._idle_mailboxes: dict[StreamKind, list[_Mailbox]] = {
@@ -74,6 +78,12 @@ class DiskWriter:
         else:
             self._start_write(queue)
 
+    def take_latencies_s(self) -> list[float]:
+        """Return the durations of the live writes since the last call, including those of a stalled disk so far."""
+        start_times_s = list(self._start_times_s.values())
+        finished_s = [self._latencies_s.popleft() for _ in range(len(self._latencies_s))]
+        return finished_s or [time.monotonic() - start_s for start_s in start_times_s]
+
     def close_idle_segments(self, idle_s: float) -> None:
         for stream_id, queue in list(self._streams.items()):
             if time.monotonic() - queue.written_s >= idle_s:
@@ -97,9 +107,10 @@ class DiskWriter:
             return
         entries = [queue.entries.popleft()]
         size = get_record_bytes(len(entries[0].payload))
+        max_bytes = CHUNK_BYTES if entries[0].kind == StreamKind.REPLAY else REUSED_BUFFER_BYTES
         while queue.entries and not queue.entries[0].starts_segment:
             size += get_record_bytes(len(queue.entries[0].payload))
-            if size > REUSED_BUFFER_BYTES:
+            if size > max_bytes:
                 break
             entries.append(queue.entries.popleft())
         queue.is_writing, queue.written_s = True, math.inf
@@ -111,10 +122,14 @@ class DiskWriter:
     def _run_thread(self, mailbox: _Mailbox) -> None:
         while (entries := mailbox.get()) is not None:
             failure = None
+            if entries[0].kind != StreamKind.REPLAY:
+                self._start_times_s[mailbox] = time.monotonic()
             try:
                 self._store.write_entries(entries)
             except Exception as error:
                 failure = error
+            if (start_s := self._start_times_s.pop(mailbox, None)) is not None:
+                self._latencies_s.append(time.monotonic() - start_s)
             self._loop.call_soon_threadsafe(self._finish_write, mailbox, entries, failure)
             del entries
 
