@@ -1,5 +1,7 @@
 """Segments of readings and blobs on a LogCluster."""
 
+import glob
+from pathlib import Path
 from typing import NamedTuple
 
 from tests.log.harness import retry_call, wait_until
@@ -27,7 +29,8 @@ async def append_segments(cluster, segment_count=3, names=NAMES):
 
 
 def list_local_files(cluster, name):
-    return list(cluster.get_shard_directory(name).glob("sealed/[lrb]*/*/*"))
+    # Unlike Path.glob, this tolerates a directory that the archiver removes meanwhile.
+    return list(map(Path, glob.glob(f"{cluster.get_shard_directory(name)}/sealed/[lrb]*/*/*")))
 
 
 async def archive_all(cluster, names=NAMES):
