@@ -17,8 +17,6 @@ STORING_PEERS = Gauge("gridtwin_log_storing_peers", "Peers that are in contact a
 DAMAGED_SEGMENTS = Gauge("gridtwin_log_damaged_segments", "Segments that await repair")
 SEGMENT_OPERATIONS = Counter("gridtwin_log_segment_operations", "Background work on segments", ["operation"])
 SYNC_SECONDS = Gauge("gridtwin_log_sync_seconds", "The slowest live write in the latest 200 ms")
-BUDGET_BYTES_PER_S = Gauge(
-    "gridtwin_log_background_budget_bytes_per_second", "For background reads and writes"
-)
+BUDGET_BYTES_PER_S = Gauge("gridtwin_log_background_budget_bytes_per_second", "For background reads and writes")
 DAYS_UNTIL_FULL = Gauge("gridtwin_log_days_until_full", "Until readings are refused, at the last hour's rate; or +Inf")
 ARCHIVE_FAILING = Gauge("gridtwin_log_archive_failing", "1 while segments cannot be moved to the archive")
