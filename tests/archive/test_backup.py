@@ -4,7 +4,9 @@ import asyncio
 import shutil
 from types import SimpleNamespace
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from gridtwin.backup import create
 from gridtwin.backup.restore import RestoreOptions, restore_cluster
@@ -18,6 +20,7 @@ from gridtwin.errors import AuthenticationError, GridtwinError, InvalidInputErro
 from gridtwin.log.object_stores import DirectoryObjectStore
 from gridtwin.log.store import SegmentStore
 from gridtwin.model.times import get_system_time_us
+from gridtwin.protocol.what_if import Action
 from gridtwin.runtime.config import EstimationConfig, LogConfig
 from gridtwin.verification.model_edits import EditedModel
 from tests.alarms.test_cluster import wait_for_alarm
@@ -116,7 +119,7 @@ async def record_history(supervisor, system, directory):
 def record(tmp_path_factory):
     """What a cluster answered before it was destroyed. It ran on after its last backup."""
     directory, system = tmp_path_factory.mktemp("backup"), create_system()
-    layout = Layout(1, 1, worker_count=1, sequencer_count=2, api_count=1, history_count=1, whatif_count=0)
+    layout = Layout(1, 1, worker_count=1, sequencer_count=2, api_count=1, history_count=1, whatif_count=1)
     log = LogConfig(
         compaction=True,
         archive=str(directory / "archive"),
@@ -173,6 +176,9 @@ async def test_restored_clusters_have_the_history_and_reuse_no_version(record, t
                 status = await client.get_cluster_status()
                 assert status["publication"]["problem"] is None
                 seen_version = status["publication"]["version"]
+                job = await client.run_what_if([Action("lose_branch", 9000)])
+                assert job.result.version >= seen_version
+                assert await client.export_state("parquet", version=seen_version)
                 await client.export_past_state(get_system_time_us() - 10**6, seen_version)
     assert list(tmp_path.glob("archive/shard-0/live/*"))
     assert not list(tmp_path.glob("second/data/log-0-0/shard-0/sealed/live/*/*.parquet"))
@@ -202,3 +208,27 @@ def test_a_restore_never_touches_the_data_of_another_cluster(record, tmp_path):
 
 def test_another_cluster_is_not_backed_up_to_the_same_location(record, running_cluster):
     assert "another cluster" in run_command("backup", running_cluster.config_path, record.location, expected_status=1)
+
+
+def test_a_backup_in_a_locked_bucket_is_continued_and_restored(running_cluster, s3, tmp_path):
+    arguments = ("s3://readings/backup", "--endpoint-url", s3.url)
+    for number in (1, 2):
+        assert f"Snapshot {number} " in run_command("backup", running_cluster.config_path, *arguments)
+    assert "Restored versions" in run_command("restore", *arguments, tmp_path / "cluster")
+    assert len(list(tmp_path.glob("cluster/data/log-0-2/shard-0/sealed/blob/*/*"))) >= 2
+
+
+def test_a_host_gets_only_its_own_nodes_and_secrets(record, tmp_path, monkeypatch):
+    decode_config = msgspec.toml.decode
+
+    def spread_over_hosts(*arguments, **options):
+        config = decode_config(*arguments, **options)
+        nodes = [replace(node, host=f"host-{node.name[-1]}") for node in config.nodes]
+        return replace(config, nodes=tuple(nodes))
+
+    monkeypatch.setattr(msgspec.toml, "decode", spread_over_hosts)
+    for host in (None, "host-2"):
+        options = RestoreOptions(host=host, archive="none")
+        restore_cluster(Backup(record.location, None), tmp_path / str(host), options, print)
+    assert {path.name for path in tmp_path.glob("None/*")} == {"cluster.toml", "clients", "model", "secrets"}
+    assert {path.name for path in tmp_path.glob("host-2/[cds]*/*")} == {"log-0-2", "log-1-2", "ca.pem", "cluster.key"}

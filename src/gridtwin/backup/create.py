@@ -128,14 +128,16 @@ class BackupRun:
     async def _save_snapshot(self, state: ClusterState | None) -> None:
         async with self._snapshot_lock:
             counts = {shard: dict(items) for shard, items in self._snapshot.stored_counts.items()}
-            snapshot = Snapshot(self._snapshot.cluster_id, counts, self._snapshot.segments, state)
-            self._snapshot.segments = []
+            snapshot = Snapshot(self._snapshot.cluster_id, counts, list(self._snapshot.segments), state)
             await asyncio.to_thread(self._backup.write_snapshot, self._number + 1, snapshot)
             self._number += 1
+            del self._snapshot.segments[: len(snapshot.segments)]
 
     def _copy_directory(self) -> dict[str, int]:
         config = self._context.config
         load_system(Path(config.model_path))  # Raises InvalidInputError if it is damaged.
+        if not (ca_key := SecretPaths(Path(config.secrets_directory)).ca_key).exists():
+            raise InvalidInputError(f"{ca_key} is missing; run this with the administrator's directory, not a host's")
         files = {CONFIG_FILE_NAME: self._config_path}
         for name, directory in (
             ("model", Path(config.model_path)),

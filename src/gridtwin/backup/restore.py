@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from gridtwin.api.audit_files import AuditFiles
 from gridtwin.backup.seed import SEED_NAME, Seed
 from gridtwin.backup.snapshots import Backup, ClusterState
+from gridtwin.cluster.host_export import list_host_secrets
 from gridtwin.cluster.initialization import require_empty_directory, sync_tree
 from gridtwin.errors import InvalidInputError, NotFoundError
 from gridtwin.log.archive import Archive, open_archive_objects, require_safe_archive
@@ -27,6 +28,7 @@ from gridtwin.runtime.config import ClusterConfig, LogConfig, NodeConfig
 from gridtwin.runtime.config_file import CONFIG_FILE_NAME, save_config, validate_config
 from gridtwin.runtime.credentials import PUBLIC_ROLES
 from gridtwin.runtime.files import write_checked_json, write_file_atomically
+from gridtwin.runtime.security import SecretPaths
 
 TOKEN_NAME = "restore.token"
 """In each directory that an unfinished restore has created, and that its repetition may therefore delete."""
@@ -61,12 +63,16 @@ def restore_cluster(
         config = replace(config, log=replace(config.log, retention_s=None))
     validate_config(config)
     nodes = _select_nodes(config, options.host)
+    if not nodes:
+        report(
+            f"This is the administrator's directory. On each machine, repeat it with --snapshot {number} --host HOST"
+        )
     node_directories = {node.name: directory / config.data_directory / node.name for node in nodes}
     _claim_directories(directory, list(node_directories.values()))
     for name, checksum in state.files.items():
         if PurePosixPath(name).is_absolute() or ".." in PurePosixPath(name).parts:
             raise InvalidInputError(f"backup {backup.location} has the file {name!r}, which is outside its directory")
-        if name != CONFIG_FILE_NAME:
+        if name != CONFIG_FILE_NAME and _is_needed_on_host(name, options.host):
             (directory / name).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             write_file_atomically(directory / name, backup.read_file(checksum))
     seed = msgspec.msgpack.decode(backup.read_file(state.metadata), type=Seed)
@@ -123,10 +129,18 @@ def _choose_archive(config: LogConfig, options: RestoreOptions, backup_location:
 
 
 def _select_nodes(config: ClusterConfig, host: str | None) -> list[NodeConfig]:
+    """Without a host, a cluster on several machines gets only the administrator's directory."""
     hosts = sorted({node.host for node in config.nodes})
-    if host not in hosts and (host is not None or len(hosts) > 1):
-        raise InvalidInputError(f"--host={host}; run this on each machine, with one of {', '.join(hosts[:10])}")
-    return [node for node in config.nodes if host in (None, node.host)]
+    if host is not None and host not in hosts:
+        raise InvalidInputError(f"host={host!r} has no node; expected one of {', '.join(hosts[:10])}")
+    return [node for node in config.nodes if node.host == host or len(hosts) == 1]
+
+
+def _is_needed_on_host(name: str, host: str | None) -> bool:
+    """A host gets what `cluster export-host` gives it."""
+    return (
+        host is None or name.startswith("model/") or Path(name) in list_host_secrets(SecretPaths(Path("secrets")), host)
+    )
 
 
 def _claim_directories(directory: Path, node_directories: Sequence[Path]) -> None:

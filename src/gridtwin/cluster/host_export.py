@@ -25,7 +25,9 @@ def export_host_directory(config_path: Path, host: str, output_directory: Path) 
         certify_hosts(source.directory, [host], config.public_hosts)
         for directory in (output_directory, target.directory, target.get_host_certificate(host).parent):
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        for source_path, target_path in zip(_list_secrets(source, host), _list_secrets(target, host), strict=True):
+        for source_path, target_path in zip(
+            list_host_secrets(source, host), list_host_secrets(target, host), strict=True
+        ):
             if source_path.exists() or source_path not in (source.next_cluster_key, source.previous_cluster_key):
                 write_file_atomically(target_path, source_path.read_bytes())
             else:
@@ -39,7 +41,7 @@ def export_host_directory(config_path: Path, host: str, output_directory: Path) 
         raise InvalidInputError(f"output={str(output_directory)!r} cannot be written: {error}") from error
 
 
-def _list_secrets(paths: SecretPaths, host: str) -> list[Path]:
+def list_host_secrets(paths: SecretPaths, host: str) -> list[Path]:
     keys = paths.next_cluster_key, paths.previous_cluster_key, paths.cluster_key
     return [paths.ca_certificate, paths.get_host_certificate(host), *keys]
 
@@ -54,7 +56,7 @@ def _check_output_directory(directory: Path, source: SecretPaths, target: Secret
         return
     secrets = {path for path in target.directory.rglob("*") if path.is_file()}
     if (
-        not secrets <= set(_list_secrets(target, host))
+        not secrets <= set(list_host_secrets(target, host))
         or target.ca_certificate not in secrets
         or target.ca_certificate.read_bytes() != source.ca_certificate.read_bytes()
         or target.directory.samefile(source.directory)

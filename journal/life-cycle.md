@@ -1,0 +1,73 @@
+# Archive, retention and backups
+
+## The problem
+
+Nothing was ever deleted, and the documented backup restored no history. The archive existed, but reading its code showed five ways in
+which a cluster that runs for years would lose data or fill a disk:
+
+- Three replicas deleted their copies after reading back one object, wherever that was: on one disk, or under an unmounted mount point.
+- Each record holds how many entries were synced before its write, which differs between replicas. Their raw files therefore differ, and the
+  archive held results three times. Only Parquet files, which replicas copy from each other, were shared.
+- The catalog kept about 25 bytes for each archived entry: by calculation 400 MB a day on a node of the result shard. Scrubbing loaded every key.
+- Without `s3:ListBucket`, S3 answers 403 for a missing key, so the check before the first upload failed for ever. A bucket with Object Lock
+  refuses an upload without a digest.
+- Checkpoints were archived, and the event loop reads those. So were the segments from which a restart rebuilds its frames.
+
+## When a local copy may go
+
+| Option | Outcome |
+|---|---|
+| Count a peer's local file as the second disk | Rejected: all three can count each other and delete at once |
+| Compare archive IDs, to recognize a directory that is local to each machine | Not built: it needs a second protocol for one layout, which the setting covers |
+| Refuse to start with a directory of unknown redundancy | Rejected: an upgrade would stop ingest |
+| **Declare redundancy, or name a mirror on another file system** | Chosen. Otherwise the copy stays, and the status says why. |
+
+One marker object serves twice. Its absence shows a missing mount, and while it is readable, a 403 means a missing key. SeaweedFS answers 404 without the
+permission to list and accepts an upload without a digest, so a second test uses a server that answers as Amazon's API reference says.
+
+To share one object, the first idea was to let the other replicas wait, as compaction does. Under a backlog, all three then time out and upload. Now a replica
+asks the segment's first-ranked member to upload, reads that object back, and adopts it.
+
+## Deleting
+
+A stream is a gapless prefix, and cuts count its entries, so nothing can be cut off its start. A global horizon that every query path checks
+was the first design. It would be wrong as soon as one path forgot the check, and replicas cross it at different times. Instead a deleted range stays in the
+catalog as a tombstone with its event times. Every read finds segments through the catalog, so it is complete or fails, and accepted losses use the same row.
+
+What went wrong on the way:
+
+- Treating an expired run of the answer index as empty would have let a question get a second answer, and broke the exponential search for the alarm list's backups.
+  Runs are now pinned. That keeps whole segments: by estimate some thousands at one answer a second. Copying pinned blobs out would need references that can move.
+- Counting from the newest version protects a cluster that is down, but not one whose clock jumps. The horizon now follows a shared clock of limited speed.
+- A restored backup would have expired in its first seconds, so a restore drops the setting.
+- Tombstones for what the newest version names were not enough after a loss. In the first test on a real cluster, the alarm list pointed at a later entry of a lost
+  stream, and asked for a retry for ever. Lost entries cannot be listed, so the acceptance leaves a replicated marker. With it, a complete replica that lacks a blob says that it is lost.
+
+## Backups
+
+| Option | Outcome |
+|---|---|
+| Copy the nodes' directories | Three copies, no common point in time, and nothing of the archive |
+| Make the archive the backup | It lags by a day, and retention or a mistake deletes from it |
+| Seal all segments, then copy files | The replica's boundaries then differ from its peers', which prevents sharing |
+| **Read the metadata, then each stream's count, then copy up to it** | Chosen. A partial segment becomes a file of its own, so a backup only appends. |
+
+The original cluster publishes an unknown number of versions after its backup, and a backup can be restored twice. Adding a margin, or the elapsed time at the highest
+rate, fails for a backup of a restored cluster. The first version after a restore is therefore the time in milliseconds: no cluster publishes 1,000 a second. The ancestors of a
+manifest always include its parent, so lookups cross the gap.
+
+## Measurements
+
+`python -m benchmarks.measure_long_history DIRECTORY`, on a loaded machine, three starts each. 300,000 segments are 70 days of one replica with a segment a minute from each writer.
+
+| Archived segments | Streams | Catalog, MiB | Opening the replica, ms | Memory, MiB | Peak in a scrub, MiB |
+|---|---|---|---|---|---|
+| 30,000 | 300 | 7.2 | 19 to 23 | 0.39 | 0.48 |
+| 300,000 | 300 | 73.8 | 19 to 30 | 0.39 | 0.48 |
+| 30,000 | 3,000 | 7.1 | 143 to 207 | 2.89 | 3.97 |
+| 300,000 | 3,000 | 72.3 | 204 to 244 | 2.89 | 3.97 |
+
+The length of the history costs nothing, but each stream costs 0.07 ms and 1 KB for ever, and a node's start adds up to four. Retiring streams needs a new cut format, and was left.
+
+The soak at 1,000 buses, 50,000 readings/s, a retention of 120 s and 16 faults in 7 minutes had no violation. By sixths, the undisturbed p99 was 204, 206, 196, 188, 192 and 200 ms, the local
+disks held 0.49 to 0.53 GiB, and the archive levelled at 0.11 GiB. Memory rose from 4.2 to 5.05 GiB, mostly in the log nodes; the cause was not isolated.
