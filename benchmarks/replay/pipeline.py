@@ -1,6 +1,7 @@
 """The path from flushes to live versions and past states, with the cluster's code and without its processes."""
 
 import time
+from bisect import bisect_right
 from dataclasses import dataclass
 
 import numpy as np
@@ -8,6 +9,7 @@ import numpy as np
 from benchmarks.replay.fleet import GatewayFleet
 from benchmarks.replay.workers import WorkerGroup
 from gridtwin.estimation.parameters import EARLIER_FRAME_AGE_US
+from gridtwin.history.hindsight import COMPARISON_OFFSETS_US, is_surrounded
 from gridtwin.history.states import PastEstimator
 from gridtwin.model.state import concatenate_states
 from gridtwin.telemetry.layout import TableLayout
@@ -45,7 +47,7 @@ class Pipeline:
         self._layout, self._areas = TableLayout(self._system), range(self._system.partition.area_count)
         self.table = TelemetryTable(self._layout, self._areas, 1)
         self.workers = WorkerGroup(self._system, min(options.worker_count, len(self._areas)), self._random)
-        self._entries, self._past_estimator = [], None
+        self._entries, self._versions, self._past_estimator = [], [], None
         self.attempt_cpu_s = 0.0
 
     async def generate_versions(self, start_us, end_us):
@@ -78,7 +80,9 @@ class Pipeline:
             counts = [] if options.fixed_lag else meter.count_gateways(as_of_us, frames)
             if controller.record_attempt(now_us / 1e6, lagged_us - as_of_us, [counts]):
                 version += 1
-                yield StateSample(version, as_of_us, now_us, state), frames
+                sample = StateSample(version, as_of_us, now_us, state)
+                self._versions += [sample] * options.keeps_entries
+                yield sample, frames
 
     def _build_past_frames(self, time_us):
         table = TelemetryTable(self._layout, self._areas, time_us)
@@ -86,10 +90,18 @@ class Pipeline:
             table.add_entry(entry)
         return dict(enumerate(table.build_frames(self._areas, time_us)))
 
+    def _find_version_at(self, time_us):
+        count = bisect_right(self._versions, time_us, key=lambda version: version.received_at_us)
+        return self._versions[max(count - 1, 0)]
+
     def compute_past_state(self, time_us):
         """Return the state at `time_us` as known now, as a history node computes it."""
         self._past_estimator = self._past_estimator or PastEstimator(self._system)
         frames, earlier_frames = map(self._build_past_frames, (time_us, time_us - EARLIER_FRAME_AGE_US))
-        answer = self._past_estimator.estimate_state(frames, time_us, (), earlier_frames)
+        published = [self._find_version_at(time_us).state, self._versions[-1].state]
+        surrounding = [self._find_version_at(time_us + offset_us) for offset_us in COMPARISON_OFFSETS_US]
+        is_usable = is_surrounded(time_us, [version.as_of_us for version in surrounding])
+        surrounding = [version.state for version in surrounding] if is_usable else []
+        answer = self._past_estimator.estimate_state(frames, time_us, published, earlier_frames, surrounding)
         pairs = zip(answer.keyframes, answer.deltas, strict=True)
         return concatenate_states([decode_state(decode_keyframe(keyframe), delta) for keyframe, delta in pairs])

@@ -16,7 +16,7 @@ from gridtwin.history.states import MAX_OPEN_STATE_COUNT, MAX_OPEN_STATES_PER_OW
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import concatenate_states
 from gridtwin.runtime.rate_limits import RateLimit
-from gridtwin.versions.codec import decode_keyframe, decode_state, encode_delta, encode_keyframe
+from gridtwin.versions.codec import decode_keyframe, decode_state
 from tests.estimation.support import create_case
 
 
@@ -67,12 +67,9 @@ def test_lag_variances_come_from_the_first_version_that_knew_the_grid(small_syst
         return [decode_state(decode_keyframe(keyframe), delta) for keyframe, delta in pairs]
 
     def create_version(sigma_factor):
-        records = []
-        for state in decode_answer(plain):
-            state.buses["sigma"] *= sigma_factor
-            keyframe, data = encode_keyframe(state, small_system.grid.base_mva)
-            records.append(SimpleNamespace(keyframe=data, delta=encode_delta(keyframe, state)))
-        return records
+        state = concatenate_states(decode_answer(plain))
+        state.buses["sigma"] *= sigma_factor
+        return state
 
     revised = estimator.estimate_state(frames, case.as_of_us, [create_version(np.nan), create_version(4.0)])
     before, after = (concatenate_states(decode_answer(answer)).buses for answer in (plain, revised))
@@ -81,6 +78,9 @@ def test_lag_variances_come_from_the_first_version_that_knew_the_grid(small_syst
 
 
 class EmptyReader:
+    async def find_version_near(self, time_us, tolerance_us, head):
+        return None
+
     def __init__(self, system):
         self.system = system
 

@@ -5,7 +5,7 @@ import contextlib
 import gc
 import time
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import fields
 from functools import partial
@@ -19,6 +19,7 @@ from gridtwin.errors import NotFoundError, UnavailableError
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.estimation.parameters import EARLIER_FRAME_AGE_US
+from gridtwin.history.hindsight import COMPARISON_OFFSETS_US, is_surrounded, widen_unconfirmed_values
 from gridtwin.history.lag_variance import add_lag_variances
 from gridtwin.history.messages import EncodedAreas
 from gridtwin.history.shard_client import ScanClient
@@ -47,6 +48,7 @@ MAX_QUEUE_WAIT_S = 10.0
 """A state that waited longer is refused, because its caller may have gone. A caller that has not asks again."""
 RETRY_DELAY_S = 2.0
 """A full queue takes longer than this to drain, and earlier retries would use up the caller's rate limit."""
+VERSION_TOLERANCE_US = 200_000
 SLOW_STATE_S = 2.0
 STAGES = ("queue", "frames", "estimate", "store")
 
@@ -72,21 +74,24 @@ class PastEstimator:
         self,
         frames: dict[int, Frame],
         time_us: int,
-        published: Sequence[list[AreaRecord]] = (),
+        published: Iterable[State] = (),
         earlier_frames: dict[int, Frame] | None = None,
+        surrounding: Iterable[State] = (),
     ) -> EncodedAreas:
         """`published` holds whole versions. The first that knows most voltages supplies the lag variances.
 
         `earlier_frames`, from EARLIER_FRAME_AGE_US before `time_us`, show which sensors have stepped or are frozen.
+        `surrounding` holds the versions at COMPARISON_OFFSETS_US from it, or none.
         """
         self._estimator.reset()
         self._estimator.record_earlier_frames(time_us - EARLIER_FRAME_AGE_US, earlier_frames or {})
         whole = estimate_frames(self._system, [frames[area] for area in sorted(frames)], time_us, self._estimator)
-        for records in published:
-            version_state = concatenate_states([decode_area(record) for record in records])
+        for version_state in published:
             if np.isfinite(version_state.buses["sigma"][:, 0]).mean() > 0.5:
                 add_lag_variances(whole, version_state)
                 break
+        if versions := list(surrounding):
+            widen_unconfirmed_values(self._system, whole, versions)
         answer = EncodedAreas([], [])
         for state in _split_state(self._system, whole):
             keyframe, data = encode_keyframe(state, self._system.grid.base_mva)
@@ -190,15 +195,23 @@ class PastStates:
                 message = f"the past state was queued for {wait_s:.1f} s; expected at most {MAX_QUEUE_WAIT_S:g} s"
                 raise UnavailableError(message, RETRY_DELAY_S)
             system = await self._reader.load_model(manifest, time_us)
-            (frames, _), earlier_frames, published = await asyncio.gather(
+            (frames, _), earlier_frames, published, surrounding = await asyncio.gather(
                 self._scans.fetch_frames(system.content_hash, manifest, time_us, range(self._area_count)),
                 self._fetch_earlier_frames(system.content_hash, manifest, time_us),
                 self._read_published_versions(system.content_hash, manifest, time_us),
+                self._read_surrounding_versions(system.content_hash, manifest, time_us),
             )
             times_s.append(time.monotonic())
-            loop = asyncio.get_running_loop()
-            answer = await loop.run_in_executor(
-                self._executor, self._estimators.estimate_state, system, frames, time_us, published, earlier_frames
+            # The versions are decoded in the estimator's thread, and only as far as they are used.
+            arguments = (
+                frames,
+                time_us,
+                map(_decode_version, published),
+                earlier_frames,
+                map(_decode_version, surrounding),
+            )
+            answer = await asyncio.get_running_loop().run_in_executor(
+                self._executor, self._estimators.estimate_state, system, *arguments
             )
             times_s.append(time.monotonic())
         stored = await self._answers.put_answer(key, encode_record(answer))
@@ -230,6 +243,23 @@ class PastStates:
             manifests.insert(0, current)
         areas = range(self._area_count)
         return [await self._reader.read_areas(item, areas) for item in manifests if item.model_hash == model_hash]
+
+    async def _read_surrounding_versions(
+        self, model_hash: str, manifest: Manifest, time_us: int
+    ) -> list[list[AreaRecord]]:
+        """Return the versions up to `manifest` that were current at COMPARISON_OFFSETS_US from `time_us`, or none."""
+        find_version = partial(self._reader.find_version_near, tolerance_us=VERSION_TOLERANCE_US, head=manifest)
+        with contextlib.suppress(NotFoundError):
+            found = await asyncio.gather(*(find_version(time_us + offset_us) for offset_us in COMPARISON_OFFSETS_US))
+            manifests = [item for item in found if item is not None and item.model_hash == model_hash]
+            if len(manifests) == len(found) and is_surrounded(time_us, [item.as_of_us for item in manifests]):
+                areas = range(self._area_count)
+                return await asyncio.gather(*(self._reader.read_areas(item, areas) for item in manifests))
+        return []
+
+
+def _decode_version(records: list[AreaRecord]) -> State:
+    return concatenate_states([decode_area(record) for record in records])
 
 
 def _create_normal_frames(system: System, evidence: Evidence) -> dict[int, Frame]:
