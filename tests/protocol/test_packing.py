@@ -12,7 +12,7 @@ from gridtwin.protocol.batch import (
     Batch,
     encode_batch,
 )
-from gridtwin.protocol.packing import BatchPacker, unpack_payload
+from gridtwin.protocol.packing import BatchPacker, copy_batches, unpack_payload
 from tests.telemetry.support import build_view, create_payload
 
 PACKER = BatchPacker()
@@ -31,6 +31,7 @@ def pack_and_compare(readings):
     np.frombuffer(message, HEADER_DTYPE, 1)["reading_count"] = len(readings)
     packed = PACKER.pack_batches(2 * message, np.array([0, len(message)], np.int32))
     unpacked = unpack_payload(packed)
+    assert copy_batches(2 * message, np.array([0, len(message)], np.int32)) == 2 * message
     assert len(packed) <= len(unpacked) == 2 * len(message)
     for batch in (unpacked[: len(message)], unpacked[len(message) :]):
         assert batch[:HEADER_SIZE] == message[:HEADER_SIZE]
@@ -62,6 +63,26 @@ def test_periodic_noisy_readings_take_under_four_bytes(is_in_time_order):
     sample, sensor = np.divmod(np.arange(4000), 100) if is_in_time_order else np.divmod(np.arange(4000), 40)[::-1]
     values = np.random.default_rng(1).normal(100, 1, 4000).astype(np.float32)
     assert pack_and_compare(create_readings(sensor, 2500 * sample + sensor, values.view(np.uint32))) < 4 * 4000
+
+
+@pytest.mark.parametrize(
+    ("format_version", "body"),
+    [
+        (2, "020000000a070209146c020000e075ccffffffff00283a8884f900000099a80900000000000000"),
+        (3, "0702210c85fa8021c5a1c9852e38c63f005e816364ff0300000000000000"),,
+    ],
+)
+def test_the_packed_batches_of_each_release_are_decoded(format_version, body):
+    expected = create_readings(
+        [3, 3, 3, 3, 3, 9, 700],
+        [0, 10, 20, 31, 40, 5, 99],
+        [1000, 1003, 998, 1001, 1002, 77, 2**32 - 1],
+        np.array([0, 0, 0, 0, 0, 2, 0]),
+    )
+    message = bytearray(encode_batch(Batch(bytes.fromhex(body), 10**15), 7, 10**15))
+    np.frombuffer(message, HEADER_DTYPE, 1)[["format_version", "reading_count"]] = format_version, len(expected)
+    decoded = np.frombuffer(unpack_payload(bytes(message))[HEADER_SIZE:], "V10")
+    assert np.array_equal(np.sort(decoded), np.sort(expected.view("V10")))
 
 
 @pytest.mark.parametrize("payload", [b"", b"\x09\0\0\0\x40\1\0\0{", bytes(100), b"\xff" * 100])

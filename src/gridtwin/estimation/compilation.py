@@ -1,41 +1,19 @@
 """The decorators for this package's kernels, which call each other across files and pass many arrays."""
 
-import hashlib
-import re
 from collections.abc import Callable
-from functools import cache, wraps
-from pathlib import Path
+from functools import wraps
 from typing import Any, TypeAlias, cast, get_args, get_origin
 
 import numba
 import numpy as np
 
-from gridtwin.jit import Function
+from gridtwin.jit import Function, stamp_cache
 
-_PACKAGE_DIRECTORY = Path(__file__).parents[1]
-_IMPORT = re.compile(r"^from gridtwin\.([\w.]+) import (\([^)]*\)|.*)", re.MULTILINE)
 _HASHED_PREFIXES = ("estimation", "model.frame", "model.state")
 
 Signatures: TypeAlias = dict[Any, tuple[Any, ...]]
 """The argument types of each Numba dispatcher."""
 _recordings: list[Signatures] = []
-
-
-def _get_source_path(module: str) -> Path:
-    return _PACKAGE_DIRECTORY.joinpath(*module.split(".")).with_suffix(".py")
-
-
-@cache
-def _hash_sources(module: str) -> str:
-    """Hash a module of `gridtwin` together with the modules from which it imports kernels or constants."""
-    source = _get_source_path(module).read_text(encoding="utf-8")
-    imported = [
-        name
-        for parent, items in _IMPORT.findall(source)
-        for name in (parent, *(f"{parent}.{item}" for item in re.findall(r"\w+", items)))
-        if name.startswith(_HASHED_PREFIXES) and _get_source_path(name).is_file()
-    ]
-    return hashlib.sha256("".join([source, *map(_hash_sources, imported)]).encode()).hexdigest()
 
 
 def _create_placeholder(annotation: Any) -> Any:
@@ -62,8 +40,7 @@ def record_signatures(run: Callable[[], None]) -> Signatures:
 def _compile_cached(function: Function, **options: bool) -> Function:
     """Compile `function` for the argument types of its first call, which every later call must repeat."""
     kernel = numba.njit(cache=True, nogil=True, error_model="numpy", no_cfunc_wrapper=True, **options)(function)
-    # Numba's own stamp covers only the kernel's file, so a changed callee would leave a stale kernel in use.
-    kernel._cache._cache_file._source_stamp = _hash_sources(function.__module__.removeprefix("gridtwin."))
+    stamp_cache(kernel, _HASHED_PREFIXES)
 
     target: Callable[..., Any]
 

@@ -19,10 +19,10 @@ from gridtwin.ingest.points import GatewayPoints
 from gridtwin.ingest.shares import MAX_BATCHES_PER_S, GatewayShares
 from gridtwin.ingest.validation import RESULT_DTYPE, Verdict, create_rejection, validate_batches
 from gridtwin.log.entries import EntryId, StreamKind
-from gridtwin.log.segment import get_record_bytes
+from gridtwin.log.segment import RECORD_VERSION, get_record_bytes
 from gridtwin.protocol.batch import READING_SIZE
 from gridtwin.protocol.gateway import ACKNOWLEDGEMENT, Refusal, RefusalCause, encode_control
-from gridtwin.protocol.packing import BatchPacker
+from gridtwin.protocol.packing import BatchPacker, copy_batches
 
 MAX_GROUP_BYTES = 2 << 20
 MIN_RETRY_DELAY_S = 0.05
@@ -48,6 +48,7 @@ _CLOCK_MESSAGE = (
 
 class WritableLog(Protocol):
     free_bytes: float
+    stored_record_version: int
 
     def get_pending_bytes(self, kind: StreamKind) -> int: ...
 
@@ -228,7 +229,10 @@ class Committer:
         max_time_us: int,
         responses: _Responses,
     ) -> None:
-        entry = self._packer.pack_batches(payload, batches["offset"].copy())
+        if self._log.stored_record_version >= RECORD_VERSION:
+            entry = self._packer.pack_batches(payload, batches["offset"].copy())
+        else:  # During a rolling upgrade.
+            entry = copy_batches(payload, batches["offset"])
         self.written_reading_count += responses.reading_count
         self.written_bytes += get_record_bytes(len(entry))
         future = self._log.append(kind, entry, min_time_us, max_time_us, responses.reading_count * READING_SIZE)

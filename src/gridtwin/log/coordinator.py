@@ -127,7 +127,7 @@ class Coordinator:
         record = await self._register_disk()
         if core.is_in_standing and not self._identity.value.is_in_standing:
             await asyncio.to_thread(self._identity.update, is_in_standing=True)
-        if (record_version := replica.get_common_record_version()) != replica.stored_record_version:
+        if (record_version := replica.get_common_record_version()) > replica.stored_record_version:
             await asyncio.to_thread(self._identity.update, common_record_version=record_version)
             replica.stored_record_version = record_version
         # A disk can lose its newest entries without a trace. While all members are in contact, they show each other.

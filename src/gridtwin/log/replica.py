@@ -94,7 +94,7 @@ class Replica:
         self.membership_notices: asyncio.Queue[Membership] = asyncio.Queue(1)
         """Newer memberships that peers have reported; they apply only once they are durable."""
         self.stored_record_version = 0
-        """What earlier runs have learnt about the members; it applies to a peer that this run has not heard."""
+        """The highest that all members ever had in common. Entries may use it, and no older peer gets any."""
         self._pool = peers
         self._loop = asyncio.get_running_loop()
         self._read_executor = ThreadPoolExecutor(4, "log-reader")
@@ -137,8 +137,7 @@ class Replica:
     def get_common_record_version(self) -> int:
         """Return the newest RECORD_VERSION that every member is known to understand."""
         statuses = (peer.status for peer in self.core.peers.values())
-        versions = (self.stored_record_version if status is None else status.record_version for status in statuses)
-        return min([RECORD_VERSION, *versions])
+        return min([RECORD_VERSION, *(0 if status is None else status.record_version for status in statuses)])
 
     def get_peer_client(self, name: str, channel: str) -> RpcClient:
         for member in self.core.membership.members:
@@ -377,7 +376,12 @@ class Replica:
         channel = "log"
         if isinstance(message, LogEntries):
             channel = f"log-{'fetch' if message.is_response else 'push'}-{message.stream_id & 3}"
-        if peer_name in self.core.peers and not self._is_closed:
+        peer = self.core.peers.get(peer_name)
+        if peer is None or self._is_closed:
+            return
+        # A spare that was not upgraded would misread the batches.
+        is_outdated = (0 if peer.status is None else peer.status.record_version) < self.stored_record_version
+        if not (is_outdated and isinstance(message, LogEntries | LogSegmentOffer)):
             self.get_peer_client(peer_name, channel).notify(message)
 
     def _write_entry(self, entry: Entry) -> None:

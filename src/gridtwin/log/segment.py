@@ -24,8 +24,8 @@ from gridtwin.log.entries import MAX_PAYLOAD_BYTES, Entry
 from gridtwin.runtime.files import sync_directory
 
 RECORD_MAGIC = b"GTLE"
-RECORD_VERSION = 2
-"""Version 1 has the same layout, but its readers cannot decode payloads with packed batches."""
+RECORD_VERSION = 3
+"""Earlier versions have the same layout, but their readers cannot decode the batches that this one packs."""
 RECORD_HEADER = struct.Struct("<4sH?xqIIIqqQ")
 HEADER_CHECKSUM = struct.Struct("<Q")
 HEADER_BYTES = RECORD_HEADER.size + HEADER_CHECKSUM.size
