@@ -69,7 +69,7 @@ def test_periodic_noisy_readings_take_under_four_bytes(is_in_time_order):
     ("format_version", "body"),
     [
         (2, "020000000a070209146c020000e075ccffffffff00283a8884f900000099a80900000000000000"),
-        (3, "0702210c85fa8021c5a1c9852e38c63f005e816364ff0300000000000000"),,
+        (3, "0702210c85fa8021c5a1c9852e38c63f005e816364ff0300000000000000"),
     ],
 )
 def test_the_packed_batches_of_each_release_are_decoded(format_version, body):

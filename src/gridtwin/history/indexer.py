@@ -1,5 +1,7 @@
 """Summarizes new entries ahead of the queries that need them, in steps that are short enough to delay none."""
 
+import math
+import time
 from collections.abc import Iterator
 
 from gridtwin.history import summaries
@@ -20,6 +22,8 @@ class Indexer:
         self._view = view
         self._cache = cache
         self._breakers = breakers
+        self.max_backlog_bytes_per_s = math.inf
+        self._backlog_due_s = -math.inf
         self._next_indexes: dict[tuple[int, int], int | None] = {}
         """For each segment, its first entry that is not summarized; None once it is sealed and in both indexes."""
 
@@ -35,15 +39,17 @@ class Indexer:
         self._next_indexes = {key: self._next_indexes.get(key, key[1]) for key in keys}
         self._cache.evict_summaries()
         recent_keys = open_keys.union(view.catalog.find_overlapping_segments(now_us - RECENT_US, MAX_EVENT_TIME_US))
-        backlog_bytes = 0
+        backlog_bytes, is_backlog_due = 0, time.monotonic() >= self._backlog_due_s
         for key in sorted(keys, key=lambda key: (key in recent_keys, key[1]), reverse=True):
-            if self._next_indexes[key] is not None and backlog_bytes < MAX_BACKLOG_BYTES:
+            is_due = key in recent_keys or (is_backlog_due and backlog_bytes < MAX_BACKLOG_BYTES)
+            if self._next_indexes[key] is not None and is_due:
                 if view.find_stored_segment(*key).deletion is not None:
                     continue
                 segment = view.find_segment(*key)
                 yield from self._index_segment(segment, key in open_keys)
                 if key not in recent_keys and segment.format == SegmentFormat.RAW:
                     backlog_bytes += segment.file_bytes
+                    self._backlog_due_s = time.monotonic() + backlog_bytes / self.max_backlog_bytes_per_s
 
     def index_missed_blocks(self) -> Iterator[None]:
         """Summarize the complete blocks that the latest scan had to read in full, and yield after each."""

@@ -1,6 +1,7 @@
 """The scanner: a low-priority child of a log node that answers each ScanJob on its standard input."""
 
 import contextlib
+import resource
 import select
 import signal
 import sys
@@ -17,6 +18,7 @@ from gridtwin.history.breaker_index import BreakerIndex
 from gridtwin.history.indexer import Indexer
 from gridtwin.history.log_view import LogView
 from gridtwin.history.point_layout import PointLayout
+from gridtwin.history.recent_entries import RingReader
 from gridtwin.history.scanner_process import ScanJob, ScannerSettings, ScanResult
 from gridtwin.history.summaries import MAX_CACHE_BYTES, SummaryCache
 from gridtwin.history.tables import find_late_readings, read_past_table
@@ -38,6 +40,11 @@ NICENESS = 6
 """A fifth of a busy core. The niceness of other background work would leave 3%, in which no query is answered."""
 
 
+def _count_disk_bytes() -> int:
+    usage = resource.getrusage(resource.RUSAGE_SELF)
+    return 512 * (usage.ru_inblock + usage.ru_oublock)
+
+
 class Scanner:
     def __init__(self, layout: TableLayout, view: LogView, summaries: SummaryCache) -> None:
         self._layout = layout
@@ -47,6 +54,7 @@ class Scanner:
         self._indexer = Indexer(view, summaries, self._breakers)
         self._index_time_us: int | None = None
         self._job_duration_s = 0.0
+        self._disk_bytes = _count_disk_bytes()
         self._points: PointLayout | None = None
 
     def set_model(self, layout: TableLayout) -> None:
@@ -59,6 +67,7 @@ class Scanner:
 
     def run_job(self, job: ScanJob) -> ScanResult:
         self._view.set_open_segments(job.open_segments)
+        self._indexer.max_backlog_bytes_per_s = job.budget_bytes_per_s
         response, detail, start_s = None, None, time.monotonic()
         try:
             response = self._run_scan(job.scan)
@@ -66,7 +75,9 @@ class Scanner:
             detail = ErrorDetail(error.code, str(error), getattr(error, "retry_after_s", None))
         self._job_duration_s = time.monotonic() - start_s
         damaged_segments, self._view.damaged_segments = list(self._view.damaged_segments), set()
-        return ScanResult(msgspec.Raw(msgspec.msgpack.encode(response)), detail, damaged_segments)
+        previous_bytes, self._disk_bytes = self._disk_bytes, _count_disk_bytes()
+        encoded = msgspec.Raw(msgspec.msgpack.encode(response))
+        return ScanResult(encoded, detail, damaged_segments, self._disk_bytes - previous_bytes)
 
     def run_background_work(self, is_job_waiting: Callable[[], bool]) -> None:
         """Summarize what the latest job missed, and continue the pass that IndexSegments requested."""
@@ -126,18 +137,19 @@ def _create_scanner(settings: ScannerSettings, view: LogView, layout: TableLayou
     return Scanner(layout, view, SummaryCache(layout, view, areas, min(max_bytes, MAX_CACHE_BYTES)))
 
 
-def serve_jobs(settings: ScannerSettings) -> None:
+def serve_jobs(settings: ScannerSettings, ring: RingReader) -> None:
     replies = open_reply_stream()
     directory, archive = Path(settings.store_directory), None
     if (objects := open_archive_objects(settings.log)) is not None:
         archive = Archive(objects, settings.shard, directory / "history-archive-cache")
-    view, layouts, scanner = LogView(directory, ParquetCodec(), archive), _Layouts(), None
+    view, layouts, scanner = LogView(directory, ParquetCodec(), archive, ring), _Layouts(), None
     warm_up_kernels()
     raise_open_file_limit()
     with contextlib.suppress(EOFError, BrokenPipeError):
         while True:
             job = msgspec.msgpack.decode(read_message(sys.stdin.buffer), type=ScanJob)
             assert job.model is not None
+            ring.set_locations(job.recent_entries)
             scanner = scanner or _create_scanner(settings, view, layouts.get_layout(job.model))
             scanner.set_model(layouts.get_layout(job.model))
             write_message(replies, msgspec.msgpack.encode(scanner.run_job(job)))
@@ -149,4 +161,4 @@ if __name__ == "__main__":
     lower_priority(NICENESS)
     retain_freed_memory()
     configure_logging("history-scanner")
-    serve_jobs(msgspec.json.decode(sys.argv[1], type=ScannerSettings))
+    serve_jobs(msgspec.json.decode(sys.argv[1], type=ScannerSettings), RingReader(int(sys.argv[2])))

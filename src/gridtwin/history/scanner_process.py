@@ -1,5 +1,6 @@
 """A log node's handle on its scanner process, and the messages between the two."""
 
+import math
 import os
 import subprocess
 import threading
@@ -8,12 +9,17 @@ import msgspec
 
 from gridtwin.errors import UnavailableError
 from gridtwin.history.messages import AnyScan
+from gridtwin.history.recent_entries import RingLocation, RingWriter
 from gridtwin.log.segment import Segment
 from gridtwin.model.storage import ModelLocation
 from gridtwin.protocol.operator import ErrorDetail
 from gridtwin.runtime.config import LogConfig
 from gridtwin.runtime.launcher import bind_to_parent, get_module_command
 from gridtwin.runtime.pipes import read_message, write_message
+
+RING_SEGMENT_COUNT = 3
+"""A segment is indexed once it is sealed, and each replica fills one."""
+MAX_RING_BYTES = 256 << 20
 
 
 class ScannerSettings(msgspec.Struct):
@@ -27,23 +33,33 @@ class ScanJob(msgspec.Struct):
     scan: AnyScan
     open_segments: list[Segment]
     model: ModelLocation | None = None
+    recent_entries: list[RingLocation] = []
+    budget_bytes_per_s: float = math.inf
 
 
 class ScanResult(msgspec.Struct):
     response: msgspec.Raw
     error: ErrorDetail | None
     damaged_segments: list[tuple[int, int]]
+    disk_bytes: int = 0
+    """What the process has read from and written to the disk since its last result."""
 
 
 class ScannerProcess:
     """Create it on the main thread: the kernel kills the child when the creating thread exits."""
 
     def __init__(self, settings: ScannerSettings) -> None:
-        command = get_module_command("gridtwin.history.scanner", msgspec.json.encode(settings).decode())
+        self.ring = RingWriter(min(RING_SEGMENT_COUNT * settings.log.segment_bytes, MAX_RING_BYTES))
+        arguments = msgspec.json.encode(settings).decode(), str(self.ring.descriptor)
+        command = get_module_command("gridtwin.history.scanner", *arguments)
         # A table's arrays span all shards, and each area that a scan writes would fill huge pages of its own.
         environment = {**os.environ, "NUMPY_MADVISE_HUGEPAGE": "0"}
         self._process = subprocess.Popen(
-            bind_to_parent(command), stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=environment
+            bind_to_parent(command),
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            env=environment,
+            pass_fds=[self.ring.descriptor],
         )
 
     def run_job(self, job: ScanJob) -> ScanResult:
@@ -58,5 +74,6 @@ class ScannerProcess:
 
     def close(self) -> None:
         self._process.kill()
+        self.ring.close()
         # A process at low priority can take long to exit.
         threading.Thread(target=self._process.wait, daemon=True).start()

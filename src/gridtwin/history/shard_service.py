@@ -39,6 +39,7 @@ class ShardHistory:
         server.register(messages.ScanLateReadings, self._run_scan)
         server.register(messages.ScanBreakerChanges, self._run_scan)
         server.register(messages.IndexSegments, lambda scan: None if self._lock.locked() else self._run_scan(scan))
+        self._replica.add_listener(lambda entry: self._process.ring.add_entry(entry) if self._process else None)
         try:
             while True:
                 await asyncio.sleep(IDLE_TIMEOUT_S / 4)
@@ -59,6 +60,7 @@ class ShardHistory:
             async with self._lock:
                 with SCAN_SECONDS.labels(type(scan).__name__).time():
                     result = await self._run_job(scan, models.locate_model(system))
+                self._replica.store.budget.charge_bytes(result.disk_bytes)
                 if result.damaged_segments:
                     await asyncio.to_thread(self._check_segments, result.damaged_segments)
         finally:
@@ -73,9 +75,12 @@ class ShardHistory:
         if self._process is None:
             settings = ScannerSettings(str(store.directory), self._replica.shard, config.shard_count, config.log)
             self._process = ScannerProcess(settings)
+        job = ScanJob(
+            scan, store.list_open_segments(), model, list(self._process.ring.locations), store.budget.bytes_per_s
+        )
         try:
             async with asyncio.timeout(SCAN_TIMEOUT_S):
-                return await asyncio.to_thread(self._process.run_job, ScanJob(scan, store.list_open_segments(), model))
+                return await asyncio.to_thread(self._process.run_job, job)
         except BaseException as error:
             self._stop_process()
             if isinstance(error, TimeoutError):

@@ -26,6 +26,7 @@ from gridtwin.history.point_layout import PointLayout
 from gridtwin.log.entries import Entry, StreamKind, get_stream_kind
 from gridtwin.log.segment import HEADER_BYTES, Segment, SegmentFormat
 from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_CLOCK_LEAD_US
+from gridtwin.protocol.packing import BatchPacker
 from gridtwin.telemetry.columns import get_array_bytes
 from gridtwin.telemetry.layout import BUCKET_SHIFT, TableLayout
 from gridtwin.telemetry.overrides import is_override
@@ -36,6 +37,8 @@ MAX_SUMMARY_COUNT = 4096
 BLOCK_ENTRY_COUNT = 128
 """A segment's entries are summarized in blocks of this many, which take 2.6 s at the default group commit interval."""
 JOINED_PAYLOAD_BYTES = 256 << 10
+PREFETCH_SPAN_COUNT = 32
+"""About 256 KiB in a storm."""
 MAX_BLOCK_SPAN_US = 20_000_000
 MIN_BLOCK_BYTES = 256 << 10
 """A block that is smaller, or took longer to fill, is cheap to read and hardly shrinks."""
@@ -68,6 +71,13 @@ def _read_section(descriptor: int, offset: int, size: int, checksum: int) -> byt
     return data
 
 
+def _prefetch_sections(descriptor: int, sections: list[Section]) -> None:
+    """Let the reads overlap, and keep the kernel from reading the bytes between them."""
+    if hasattr(os, "posix_fadvise"):
+        for offset, size, _ in sections:
+            os.posix_fadvise(descriptor, offset, size, os.POSIX_FADV_WILLNEED)
+
+
 @dataclass
 class Summary:
     file: IO[bytes]
@@ -97,6 +107,7 @@ class SummaryCache:
         self._areas = areas
         self._workspace: kernels.Workspace | None = None
         self._summaries: dict[tuple[int, range], Summary] = {}
+        self._packer = BatchPacker()
         self._size_bytes = 0
         self.missed_blocks: list[tuple[Segment, range]] = []
         """The blocks that were read without a summary. The caller clears it."""
@@ -182,8 +193,11 @@ class SummaryCache:
 
     def _read_spans(self, segment: Segment, spans: RecordArray) -> Iterator[bytes]:
         with self._view.open_raw_file(segment) as file:
-            for section in spans[["offset", "size", "checksum"]][::-1].tolist():
-                yield _read_section(file.fileno(), *section)
+            sections = spans[["offset", "size", "checksum"]][::-1].tolist()
+            for start in range(0, len(sections), PREFETCH_SPAN_COUNT):
+                _prefetch_sections(file.fileno(), sections[start : start + PREFETCH_SPAN_COUNT])
+                for section in sections[start : start + PREFETCH_SPAN_COUNT]:
+                    yield _read_section(file.fileno(), *section)
 
     def _write_summary(self, segment: Segment, block: range, summary: Summary) -> None:
         # After an error, the workspace is not empty and is not reused.
@@ -208,7 +222,7 @@ class SummaryCache:
         for period in range(kernels.PERIOD_COUNT):
             sizes = kernels.take_period(accumulator, period, workspace.outputs)
             for name, output, size in zip(kernels.SECTION_NAMES, workspace.outputs, sizes, strict=True):
-                summary.write_section(name, period, output[:size].data)
+                summary.write_section(name, period, memoryview(self._packer.pack_payload(output[:size])))
         self._workspace = workspace
 
 

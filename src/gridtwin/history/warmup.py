@@ -6,6 +6,7 @@ from gridtwin.history import breaker_index, summary_kernels
 from gridtwin.history.point_layout import PointLayout
 from gridtwin.history.tables import build_past_table
 from gridtwin.log.entries import Entry
+from gridtwin.protocol.packing import BatchPacker
 from gridtwin.telemetry import translation, warmup
 from gridtwin.telemetry.layout import TableLayout
 
@@ -21,4 +22,5 @@ def warm_up_kernels() -> None:
     spans, claims = np.zeros(0, summary_kernels.SPAN_DTYPE), np.zeros(0, summary_kernels.CLAIM_DTYPE)
     summary_kernels.accumulate_payload(accumulator, np.frombuffer(b"", np.uint8), spans, claims)
     summary_kernels.take_period(accumulator, 0, workspace.outputs)
+    BatchPacker().pack_payload(workspace.outputs[0, :0])
     breaker_index.warm_up_kernels()

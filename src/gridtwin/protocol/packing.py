@@ -1,9 +1,10 @@
 """The packed form in which a log node stores and replicates a validated batch. See journal/packed-batches.md.
 
 A packed batch has the ordinary header, with PACKED_FORMAT_VERSION and its own size, so a reader can skip it or decode
-it alone. It holds the same valid readings in another order. Its body is two bytes, the widths of a time and of a quality,
-and then a stream of bit fields with one run after another. A run is readings of one sensor with one quality and distinct
-event times, newest first. A step is the time to the next older one. Values are differences of their bits, modulo 2**32.
+it alone. It holds the same valid readings in another order. Its body is two bytes, the widths of a time and of a
+quality, and then a stream of bit fields with one run after another. A run is readings of one sensor with one quality
+and distinct event times, newest first. A step is the time to the next older one. Values are subtracted as 32-bit
+integers.
 
     every run   index into _VALUE_WIDTHS (3 bits)
                 wire index less the previous run's (Elias gamma), or 7 zeros and the wire index (16 bits)
@@ -197,6 +198,16 @@ def _pack_batches(
     return end
 
 
+@compile_leaf_kernel
+def _find_offsets(payload: ByteArray, offsets: IndexArray) -> int:
+    count = offset = 0
+    while offset < len(payload):
+        offsets[count] = offset
+        offset += payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]["size"]
+        count += 1
+    return count
+
+
 def copy_batches(payload: bytearray, offsets: IndexArray) -> bytes:
     """Return an entry of the validated batches at `offsets`, without packing them."""
     data = np.frombuffer(payload, np.uint8)
@@ -214,12 +225,17 @@ class BatchPacker:
         self._scratch = np.empty(MAX_READING_COUNT, _WORD_READING_DTYPE)
         self._rows = np.empty(MAX_READING_COUNT + 1, np.int32)
 
-    def pack_batches(self, payload: bytearray | memoryview, offsets: IndexArray) -> bytes:
+    def pack_batches(self, payload: bytearray | ByteArray, offsets: IndexArray) -> bytes:
         """Return an entry of the validated batches at `offsets`. A batch that would not shrink keeps its form."""
         if len(self._output) < len(payload) + MAX_BATCH_SIZE:  # An attempt can be up to a fifth larger than its batch.
             self._output = np.empty(len(payload) + 2 * MAX_BATCH_SIZE, np.uint8)
         size = _pack_batches(np.frombuffer(payload, np.uint8), offsets, self._output, self._scratch, self._rows)
         return self._output[:size].tobytes()
+
+    def pack_payload(self, payload: ByteArray) -> bytes:
+        """Like `pack_batches`, for all of a sequence of batches."""
+        offsets = np.empty(len(payload) // HEADER_SIZE, np.int32)
+        return self.pack_batches(payload, offsets[: _find_offsets(payload, offsets)])
 
 
 @compile_leaf_kernel
