@@ -72,8 +72,8 @@ class LogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
     scrub_interval_s: float = 3600.0
     """The pause between two passes that verify every local segment."""
     compaction: bool = False
-    """Rewrites every segment of readings as Parquet, as `gridtwin log compact` does on request. That nearly halves a
-    normal day, whose batches are small, but saves nothing in a storm, where it would double the writes and take 6
+    """Rewrites every segment of readings as Parquet, as `gridtwin log compact` does on request. That saves 40% of a
+    normal day, whose batches are small, but nothing in a storm, where it would double the writes and take 6
     cores. Turn it on where disk space is scarcer than CPU and disk bandwidth; see journal/compaction.md."""
     compact_after_s: float = 300.0
     """How long a sealed segment of readings stays in the raw format, which is faster to query."""
