@@ -5,8 +5,10 @@ import glob
 import time
 from pathlib import Path
 
+import pyarrow.parquet as pq
 import pytest
 
+from gridtwin.compaction.conversion import convert_segments
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.administration import compact_log
 from gridtwin.log.catalog import MAX_TIME_US
@@ -93,6 +95,26 @@ async def test_no_segment_is_rewritten_by_default(small_system, codec, tmp_path)
         for name in NAMES:
             await cluster.services[name].maintenance.compact_segments()
             assert {path.suffix for path in list_files(cluster, name)} == {".seg"}
+
+
+async def test_raw_segments_of_an_archive_convert_to_parquet(small_system, codec, tmp_path):
+    archive, output_directory = tmp_path / "archive", tmp_path / "output"
+    settings = {"archive": str(archive), "archive_is_redundant": True, "archive_after_s": 0}
+    async with LogCluster(tmp_path, codec=codec, **settings) as cluster:
+        await append_readings(cluster, small_system)
+        await retry_call(cluster.blobs.put, b"result")
+        await cluster.seal(*NAMES)
+        await wait_until(lambda: not any(list_files(cluster, name, "[lr]*/*/*") for name in NAMES))
+        entries = await read_batches(cluster, "a0", await cluster["a0"].wait_until_complete(TIMEOUT_S))
+    expected_count = sum(len(readings) for batches in entries.values() for _, readings in batches.elements())
+    paths = convert_segments(small_system, archive, output_directory)
+    # Two replicas that archive a segment at the same moment can each store a file.
+    row_counts = {path.stem.rpartition("-")[0]: pq.read_table(path).num_rows for path in paths}
+    assert sum(row_counts.values()) == expected_count
+    assert not list(convert_segments(small_system, archive, output_directory))
+    flip_byte(next(archive.glob("shard-0/live/*.seg")), 100)
+    with pytest.raises(InvalidInputError, match="fails its checksum"):
+        list(convert_segments(small_system, archive, tmp_path / "other"))
 
 
 async def test_a_returning_replica_gets_recent_readings_that_were_compacted_meanwhile(small_system, codec, tmp_path):

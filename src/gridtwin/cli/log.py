@@ -5,8 +5,8 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from gridtwin.cli.connections import Connections, run_operation
-from gridtwin.cli.options import ConfigArgument
+from gridtwin.cli.connections import Connections, create_context, run_operation
+from gridtwin.cli.options import ConfigArgument, print_progress
 from gridtwin.errors import UnavailableError
 
 if TYPE_CHECKING:
@@ -15,6 +15,7 @@ if TYPE_CHECKING:
 NameArgument = Annotated[str, typer.Argument(help="The log node's name.")]
 TimeoutOption = Annotated[float, typer.Option(min=1, help="How long to wait; the work continues afterwards.")]
 
+MODEL_TIMEOUT_S = 30.0
 HEADINGS = (
     "NODE",
     "SHARD",
@@ -117,7 +118,7 @@ def drain_node(
 
 
 def compact_readings(config_path: ConfigArgument, timeout_s: TimeoutOption = 3600.0) -> None:
-    """Convert all stored readings to Parquet files, which DuckDB and pandas open."""
+    """Convert the readings on the log nodes to Parquet files, which DuckDB and pandas open."""
     from gridtwin.log.administration import compact_log, fetch_memberships
     from gridtwin.runtime.config_file import load_config
 
@@ -129,6 +130,24 @@ def compact_readings(config_path: ConfigArgument, timeout_s: TimeoutOption = 360
     if remaining_count := run_operation(load_config(config_path), compact):
         raise UnavailableError(f"{remaining_count} segments are not yet compacted after timeout_s={timeout_s:g}")
     typer.echo("All stored readings are compacted")
+
+
+def convert_readings(
+    config_path: ConfigArgument,
+    source_directory: Annotated[Path, typer.Argument(help="An archive or a backup, or a copy of a part of one.")],
+    output_directory: Annotated[Path, typer.Argument(help="Gets one Parquet file for each segment.")],
+) -> None:
+    """Write archived readings as Parquet files. The running cluster supplies the sensors' IDs."""
+    from gridtwin.compaction.conversion import convert_segments
+    from gridtwin.rollout.apply import ModelRollout
+    from gridtwin.runtime.config_file import load_config
+
+    _, system = run_operation(
+        load_config(config_path),
+        lambda cluster: ModelRollout(create_context(cluster), MODEL_TIMEOUT_S, print_progress).read_active_model(),
+    )
+    for path in convert_segments(system, source_directory, output_directory):
+        typer.echo(path)
 
 
 def accept_lost_entries(
@@ -187,5 +206,6 @@ def register(app: typer.Typer) -> None:
     group.command("add")(add_node)
     group.command("drain")(drain_node)
     group.command("compact")(compact_readings)
+    group.command("convert")(convert_readings)
     group.command("accept-loss")(accept_lost_entries)
     app.add_typer(group, name="log")
