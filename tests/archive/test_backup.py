@@ -163,7 +163,8 @@ async def test_restored_clusters_have_the_history_and_reuse_no_version(record, t
             async with connect(supervisor.config_path) as client, connect(supervisor.config_path, "viewer") as viewer:
                 with pytest.raises(AuthenticationError):
                     await viewer.get_status()
-                assert (await client.get_status()).version > seen_version
+                ((first, last),) = (await client.get_version((await client.get_status()).version)).skipped_ranges
+                assert first <= record.last_version <= seen_version <= last
                 with pytest.raises(NotFoundError, match="skipped"):
                     await client.get_version(seen_version)
                 assert [await ask_questions(client, update, 1) for update in record.updates] == record.stored_answers

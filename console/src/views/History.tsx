@@ -1,6 +1,6 @@
 /** Moves along both time axes: the time of the grid, and the version up to which readings are known. */
 
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import type { Difference } from "../data/analysis";
 import { showHistory, showTime } from "../actions/history";
 import { type Analog, BranchColumn, BusColumn, getAnalog, Label, LABEL_NAMES } from "../data/state";
@@ -10,28 +10,55 @@ import { MoreRanked } from "./lists";
 
 const TIME_STEPS = { "−10 min": -600, "−1 min": -60, "−10 s": -10, "+10 s": 10, "+1 min": 60 };
 
+type VersionRange = [first: number, last: number];
+
+/** A restore skips far more numbers than this, so the list is requested again after one. */
+const SKIPPED_RANGES_REFRESH_COUNT = 100_000;
+
+function useSkippedRanges({ store }: ViewProps, latestVersion: number): VersionRange[] {
+  const [ranges, setRanges] = useState<VersionRange[]>([]);
+  useEffect(() => {
+    store.api
+      .getJson<{ skipped_ranges?: VersionRange[] }>(`/v1/versions/${latestVersion}`)
+      .then((info) => setRanges(info.skipped_ranges ?? []))
+      .catch(() => undefined); // A skipped version is then reported when it is chosen.
+  }, [Math.floor(latestVersion / SKIPPED_RANGES_REFRESH_COUNT)]);
+  return ranges;
+}
+
+/** Counts the existing versions up to `version`. */
+function toPosition(version: number, skipped: VersionRange[]): number {
+  return skipped.reduce((position, [first, last]) => position - (last < version ? last - first + 1 : 0), version);
+}
+
+function toVersion(position: number, skipped: VersionRange[]): number {
+  return skipped.reduce((version, [first, last]) => version + (first <= version ? last - first + 1 : 0), position);
+}
+
 /** Applies its value on release, so that dragging sends one query. */
 function VersionSlider(props: {
   name: string;
   min: number;
   max: number;
   value: number;
+  skipped: VersionRange[];
   onCommit(version: number): void;
 }) {
   const [drag, setDrag] = useState<{ value: number; max: number }>();
   const value = drag?.value ?? props.value;
+  const getVersion = (input: HTMLInputElement) => toVersion(input.valueAsNumber, props.skipped);
   return (
     <label>
       {`${props.name} ${value}`}
       <input
         type="range"
         aria-label={props.name}
-        min={props.min}
-        max={drag?.max ?? props.max}
-        value={value}
-        onInput={(event) => setDrag({ value: event.currentTarget.valueAsNumber, max: drag?.max ?? props.max })}
+        min={toPosition(props.min, props.skipped)}
+        max={toPosition(drag?.max ?? props.max, props.skipped)}
+        value={toPosition(value, props.skipped)}
+        onInput={(event) => setDrag({ value: getVersion(event.currentTarget), max: drag?.max ?? props.max })}
         onChange={(event) => {
-          props.onCommit(event.currentTarget.valueAsNumber);
+          props.onCommit(getVersion(event.currentTarget));
           setDrag(undefined);
         }}
       />
@@ -85,6 +112,7 @@ export function HistoryPanel(view: ViewProps) {
   const { mode, header, differences } = picture;
   const latestVersion = Math.max(header.version, store.live?.encoded.header.version ?? 0);
   const shownVersion = mode.kind === "history" ? mode.shownVersion : header.version;
+  const skipped = useSkippedRanges(view, latestVersion);
   const isRevised = header.version !== shownVersion;
   const asOfMs = header.as_of_us / 1000;
   const [typedTime, setTypedTime] = useState(() => new Date(asOfMs).toISOString().slice(0, 19));
@@ -126,6 +154,7 @@ export function HistoryPanel(view: ViewProps) {
             min={1}
             max={latestVersion}
             value={shownVersion}
+            skipped={skipped}
             onCommit={(version) => showHistory(store, version)}
           />
         </div>
@@ -155,6 +184,7 @@ export function HistoryPanel(view: ViewProps) {
               min={shownVersion}
               max={latestVersion}
               value={header.version}
+              skipped={skipped}
               onCommit={(version) => showHistory(store, shownVersion, version)}
             />
           </div>

@@ -34,11 +34,13 @@ class VersionStatus(msgspec.Struct, kw_only=True):
     silent_gateway_count: int = 0
 
 
-class VersionInfo(msgspec.Struct):
+class VersionInfo(msgspec.Struct, omit_defaults=True):
     version: int
     as_of: str
     committed_at: str
     model_hash: str
+    skipped_ranges: tuple[tuple[int, int], ...] = ()
+    """The first and last of the earlier numbers that each restore has skipped."""
 
 
 class StateDocument(msgspec.Struct, kw_only=True):

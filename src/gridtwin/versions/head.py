@@ -96,6 +96,8 @@ class HeadWriter:
             version = self.head.get_newest_version() + 1
             time_us = max(time_us, parent.committed_at_us + 1)
             manifest = Manifest(version, as_of_us, time_us, model_hash, parts, ancestors, history_id=parent.history_id)
+            skipped = ((parent.version + 1, version - 1),) if version > parent.version + 1 else ()
+            manifest = replace(manifest, skipped_ranges=parent.skipped_ranges + skipped)
         if record is not None:
             manifest = replace(manifest, activation=Activation(model_hash, manifest.version, as_of_us, record))
         elif parent is not None:

@@ -73,6 +73,8 @@ class Manifest(msgspec.Struct, frozen=True):
     history_id: str = "0"
     """Random at version 1, and inherited. It tells a cluster from its successor after an erasure; "0" if that version
     was published by 0.2.0 or earlier."""
+    skipped_ranges: tuple[tuple[int, int], ...] = ()
+    """The first and last of the earlier numbers that each restore has skipped, oldest first."""
 
 
 class Head(msgspec.Struct, frozen=True, omit_defaults=True):

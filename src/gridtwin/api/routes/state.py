@@ -153,7 +153,11 @@ async def get_version(call: Call, parameters: VersionParameters) -> VersionInfo:
     """Return a stored version's as-of time, commit time and model."""
     manifest = await call.services.reader.get_manifest(parameters.version)
     return VersionInfo(
-        manifest.version, format_time(manifest.as_of_us), format_time(manifest.committed_at_us), manifest.model_hash
+        manifest.version,
+        format_time(manifest.as_of_us),
+        format_time(manifest.committed_at_us),
+        manifest.model_hash,
+        manifest.skipped_ranges,
     )
 
 
