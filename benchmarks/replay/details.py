@@ -47,10 +47,9 @@ def print_instance(instance):
         print(f"{start_s:+.2f} to {end_s:+.2f} s: gateway {gateway} is offline")
 
 
-def print_versions(instance, samples, errors):
+def print_versions(simulation, is_corrupt, samples, errors):
     """Print the versions that differ from their predecessors. A `*` marks a rejected sensor that is corrupt."""
-    simulation, errors_by_time, previous = instance.simulation, {item.as_of_us: item for item in errors}, None
-    sensor_id, is_corrupt = simulation.system.sensors.id, simulation.tables.sensors["corruption_index"] >= 0
+    sensor_id, errors_by_time, previous = simulation.system.sensors.id, {item.as_of_us: item for item in errors}, None
     for sample in samples:
         if (own := errors_by_time.get(sample.as_of_us)) is None:
             continue

@@ -144,18 +144,22 @@ def format_row(name, results):
     return f"{name:24}" + "".join(f"{cell:>8}" for cell in cells)
 
 
-def print_report(results):
-    """A row of one fault has the instances with only that fault."""
+def print_table(groups):
     print(f"{'':32}{'instances with a failure':^40}{'5 s after the fault':^48}")
     names = "count fals>1s brkr>5s enrg>5s past cov<.95 cover 3sigma 1sigma ratio good% goodmax false exempt crash"
     print(f"{'':24}" + "".join(f"{name:>8}" for name in names.split()))
+    for name, members in groups.items():
+        if members:
+            print(format_row(name, members))
+
+
+def print_report(results):
+    """A row of one fault has the instances with only that fault."""
     groups = {name: [result for result in results if result.faults == (name,)] for name in FAULTS}
     groups["two faults"] = [result for result in results if len(result.faults) > 1]
     for name in TIMINGS:
         groups[f"timing {name}"] = [result for result in results if result.description.endswith(f", {name}")]
-    for name, members in (groups | {"all": results}).items():
-        if members:
-            print(format_row(name, members))
+    print_table(groups | {"all": results})
     print(f"{np.mean([result.cpu_s for result in results]):.2f} CPU-seconds for each instance")
 
 
@@ -201,7 +205,9 @@ def main():
         instance, samples = create_instance(arguments.show, START_US, space), []
         print_instance(instance)
         result, errors = asyncio.run(replay_instance(instance, options, lambda _, sample, __: samples.append(sample)))
-        print_versions(instance, samples, errors)
+        print_versions(
+            instance.simulation, instance.simulation.tables.sensors["corruption_index"] >= 0, samples, errors
+        )
         print_result(result)
         return bool(result.list_failures())
     seeds, run = range(arguments.first_seed, arguments.first_seed + arguments.count), partial(run_seed, space, options)

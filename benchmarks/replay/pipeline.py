@@ -40,10 +40,10 @@ class PipelineOptions:
 class Pipeline:
     """The system under test. It gets the nominal model and the flushes, and nothing else of the simulation."""
 
-    def __init__(self, simulation, options):
+    def __init__(self, simulation, options, fleet=None):
         self._system, self._options, self._start_us = simulation.system, options, simulation.start_time_us
         self._random = np.random.default_rng(options.timing_seed)
-        self._fleet = GatewayFleet(simulation, options.lateness_ms, self._random)
+        self._fleet = fleet or GatewayFleet(simulation, options.lateness_ms, self._random)
         self._layout, self._areas = TableLayout(self._system), range(self._system.partition.area_count)
         self.table = TelemetryTable(self._layout, self._areas, 1)
         self.workers = WorkerGroup(self._system, min(options.worker_count, len(self._areas)), self._random)
