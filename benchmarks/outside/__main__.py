@@ -14,20 +14,21 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from benchmarks.outside.cases import create_field, judge_states, replay_field
+from benchmarks.outside.cluster import run_cluster
 from benchmarks.outside.faults import DESIGNED_FAULTS, FAULTS, UNFORESEEN_FAULTS
 from benchmarks.outside.points import TIMINGS
 from benchmarks.replay.details import print_versions
 from benchmarks.replay.instances import Result, print_result, print_table
 
 
-def run_case(timing, is_verbose, case):
+def run_case(arguments, case):
     try:
-        field = create_field(*case, timing)
-        samples, past_states = asyncio.run(replay_field(field))
+        field = create_field(*case, arguments.timing)
+        samples, past_states = (run_cluster(field), {}) if arguments.cluster else asyncio.run(replay_field(field))
         result, errors = judge_states(*case, field, samples, past_states)
     except Exception:
         return Result(case[1], case[:1], exception=traceback.format_exc(limit=-3))
-    if is_verbose:
+    if arguments.show is not None:
         print_versions(field, field.is_ever_corrupt, samples, errors)
     return result
 
@@ -46,6 +47,7 @@ def parse_arguments():
     parser.add_argument("--count", type=int, default=4, help="of seeds for each fault")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--jobs", type=int, default=3)
+    parser.add_argument("--cluster", action="store_true", help="through GatewayClient and a cluster on loopback")
     parser.add_argument("--list", action="store_true", help="describe each case that fails")
     parser.add_argument("--show", type=int, metavar="SEED", help="print the versions of the first fault with this seed")
     return parser.parse_args()
@@ -53,7 +55,7 @@ def parse_arguments():
 
 def main():
     arguments = parse_arguments()
-    run = partial(run_case, arguments.timing, arguments.show is not None)
+    run = partial(run_case, arguments)
     if arguments.show is not None:
         print_result(result := run((arguments.faults[0], arguments.show)))
         return bool(result.list_failures())

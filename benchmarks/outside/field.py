@@ -113,28 +113,30 @@ class OutsideField:
         tick, sensor = np.nonzero(is_sent)
         gateway, time_us = sensors.gateway_index[sensor], tick * TICK_US + 1
 
-        self._intervals_us = np.round(np.nan_to_num(sensors.gateway_flush_interval_s, nan=0.1) * 1e6).astype(np.int64)
-        self._phases_us = random.integers(0, self._intervals_us)
-        flush_us = time_us + (self._phases_us[gateway] - time_us) % self._intervals_us[gateway]
-        is_kept = self._is_online(gateway, flush_us)
+        self.flush_intervals_us = np.round(np.nan_to_num(sensors.gateway_flush_interval_s, nan=0.1) * 1e6).astype(
+            np.int64
+        )
+        self._phases_us = random.integers(0, self.flush_intervals_us)
+        flush_us = time_us + (self._phases_us[gateway] - time_us) % self.flush_intervals_us[gateway]
+        is_kept = self.is_online(gateway, flush_us)
         self._flush_us, self._is_corrupt = flush_us[is_kept], is_corrupt[tick, sensor][is_kept]
         value = (signals + noise)[tick, sensor].astype(np.float32).astype(np.float64)
         readings = Readings(sensor, time_us + self.clock_offsets_us[gateway], value, np.zeros(len(tick), np.uint8))
-        self._readings = select_rows(readings, is_kept)
+        self.readings = select_rows(readings, is_kept)
 
-    def _is_online(self, gateway, offset_us):
+    def is_online(self, gateway, offset_us):
         return (offset_us < 1e6 * self.outages_s[gateway, 0]) | (offset_us >= 1e6 * self.outages_s[gateway, 1])
 
     def list_flushes(self):
         """Return (time of sending, gateway, interval's start and end on its clock, readings), in the order of time."""
-        flushes, gateways = [], self.system.sensors.gateway_index[self._readings.sensor_index]
-        for gateway, (phase_us, interval_us) in enumerate(zip(self._phases_us, self._intervals_us, strict=True)):
+        flushes, gateways = [], self.system.sensors.gateway_index[self.readings.sensor_index]
+        for gateway, (phase_us, interval_us) in enumerate(zip(self._phases_us, self.flush_intervals_us, strict=True)):
             is_own, epoch_us = gateways == gateway, self.start_time_us + self.clock_offsets_us[gateway]
-            own, times_us = select_rows(self._readings, is_own), np.arange(phase_us, END_S * 1e6, interval_us, np.int64)
+            own, times_us = select_rows(self.readings, is_own), np.arange(phase_us, END_S * 1e6, interval_us, np.int64)
             own = replace(own, event_time_us=own.event_time_us + self.start_time_us)
             starts = np.searchsorted(self._flush_us[is_own], [times_us, times_us + 1])
             for time_us, start, end in zip(times_us.tolist(), *starts, strict=True):
-                if self._is_online(gateway, time_us):
+                if self.is_online(gateway, time_us):
                     claim_us = epoch_us + time_us - interval_us, epoch_us + time_us
                     flushes.append(
                         (self.start_time_us + time_us, gateway, *claim_us, select_rows(own, slice(start, end)))
@@ -168,23 +170,23 @@ class OutsideField:
         return replace(grid, buses=buses, branches=replace(grid.branches, ratio=branch[:, idx_brch.TAP]))
 
     def _find_usable_rows(self, as_of_us, delivered_by_us):
-        sensors, readings = self.system.sensors, self._readings
+        sensors, readings = self.system.sensors, self.readings
         as_of_us, delivered_by_us = as_of_us - self.start_time_us, delivered_by_us - self.start_time_us
         rows = np.flatnonzero((readings.event_time_us <= as_of_us) & (self._flush_us <= delivered_by_us))[::-1]
         index, first = np.unique(readings.sensor_index[rows], return_index=True)
         rows, gateway = rows[first], sensors.gateway_index[index]
-        outage_start_us = np.where(self._is_online(gateway, as_of_us), as_of_us, 1e6 * self.outages_s[gateway, 0])
+        outage_start_us = np.where(self.is_online(gateway, as_of_us), as_of_us, 1e6 * self.outages_s[gateway, 0])
         confirmed_us = np.where(sensors.is_on_change[index], outage_start_us, readings.event_time_us[rows])
         return rows[as_of_us - confirmed_us <= compute_max_reading_age_us(sensors)[index]]
 
     def _select_readings(self, rows):
-        readings = select_rows(self._readings, rows)
+        readings = select_rows(self.readings, rows)
         return replace(readings, event_time_us=readings.event_time_us + self.start_time_us)
 
     def get_delivered_readings(self, as_of_us, delivered_by_us, gateways=None):
         rows = self._find_usable_rows(as_of_us, delivered_by_us)
         if gateways is not None:
-            rows = rows[np.isin(self.system.sensors.gateway_index[self._readings.sensor_index[rows]], gateways)]
+            rows = rows[np.isin(self.system.sensors.gateway_index[self.readings.sensor_index[rows]], gateways)]
         return self._select_readings(rows), self._is_corrupt[rows], np.zeros(len(rows), bool)
 
     def get_reference_readings(self, as_of_us, delivered_by_us):
