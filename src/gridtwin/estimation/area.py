@@ -158,9 +158,11 @@ class Area:
         is_needed |= is_surprising
         if self.explainer.has_open_positions:
             was_late, self._is_late = self._is_late, frame.gateway_age_us > LATE_GATEWAY_AGE_US
-            has_returned |= is_needed or bool((was_late & ~self._is_late).any())
+            has_returned |= bool((was_late & ~self._is_late).any()) and self.explainer.has_distrusted_gateways
+            if is_needed:
+                self.explainer.request_challenge()
         if has_returned or (self._is_discordant != was_discordant).any():
-            self.explainer.request_search(False)
+            self.explainer.request_challenge()
         is_needed |= self._apply_conclusion()
         is_needed |= self._relaxation.restore_branches(as_of_us, tie_table, is_live)
         if is_live:
@@ -420,7 +422,7 @@ class Area:
 
     def explain_residuals(self) -> None:
         """Respond to `residual_score`, which no neighbour's exceeds by much: search, or else discard outliers."""
-        if self._is_top_row_global or not self.explainer.escalate():
+        if self._is_top_row_global or not self.explainer.escalate(self.residual_score):
             residuals.mark_outliers(self.tables, self._structure, self._is_top_row_global)
             self._needs_retest = self._needs_screening = True
 

@@ -17,6 +17,8 @@ SECOND_READING_COST = 7.0
 """Fitted: the cost of a meter's other reading, or of a branch's other status, being wrong too."""
 OBSOLETE_READING_COST = 20.0
 """Fitted: for a reading from before a confirmed change nearby."""
+EXACT_ZERO_COST = 16.0
+"""Derived: SENSOR_COST without the 9 that a wrong reading pays for the width of its range."""
 STATUS_COST = 16.0
 """Fitted: a wrong status is more common than a gross error."""
 OBSOLETE_STATUS_COST = 6.0
@@ -51,8 +53,6 @@ CLOSED_REPORT_COST = 2.0
 """Fitted: added to WRONG_STATUSES for each closed report. Most breakers are closed, so most wrong reports are open."""
 NOISE_GAIN = 1.3
 """Fitted: what noise alone gains for each such unit. Rows that are removed together lose more than each would alone."""
-LONE_STEP_COST = 24.0
-"""Derived: a change that only one meter shows is then less probable than the fault of that meter."""
 MAX_CLUSTER_COST = 130.0
 """Fitted: six independent faults next to each other are less probable than one that no hypothesis describes."""
 CLUSTER_HOP_COUNT = 2
@@ -99,17 +99,22 @@ class ChangeProfile(NamedTuple):
     """Readings up to this much newer than the step count as older."""
     is_one_event: bool
     """All steps have the cause of the earliest, and distant loads have not changed."""
+    trusts_silence: bool
+    """A sensor without a declared scan period would have reported the change, unless its gateway is behind."""
+    has_lone_steps: bool
 
 
 EVENT_SPREAD_US = 340_000
 """Derived: the reports of one event spread over 300 ms, and clocks are tens of milliseconds off."""
 CHANGE_PROFILES = (
-    ChangeProfile(6.0, 1.5, 1.0, 0.6, 0, True),
-    ChangeProfile(10.0, 1.8, 1.2, 0.8, 0, True),
-    ChangeProfile(16.0, 2.1, 1.2, 0.8, EVENT_SPREAD_US, False),
-    ChangeProfile(24.0, 2.4, 3.0, 0.9, EVENT_SPREAD_US, False),
+    ChangeProfile(0.0, 0.8, 1.0, 0.7, 0, is_one_event=True, trusts_silence=True, has_lone_steps=False),
+    ChangeProfile(8.0, 1.4, 1.5, 0.85, 0, is_one_event=False, trusts_silence=True, has_lone_steps=False),
+    ChangeProfile(14.0, 1.7, 1.2, 0.75, 0, is_one_event=True, trusts_silence=False, has_lone_steps=False),
+    ChangeProfile(30.0, 2.2, 2.5, 0.9, EVENT_SPREAD_US, is_one_event=False, trusts_silence=False, has_lone_steps=True),
 )
-"""Fitted."""
+"""Fitted. The first concerns only readings that cannot have shown the change, so every explanation contains it."""
+COMPARABLE_RATIO = 0.15
+"""Fitted: a step divides among a bus's branches, so one of this share may have the same cause."""
 CROSS_COUPLING = 0.4
 """Fitted: the share of a step in P that may appear in Q, and the reverse."""
 UNKNOWN_FLOW_SIGMAS = 100.0
@@ -143,21 +148,27 @@ UNEXPLAINED_SIGMAS = 6.5
 
 # When an area searches.
 
-DRIFT_VARIANCE_PER_S = 1.5
+DRIFT_VARIANCE_PER_S = 0.4
 """Fitted: in a sensor's variance. It reaches that of a uniform error below the reporting threshold in 2 s."""
 BUSY_STEP_SHARE = 0.04
-MIN_ACTIVITY = 0.1
+MIN_ACTIVITY = 0.15
 """Fitted: the drift is full where that share of the readings has stepped recently, and this part where none has."""
 
-SEARCH_SIGMAS = 5.5
-"""Derived: above the square root of SENSOR_COST, so that a search that it starts finds something."""
+SEARCH_SIGMAS = 5.8
+"""Derived: between the square root of SENSOR_COST and the 6 sigma at which a reading contradicts a value."""
 MISFIT_SIGMAS = 4.5
 """Derived: of the sum of squares above its degrees of freedom. Noise exceeds this in one of 20,000 areas."""
+EXTENSION_SIGMAS = 8.0
+"""Fitted: a smaller residual that a region cannot explain is an outlier, and does not justify a larger region."""
 URGENT_SIGMAS = 12.0
 """Fitted: a smaller normalized residual neither delays a live version nor withholds a value."""
 TRANSIENT_REFRESH_US = 400_000
 REFRESH_US = 900_000
 """Derived: an explanation is scored again within the 1 s that a false value may last; a transient one sooner."""
+CHALLENGE_PERIOD_US = 1_700_000
+"""Fitted: an explanation that still fits keeps its rivals for this long, which spares nine in ten solves."""
+MIN_PROGRESS = 0.25
+"""Fitted: a descent ends at a step that closes less than this share of its distance from the best cost."""
 MAX_SNAPSHOT_AGE_US = 1_000_000
 """Derived: a conclusion about older readings could sustain a false value for too long, so its search restarts."""
 MISFIT_RETRY_US = 3_000_000

@@ -1,17 +1,31 @@
 """The hypothesis that the grid changed: readings from before a nearby step are obsolete, not bad."""
 
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, FloatArray
+from gridtwin.arrays import BoolArray, FloatArray, Int64Array
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region
 from gridtwin.model.frame import NO_AGE_US
 
-MAX_STEP_COUNT = 48
-"""The largest steps of a region stand for all of them."""
+MAX_STEP_COUNT = 96
+"""The largest and newest steps of a region stand for all of them."""
+VOLTAGE = 2
+"""A step's quantity is 0 for active power and currents, 1 for reactive power, or this."""
+
+
+class Steps(NamedTuple):
+    buses: Int64Array
+    sizes: FloatArray
+    ages_us: Int64Array
+    windows_us: Int64Array
+    """The ages of the readings before the steps."""
+    quantities: Int64Array
+    is_confirmed: BoolArray
+    """Whether another meter nearby has stepped too, or this is an operation. A lone step is more probably a fault."""
 
 
 class Changes:
@@ -19,51 +33,67 @@ class Changes:
 
     def __init__(self, region: Region, evidence: Evidence, is_trusted: BoolArray, is_end_trusted: BoolArray) -> None:
         """Only the steps of the readings and the operations of the ends that are trusted count."""
-        self._region, self._readings = region, evidence.readings
-        readings, ends, bus_count = evidence.readings, evidence.ends, region.bus_count
-        self._ages_us = np.where(np.isfinite(readings["variance"]), readings["age_us"], -1)
-        oldest_us = self._ages_us.max()
-        self._has_stepped: BoolArray = (readings["step_size"] > 0) & (
-            readings["step_age_us"] <= parameters.STEP_MEMORY_US
-        )
-        self._has_stepped &= is_trusted
-        elements, parts = np.nonzero(self._has_stepped & (readings["step_age_us"] < oldest_us))
-        switched = np.flatnonzero((ends["change_age_us"] < oldest_us) & (ends["switched_flow"] > 0) & is_end_trusted)
-        stepped = readings[elements, parts]
-        self.is_confirmed = len(switched) > 0 or np.count_nonzero(self._has_stepped.any(axis=1)) > 1
-        """A step of a single meter is more probably its fault."""
+        self._region, self._evidence, self._is_end_trusted = region, evidence, is_end_trusted
+        readings = self._readings = evidence.readings
+        self._has_reading = np.isfinite(readings["variance"])
+        self._has_stepped: BoolArray = (readings["step_size"] > 0) & is_trusted
+        self._variances: dict[int, FloatArray] = {}
+
+    @cached_property
+    def _steps(self) -> Steps:
+        region, ends = self._region, self._evidence.ends
+        oldest_us = self._readings["age_us"][self._has_reading].max(initial=-1)
+        elements, parts = np.nonzero(self._has_stepped)
+        switched = np.flatnonzero((ends["change_age_us"] < oldest_us) & self._is_end_trusted)
+        stepped, change_ages_us = self._readings[elements, parts], ends["change_age_us"][switched]
         columns = (
             (region.element_bus[elements], region.layout.end_bus[switched]),
             (stepped["step_size"], ends["switched_flow"][switched]),
-            (stepped["step_age_us"], ends["change_age_us"][switched]),
-            (stepped["step_window_us"], ends["change_age_us"][switched]),
-            (np.where(elements < bus_count, 2, parts), np.zeros(len(switched), np.int64)),
+            (stepped["step_age_us"], change_ages_us),
+            (stepped["step_window_us"], change_ages_us),
+            (np.where(elements < region.bus_count, VOLTAGE, parts), np.zeros_like(switched)),
+            (elements, -1 - switched),
         )
-        order = np.argsort(-np.concatenate(columns[1]), kind="stable")[:MAX_STEP_COUNT]
-        # A step's quantity is 0 for active power, 1 for reactive power and 2 for a voltage.
-        self._buses, self._sizes, self._step_ages_us, self._windows_us, self._quantities = (
-            np.concatenate(column)[order] for column in columns
+        buses, sizes, ages_us, windows_us, quantities, meters = map(np.concatenate, columns)
+        order = np.argsort(-sizes * np.where(quantities == VOLTAGE, 10, 1) / (1e6 + ages_us), kind="stable")
+        buses, sizes, ages_us, windows_us, quantities, meters = (
+            column[order[:MAX_STEP_COUNT]] for column in (buses, sizes, ages_us, windows_us, quantities, meters)
         )
-        self._impedances = np.abs(ends["impedance"])
-        self._variances: dict[int, FloatArray] = {}
+        is_confirmed = meters < 0
+        if len(order) > 1:
+            # Two steps can have one cause if they are near and comparable, and their intervals overlap.
+            is_overlapping = ages_us[:, None] < windows_us + parameters.EVENT_SPREAD_US
+            is_related = is_overlapping & is_overlapping.T & (meters[:, None] != meters)
+            is_related &= region.hop_counts[buses][:, buses] <= parameters.CLUSTER_HOP_COUNT
+            is_voltage = quantities == VOLTAGE
+            is_related &= (sizes > parameters.COMPARABLE_RATIO * sizes[:, None]) | is_voltage | is_voltage[:, None]
+            is_confirmed |= is_related.any(axis=1)
+        is_relevant = ages_us < oldest_us
+        return Steps._make(
+            column[is_relevant] for column in (buses, sizes, ages_us, windows_us, quantities, is_confirmed)
+        )
 
     @property
     def has_steps(self) -> bool:
-        return len(self._sizes) > 0
+        return len(self._steps.sizes) > 0
+
+    @property
+    def is_confirmed(self) -> bool:
+        return bool(self._steps.is_confirmed.any())
+
+    @property
+    def is_in_progress(self) -> bool:
+        """Whether the reports of the latest change may still be arriving."""
+        return bool((self._steps.ages_us < parameters.EVENT_SPREAD_US).any())
 
     @cached_property
-    def _event_ages_us(self) -> FloatArray:
-        """The age of each step's cause, if that also caused the comparable steps since the previous reading."""
-        is_comparable = (self._sizes[None, :] > 0.2 * self._sizes[:, None]) | (self._quantities[:, None] == 2)
-        is_within = self._step_ages_us[None, :] < self._windows_us[:, None]
-        earliest_us = np.where(is_comparable & is_within, self._step_ages_us[None, :], 0).max(axis=1)
-        return np.asarray(np.maximum(earliest_us, self._step_ages_us), np.float64)
-
-    @cached_property
-    def _bus_impedances(self) -> FloatArray:
-        impedances = np.full(self._region.bus_count, 1.0)
-        np.minimum.at(impedances, self._region.layout.end_bus, np.maximum(self._impedances, 0.01))
-        return impedances
+    def _event_ages_us(self) -> Int64Array:
+        """The age of the earliest step since each sensor's previous reading whose cause could have reached it."""
+        buses, sizes, ages_us, windows_us, quantities, is_confirmed = self._steps
+        reach = sizes * parameters.CHANGE_PROFILES[1].decay ** self._region.hop_counts[buses][:, buses]
+        is_cause = (reach > parameters.COMPARABLE_RATIO * sizes[:, None]) | (quantities[:, None] == VOLTAGE)
+        is_cause &= (ages_us < windows_us[:, None]) & is_confirmed
+        return np.asarray(np.maximum(np.where(is_cause, ages_us, 0).max(axis=1), ages_us))
 
     def get_variances(self, level: int) -> FloatArray:
         """Return what CHANGE_PROFILES[level] adds to the variance of each reading."""
@@ -72,32 +102,35 @@ class Changes:
         return self._variances[level]
 
     def _compute_variances(self, profile: parameters.ChangeProfile) -> FloatArray:
-        region, bus_count = self._region, self._region.bus_count
-        sigmas = np.zeros(self._ages_us.shape)
-        if not self.has_steps:
+        region, bus_count, readings = self._region, self._region.bus_count, self._readings
+        sigmas = np.zeros(readings.shape)
+        is_used = self._steps.is_confirmed | profile.has_lone_steps
+        if not is_used.any():
             return sigmas
-        step_ages_us = (self._event_ages_us if profile.is_one_event else self._step_ages_us) - profile.spread_us
-        elements, parts = np.nonzero(self._ages_us > step_ages_us.min())
+        step_buses, sizes, step_ages_us, _, quantities, _ = (column[is_used] for column in self._steps)
+        step_ages_us = (self._event_ages_us[is_used] if profile.is_one_event else step_ages_us) - profile.spread_us
+        ages_us = np.where(self._has_reading, readings["confirmed_age_us" if profile.trusts_silence else "age_us"], -1)
+        elements, parts = np.nonzero(ages_us > step_ages_us.min())
         buses, is_voltage = region.element_bus[elements], elements < bus_count
         # A flow can carry a step from either of its ends.
-        far_buses = region.element_far_bus[elements]
-        step_hops = region.hop_counts[self._buses].T
-        hop_counts = np.minimum(step_hops[buses], step_hops[far_buses])
-        reach = (profile.decay ** np.arange(100))[hop_counts] * self._sizes
-        is_voltage_step = self._quantities == 2
-        couplings = np.where(self._quantities == parts[:, None], 1.0, parameters.CROSS_COUPLING) * ~is_voltage_step
-        couplings[is_voltage] = np.where(
-            is_voltage_step, 1.0, couplings[is_voltage] * self._bus_impedances[self._buses]
-        )
-        # A reading that has itself stepped since the sensor's previous one already shows the change.
-        own_step_ages_us = np.where(self._has_stepped, self._readings["step_age_us"], NO_AGE_US)[elements, parts]
-        is_older = self._ages_us[elements, parts][:, None] > step_ages_us
+        step_hops = region.hop_counts[step_buses].T
+        hop_counts = np.minimum(step_hops[buses], step_hops[region.element_far_bus[elements]])
+        reach = (profile.decay ** np.arange(100, dtype=np.float32))[hop_counts] * sizes
+        impedances = np.full(bus_count, 1.0)
+        np.minimum.at(impedances, region.layout.end_bus, np.maximum(np.abs(self._evidence.ends["impedance"]), 0.01))
+        is_voltage_step = quantities == VOLTAGE
+        couplings = np.where(quantities == np.arange(2)[:, None], 1.0, parameters.CROSS_COUPLING) * ~is_voltage_step
+        voltage_couplings = np.where(is_voltage_step, 1.0, couplings[1] * impedances[step_buses])
+        reach *= np.vstack([couplings, voltage_couplings]).astype(np.float32)[np.where(is_voltage, VOLTAGE, parts)]
+        # A reading that has itself stepped since already shows the change.
+        own_step_ages_us = np.where(self._has_stepped, readings["step_age_us"], NO_AGE_US)[elements, parts]
+        is_older = ages_us[elements, parts][:, None] > step_ages_us
         is_older &= own_step_ages_us[:, None] > step_ages_us + 2 * profile.spread_us
         if profile.is_one_event:
             is_load = (elements >= bus_count) & (elements < 2 * bus_count) & ~region.is_source[buses]
             is_older &= ~is_load[:, None] | (hop_counts <= 1)
-        sigmas[elements, parts] = profile.scale * (reach * couplings * is_older).max(axis=1)
-        return np.where(sigmas**2 > 0.25 * self._readings["variance"], sigmas**2, 0.0)
+        sigmas[elements, parts] = profile.scale * (reach * is_older).max(axis=1)
+        return np.where(sigmas**2 > 0.25 * readings["variance"], sigmas**2, 0.0)
 
     def has_missed_change(self, is_selected: BoolArray) -> bool:
         """Return whether none of the selected readings has stepped, although several next to them have."""

@@ -13,7 +13,7 @@ from gridtwin.arrays import BoolArray, ByteArray, ComplexArray, FloatArray, Int6
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.equations import ANY_POSITION, CLOSED_BRANCH
 from gridtwin.estimation.explanations.evidence import Evidence
-from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, Explanation, Hypothesis, Kind
+from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, KNOWN_CHANGE, Explanation, Hypothesis, Kind
 from gridtwin.estimation.explanations.score import Analysis, Assumptions
 from gridtwin.estimation.explanations.search import Search, Steps
 from gridtwin.estimation.network.layout import (
@@ -41,6 +41,10 @@ class Conclusion:
     """Arrays of readings, ends and buses have the shapes of the area's `Evidence`."""
 
     explanation: Explanation
+    rivals: dict[Explanation, float]
+    """The plausible explanations, with their costs above the best."""
+    is_in_progress: bool
+    """Whether the reports of a change may still be arriving."""
     shared: Explanation
     """The hypotheses of all plausible explanations."""
     added_variances: FloatArray
@@ -63,6 +67,8 @@ class Conclusion:
     distrusted_gateways: list[int]
     findings: RecordArray
     affected_areas: frozenset[int]
+    has_local_fault: bool
+    """Whether a hypothesis about a sensor, a parameter or a position concerns the area."""
     voltages: FloatArray
     flows: FloatArray
     """With `voltages`, the region's estimate: a start where the area's own solve has diverged."""
@@ -77,6 +83,7 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     shared |= hidden
     # No reading is ever corrected, so a reversed gateway's powers are discarded.
     assumptions = hypotheses.create_assumptions(frozenset(h for h in shared if h.kind != Kind.REVERSED_GATEWAY))
+    is_reversed = any(item.kind == Kind.REVERSED_GATEWAY for item in shared)
     lasting, obsolete, is_rejected = _divide_variances(search, plausible, shared)
     assumptions.added_variances[: len(lasting)] = np.maximum(lasting, obsolete)
     # An injection reading excludes the shunt, so it constrains the flows only as far as the shunt is known.
@@ -88,7 +95,9 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     is_near = _count_hops(search, shared) <= parameters.HIDDEN_HOP_COUNT
     is_near_branch = is_near[layout.end_bus[: 2 * region.branch_count : 2], None]
     reports[(reports == CLOSED) & (reports[:, ::-1] == OPEN) & is_near_branch] = UNREPORTED
-    analysis, positions = yield from _resolve_positions(search, assumptions, reports)
+    analysis, positions = search.get_analysis(shared), np.zeros(region.branch_count, np.uint8)
+    if analysis is None or not analysis.fit.is_converged or len(plausible) > 1 or not reports.all() or is_reversed:
+        analysis, positions = yield from _resolve_positions(search, assumptions, reports)
     is_unexplained = _find_unexplained_buses(search, analysis)
     if unchecked_taps := _find_unchecked_taps(search, shared, analysis):
         shared |= unchecked_taps
@@ -129,6 +138,8 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     buses = source.buses, source.source_buses, len(own.shunts)
     return Conclusion(
         explanation=search.best | {item for item in search.carried & shared if item.kind in LASTING_KINDS},
+        rivals={item: search.costs[item] - search.costs[search.best] for item in plausible},
+        is_in_progress=KNOWN_CHANGE in shared and hypotheses.changes.is_in_progress,
         shared=shared,
         added_variances=select(lasting, *elements),
         obsolete_variances=select(obsolete, *elements),
@@ -141,6 +152,12 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         has_missing_load=select(has_missing_load, *buses),
         is_unexplained=select(is_unexplained, *buses),
         distrusted_gateways=[item.subject for item in shared if item.kind in GATEWAY_KINDS - {Kind.WRONG_STATUSES}],
+        has_local_fault=bool(
+            _count_hops(search, (h for h in shared - unchecked_taps if h.kind < Kind.FAILED_GATEWAY))[
+                source.buses
+            ].min()
+            == 0
+        ),
         voltages=select(analysis.fit.point, *buses),
         flows=select(analysis.fit.point[region.bus_count :], source.ends, source.source_ends, len(own.ends)),
         findings=np.array(findings, FINDING_DTYPE),

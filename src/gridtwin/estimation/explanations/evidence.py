@@ -17,6 +17,7 @@ READING_DTYPE = np.dtype(
         ("variance", "<f4"),  # Infinite without a reading.
         ("sensor_sigma", "<f4"),  # 0 without a sensor.
         ("age_us", "<i4"),  # Of the oldest fused reading.
+        ("confirmed_age_us", "<i4"),  # A large change before this would have been reported.
         ("step_size", "<f4"),  # Of the sensor's latest step, as a magnitude; 0 without one.
         ("step_age_us", "<i4"),
         ("step_window_us", "<i4"),  # The age of the reading before the step.

@@ -10,7 +10,7 @@ from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations import verdicts
 from gridtwin.estimation.explanations.conclusion import FINDING_DTYPE, Conclusion, conclude_search
 from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
-from gridtwin.estimation.explanations.hypotheses import Explanation, Kind
+from gridtwin.estimation.explanations.hypotheses import KNOWN_CHANGE, Explanation, Kind
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
 from gridtwin.estimation.explanations.score import Scorer
 from gridtwin.estimation.explanations.search import EMPTY, Search, Steps
@@ -53,7 +53,7 @@ class Explainer:
         self._running: _RunningSearch | None = None
         self._carried: tuple[int, Explanation] = 0, EMPTY
         self._is_requested = self._is_urgent = self._is_closed_off = False
-        self._as_of_us = self._concluded_as_of_us = self._refresh_at_us = 0
+        self._as_of_us = self._concluded_as_of_us = self._challenged_as_of_us = self._refresh_at_us = 0
         self._attempts_since_conclusion = NO_AGE_US
 
     @property
@@ -71,6 +71,10 @@ class Explainer:
         return self.conclusion is not None and bool(
             self.conclusion.positions.any() or self.conclusion.is_unexplained.any()
         )
+
+    @property
+    def has_distrusted_gateways(self) -> bool:
+        return self.conclusion is not None and len(self.conclusion.distrusted_gateways) > 0
 
     @property
     def is_searching(self) -> bool:
@@ -106,20 +110,26 @@ class Explainer:
         if not is_searched and (self._running is None or self._running.as_of_us != self._as_of_us):
             self._is_requested, self._is_urgent = True, self._is_urgent or is_urgent
 
+    def request_challenge(self) -> None:
+        """Have the conclusion's hypotheses tested even if they still fit: they may have become unnecessary."""
+        self._challenged_as_of_us = 0
+        self.request_search(False)
+
     def report_misfit(self) -> None:
         """The residuals are too large on the whole, although none is by itself."""
         if self._running is None and abs(self._as_of_us - self._concluded_as_of_us) > parameters.MISFIT_RETRY_US:
             self._is_requested = True
 
-    def escalate(self) -> bool:
+    def escalate(self, score: float) -> bool:
         """Respond to large residuals in the whole grid's solve. Return False if no search can explain them."""
         if self._running is not None or self._is_requested:
             return True
-        if self._attempts_since_conclusion <= 1:
-            if self._is_closed_off or self.extent + 1 == len(parameters.HALO_BUS_COUNTS):
+        if self._attempts_since_conclusion <= 1 and self._challenged_as_of_us == self._concluded_as_of_us:
+            is_widest = self._is_closed_off or self.extent + 1 == len(parameters.HALO_BUS_COUNTS)
+            if is_widest or score < parameters.EXTENSION_SIGMAS:
                 return False
             self.extent += 1
-        self._is_requested = True
+        self._is_requested, self._challenged_as_of_us = True, 0
         return True
 
     def collect_evidence(self, gateway_age_us: RecordArray, is_discordant: BoolArray) -> Evidence:
@@ -133,15 +143,21 @@ class Explainer:
     def start_search(self, area_evidence: Mapping[int, Evidence]) -> None:
         region = self._regions.get_region(self._area, self.extent)
         scorer = Scorer(region, region.gather_evidence(area_evidence), self._tables)
-        carried = self._carried[1] if self._carried[0] == self.extent else EMPTY
+        extent, carried = self._carried
+        if extent != self.extent:  # Only these hypotheses mean the same in another region.
+            carried = frozenset(item for item in carried if item.kind >= Kind.FAILED_GATEWAY)
         search = Search(scorer)
-        steps = self._run_search(search, carried, area_evidence[self._area])
+        is_recent = 0 <= self._as_of_us - self._challenged_as_of_us < parameters.CHALLENGE_PERIOD_US
+        rivals = self.conclusion.rivals if self.conclusion is not None and is_recent and extent == self.extent else None
+        steps = self._run_search(search, carried, rivals, area_evidence[self._area])
         self._running = _RunningSearch(steps, search, self._as_of_us, self._is_urgent)
         self._is_requested = self._is_urgent = False
 
     @staticmethod
-    def _run_search(search: Search, carried: Explanation, own: Evidence) -> Steps[Conclusion]:
-        yield from search.run(carried)
+    def _run_search(
+        search: Search, carried: Explanation, rivals: Mapping[Explanation, float] | None, own: Evidence
+    ) -> Steps[Conclusion]:
+        yield from search.run(carried, rivals)
         return (yield from conclude_search(search, own))
 
     def advance_search(self, budget: Budget) -> bool:
@@ -153,6 +169,8 @@ class Explainer:
                 next(running.steps)
             except StopIteration as stop:
                 self._running = None
+                if running.search.is_challenged:
+                    self._challenged_as_of_us = running.as_of_us
                 self._adopt_conclusion(stop.value, running.search.scorer.region, running.as_of_us)
                 return True
             finally:
@@ -165,7 +183,9 @@ class Explainer:
             self.woken_areas = conclusion.affected_areas - {self._area}
         has_change = any(item.kind == Kind.CHANGE for item in conclusion.shared)
         is_transient = has_change or conclusion.positions.any() or conclusion.is_unexplained.any()
-        self._refresh_at_us = as_of_us + (parameters.TRANSIENT_REFRESH_US if is_transient else parameters.REFRESH_US)
+        is_brief = conclusion.is_in_progress or conclusion.is_unexplained.any()
+        is_brief |= any(item.kind == Kind.CHANGE and item != KNOWN_CHANGE for item in conclusion.shared)
+        self._refresh_at_us = as_of_us + (parameters.TRANSIENT_REFRESH_US if is_brief else parameters.REFRESH_US)
         self._concluded_as_of_us, self._attempts_since_conclusion = as_of_us, 0
         self._carried, self._is_closed_off = (self.extent, conclusion.explanation), region.is_closed_off
         is_relevant = is_transient or self._area in conclusion.affected_areas
@@ -188,9 +208,9 @@ class Explainer:
         tables.estimate_point[:] = tables.point
 
     def relax_extent(self) -> None:
-        """Return to the smallest region once nothing needs explaining."""
-        if self.conclusion is None and self._running is None and self._attempts_since_conclusion > 1:
-            self.extent = 0
+        """Return to the smallest region once no local fault needs the larger one."""
+        if self.extent and self._running is None and not self._is_requested and self._attempts_since_conclusion > 1:
+            self.extent *= self.conclusion is not None and self.conclusion.has_local_fault
 
     def _write_doubts(self, conclusion: Conclusion, has_change: bool) -> None:
         tables = self._tables

@@ -54,6 +54,7 @@ class Hypothesis(NamedTuple):
 
 
 Explanation: TypeAlias = frozenset[Hypothesis]
+KNOWN_CHANGE = Hypothesis(Kind.CHANGE, 0, 0)
 
 
 def is_covered(narrow: Hypothesis, wide: Hypothesis) -> bool:
@@ -106,9 +107,17 @@ class Hypotheses:
         is_present = np.isfinite(self.evidence.readings["variance"])
         gateways, readings = self.gateways[is_present], self.evidence.readings[is_present]
         counts, zero_counts = np.bincount(gateways), np.bincount(gateways, readings["is_zero"])
-        has_failed = (zero_counts == counts) & (counts >= parameters.MIN_ZERO_COUNT)
+        # A gateway that has restarted replaces its readings one by one, so the zeros need not be complete.
+        voltages = self.evidence.readings[: self.region.bus_count, 1]
+        has_zero_voltage = np.isin(
+            np.arange(len(counts)), voltages["gateway"][voltages["is_zero"] & np.isfinite(voltages["variance"])]
+        )
+        has_failed = (zero_counts >= np.where(has_zero_voltage, 0.3, 1.0) * counts) & (
+            zero_counts >= parameters.MIN_ZERO_COUNT
+        )
         has_failed |= np.bincount(gateways, readings["is_discordant"]) > 0
         is_marked = (2 * np.bincount(gateways, readings["is_zero"] | readings["is_repeated"]) > counts) & (counts > 1)
+        is_marked |= has_zero_voltage & (zero_counts > 1)
         return np.flatnonzero(has_failed).tolist(), np.flatnonzero(is_marked).tolist()
 
     @cached_property
@@ -120,6 +129,12 @@ class Hypotheses:
         sensors = [Hypothesis(Kind.SENSOR, row) for row in np.flatnonzero(is_impossible).tolist()]
         return frozenset([*sensors, *(Hypothesis(Kind.FAILED_GATEWAY, item) for item in self._gateway_signatures[0])])
 
+    def complete(self, explanation: Explanation) -> Explanation:
+        """Return `explanation` with what every explanation contains."""
+        if self.changes.get_variances(0).any() and all(item.kind != Kind.CHANGE for item in explanation):
+            explanation |= {KNOWN_CHANGE}
+        return explanation | self.evident_failures
+
     @property
     def marked_gateways(self) -> list[int]:
         """The gateways whose readings are mostly exact zeros or exact repeats."""
@@ -128,12 +143,13 @@ class Hypotheses:
     @cached_property
     def is_obsolete(self) -> BoolArray:
         """Which readings precede a change that could have moved them by more than their noise."""
-        widest = self.changes.get_variances(2)
-        return np.asarray((widest > 9 * self.evidence.readings["variance"]) & self.changes.is_confirmed)
+        widest = self.changes.get_variances(1)
+        return np.asarray(widest > 9 * self.evidence.readings["variance"])
 
     @cached_property
     def sensor_costs(self) -> FloatArray:
-        return np.where(self.is_obsolete, parameters.OBSOLETE_READING_COST, parameters.SENSOR_COST)
+        costs = np.where(self.is_obsolete, parameters.OBSOLETE_READING_COST, parameters.SENSOR_COST)
+        return np.where(self.evidence.readings["is_zero"], parameters.EXACT_ZERO_COST, costs)
 
     @cached_property
     def shunt_costs(self) -> FloatArray:
@@ -193,9 +209,7 @@ class Hypotheses:
                 closed_count = np.count_nonzero(self._reports[self.branch_ends["gateway"] == subject] == CLOSED)
                 return parameters.FIXED_COSTS[kind.name] + parameters.CLOSED_REPORT_COST * int(closed_count)
             case Kind.CHANGE:
-                return parameters.CHANGE_PROFILES[level].cost + parameters.LONE_STEP_COST * (
-                    not self.changes.is_confirmed
-                )
+                return parameters.CHANGE_PROFILES[level].cost
         return parameters.FIXED_COSTS[kind.name]
 
     def _compute_position_cost(self, branch: int, model: int) -> float:

@@ -4,7 +4,7 @@ Each explanation is scored against all raw readings. The search is a generator t
 live attempt can suspend it.
 """
 
-from collections.abc import Generator, Iterable
+from collections.abc import Generator, Iterable, Mapping
 from functools import reduce
 from typing import TypeAlias, TypeVar
 
@@ -15,6 +15,7 @@ from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations import proposals
 from gridtwin.estimation.explanations.hypotheses import (
     GATEWAY_KINDS,
+    KNOWN_CHANGE,
     Explanation,
     Hypotheses,
     Hypothesis,
@@ -47,6 +48,8 @@ class Search:
     def __init__(self, scorer: Scorer) -> None:
         self.scorer, self.hypotheses = scorer, Hypotheses(scorer)
         self.best = self.carried = EMPTY
+        self.is_challenged = False
+        """Whether the search has looked for rivals itself."""
         self.costs: dict[Explanation, float] = {}
         """Of the solved explanations, and as predicted for their neighbours."""
         self._fits: dict[Explanation, Fit] = {}
@@ -59,15 +62,29 @@ class Search:
         self._consistent_cost = np.inf
         """The least net cost of an explanation that fits."""
 
-    def run(self, carried: Explanation) -> Steps[None]:
-        """`carried`, the previous search's result, is only where this one starts."""
-        carried = frozenset(item for item in carried if np.isfinite(self.hypotheses.get_prior_cost(item)))
-        self.carried, failures = carried, self.hypotheses.evident_failures
-        base, carried = failures | {item for item in carried if item.kind == Kind.MODEL}, carried | failures
-        if carried:
-            self._start = self.scorer.solve(*self._prepare(carried)).point
-        self._latest = None
-        analysis, _ = yield from self._analyze(base, 1 if carried else MAX_ITERATION_COUNT)
+    def run(self, carried: Explanation, rivals: Mapping[Explanation, float] | None = None) -> Steps[None]:
+        """`carried`, the previous search's result, is only where this one starts.
+
+        If it still fits, its recent `rivals` keep their excess costs, and the search ends.
+        """
+        complete, failures = self.hypotheses.complete, self.hypotheses.evident_failures
+        self.carried = carried = frozenset(
+            item for item in carried if np.isfinite(self.hypotheses.get_prior_cost(item))
+        )
+        base, carried = complete(frozenset(item for item in carried if item.kind == Kind.MODEL)), complete(carried)
+        if carried != base:
+            assumptions, start = self._prepare(carried)
+            fit = self.scorer.solve(assumptions, start)
+            self._start = fit.point
+            if rivals is not None and failures <= self.carried:
+                analysis = self.scorer.analyze(assumptions, fit)
+                yield
+                if analysis.is_consistent:
+                    self.best, self._fits[carried], self._analyses[carried] = carried, fit, (analysis, [])
+                    self.costs = {complete(rival): excess for rival, excess in rivals.items()} | {carried: 0.0}
+                    return
+        self.is_challenged = True
+        analysis, _ = yield from self._analyze(base, 1 if carried != base else MAX_ITERATION_COUNT)
         self._redundancies, self._freedom = analysis.redundancies.ravel(), analysis.freedom
         yield from self._solve(carried)
         yield from self._explore(self.best, EMPTY)
@@ -80,13 +97,13 @@ class Search:
                 break
             challenged.add(removed)
             # The point of the best explanation is a better linearization than a compromise with a gross error.
-            self._start = self._fits[best].point
+            self._start, reduced = self._fits[best].point, complete(best - removed)
             if len(removed) > 1:
-                yield from self._descend(best - removed, removed, 1, True)
+                yield from self._descend(reduced, removed, 1, True)
             elif self._estimate_net_cost(removed) <= parameters.SENSOR_COST + parameters.SECOND_READING_COST:
-                yield from self._swap(best - removed, removed)
+                yield from self._swap(reduced, removed)
             else:
-                yield from self._explore(best - removed, removed, 1)
+                yield from self._explore(reduced, removed, 1)
             if self.best != best:
                 yield from self._explore(self.best, EMPTY)
         if self.scorer.solve_count >= MAX_SOLVE_COUNT:
@@ -94,7 +111,7 @@ class Search:
 
     def _prune(self) -> Steps[None]:
         """Drop the single hypotheses that one about many rows has made superfluous, or that only helped it converge."""
-        if all(item.kind < Kind.FAILED_GATEWAY for item in self.best):
+        if all(item.kind < Kind.FAILED_GATEWAY or item == KNOWN_CHANGE for item in self.best):
             return
         for hypothesis in sorted(self.best - self.hypotheses.evident_failures):
             reduced, self._start = self.best - {hypothesis}, self._fits[self.best].point
@@ -102,6 +119,9 @@ class Search:
                 self._fits.pop(reduced, None)
                 self._analyses.pop(reduced, None)
                 yield from self._solve(reduced)
+
+    def get_analysis(self, explanation: Explanation) -> Analysis | None:
+        return self._analyses[explanation][0] if explanation in self._analyses else None
 
     def get_fit(self, explanation: Explanation) -> Fit:
         return self._fits[explanation]
@@ -134,7 +154,7 @@ class Search:
 
     def _list_challenges(self, explanation: Explanation) -> list[Explanation]:
         """Return the sets of hypotheses to do without: clusters first, since one cause may replace a whole cluster."""
-        explanation -= self.hypotheses.evident_failures
+        explanation -= self.hypotheses.evident_failures | {KNOWN_CHANGE}
         clusters = self.list_clusters(explanation) if len(explanation) > 1 else []
         local = frozenset(item for item in explanation if item.kind < Kind.FAILED_GATEWAY)
         has_common_cause = len(local) > 1 and (self.hypotheses.changes.has_steps or len(local) > 2)
@@ -315,6 +335,12 @@ class Search:
                 return
             if distant := self._select_distant(chosen - explanation, ranked):
                 chosen = yield from self._try_moves(chosen, [distant])
+            # A challenge must approach the best cost quickly, and single faults must explain much of a misfit.
+            target = self.costs[self.best] if excluded else self._freedom
+            if (excluded or not has_groups) and self.costs[chosen] > target + 4 * parameters.SENSOR_COST:
+                progress = (self.costs[explanation] - self.costs[chosen]) / (self.costs[explanation] - target)
+                if progress < parameters.MIN_PROGRESS:
+                    return
             explanation, iteration_count = chosen, MAX_ITERATION_COUNT
 
     def _select_distant(self, added: Explanation, ranked: list[tuple[float, Hypothesis]]) -> Explanation:

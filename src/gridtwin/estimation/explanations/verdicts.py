@@ -19,6 +19,7 @@ from gridtwin.estimation.measurements.readings import (
 from gridtwin.estimation.network.layout import ACCEPTED, DISCOUNTED, OFF_SCALE, REJECTED, Tables
 from gridtwin.estimation.network.physics import MAX_MAGNITUDE_PU
 from gridtwin.estimation.parameters import (
+    EVENT_SPREAD_US,
     LATE_GATEWAY_AGE_US,
     SEARCH_SIGMAS,
     STEP_MEMORY_US,
@@ -27,7 +28,7 @@ from gridtwin.estimation.parameters import (
 )
 from gridtwin.model.frame import NO_AGE_US, QuantityFlag
 
-_ZERO = int(QuantityFlag.ZERO)
+_ZERO, _SCANNED = int(QuantityFlag.ZERO), int(QuantityFlag.SCANNED)
 
 
 @compile_inline
@@ -80,6 +81,10 @@ def write_evidence(
                     fact.flags & _ZERO != 0,
                     fact.is_repeated,
                 )
+                target.confirmed_age_us = fact.oldest_age_us
+                if fact.flags & _SCANNED == 0:
+                    reported_age_us = min(gateway_age_us[past.gateway], STEP_MEMORY_US) + EVENT_SPREAD_US
+                    target.confirmed_age_us = min(fact.oldest_age_us, reported_age_us)
                 if as_of_us - fact.step_time_us <= STEP_MEMORY_US:
                     target.step_size = min(fact.step_size, MAX_READING_PU)
                     target.step_age_us = _get_age(as_of_us, fact.step_time_us)
