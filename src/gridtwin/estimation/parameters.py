@@ -17,8 +17,8 @@ SECOND_READING_COST = 7.0
 """Fitted: the cost of a meter's other reading, or of a branch's other status, being wrong too."""
 OBSOLETE_READING_COST = 20.0
 """Fitted: for a reading from before a confirmed change nearby."""
-EXACT_ZERO_COST = 16.0
-"""Derived: SENSOR_COST without the 9 that a wrong reading pays for the width of its range."""
+SIGNATURE_COST = 16.0
+"""Derived: for an exact zero or reversal, SENSOR_COST without the 9 that a wrong value pays for its range."""
 STATUS_COST = 16.0
 """Fitted: a wrong status is more common than a gross error."""
 OBSOLETE_STATUS_COST = 6.0
@@ -107,7 +107,7 @@ class ChangeProfile(NamedTuple):
 EVENT_SPREAD_US = 340_000
 """Derived: the reports of one event spread over 300 ms, and clocks are tens of milliseconds off."""
 CHANGE_PROFILES = (
-    ChangeProfile(0.0, 0.8, 1.0, 0.7, 0, is_one_event=True, trusts_silence=True, has_lone_steps=False),
+    ChangeProfile(0.0, 0.0, 1.0, 0.7, 0, is_one_event=True, trusts_silence=True, has_lone_steps=False),
     ChangeProfile(8.0, 1.4, 1.5, 0.85, 0, is_one_event=False, trusts_silence=True, has_lone_steps=False),
     ChangeProfile(14.0, 1.7, 1.2, 0.75, 0, is_one_event=True, trusts_silence=False, has_lone_steps=False),
     ChangeProfile(30.0, 2.2, 2.5, 0.9, EVENT_SPREAD_US, is_one_event=False, trusts_silence=False, has_lone_steps=True),
@@ -149,7 +149,7 @@ UNEXPLAINED_SIGMAS = 6.5
 # When an area searches.
 
 DRIFT_VARIANCE_PER_S = 0.4
-"""Fitted: in a sensor's variance. It reaches that of a uniform error below the reporting threshold in 2 s."""
+"""Fitted: in a sensor's variance."""
 BUSY_STEP_SHARE = 0.04
 MIN_ACTIVITY = 0.15
 """Fitted: the drift is full where that share of the readings has stepped recently, and this part where none has."""

@@ -40,6 +40,41 @@ class Changes:
         self._variances: dict[int, FloatArray] = {}
 
     @cached_property
+    def is_reversal(self) -> BoolArray:
+        """Which large readings have stepped to their own negative, which a change of the grid hardly ever does."""
+        readings = self._readings
+        sizes, tolerances = 2 * np.abs(readings["value"]), parameters.STEP_SIGMAS * np.sqrt(2 * readings["variance"])
+        return np.asarray(
+            self._has_stepped & (np.abs(readings["step_size"] - sizes) < tolerances) & (sizes > 8 * tolerances)
+        )
+
+    @property
+    def has_fault_signature(self) -> BoolArray:
+        return np.asarray(self.is_reversal | self._readings["is_zero"])
+
+    def find_unconfirmed_operations(self) -> Int64Array:
+        """Return the ends whose breakers have operated, while no reading nearby has stepped since."""
+        region, change_ages_us = self._region, self._evidence.ends["change_age_us"][: 2 * self._region.branch_count]
+        ends = np.flatnonzero(change_ages_us < NO_AGE_US)
+        if len(ends) == 0:
+            return ends
+        elements, parts = np.nonzero(self._has_stepped)
+        is_near = (
+            region.hop_counts[region.layout.end_bus[ends]][:, region.element_bus[elements]]
+            <= parameters.CLUSTER_HOP_COUNT
+        )
+        is_later = (
+            self._readings["step_age_us"][elements, parts] < change_ages_us[ends, None] + parameters.EVENT_SPREAD_US
+        )
+        return np.asarray(ends[~(is_near & is_later).any(axis=1)])
+
+    @property
+    def has_lasting_effect(self) -> bool:
+        """Whether the known change concerns readings that are not about to be reported."""
+        is_slow = self._readings["confirmed_age_us"] > 2 * parameters.EVENT_SPREAD_US
+        return bool(self.get_variances(0)[is_slow].any())
+
+    @cached_property
     def _steps(self) -> Steps:
         region, ends = self._region, self._evidence.ends
         oldest_us = self._readings["age_us"][self._has_reading].max(initial=-1)
@@ -60,6 +95,8 @@ class Changes:
             column[order[:MAX_STEP_COUNT]] for column in (buses, sizes, ages_us, windows_us, quantities, meters)
         )
         is_confirmed = meters < 0
+        is_plausible = ~self.has_fault_signature[elements, parts]
+        is_plausible = np.concatenate([is_plausible, np.ones(len(switched), np.bool_)])[order[:MAX_STEP_COUNT]]
         if len(order) > 1:
             # Two steps can have one cause if they are near and comparable, and their intervals overlap.
             is_overlapping = ages_us[:, None] < windows_us + parameters.EVENT_SPREAD_US
@@ -67,7 +104,7 @@ class Changes:
             is_related &= region.hop_counts[buses][:, buses] <= parameters.CLUSTER_HOP_COUNT
             is_voltage = quantities == VOLTAGE
             is_related &= (sizes > parameters.COMPARABLE_RATIO * sizes[:, None]) | is_voltage | is_voltage[:, None]
-            is_confirmed |= is_related.any(axis=1)
+            is_confirmed |= (is_related & is_plausible).any(axis=1) & is_plausible
         is_relevant = ages_us < oldest_us
         return Steps._make(
             column[is_relevant] for column in (buses, sizes, ages_us, windows_us, quantities, is_confirmed)
@@ -80,11 +117,6 @@ class Changes:
     @property
     def is_confirmed(self) -> bool:
         return bool(self._steps.is_confirmed.any())
-
-    @property
-    def is_in_progress(self) -> bool:
-        """Whether the reports of the latest change may still be arriving."""
-        return bool((self._steps.ages_us < parameters.EVENT_SPREAD_US).any())
 
     @cached_property
     def _event_ages_us(self) -> Int64Array:
@@ -107,7 +139,7 @@ class Changes:
         is_used = self._steps.is_confirmed | profile.has_lone_steps
         if not is_used.any():
             return sigmas
-        step_buses, sizes, step_ages_us, _, quantities, _ = (column[is_used] for column in self._steps)
+        step_buses, sizes, step_ages_us, _, quantities, _ = Steps._make(column[is_used] for column in self._steps)
         step_ages_us = (self._event_ages_us[is_used] if profile.is_one_event else step_ages_us) - profile.spread_us
         ages_us = np.where(self._has_reading, readings["confirmed_age_us" if profile.trusts_silence else "age_us"], -1)
         elements, parts = np.nonzero(ages_us > step_ages_us.min())

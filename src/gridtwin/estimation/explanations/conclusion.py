@@ -14,6 +14,7 @@ from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.equations import ANY_POSITION, CLOSED_BRANCH
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, KNOWN_CHANGE, Explanation, Hypothesis, Kind
+from gridtwin.estimation.explanations.residuals import MIN_REDUNDANCY
 from gridtwin.estimation.explanations.score import Analysis, Assumptions
 from gridtwin.estimation.explanations.search import Search, Steps
 from gridtwin.estimation.network.layout import (
@@ -43,8 +44,8 @@ class Conclusion:
     explanation: Explanation
     rivals: dict[Explanation, float]
     """The plausible explanations, with their costs above the best."""
-    is_in_progress: bool
-    """Whether the reports of a change may still be arriving."""
+    needs_refresh: bool
+    """Whether a known change has made the conclusion grant more than the variances of obsolete readings."""
     shared: Explanation
     """The hypotheses of all plausible explanations."""
     added_variances: FloatArray
@@ -80,7 +81,9 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     plausible, layout, source = search.list_plausible(), region.layout, region.own
     shared = frozenset[Hypothesis]().union(*plausible)
     hidden = _find_hidden_faults(search, shared)
-    shared |= hidden
+    shared |= hidden | _find_reversed_readings(search)
+    # A known change whose reports are about to arrive disturbs nothing.
+    disturbances = shared if hypotheses.changes.has_lasting_effect else shared - {KNOWN_CHANGE}
     # No reading is ever corrected, so a reversed gateway's powers are discarded.
     assumptions = hypotheses.create_assumptions(frozenset(h for h in shared if h.kind != Kind.REVERSED_GATEWAY))
     is_reversed = any(item.kind == Kind.REVERSED_GATEWAY for item in shared)
@@ -91,15 +94,26 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         assumptions.added_variances.flat[rows] = np.maximum(assumptions.added_variances.flat[rows], shunt_variance)
     reports = hypotheses.get_trusted_reports(shared).copy()
     reports[[item.subject for item in shared if item.kind == Kind.POSITION]] = UNREPORTED
+    if any(item.kind == Kind.CHANGE for item in disturbances):
+        # A false operation makes the readings that contradict it look obsolete.
+        reports[hypotheses.changes.find_unconfirmed_operations() // 2] = UNREPORTED
+    # A status is as obsolete as the readings that its gateway sent with it.
+    is_obsolete = np.zeros(region.bus_count, np.bool_)
+    is_obsolete[
+        region.element_bus[(obsolete > parameters.SENSOR_COST * hypotheses.evidence.readings["variance"]).any(axis=1)]
+    ] = True
+    reports[
+        hypotheses.branch_ends["is_late"] & is_obsolete[layout.end_bus[: 2 * region.branch_count]].reshape(-1, 2)
+    ] = UNREPORTED
     # Near a disturbance, a status that has not followed the far end's opening needs the flows' confirmation.
-    is_near = _count_hops(search, shared) <= parameters.HIDDEN_HOP_COUNT
+    is_near = _count_hops(search, disturbances) <= parameters.HIDDEN_HOP_COUNT
     is_near_branch = is_near[layout.end_bus[: 2 * region.branch_count : 2], None]
     reports[(reports == CLOSED) & (reports[:, ::-1] == OPEN) & is_near_branch] = UNREPORTED
     analysis, positions = search.get_analysis(shared), np.zeros(region.branch_count, np.uint8)
     if analysis is None or not analysis.fit.is_converged or len(plausible) > 1 or not reports.all() or is_reversed:
         analysis, positions = yield from _resolve_positions(search, assumptions, reports)
     is_unexplained = _find_unexplained_buses(search, analysis)
-    if unchecked_taps := _find_unchecked_taps(search, shared, analysis):
+    if unchecked_taps := _find_unchecked_taps(search, disturbances, analysis):
         shared |= unchecked_taps
         for rows, variance in map(hypotheses.get_effect, unchecked_taps):
             assumptions.added_variances.flat[rows] = variance
@@ -116,13 +130,15 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         )
     # Without its own reading, a reactive injection is only as certain as the shunt at its bus.
     reactive = analysis.weights[region.bus_count : 2 * region.bus_count, 1]
-    is_unchecked = region.has_shunt & (reactive == 0) & is_near & any(item.kind not in SENSOR_KINDS for item in shared)
+    is_unchecked = (
+        region.has_shunt & (reactive == 0) & is_near & any(item.kind not in SENSOR_KINDS for item in disturbances)
+    )
     shunt_sigmas = parameters.HIDDEN_SHUNT_RATIO * np.abs(search.scorer.evidence.shunts) * is_unchecked
     variances[region.bus_count : 2 * region.bus_count, 1] += shunt_sigmas**2
     has_missing_load = np.zeros(region.bus_count, np.bool_)
     has_missing_load[layout.constrained_buses[[item.subject for item in shared if item.kind == Kind.LOAD]]] = True
     is_affected = is_unexplained.copy()
-    for hypothesis in shared - unchecked_taps:
+    for hypothesis in disturbances - {KNOWN_CHANGE}:
         is_affected[hypotheses.find_buses(hypothesis)] = True
     is_uncertain = variances[: 2 * region.bus_count] > analysis.variances[: 2 * region.bus_count] / 2
     is_affected |= is_uncertain[: region.bus_count, 1]
@@ -139,7 +155,7 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     return Conclusion(
         explanation=search.best | {item for item in search.carried & shared if item.kind in LASTING_KINDS},
         rivals={item: search.costs[item] - search.costs[search.best] for item in plausible},
-        is_in_progress=KNOWN_CHANGE in shared and hypotheses.changes.is_in_progress,
+        needs_refresh=KNOWN_CHANGE in disturbances,
         shared=shared,
         added_variances=select(lasting, *elements),
         obsolete_variances=select(obsolete, *elements),
@@ -178,6 +194,15 @@ def _find_hidden_faults(search: Search, shared: Explanation) -> Explanation:
         return frozenset()
     hop_counts = _count_hops(search, (item for item in shared if item.kind in (Kind.FAILED_GATEWAY, Kind.CHANGE)))
     return frozenset(item for item in dropped if hop_counts[search.hypotheses.find_buses(item)].min() <= 1)
+
+
+def _find_reversed_readings(search: Search) -> Explanation:
+    """Return the readings that have stepped to their own negative, and that no other reading can check."""
+    is_reversal, analysis = search.hypotheses.changes.is_reversal, search.get_analysis(search.best)
+    if analysis is not None:
+        is_reversal = is_reversal & (analysis.redundancies[: len(is_reversal)] < MIN_REDUNDANCY)
+    rows = np.flatnonzero(is_reversal).tolist()
+    return frozenset(Hypothesis(Kind.SENSOR, row) for row in rows)
 
 
 def _find_unchecked_taps(search: Search, shared: Explanation, analysis: Analysis) -> Explanation:

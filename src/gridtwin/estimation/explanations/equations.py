@@ -100,17 +100,20 @@ def linearize_region(
         end_index, element = layout.current_ends[index], layout.current_start + index
         voltage = max(point[layout.end_bus[end_index], 1], MIN_EQUATION_VOLTAGE_PU)
         flow = complex(point[bus_count + end_index, 0], point[bus_count + end_index, 1]) + 1e-12
-        current, direction = abs(flow) / voltage, flow / (abs(flow) * voltage)
-        values[2 * element], values[2 * element + 1] = current, 0.0
-        _set_block(jacobian, start[element], 0j, -current / voltage + 0j)
-        _set_block(jacobian, start[element] + 1, direction.real + 0j, direction.imag + 0j)
-        # A magnitude has two solutions, so it needs readings of both components of the flow.
+        # A magnitude has two solutions, so it needs readings of both components of the flow to choose one.
         near = far = 2 * bus_count + end_index
         if end_index < 2 * len(problem.models) and problem.models[end_index // 2] == CLOSED_BRANCH:
             far = 2 * bus_count + (end_index ^ 1)
-        limit = (problem.measured[element, 0] / MIN_DIRECTION_SIGMAS) ** 2
-        if min(variances[near, 0] + variances[near, 1], variances[far, 0] + variances[far, 1]) > limit:
+        guide = near if variances[near, 0] + variances[near, 1] <= variances[far, 0] + variances[far, 1] else far
+        if variances[guide, 0] + variances[guide, 1] > (problem.measured[element, 0] / MIN_DIRECTION_SIGMAS) ** 2:
             rows[2 * element].weight = 0.0
+        expected = complex(problem.measured[guide, 0], problem.measured[guide, 1]) * (1 if guide == near else -1)
+        direction = flow if (flow * expected.conjugate()).real >= 0.5 * abs(flow * expected) else expected
+        direction *= 1 / (abs(direction) * voltage)
+        current = (flow * direction.conjugate()).real
+        values[2 * element], values[2 * element + 1] = current, 0.0
+        _set_block(jacobian, start[element], 0j, -current / voltage + 0j)
+        _set_block(jacobian, start[element] + 1, direction.real + 0j, direction.imag + 0j)
 
     for index in range(bus_count + len(layout.constrained_buses)):
         bus = index if index < bus_count else layout.constrained_buses[index - bus_count]

@@ -179,16 +179,21 @@ class Explainer:
 
     def _adopt_conclusion(self, conclusion: Conclusion, region: Region, as_of_us: int) -> None:
         previous = EMPTY if self.conclusion is None else self.conclusion.shared
-        if not {item[:2] for item in conclusion.explanation} <= {item[:2] for item in previous}:
+        if not {item[:2] for item in conclusion.explanation - {KNOWN_CHANGE}} <= {item[:2] for item in previous}:
             self.woken_areas = conclusion.affected_areas - {self._area}
         has_change = any(item.kind == Kind.CHANGE for item in conclusion.shared)
-        is_transient = has_change or conclusion.positions.any() or conclusion.is_unexplained.any()
-        is_brief = conclusion.is_in_progress or conclusion.is_unexplained.any()
-        is_brief |= any(item.kind == Kind.CHANGE and item != KNOWN_CHANGE for item in conclusion.shared)
+        is_brief = bool(conclusion.is_unexplained.any()) or any(
+            item.kind == Kind.CHANGE and item.level for item in conclusion.shared
+        )
         self._refresh_at_us = as_of_us + (parameters.TRANSIENT_REFRESH_US if is_brief else parameters.REFRESH_US)
         self._concluded_as_of_us, self._attempts_since_conclusion = as_of_us, 0
         self._carried, self._is_closed_off = (self.extent, conclusion.explanation), region.is_closed_off
-        is_relevant = is_transient or self._area in conclusion.affected_areas
+        is_relevant = (
+            is_brief
+            or conclusion.needs_refresh
+            or conclusion.positions.any()
+            or self._area in conclusion.affected_areas
+        )
         self.conclusion = conclusion if is_relevant else None
         self._write_doubts(conclusion, has_change)
         self._start = conclusion.voltages, conclusion.flows

@@ -149,7 +149,7 @@ class Hypotheses:
     @cached_property
     def sensor_costs(self) -> FloatArray:
         costs = np.where(self.is_obsolete, parameters.OBSOLETE_READING_COST, parameters.SENSOR_COST)
-        return np.where(self.evidence.readings["is_zero"], parameters.EXACT_ZERO_COST, costs)
+        return np.where(self.changes.has_fault_signature, parameters.SIGNATURE_COST, costs)
 
     @cached_property
     def shunt_costs(self) -> FloatArray:
@@ -230,7 +230,9 @@ class Hypotheses:
     ) -> tuple[Int64Array, FloatArray | float]:
         """Return the rows to which `hypothesis` adds variance, as a part of `explanation`, and that variance."""
         if hypothesis.kind == Kind.CHANGE:
-            added = self.get_changes(explanation).get_variances(hypothesis.level).ravel()
+            added = self.changes.get_variances(0).ravel()
+            if hypothesis.level > 0:
+                added = np.maximum(added, self.get_changes(explanation).get_variances(hypothesis.level).ravel())
             return np.flatnonzero(added), added[added > 0]
         if hypothesis not in self._effects:
             rows, variances = self._compute_effect(*hypothesis)

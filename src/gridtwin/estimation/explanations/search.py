@@ -75,8 +75,9 @@ class Search:
         if carried != base:
             assumptions, start = self._prepare(carried)
             fit = self.scorer.solve(assumptions, start)
-            self._start = fit.point
-            if rivals is not None and failures <= self.carried:
+            self._start = fit.point if fit.squares < MAX_PLAUSIBLE_START_SQUARES else None
+            is_lasting = all(item.kind < Kind.FAILED_GATEWAY or item in base for item in carried)
+            if rivals is not None and is_lasting and failures <= self.carried:
                 analysis = self.scorer.analyze(assumptions, fit)
                 yield
                 if analysis.is_consistent:
@@ -84,7 +85,7 @@ class Search:
                     self.costs = {complete(rival): excess for rival, excess in rivals.items()} | {carried: 0.0}
                     return
         self.is_challenged = True
-        analysis, _ = yield from self._analyze(base, 1 if carried != base else MAX_ITERATION_COUNT)
+        analysis, _ = yield from self._analyze(base, 1 if self._start is not None else MAX_ITERATION_COUNT)
         self._redundancies, self._freedom = analysis.redundancies.ravel(), analysis.freedom
         yield from self._solve(carried)
         yield from self._explore(self.best, EMPTY)
@@ -187,6 +188,8 @@ class Search:
         rows, added = self.hypotheses.get_effect(hypothesis, explanation)
         with np.errstate(invalid="ignore"):
             shares = np.nan_to_num(1 / (1 + self.scorer.variances.flat[rows] / added))
+        if hypothesis.kind == Kind.CHANGE:  # The rows that every explanation doubts have lost theirs already.
+            shares *= self.hypotheses.changes.get_variances(0).flat[rows] < self.scorer.variances.flat[rows]
         return float(self._redundancies[rows] @ shares)
 
     def _estimate_net_cost(self, explanation: Explanation) -> float:
