@@ -107,8 +107,11 @@ def linearize_region(
         guide = near if variances[near, 0] + variances[near, 1] <= variances[far, 0] + variances[far, 1] else far
         if variances[guide, 0] + variances[guide, 1] > (problem.measured[element, 0] / MIN_DIRECTION_SIGMAS) ** 2:
             rows[2 * element].weight = 0.0
-        expected = complex(problem.measured[guide, 0], problem.measured[guide, 1]) * (1 if guide == near else -1)
-        direction = flow if (flow * expected.conjugate()).real >= 0.5 * abs(flow * expected) else expected
+        expected = complex(problem.measured[guide, 0], problem.measured[guide, 1])
+        if guide != near:
+            end = problem.ends[end_index]
+            expected = (end.from_shunt + end.to_shunt).conjugate() + end.impedance * abs(expected) ** 2 - expected
+        direction = flow if (flow * expected.conjugate()).real >= 0 else expected
         direction *= 1 / (abs(direction) * voltage)
         current = (flow * direction.conjugate()).real
         values[2 * element], values[2 * element + 1] = current, 0.0

@@ -107,16 +107,18 @@ class Search:
                 yield from self._explore(reduced, removed, 1)
             if self.best != best:
                 yield from self._explore(self.best, EMPTY)
+                yield from self._prune()
         if self.scorer.solve_count >= MAX_SOLVE_COUNT:
             yield from self._prune()
 
     def _prune(self) -> Steps[None]:
-        """Drop the single hypotheses that one about many rows has made superfluous, or that only helped it converge."""
+        """Drop the hypotheses that one about many rows has made superfluous, or that only helped it converge."""
         if all(item.kind < Kind.FAILED_GATEWAY or item == KNOWN_CHANGE for item in self.best):
             return
-        for hypothesis in sorted(self.best - self.hypotheses.evident_failures):
+        candidates = self.best - self.hypotheses.evident_failures
+        for hypothesis in sorted(candidates) if len(candidates) > 1 else ():
             reduced, self._start = self.best - {hypothesis}, self._fits[self.best].point
-            if hypothesis.kind < Kind.FAILED_GATEWAY and reduced != self.best:
+            if hypothesis.kind not in (Kind.CHANGE, Kind.MODEL) and reduced != self.best:
                 self._fits.pop(reduced, None)
                 self._analyses.pop(reduced, None)
                 yield from self._solve(reduced)
@@ -160,7 +162,9 @@ class Search:
         local = frozenset(item for item in explanation if item.kind < Kind.FAILED_GATEWAY)
         has_common_cause = len(local) > 1 and (self.hypotheses.changes.has_steps or len(local) > 2)
         groups = [local] * has_common_cause + [cluster for cluster in clusters if len(cluster) > 1]
-        return groups + [frozenset([h]) for h in sorted(explanation)]
+        return groups + [
+            frozenset([h]) for h in sorted(explanation, key=lambda item: (item.kind not in GATEWAY_KINDS, item))
+        ]
 
     def _prepare(self, explanation: Explanation) -> tuple[Assumptions, FloatArray]:
         assumptions = self.hypotheses.create_assumptions(explanation)
@@ -285,6 +289,11 @@ class Search:
             is_change = any(item.kind == Kind.CHANGE for item in move)
             if self._is_hopeless(trial) or (is_change and change_cost == -np.inf):
                 continue
+            if (
+                self._bound_squares(explanation, move) + self._get_prior_cost(trial)
+                > self.costs[chosen] + parameters.MARGIN
+            ):
+                continue
             cost = yield from self._solve(trial)
             if is_change:  # Wider profiles are tried for as long as they gain.
                 change_cost = cost if cost < change_cost + parameters.MARGIN else -np.inf
@@ -293,6 +302,14 @@ class Search:
                 if trial == self.best and self._fits[trial].squares < 1.5 * self._freedom + 50:
                     yield from self._analyze(trial, MAX_ITERATION_COUNT)
         return chosen
+
+    def _bound_squares(self, explanation: Explanation, move: Explanation) -> float:
+        """Return a lower bound of the squares after `move`: a gateway's failure frees more than its other faults."""
+        (kind, gateway, _), *_ = move
+        if kind not in GATEWAY_KINDS:
+            return 0.0
+        fit = self._fits.get(self._extend(explanation, Hypothesis(Kind.FAILED_GATEWAY, gateway)))
+        return 0.0 if fit is None or kind == Kind.FAILED_GATEWAY else fit.squares
 
     def _swap(self, explanation: Explanation, excluded: Explanation) -> Steps[None]:
         """Score the single hypotheses that could take the place of a cheap one."""
