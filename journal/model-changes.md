@@ -60,3 +60,28 @@ because some of the cost was not brief:
 Estimator areas have reference cycles, and nodes freeze their heap when ready, so the first model's estimator could never be freed. Workers and
 history nodes now freeze before they build it, and a release is followed by a collection.
 
+The second run, with those changes together (they were not measured one by one), had no violation and a longest gap of 922 ms, the machine
+failure included. But a change took up to 34 s, so only four fell within the traffic. With the traffic over, the same changes took 9 to 13 s.
+
+| Cause | Change |
+|---|---|
+| Each replica read 16 s of the storm again, about 500 MB | The new table starts as a copy of the active one, and only the last second is read. A sensor that returns still needs the whole lookback. |
+| The model moved in 37 sequential pieces, each synced when written | Four at a time, and no sync: the hash detects a damaged copy |
+| Matching 1.4 million identities through Arrow, with the collector running | Sorted 64-bit hashes, verified: the successor takes 2.4 s instead of 3.8 |
+
+In the third run a change took at most 21 s, and nine fell within 160 s. That commit also had a new search for bad data and other changes, and was slower
+before any change (freshness 0.6 s against 0.4 s; 2.7 versions/s over the run against 4.8). Its longest gap was 3,374 ms, when the killed nodes
+restarted. Two history estimators now took 2.3 GiB, so a node keeps one. The checker's read-back of the probe gateway, a scan of the whole run's log,
+exceeded its 60 s; it now has the timeout of the other read-back. Neither of these two changes has been run at full size.
+
+## Memory with many models
+
+With 100 stored models, memory after a restart is 1% higher and the restart takes the same 4.2 s. Without a restart it was 24% higher, and 9% after 25
+models in an earlier run. Two causes are fixed: a loop variable kept a log node's first table, and each render process cached two models. After six changes a log
+node still has 105 MiB more than at its start (it was 150), although it maps no earlier model; the cause is not known. The 100-model run was not repeated.
+
+## Mistakes that a user would make
+
+Inserting a MATPOWER row and keeping the old sensor CSV was accepted at first, and put 3,206 sensors of ACTIVSg2000 on other lines; the difference read
+`element_id 1 -> 1`. It is now refused when a renumbered branch has lost all sensors while one of them still names the old number. The same edit moved 1,967
+buses on the map, because the layout is computed from the topology; computed positions are now kept.

@@ -56,9 +56,7 @@ class HistoryWorker:
         context.add_status("history", lambda: {"queued_state_count": self._states.open_count})
 
     async def run(self) -> None:
-        await asyncio.gather(
-            self._states.release_spares_forever(), *map(self._keep_indexing, range(self._context.config.shard_count))
-        )
+        await asyncio.gather(*map(self._keep_indexing, range(self._context.config.shard_count)))
 
     async def _keep_indexing(self, shard: int) -> None:
         while True:

@@ -28,8 +28,6 @@ from gridtwin.model.sensors import Position
 from gridtwin.model.settings import find_setting_starts
 from gridtwin.model.state import State, concatenate_states
 from gridtwin.model.system import System
-from gridtwin.rollout.per_model import SPARE_LIFETIME_S
-from gridtwin.runtime.process import release_freed_memory
 from gridtwin.runtime.rate_limits import RateLimit, RateLimiter
 from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.codec import decode_keyframe, decode_state, encode_delta, encode_keyframe
@@ -42,8 +40,6 @@ NEW_STATES = RateLimit("new_past_states", 0.05, 500, "states")
 """For each person and history node, because every new state is stored for ever. Stored ones have no such limit."""
 MAX_STARTED_STATE_COUNT = 2
 """The frames of one state are read while another is estimated."""
-MAX_ESTIMATOR_COUNT = 2
-"""For different models. Each takes up to 800 MiB at 38,000 buses."""
 MAX_QUEUE_WAIT_S = 10.0
 """A state that waited longer is refused, because its caller may have gone. A caller that has not asks again."""
 RETRY_DELAY_S = 2.0
@@ -100,33 +96,21 @@ class PastEstimator:
         return answer
 
 
-class _Estimators:
-    """The estimators of the models that were used last. Only one thread may use it."""
+class _ModelEstimator:
+    """The estimator of the model that was used last, since two take over 2 GiB at 38,000 buses. For one thread."""
 
     def __init__(self, system: System) -> None:
-        self._estimators = {system.content_hash: PastEstimator(system)}
-        """Most recently used last."""
-        self._estimators[system.content_hash].prepare()
-        self._switched_at_s = 0.0
+        self._model_hash = system.content_hash
+        self._estimator: PastEstimator | None = PastEstimator(system)
+        self._estimator.prepare()
 
     def estimate_state(self, system: System, *arguments: Any) -> EncodedAreas:
         """`arguments` are those of `PastEstimator.estimate_state`."""
-        if system.content_hash != next(reversed(self._estimators)):
-            self._switched_at_s = time.monotonic()
-            if system.content_hash not in self._estimators:
-                self._evict_estimators(MAX_ESTIMATOR_COUNT - 1)
-            estimator = self._estimators.pop(system.content_hash, None) or PastEstimator(system)
-            self._estimators[system.content_hash] = estimator
-        return self._estimators[system.content_hash].estimate_state(*arguments)
-
-    def release_spares(self) -> None:
-        if len(self._estimators) > 1 and time.monotonic() > self._switched_at_s + SPARE_LIFETIME_S:
-            self._evict_estimators(1)
-            release_freed_memory()
-
-    def _evict_estimators(self, kept_count: int) -> None:
-        self._estimators = dict(list(self._estimators.items())[-kept_count:])
-        gc.collect()
+        if self._estimator is None or system.content_hash != self._model_hash:
+            self._estimator = None
+            gc.collect()
+            self._model_hash, self._estimator = system.content_hash, PastEstimator(system)
+        return self._estimator.estimate_state(*arguments)
 
 
 class PastStates:
@@ -136,7 +120,7 @@ class PastStates:
         self._answers = answers
         self._scans = scans
         self._executor = ThreadPoolExecutor(1, "history-estimator")
-        self._estimators = _Estimators(system)
+        self._estimator = _ModelEstimator(system)
         self._semaphore = asyncio.Semaphore(MAX_STARTED_STATE_COUNT)
         self._tasks: dict[str, asyncio.Task[bytes]] = {}
         self._owner_counts: Counter[str] = Counter()
@@ -145,11 +129,6 @@ class PastStates:
     @property
     def open_count(self) -> int:
         return len(self._tasks)
-
-    async def release_spares_forever(self) -> None:
-        while True:
-            await asyncio.sleep(SPARE_LIFETIME_S / 4)
-            await asyncio.get_running_loop().run_in_executor(self._executor, self._estimators.release_spares)
 
     def is_computing(self, version: int, time_us: int) -> bool:
         return _get_key(version, time_us) in self._tasks
@@ -211,7 +190,7 @@ class PastStates:
                 map(_decode_version, surrounding),
             )
             answer = await asyncio.get_running_loop().run_in_executor(
-                self._executor, self._estimators.estimate_state, system, *arguments
+                self._executor, self._estimator.estimate_state, system, *arguments
             )
             times_s.append(time.monotonic())
         stored = await self._answers.put_answer(key, encode_record(answer))

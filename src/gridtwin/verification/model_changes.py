@@ -28,6 +28,7 @@ from gridtwin.runtime.profile import load_gateway_profiles
 from gridtwin.simulator.simulation import Simulation
 from gridtwin.verification.clock import sleep_until
 from gridtwin.verification.model_plan import PROBE_GATEWAY_ID, PROBE_SENSOR_IDS, plan_changes
+from gridtwin.verification.read_back import READ_BACK_TIMEOUT_S
 from gridtwin.verification.summary import Findings
 
 PROBE_INTERVAL_S = 0.2
@@ -217,6 +218,7 @@ class ModelChanger:
     async def _check_probe(self, client: OperatorClient, probe: _ProbeGateway) -> None:
         probe.client.start()
         await probe.client.drain(TIMEOUT_S)
+        client.timeout_s = READ_BACK_TIMEOUT_S  # Each request scans the log of the whole run, as in the check of P1.
         for sensor_id, sent in probe.sent.items():
             if len(self._activations) == len(self._changes) and not sent:
                 self._findings.add_violation("P13", f"the probe gateway never learned {sensor_id=}")
