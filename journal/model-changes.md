@@ -69,9 +69,9 @@ failure included. But a change took up to 34 s, so only four fell within the tra
 | The model moved in 37 sequential pieces, each synced when written | Four at a time, and no sync: the hash detects a damaged copy |
 | Matching 1.4 million identities through Arrow, with the collector running | Sorted 64-bit hashes, verified: the successor takes 2.4 s instead of 3.8 |
 
-In the third run a change took at most 21 s, and nine fell within 160 s. That commit also had a new search for bad data and other changes, and was slower
-before any change (freshness 0.6 s against 0.4 s; 2.7 versions/s over the run against 4.8). Its longest gap was 3,374 ms, when the killed nodes
-restarted. Two history estimators now took 2.3 GiB, so a node keeps one. The checker's read-back of the probe gateway, a scan of the whole run's log,
+In the third run a change took at most 21 s, and nine fell within 160 s. It published 2.7 versions/s, and its longest gap was 3,374 ms, when the
+killed nodes restarted. A control run with the same failure and no change published 5.6 versions/s with a longest gap of 831 ms, so the failure alone does not
+explain the gap: back-to-back preparation and the restart compete for the same cores. Two history estimators now took 2.3 GiB, so a node keeps one. The checker's read-back of the probe gateway, a scan of the whole run's log,
 exceeded its 60 s; it now has the timeout of the other read-back. Neither of these two changes has been run at full size.
 
 ## Memory with many models
