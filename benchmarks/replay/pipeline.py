@@ -48,7 +48,7 @@ class Pipeline:
         self.table = TelemetryTable(self._layout, self._areas, 1)
         self.workers = WorkerGroup(self._system, min(options.worker_count, len(self._areas)), self._random)
         self._entries, self._versions, self._past_estimator = [], [], None
-        self.attempt_cpu_s = 0.0
+        self.attempt_cpu_s = self.deferred_cpu_s = 0.0
 
     async def generate_versions(self, start_us, end_us):
         """Yield each version from the as-of time `start_us` on, as a StateSample, with the frames of its areas."""
@@ -77,6 +77,8 @@ class Pipeline:
             start_cpu_s = time.process_time()
             state = await self.workers.run_attempt(as_of_us, frames)
             self.attempt_cpu_s = time.process_time() - start_cpu_s
+            self.workers.run_deferred_searches()
+            self.deferred_cpu_s = time.process_time() - start_cpu_s - self.attempt_cpu_s
             counts = [] if options.fixed_lag else meter.count_gateways(as_of_us, frames)
             if controller.record_attempt(now_us / 1e6, lagged_us - as_of_us, [counts]):
                 version += 1

@@ -95,6 +95,7 @@ class Replay:
             "age_s": (sample.received_at_us - sample.as_of_us) / 1e6,
             "rounds": self.pipeline.workers.round_count,
             "cpu_ms": 1e3 * self.pipeline.attempt_cpu_s,
+            "deferred_cpu_ms": 1e3 * self.pipeline.deferred_cpu_s,
         }
         self.rows.append(row)
         if self.options.verbose:

@@ -163,6 +163,9 @@ class TracingEstimator:
     def adopt(self, area, state):
         assert state.buses.shape == (1, 4)
 
+    def advance_deferred_search(self):
+        return False
+
     async def estimate(self, as_of_us, frames, area_worker, worker_index, exchange):
         await asyncio.sleep(self.world.solve_duration_s.get(self.name, 0.03))
         others = sorted(set(area_worker.tolist()) - {worker_index})

@@ -1,12 +1,14 @@
 """One area's part of an attempt, from its frame to its labelled state."""
 
+from collections.abc import Mapping
+
 import numpy as np
 
 from gridtwin.arrays import ByteArray, FloatArray, RecordArray
 from gridtwin.estimation.boundary.blocks import Boundary, BoundaryBlock
 from gridtwin.estimation.explanations import residuals
 from gridtwin.estimation.explanations.evidence import Evidence
-from gridtwin.estimation.explanations.explainer import Budget, Explainer
+from gridtwin.estimation.explanations.explainer import Budget, Explainer, Urgency
 from gridtwin.estimation.explanations.region import RegionBuilder
 from gridtwin.estimation.explanations.screening import MAX_TRUSTED_SIGMAS, Screening
 from gridtwin.estimation.measurements import facts, readings, steps
@@ -152,7 +154,7 @@ class Area:
         if is_live:
             expire_silent_gateways(tables, frame.gateway_age_us)
         steps.discount_hidden_steps(tables, tie_table, max(elapsed_us, 0))
-        self.explainer.start_attempt(as_of_us)
+        is_concluded = self.explainer.start_attempt(as_of_us)
         was_discordant = self._is_discordant
         self._is_discordant = facts.find_discordant_gateways(frame.excluded, self._gateway_sensor_start)
         is_needed |= is_surprising
@@ -167,7 +169,7 @@ class Area:
         is_needed |= self._relaxation.restore_branches(as_of_us, tie_table, is_live)
         if is_live:
             self._relaxation.relax_returning_gateways(as_of_us, frame.gateway_age_us)
-        if is_needed or self._needs_screening:
+        if is_needed or is_concluded or self._needs_screening:
             self._screen_readings()
         # Screening is repeated unless the attempt completes.
         self._needs_screening = True
@@ -196,7 +198,7 @@ class Area:
         is_changed, has_exact_zero = readings.classify_buses(tables)
         is_undecided = breakers.choose_positions(tables)
         if self._rejects_bad_data and (is_impossible or is_changed or is_undecided):
-            self.explainer.request_search(has_exact_zero)
+            self.explainer.request_search(Urgency.URGENT if has_exact_zero else Urgency.PROMPT)
         return breakers.assign_modes(tables, True) or is_changed or self._has_pocket
 
     def _screen_readings(self) -> None:
@@ -218,7 +220,11 @@ class Area:
         self._is_estimated &= not self._has_failed
         self._is_flat &= self._has_failed
         if self._rejects_bad_data and (self._has_failed or self._screening.score > 0):
-            self.explainer.request_search(self._has_failed or self._screening.score > URGENT_SIGMAS)
+            is_urgent = self._has_failed or self._screening.score > URGENT_SIGMAS
+            self.explainer.request_search(Urgency.URGENT if is_urgent else Urgency.DEFERRABLE)
+
+    def start_search(self, area_evidence: Mapping[int, Evidence]) -> None:
+        self.explainer.start_search(area_evidence, self._is_next_attempt_near)
 
     def advance_search(self, budget: Budget) -> None:
         """Adopt a search's conclusion if it ends within the budget. Whatever stays unexplained becomes a pocket."""
@@ -280,8 +286,9 @@ class Area:
         self, island_table: RecordArray, tie_table: RecordArray, slot_accepted: RecordArray, base: FloatArray
     ) -> None:
         tables = self.tables
-        if ties.apply_islands(tables, island_table, self.components, tie_table, slot_accepted):
-            self.explainer.request_search(False)
+        is_undecided, is_woken = ties.apply_islands(tables, island_table, self.components, tie_table, slot_accepted)
+        if is_undecided or is_woken:
+            self.explainer.request_search(Urgency.PROMPT if is_undecided else Urgency.DEFERRABLE)
         self._relaxation.restore_ties(tie_table)
         steps.discount_hidden_steps(tables, tie_table, -1)
         breakers.assign_modes(tables, False)
@@ -390,7 +397,7 @@ class Area:
         if current.is_live and error > WITHDRAWAL_SIGMAS and (is_troubled or current.remaining_count == 1):
             convergence.drop_diverging_rows(tables, DISTORTION_SIGMAS)
             self._has_failed, self._screening.is_trusted = True, False
-            self.explainer.request_search(True)
+            self.explainer.request_search(Urgency.URGENT)
             return Change.WITHDRAWAL
         if (
             self.residual_score > 0
@@ -412,7 +419,7 @@ class Area:
             self.explainer.apply_verdicts()
         is_corroborated, is_refuted, is_contradicted = residuals.corroborate_currents(tables, self._structure, is_exact)
         if is_contradicted:
-            self.explainer.request_search(False)
+            self.explainer.request_search(Urgency.DEFERRABLE)
         if is_refuted and current.remaining_count > 0:
             return Change.MODEL
         is_changed |= is_corroborated
@@ -468,6 +475,8 @@ class Area:
             state = self._states.create_failed_state(frame, breaker_states, is_live)
             return self._setting_labeller.add_settings(state, as_of_us)
         self._states.update_lag_variances(as_of_us, is_live)
+        if self.residual_score == 0 and not self._is_unsettled:
+            self.explainer.drop_tentative_search()
         self.explainer.relax_extent()
         self._variances.finish_attempt(self._structure)
         state = self._states.create_state(frame, breaker_states, tie_table, is_live)

@@ -79,6 +79,7 @@ class Estimator:
         self._regions = RegionBuilder(system, boundary, self._builder.is_source)
         self._solver = create_solver(boundary)
         self._areas: dict[int, Area] = {}
+        self._deferred: list[Area] = []
         self._assignment = _Assignment((b"", -1), {}, {}, {}, {})
         self._summaries = np.zeros(boundary.area_count, SUMMARY_DTYPE)
         self._tie_table = np.zeros(len(boundary.slot_area), TIE_END_DTYPE)
@@ -182,7 +183,17 @@ class Estimator:
                 is_changed[:] = True
         states = {area.index: area.create_state(int(as_of_us), self._tie_table, is_live) for area in areas}
         self._explain_residuals(areas)
+        self._deferred = sorted(areas, key=lambda area: area.explainer.get_priority(), reverse=True)
         return states
+
+    def advance_deferred_search(self) -> bool:
+        """Do one solve of a search that the latest attempt left unfinished. Return False if none is left.
+
+        Call this only between attempts. The next attempt adopts the conclusions, and continues what is left.
+        """
+        while self._deferred and not self._deferred[-1].explainer.advance_deferred_search():
+            self._deferred.pop()
+        return bool(self._deferred)
 
     def record_earlier_frames(self, as_of_us: int, frames: Mapping[int, Frame]) -> None:
         """Give an estimate without a previous attempt the facts that a live one would have: steps and repeats."""
@@ -201,29 +212,29 @@ class Estimator:
     async def _run_searches(self, attempt: Attempt, areas: list[Area], budget: Budget, round_index: int) -> None:
         """Send each area that starts a search the evidence of its region, and advance all searches."""
         worker_areas, worker, exchange = self._assignment.worker_areas, attempt.worker_index, attempt.exchange
-        # A request is an area and the extent of its region.
         candidates = sorted((a for a in areas if a.wants_evidence), key=lambda a: a.explainer.get_priority())
         starting = candidates[:MAX_NEW_SEARCH_COUNT] if budget.solve_count < np.inf else candidates
-        requests = np.array([(area.index, area.explainer.extent) for area in starting], "<i4").tobytes()
+        needed = {
+            item for area in starting for item in self._regions.get_source_areas(area.index, area.explainer.extent)
+        }
+        requests = np.array(sorted(needed), "<i4").tobytes()
         round_index += _EVIDENCE_ROUND_OFFSET
         payloads, _ = await gather_all(exchange, list(worker_areas), worker, create_tag(round_index, 0), requests, {})
         own = {area.index: area for area in areas}
         get_evidence = cache(lambda index: own[index].collect_evidence())
-        sources: dict[int, set[int]] = {}
         for peer, payload in payloads.items():
-            pairs = np.frombuffer(payload, "<i4").reshape(-1, 2).tolist()
-            sources[peer] = {source for pair in pairs for source in self._regions.get_source_areas(*pair)}
-            for source in sorted(sources[peer] & own.keys()) if peer != worker else ():
-                exchange.send(peer, create_tag(round_index, 1 + source), encode_evidence(get_evidence(source)))
+            for source in np.frombuffer(payload, "<i4").tolist() if peer != worker else ():
+                if source in own:
+                    exchange.send(peer, create_tag(round_index, 1 + source), encode_evidence(get_evidence(source)))
         evidence = {}
-        for source in sorted(sources[worker]):
+        for source in sorted(needed):
             if source in own:
                 evidence[source] = get_evidence(source)
             else:
                 payload = await exchange.receive(int(attempt.area_worker[source]), create_tag(round_index, 1 + source))
                 evidence[source] = decode_evidence(payload)
         for area in starting:
-            area.explainer.start_search(evidence)
+            area.start_search(evidence)
             if budget.solve_count == np.inf:
                 area.advance_search(budget)  # This releases the region before the next one is built.
         busy = [area for area in areas if area.explainer.is_searching or area.explainer.is_unresolved]

@@ -58,6 +58,7 @@ def _call_search_kernels(estimator: Estimator) -> None:
     assumptions = Assumptions(scorer.measured, scorer.measured, np.zeros(1, np.uint8), np.zeros(1))
     scorer.solve(assumptions, scorer.create_start(assumptions), 1)
     scorer.compute_occam_term()
+    region.hop_counts.max()
     scorer.compute_covariance(0, 0)
     set_own_corrections(areas[0].tables, np.zeros(2, CORRECTION_DTYPE), np.zeros(1, np.complex128))
 

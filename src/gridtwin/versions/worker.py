@@ -49,6 +49,8 @@ from gridtwin.versions.warmup import warm_up_kernels
 ADOPTION_TIMEOUT_S = 0.15
 STORE_WAIT_S = 0.015
 PREPARATION_SLICE_S = 0.01
+IDLE_PASS_COUNT = 6
+"""The passes of the event loop between two solves of a deferred search. One reply passes through about as many."""
 
 
 @dataclass
@@ -101,6 +103,7 @@ class Worker:
         self._api_clients = [context.peers.get(node.rpc_address) for node in context.config.get_nodes("api")]
         self._solve_lock = asyncio.Lock()
         self._generation: _Generation | None = None
+        self._searching: asyncio.Task[None] | None = None
         context.server.register(RunAttempt, self._start_attempt)
         context.server.register(BoundaryMessage, self._router.deliver_message)
         context.server.register(CheckLinks, self._check_links)
@@ -174,6 +177,8 @@ class Worker:
                     )
                     generation.cuts = cuts
                 async with self._solve_lock:
+                    if self._searching is not None:
+                        self._searching.cancel()
                     # Kernels hold the event loop, and would delay the previous attempt's result by a whole solve.
                     if generation.storing is not None:
                         await asyncio.wait([generation.storing], timeout=STORE_WAIT_S)
@@ -185,6 +190,7 @@ class Worker:
                         request.as_of_us, frames, generation.area_worker, index, exchange
                     )
                     generation.storing, generation.model.states = asyncio.current_task(), states
+                    self._searching = asyncio.create_task(_run_deferred_searches(generation.model.estimator))
                 solved_at_s = time.monotonic()
                 sequencer.notify(AttemptSolved(request.attempt))
                 part = await generation.writer.store_part(states, frames, cuts)
@@ -222,6 +228,13 @@ class Worker:
         for area, state in states.items():
             moved = state if source is model else move_state(state, area, source.system, model.system)
             model.estimator.adopt(area, moved)
+
+
+async def _run_deferred_searches(estimator: Estimator) -> None:
+    """Use the time in which this worker waits for its part to be stored, and for the next frames."""
+    while estimator.advance_deferred_search():
+        for _ in range(IDLE_PASS_COUNT):
+            await asyncio.sleep(0)
 
 
 async def run_node(context: NodeContext) -> None:

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from enum import IntEnum
 
 import numpy as np
 
@@ -29,12 +30,33 @@ class Budget:
     solve_count: float
 
 
+class Urgency(IntEnum):
+    """How soon a search must end. One inside an attempt delays the version of the whole grid."""
+
+    NONE = 0
+    TENTATIVE = 1
+    """As DEFERRABLE, if the next solve still has a large residual. A noisy reading is usually replaced by then."""
+    DEFERRABLE = 2
+    """Before the solve of the next attempt."""
+    PROMPT = 3
+    """Before the solve of this attempt, if the budget lasts."""
+    URGENT = 4
+    """As PROMPT, and the values are withheld until then."""
+
+
 @dataclass
 class _RunningSearch:
     steps: Steps[Conclusion]
     search: Search
     as_of_us: int
-    is_urgent: bool
+    urgency: Urgency
+    conclusion: Conclusion | None = None
+
+    def advance(self) -> None:
+        try:
+            next(self.steps)
+        except StopIteration as stop:
+            self.conclusion = stop.value
 
 
 class Explainer:
@@ -52,7 +74,7 @@ class Explainer:
         """The areas that a new conclusion concerns, and that have not been told."""
         self._running: _RunningSearch | None = None
         self._carried: tuple[int, Explanation] = 0, EMPTY
-        self._is_requested = self._is_urgent = self._is_closed_off = False
+        self._request, self._is_closed_off = Urgency.NONE, False
         self._as_of_us = self._concluded_as_of_us = self._challenged_as_of_us = self._refresh_at_us = 0
         self._attempts_since_conclusion = NO_AGE_US
 
@@ -63,7 +85,9 @@ class Explainer:
     @property
     def wants_evidence(self) -> bool:
         """Whether a search is due. A misfit restarts a search that only refreshes the conclusion."""
-        return self._is_requested and (self._running is None or (self._is_urgent and not self._running.is_urgent))
+        if self._running is None:
+            return self._request != Urgency.NONE
+        return self._request == Urgency.URGENT != self._running.urgency
 
     @property
     def has_open_positions(self) -> bool:
@@ -78,59 +102,80 @@ class Explainer:
 
     @property
     def is_searching(self) -> bool:
-        return self._running is not None
+        """Whether a search is running that the attempt waits for."""
+        return self._running is not None and self._running.urgency >= Urgency.PROMPT
 
     @property
     def is_unresolved(self) -> bool:
         """Whether the conclusion is known not to explain the readings."""
-        return self._is_urgent or (self._running is not None and self._running.is_urgent)
+        return Urgency.URGENT in (self._request, self._running and self._running.urgency)
 
     def get_priority(self) -> tuple[bool, int]:
         """Return a key that sorts unresolved conflicts first, and then the oldest snapshots or conclusions."""
         return not self.is_unresolved, self._concluded_as_of_us if self._running is None else self._running.as_of_us
 
-    def start_attempt(self, as_of_us: int) -> None:
+    def start_attempt(self, as_of_us: int) -> bool:
+        """Return whether the conclusion of a deferred search has changed the tables."""
         self._as_of_us = as_of_us
         self._attempts_since_conclusion += 1
         if self._running is not None and not 0 <= as_of_us - self._running.as_of_us <= parameters.MAX_SNAPSHOT_AGE_US:
             # The next search continues from the best explanation so far.
-            self._carried, self._is_urgent = (self.extent, self._running.search.best), self.is_unresolved
-            self._running, self._is_requested = None, True
-        if self.conclusion is not None and self._running is None:
-            self._is_requested |= not self._concluded_as_of_us <= as_of_us < self._refresh_at_us
+            self._request = max(self._request, self._running.urgency, Urgency.PROMPT)
+            self._carried, self._running = (self.extent, self._running.search.best), None
+        previous = self.conclusion
+        if self._running is not None:
+            self._running.urgency = max(self._running.urgency, Urgency.PROMPT)
+            if not self.is_unresolved:
+                self.advance_search(Budget(0))
+        is_due = not self._concluded_as_of_us <= as_of_us < self._refresh_at_us
+        if self.conclusion is not None and self._running is None and is_due:
+            self._request = max(self._request, Urgency.DEFERRABLE)
+        return self.conclusion is not previous
 
     def apply_verdicts(self) -> bool:
         """Return whether a reading is impossible under the conclusion."""
         age_us = min(max(self._as_of_us - self._concluded_as_of_us, 0), NO_AGE_US)
         return verdicts.apply_verdicts(self._tables, age_us)
 
-    def request_search(self, is_urgent: bool) -> None:
+    def request_search(self, urgency: Urgency) -> None:
         """Have the readings of this attempt searched, unless they have been."""
         is_searched = self._as_of_us == self._concluded_as_of_us and self._attempts_since_conclusion == 0
-        if not is_searched and (self._running is None or self._running.as_of_us != self._as_of_us):
-            self._is_requested, self._is_urgent = True, self._is_urgent or is_urgent
+        if self._running is not None and self._running.as_of_us == self._as_of_us:
+            self._running.urgency = max(self._running.urgency, min(urgency, Urgency.PROMPT))
+        elif not is_searched:
+            self._request = max(self._request, urgency)
 
     def request_challenge(self) -> None:
         """Have the conclusion's hypotheses tested even if they still fit: they may have become unnecessary."""
         self._challenged_as_of_us = 0
-        self.request_search(False)
+        self.request_search(Urgency.DEFERRABLE)
 
     def report_misfit(self) -> None:
         """The residuals are too large on the whole, although none is by itself."""
         if self._running is None and abs(self._as_of_us - self._concluded_as_of_us) > parameters.MISFIT_RETRY_US:
-            self._is_requested = True
+            self._request = max(self._request, Urgency.DEFERRABLE)
 
     def escalate(self, score: float) -> bool:
         """Respond to large residuals in the whole grid's solve. Return False if no search can explain them."""
-        if self._running is not None or self._is_requested:
+        urgency = Urgency.TENTATIVE if score < parameters.URGENT_SIGMAS else Urgency.PROMPT
+        if self._running is not None:
+            self._running.urgency = max(self._running.urgency, urgency)
+            return True
+        if self._request:
+            self._request = max(self._request, urgency)
             return True
         if self._attempts_since_conclusion <= 1 and self._challenged_as_of_us == self._concluded_as_of_us:
             is_widest = self._is_closed_off or self.extent + 1 == len(parameters.HALO_BUS_COUNTS)
             if is_widest or score < parameters.EXTENSION_SIGMAS:
                 return False
             self.extent += 1
-        self._is_requested, self._challenged_as_of_us = True, 0
+        self._request, self._challenged_as_of_us = urgency, 0
         return True
+
+    def drop_tentative_search(self) -> None:
+        """Call this after a solve without a large residual."""
+        if self._running is not None and self._running.urgency == Urgency.TENTATIVE:
+            self._running = None
 
     def collect_evidence(self, gateway_age_us: RecordArray, is_discordant: BoolArray) -> Evidence:
         """The result is overwritten by the next call."""
@@ -140,7 +185,7 @@ class Explainer:
         )
         return self._evidence
 
-    def start_search(self, area_evidence: Mapping[int, Evidence]) -> None:
+    def start_search(self, area_evidence: Mapping[int, Evidence], may_defer: bool) -> None:
         region = self._regions.get_region(self._area, self.extent)
         scorer = Scorer(region, region.gather_evidence(area_evidence), self._tables)
         extent, carried = self._carried
@@ -150,8 +195,8 @@ class Explainer:
         is_recent = 0 <= self._as_of_us - self._challenged_as_of_us < parameters.CHALLENGE_PERIOD_US
         rivals = self.conclusion.rivals if self.conclusion is not None and is_recent and extent == self.extent else None
         steps = self._run_search(search, carried, rivals, area_evidence[self._area])
-        self._running = _RunningSearch(steps, search, self._as_of_us, self._is_urgent)
-        self._is_requested = self._is_urgent = False
+        urgency = self._request if may_defer else max(self._request, Urgency.PROMPT)
+        self._running, self._request = _RunningSearch(steps, search, self._as_of_us, urgency), Urgency.NONE
 
     @staticmethod
     def _run_search(
@@ -162,20 +207,26 @@ class Explainer:
 
     def advance_search(self, budget: Budget) -> bool:
         """Continue the search while the budget lasts. Return whether it has put a new conclusion into the tables."""
-        running = self._running
-        while running is not None and budget.solve_count > 0:
+        if (running := self._running) is None:
+            return False
+        while running.conclusion is None and budget.solve_count > 0:
             solve_count = running.search.scorer.solve_count
-            try:
-                next(running.steps)
-            except StopIteration as stop:
-                self._running = None
-                if running.search.is_challenged:
-                    self._challenged_as_of_us = running.as_of_us
-                self._adopt_conclusion(stop.value, running.search.scorer.region, running.as_of_us)
-                return True
-            finally:
-                budget.solve_count -= running.search.scorer.solve_count - solve_count
-        return False
+            running.advance()
+            budget.solve_count -= running.search.scorer.solve_count - solve_count
+        if running.conclusion is None:
+            return False
+        self._running = None
+        if running.search.is_challenged:
+            self._challenged_as_of_us = running.as_of_us
+        self._adopt_conclusion(running.conclusion, running.search.scorer.region, running.as_of_us)
+        return True
+
+    def advance_deferred_search(self) -> bool:
+        """Do one step of an unfinished search, which leaves the tables unchanged. Return False without one."""
+        if self._running is None or self._running.conclusion is not None:
+            return False
+        self._running.advance()
+        return True
 
     def _adopt_conclusion(self, conclusion: Conclusion, region: Region, as_of_us: int) -> None:
         previous = EMPTY if self.conclusion is None else self.conclusion.shared
@@ -214,7 +265,7 @@ class Explainer:
 
     def relax_extent(self) -> None:
         """Return to the smallest region once no local fault needs the larger one."""
-        if self.extent and self._running is None and not self._is_requested and self._attempts_since_conclusion > 1:
+        if self.extent and self._running is None and not self._request and self._attempts_since_conclusion > 1:
             self.extent *= self.conclusion is not None and self.conclusion.has_local_fault
 
     def _write_doubts(self, conclusion: Conclusion, has_change: bool) -> None:

@@ -16,12 +16,12 @@ from typing import NamedTuple
 
 import numpy as np
 from scipy.sparse import csr_array
-from scipy.sparse.csgraph import shortest_path
 from scipy.sparse.linalg import splu
 
-from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array
+from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array
 from gridtwin.estimation import parameters
 from gridtwin.estimation.boundary.blocks import Boundary
+from gridtwin.estimation.compilation import compile_entry
 from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
 from gridtwin.estimation.network.layout import Structure
 from gridtwin.estimation.solver.structure import allocate_structure
@@ -31,6 +31,7 @@ from gridtwin.model.system import System
 
 MAX_CACHED_BUS_COUNT = 8_000
 """A region takes about 8 kB for each bus."""
+MAX_HOP_COUNT = 99
 
 
 class RegionLayout(NamedTuple):
@@ -59,6 +60,20 @@ class Source(NamedTuple):
     source_ends: Int64Array
     buses: Int64Array
     source_buses: Int64Array
+
+
+@compile_entry
+def _count_hops(layout: RegionLayout, paired_end_count: int, queue: IndexArray, hop_counts: ByteArray) -> None:
+    """Fill `hop_counts`, which holds MAX_HOP_COUNT, by a breadth-first search from each bus."""
+    for origin in range(len(hop_counts)):
+        distances, head, tail = hop_counts[origin], 0, 1
+        queue[0], distances[origin] = origin, 0
+        while head < tail and distances[queue[head]] < MAX_HOP_COUNT - 1:
+            bus, head = queue[head], head + 1
+            for end in layout.incident_ends[layout.incident_start[bus] : layout.incident_start[bus + 1]]:
+                if end < paired_end_count and distances[layout.end_bus[end ^ 1]] == MAX_HOP_COUNT:
+                    queue[tail], tail = layout.end_bus[end ^ 1], tail + 1
+                    distances[layout.end_bus[end ^ 1]] = distances[bus] + 1
 
 
 class Region:
@@ -150,11 +165,11 @@ class Region:
         return allocate_structure(variable_slot, entry_start, slot_variable[entry_slot], slot_count)
 
     @cached_property
-    def hop_counts(self) -> FloatArray:
+    def hop_counts(self) -> ByteArray:
         """Shape (bus_count, bus_count): the number of branches between two buses, whatever their positions."""
-        first, second = self.layout.end_bus[: 2 * self.branch_count].reshape(-1, 2).T
-        graph = csr_array((np.ones(len(first)), (first, second)), shape=(self.bus_count, self.bus_count))
-        return np.asarray(np.minimum(shortest_path(graph, "D", directed=False, unweighted=True), 99), np.uint8)
+        hop_counts = np.full((self.bus_count, self.bus_count), MAX_HOP_COUNT, np.uint8)
+        _count_hops(self.layout, 2 * self.branch_count, np.zeros(self.bus_count, np.int32), hop_counts)
+        return hop_counts
 
     def gather_evidence(self, area_evidence: Mapping[int, Evidence]) -> Evidence:
         evidence = create_evidence(self.bus_count, self.end_count)

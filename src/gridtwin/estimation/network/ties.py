@@ -152,9 +152,12 @@ def decide_ties(
 @compile_entry
 def apply_islands(
     tables: Tables, islands: RecordArray, components: RecordArray, tie_table: RecordArray, slot_accepted: RecordArray
-) -> bool:
-    """Adopt the whole grid's decisions about the area's components and ties. Return whether they call for a search."""
-    ends, needs_search = tables.ends, False
+) -> tuple[bool, bool]:
+    """Adopt the whole grid's decisions about the area's components and ties.
+
+    Return whether a tie's position calls for a search, and whether a neighbour's new conclusion does.
+    """
+    ends, needs_search, is_woken = tables.ends, False, False
     for index in range(tables.own_count):
         bus = tables.buses[index]
         island = islands[bus.component]
@@ -174,14 +177,15 @@ def apply_islands(
         end.report, end.change_age_us = record.report, record.change_age_us
         branch.accepted = slot_accepted[end.tie_slot] & ALL_HYPOTHESES
         branch.needs_search = slot_accepted[end.tie_slot] & NEEDS_SEARCH != 0
-        needs_search |= branch.needs_search or record.flags & TIE_WAKES != 0
+        needs_search |= branch.needs_search
+        is_woken |= record.flags & TIE_WAKES != 0
         if branch.plausible and end.report != end.assumed_report:
             branch.plausible, needs_search = 0, True
         first, second = (tie_table[ends[index & ~1].tie_slot], tie_table[ends[index | 1].tie_slot])
         apply_correction(
             tables, index // 2, first.correction if is_correction_set(first.correction) else second.correction
         )
-    return needs_search
+    return needs_search, is_woken
 
 
 @compile_entry
