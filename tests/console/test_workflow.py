@@ -49,6 +49,8 @@ def test_alarm_is_shared_outlasts_an_outage_and_leaves_a_trace(page, field, syst
         .first
     )
     expect(flood).to_contain_text("Loss of telemetry")
+    # These join the group after their on-delay, and an acknowledgement covers only the alarms that were shown.
+    expect(flood).to_contain_text(f"{system.partition.area_count} \N{MULTIPLICATION SIGN} unknown voltages")
     click_button(flood, "Ack all")
     expect(flood).to_contain_text(" 0 unacknowledged")
 
