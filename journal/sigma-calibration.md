@@ -85,3 +85,24 @@ instead cost 31 to 69% of its values in the prototype.
 The storm's worst area was decided by steps at gateways in a noise burst. Their readings' sigmas were tripled, so a step of 24
 sensor sigmas was below the 10 sigmas that count as surprising, and showed only 52% of its size for 0.6 s. The limit is now 10 of
 the sensor's sigmas, but only 5 of the reading's.
+
+## Misfit, slow timing and hidden steps
+
+With field conditions on ACTIVSg10k, 2.9% of the values were beyond 3 sigma. On a 2,000-bus replay, slow timing alone gave 1.0%, line errors of up to 2%
+alone 0.9%, and both 1.6%. Areas that had not accepted the hypothesis of wrong parameters had 4.5%, the others 0.7%. Their residuals do show it: the sum of
+squares per degree of freedom had a median of 1.33 on ACTIVSg10k, against 0.98 on clean data. Scaling variances by that ratio, as the textbook does, is far too
+little, since most of such an error goes into the estimate. The gain on the excess over chance was fitted on stored errors of seed 1:
+
+| Gain on the excess; gain on the mean age | ACTIVSg10k, beyond 3 sigma | case9241pegase | Clean, within 1 sigma |
+|---|---|---|---|
+| None | 2.90% | 2.30% | 73.3% |
+| 8; 0 | 1.08% | 1.35% | 73.6% |
+| 15; 2 | 0.78% | 0.95% | 73.7% |
+| 20; 3 | 0.78% | 0.91% | 73.6% |
+
+On seeds 2 and 3 of ACTIVSg10k, 99.2 and 99.1% are now within 3 sigma, and 86% within one: the tails are long, and the centre pays for them. `field_small.toml`,
+which has every fault at once, stayed at 1.8% in the fit.
+
+On clean data the error ratio was 1.052, and 1.000 without the discount of flows near a step. That discount had treated Q like P. With a third of it for Q the
+ratio is 1.024, and 1 of 1,259 steps in a storm of 3,800 buses missed a version. A third of the variance for P too gave the same ratio, and two hops instead of three 1.037.
+Clean case9241pegase keeps 77% within one sigma, from its active flows (83%); a larger margin for noise did not change that.

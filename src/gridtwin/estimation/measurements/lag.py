@@ -10,15 +10,15 @@ import math
 
 import numpy as np
 
-from gridtwin.estimation.compilation import compile_allocating, compile_inline
+from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_inline
 from gridtwin.estimation.measurements.readings import AVERAGE_TIME_S, REPORTED_CHANGE_SIGMAS, is_determined
 from gridtwin.estimation.network.layout import Tables
 from gridtwin.estimation.network.physics import wrap_angle
 from gridtwin.model.state import State
 
-NOISE_MARGINS = (0.4, 0.4, 0.1)
-VOLATILITY_GAINS_PER_S = (0.9, 2.1, 3.6)
-DEVIATION_GAINS_PER_S = (0.6, 1.35, 2.85)
+NOISE_MARGINS = (0.4, 0.4, 0.2)
+VOLATILITY_GAINS_PER_S = (0.9, 2.1, 2.7)
+DEVIATION_GAINS_PER_S = (0.6, 1.35, 2.3)
 AREA_GAINS_PER_S = (0.55, 0.45, 0.45)
 """Each for angles, for most values, and for active flows, whose errors have long tails."""
 MAX_AREA_RATIOS = (1e4, 20.0, 20.0)
@@ -33,6 +33,14 @@ MAX_ANGLE_CHANGE_RAD = 0.01
 FAULT_VARIANCE_RATIO = 0.7
 SATURATING_REJECTED_SHARE = 0.0015
 """Where many sensors are rejected, others have faults that are still too small to detect, so variances grow."""
+SLOW_VARIANCE_GAIN_PER_S = 2.5
+"""Fitted, for angles and active flows: with slow scans and flushes, unreported steps add to the tails."""
+MISFIT_MARGIN_SIGMAS = 2.5
+MISFIT_TIME_S = 1.3
+MISFIT_GAINS = (20.0, 6.0, 25.0)
+MAX_MISFIT_FACTOR = 5.0
+"""Fitted, for voltages, injections and flows. An area's residuals show only a small part of what wrong parameters and
+readings of different ages do to its estimate, so its variances grow faster than the ratio of squares to freedom."""
 
 
 def adopt_sigmas(tables: Tables, state: State, base_mva: float) -> None:
@@ -53,12 +61,28 @@ def _get_group(tables: Tables, index: int) -> tuple[int, int]:
     return group, 0 if group == 0 else (2 if group == 4 else 1)
 
 
+@compile_entry
+def measure_misfit(tables: Tables) -> float:
+    """Return the readings' sum of squares for each degree of freedom, less the most that chance would give."""
+    square_sum = freedom = 0.0
+    for index in range(2 * tables.link_start):
+        row = tables.rows[index]
+        if row.weight > 0 and row.reading_weight > 0:
+            square_sum += min(row.residual**2 * row.weight, 25.0)
+            freedom += max(1 - row.weight * row.variance, 0.0)
+    freedom = max(freedom, 1.0)
+    return square_sum / freedom - 1 - MISFIT_MARGIN_SIGMAS * math.sqrt(2 / freedom)
+
+
 @compile_allocating
-def update_lag_variances(tables: Tables, interval_s: float, history_s: float, rejected_share: float) -> None:
+def update_lag_variances(
+    tables: Tables, interval_s: float, history_s: float, rejected_share: float, misfit: float
+) -> None:
     """Add the current estimate to each row's trend, and set its `lag_variance`.
 
     `interval_s` is the time since the previous estimate, and `history_s` the length of the record, 0 at first.
-    `rejected_share` is the share of the area's sensors that are listed as rejected.
+    `rejected_share` is the share of the area's sensors that are listed as rejected, and `misfit` the recent mean of
+    `measure_misfit`.
     """
     rows, trends, history, estimates = tables.rows, tables.trends, tables.history, tables.estimates
     age_s = tables.reading_age_s[0]
@@ -101,4 +125,6 @@ def update_lag_variances(tables: Tables, interval_s: float, history_s: float, re
     for index in range(2 * tables.current_start):
         variance, trend, (group, kind) = rows[index].variance, trends[index], _get_group(tables, index)
         trend.lag_variance += age_s * AREA_GAINS_PER_S[kind] * area_ratios[group] * variance
-        trend.lag_variance += fault_factor * (variance + trend.lag_variance)
+        factor = 1 + min(MISFIT_GAINS[group // 2] * max(misfit, 0.0), MAX_MISFIT_FACTOR)
+        factor += SLOW_VARIANCE_GAIN_PER_S * max(age_s - PROMPT_AGE_S, 0.0) * (kind != 1 and history_s > 0)
+        trend.lag_variance = factor * (1 + fault_factor) * (variance + trend.lag_variance) - variance

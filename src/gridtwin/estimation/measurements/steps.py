@@ -14,6 +14,8 @@ from gridtwin.estimation.network.layout import Tables
 MAX_HOP_COUNT = 3
 NEIGHBOUR_HOP_COUNT = 2
 STEP_MEMORY_US = 5_000_000
+REACTIVE_RATIO = 0.33
+"""Derived: a load with a power factor of 0.95 moves Q by this share of P."""
 
 
 @compile_helper
@@ -27,7 +29,7 @@ def _discount_end(tables: Tables, index: int) -> None:
         if row.reading_weight > 0 and past.oldest_age_us > end.step_age_us:
             stale_share = min((past.oldest_age_us - end.step_age_us) / (past.oldest_age_us - row.age_us + 1), 1.0)
             hidden = stale_share * min(end.step_size, REPORTED_CHANGE_SIGMAS * past.sensor_sigma)
-            past.hidden_variance = hidden**2
+            past.hidden_variance = (hidden * (REACTIVE_RATIO if row_index == flow_row + 1 else 1.0)) ** 2
             update_reading_weight(row, past)
 
 

@@ -1,5 +1,6 @@
 """Turns an area's solved tables into its labelled state, and holds what one state passes on to the next."""
 
+import math
 from dataclasses import replace
 
 import numpy as np
@@ -53,7 +54,7 @@ class StateBuilder:
     def clear_history(self) -> None:
         self._gateways = GatewayMonitor(self._flush_interval_s)
         self._rejections = np.zeros(0, REJECTION_DTYPE)
-        self._history_s, self._published_at_us = 0.0, 0
+        self._history_s, self._published_at_us, self._misfit = 0.0, 0, 0.0
 
     def adopt_state(self, state: State) -> None:
         """Continue the sigmas and the list of rejections of a state that another worker published."""
@@ -122,7 +123,9 @@ class StateBuilder:
         is_continued = 0 <= interval_s < lag.VOLATILITY_TIME_S
         self._published_at_us, self._history_s = as_of_us, self._history_s + interval_s * is_continued
         rejected_share = len(self._rejections) / max(len(self._sensor_index.sensor_quantity), 1) if is_live else 0.0
-        lag.update_lag_variances(self._tables, interval_s if is_continued else 0.0, self._history_s, rejected_share)
+        interval_s = interval_s if is_continued else 0.0
+        self._misfit -= math.expm1(-interval_s / lag.MISFIT_TIME_S) * (lag.measure_misfit(self._tables) - self._misfit)
+        lag.update_lag_variances(self._tables, interval_s, self._history_s, rejected_share, self._misfit * is_live)
 
     def create_state(self, frame: Frame, breaker_states: RecordArray, tie_table: RecordArray, is_live: bool) -> State:
         tables = self._tables
