@@ -123,6 +123,8 @@ LATE_GATEWAY_AGE_US = 250_000
 """Derived: a gateway that is further behind the as-of time may hold back a change for more than two prompt flushes."""
 STEP_SIGMAS = 4.0
 """Derived: in sigmas of the difference of two readings. A false step needs a misfit as well to have any effect."""
+TRANSFORMATION_SIGMAS = 25.0
+"""Derived: for a smaller reading, a fifth of all real steps through zero would match its negative within the noise."""
 STEP_MEMORY_US = 13_000_000
 """Derived: the slowest scan takes 10 s, and its reading counts for 3 s more."""
 EARLIER_FRAME_AGE_US = 4_500_000

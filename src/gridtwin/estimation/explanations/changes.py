@@ -39,21 +39,12 @@ class Changes:
         self._has_stepped: BoolArray = (readings["step_size"] > 0) & is_trusted
         self._variances: dict[int, FloatArray] = {}
 
-    @cached_property
-    def is_reversal(self) -> BoolArray:
-        """Which large readings have stepped to their own negative, which a change of the grid hardly ever does."""
-        readings = self._readings
-        sizes, tolerances = 2 * np.abs(readings["value"]), parameters.STEP_SIGMAS * np.sqrt(2 * readings["variance"])
-        return np.asarray(
-            self._has_stepped & (np.abs(readings["step_size"] - sizes) < tolerances) & (sizes > 8 * tolerances)
-        )
-
     @property
     def has_fault_signature(self) -> BoolArray:
-        return np.asarray(self.is_reversal | self._readings["is_zero"])
+        return np.asarray((self._readings["is_transformed"] | self._readings["is_zero"]) & self._has_reading)
 
     def find_unconfirmed_operations(self) -> Int64Array:
-        """Return the ends whose breakers have operated, while no reading nearby has stepped since."""
+        """Return the ends whose breakers have operated, while no reading nearby has shown a comparable step since."""
         region, change_ages_us = self._region, self._evidence.ends["change_age_us"][: 2 * self._region.branch_count]
         ends = np.flatnonzero(change_ages_us < NO_AGE_US)
         if len(ends) == 0:
@@ -65,6 +56,10 @@ class Changes:
         )
         is_later = (
             self._readings["step_age_us"][elements, parts] < change_ages_us[ends, None] + parameters.EVENT_SPREAD_US
+        )
+        is_later &= (
+            self._readings["step_size"][elements, parts]
+            > parameters.COMPARABLE_RATIO * self._evidence.ends["switched_flow"][ends, None]
         )
         return np.asarray(ends[~(is_near & is_later).any(axis=1)])
 

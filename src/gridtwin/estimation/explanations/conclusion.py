@@ -14,7 +14,6 @@ from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.equations import ANY_POSITION, CLOSED_BRANCH
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, KNOWN_CHANGE, Explanation, Hypothesis, Kind
-from gridtwin.estimation.explanations.residuals import MIN_REDUNDANCY
 from gridtwin.estimation.explanations.score import Analysis, Assumptions
 from gridtwin.estimation.explanations.search import Search, Steps
 from gridtwin.estimation.network.layout import (
@@ -81,7 +80,7 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     plausible, layout, source = search.list_plausible(), region.layout, region.own
     shared = frozenset[Hypothesis]().union(*plausible)
     hidden = _find_hidden_faults(search, shared)
-    shared |= hidden | _find_reversed_readings(search)
+    shared |= hidden | _find_transformed_readings(search)
     # A known change whose reports are about to arrive disturbs nothing.
     disturbances = shared if hypotheses.changes.has_lasting_effect else shared - {KNOWN_CHANGE}
     # No reading is ever corrected, so a reversed gateway's powers are discarded.
@@ -99,12 +98,10 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         reports[hypotheses.changes.find_unconfirmed_operations() // 2] = UNREPORTED
     # A status is as obsolete as the readings that its gateway sent with it.
     is_obsolete = np.zeros(region.bus_count, np.bool_)
-    is_obsolete[
-        region.element_bus[(obsolete > parameters.SENSOR_COST * hypotheses.evidence.readings["variance"]).any(axis=1)]
-    ] = True
-    reports[
-        hypotheses.branch_ends["is_late"] & is_obsolete[layout.end_bus[: 2 * region.branch_count]].reshape(-1, 2)
-    ] = UNREPORTED
+    is_changed = obsolete > parameters.SENSOR_COST * hypotheses.evidence.readings["variance"]
+    is_obsolete[region.element_bus[is_changed.any(axis=1)]] = True
+    is_obsolete_end = is_obsolete[layout.end_bus[: 2 * region.branch_count]].reshape(-1, 2)
+    reports[hypotheses.branch_ends["is_late"] & is_obsolete_end] = UNREPORTED
     # Near a disturbance, a status that has not followed the far end's opening needs the flows' confirmation.
     is_near = _count_hops(search, disturbances) <= parameters.HIDDEN_HOP_COUNT
     is_near_branch = is_near[layout.end_bus[: 2 * region.branch_count : 2], None]
@@ -152,6 +149,10 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     elements = source.elements, source.source_elements, len(own.readings)
     branches = source.ends[is_paired] // 2, source.source_ends[is_paired], len(own.ends)
     buses = source.buses, source.source_buses, len(own.shunts)
+    # The area of a tie's from end publishes the flow at its to end too.
+    parameter_variances = select(variances, *elements)
+    far_ends, own_far_ends = source.ends[is_paired] ^ 1, source.source_ends[is_paired] ^ 1
+    parameter_variances[2 * len(own.shunts) + own_far_ends] = variances[2 * region.bus_count + far_ends]
     return Conclusion(
         explanation=search.best | {item for item in search.carried & shared if item.kind in LASTING_KINDS},
         rivals={item: search.costs[item] - search.costs[search.best] for item in plausible},
@@ -160,7 +161,7 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         added_variances=select(lasting, *elements),
         obsolete_variances=select(obsolete, *elements),
         is_rejected=select(is_rejected, *elements),
-        parameter_variances=select(variances, *elements),
+        parameter_variances=parameter_variances,
         positions=select(positions, *branches),
         reports=select(hypotheses.branch_ends["report"], *branches),
         corrections=select(corrections, *branches),
@@ -196,13 +197,14 @@ def _find_hidden_faults(search: Search, shared: Explanation) -> Explanation:
     return frozenset(item for item in dropped if hop_counts[search.hypotheses.find_buses(item)].min() <= 1)
 
 
-def _find_reversed_readings(search: Search) -> Explanation:
-    """Return the readings that have stepped to their own negative, and that no other reading can check."""
-    is_reversal, analysis = search.hypotheses.changes.is_reversal, search.get_analysis(search.best)
-    if analysis is not None:
-        is_reversal = is_reversal & (analysis.redundancies[: len(is_reversal)] < MIN_REDUNDANCY)
-    rows = np.flatnonzero(is_reversal).tolist()
-    return frozenset(Hypothesis(Kind.SENSOR, row) for row in rows)
+def _find_transformed_readings(search: Search) -> Explanation:
+    """Return the readings whose latest step looks like a fault, unless trustworthy others check them."""
+    hypotheses, analysis = search.hypotheses, search.get_analysis(search.best)
+    is_transformed = hypotheses.evidence.readings["is_transformed"] & hypotheses.has_reading
+    if analysis is not None and is_transformed.any():
+        is_common = np.bincount(hypotheses.gateways[is_transformed], minlength=hypotheses.gateways.max() + 1) > 2
+        is_transformed &= (analysis.redundancies[: len(is_transformed)] < 0.1) | is_common[hypotheses.gateways]
+    return frozenset(Hypothesis(Kind.SENSOR, row) for row in np.flatnonzero(is_transformed).tolist())
 
 
 def _find_unchecked_taps(search: Search, shared: Explanation, analysis: Analysis) -> Explanation:

@@ -24,6 +24,7 @@ READING_DTYPE = np.dtype(
         ("gateway", "<i4"),  # In the whole system; -1 without a sensor.
         ("is_zero", "?"),  # Bit for bit.
         ("is_repeated", "?"),  # Bit for bit, with a new event time.
+        ("is_transformed", "?"),  # Its latest step reversed it, or multiplied it by a power of ten.
         ("is_late", "?"),  # Its gateway may be holding back a change.
         ("is_discordant", "?"),  # Many redundant sensors of its gateway disagree with each other.
     ],

@@ -285,9 +285,7 @@ class Explainer:
             doubts[name][:own_count] = values[:own_count]
             doubts[name][tables.injection_start : tables.current_start] = values[own_count : -end_count or None]
             doubts[name][tables.current_start : tables.link_start] = values[len(values) - end_count + current_ends]
-        # The area of a tie's from end publishes the flow at its to end too.
         flows = doubts["parameter_variance"][tables.flow_start : tables.current_start]
-        flows[tables.tie_ends ^ 1] = flows[tables.tie_ends]
         currents = doubts[tables.current_start : tables.link_start, 0]
         currents["added_variance"] += flows[current_ends].sum(axis=1)
         # The search has no rows for angle readings. They share the doubts about their surroundings.

@@ -81,7 +81,7 @@ def write_evidence(
                     fact.flags & _ZERO != 0,
                     fact.is_repeated,
                 )
-                target.confirmed_age_us = fact.oldest_age_us
+                target.confirmed_age_us, target.is_transformed = fact.oldest_age_us, fact.is_transformed
                 if fact.flags & _SCANNED == 0:
                     reported_age_us = min(gateway_age_us[past.gateway], STEP_MEMORY_US) + EVENT_SPREAD_US
                     target.confirmed_age_us = min(fact.oldest_age_us, reported_age_us)

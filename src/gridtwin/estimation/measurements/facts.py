@@ -8,29 +8,47 @@ import math
 import numpy as np
 
 from gridtwin.arrays import BoolArray, IndexArray, RecordArray
-from gridtwin.estimation.compilation import compile_entry, compile_inline
+from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline
 from gridtwin.estimation.measurements.readings import MAX_DRIFT_AGE_S
 from gridtwin.estimation.network.layout import DISCOUNTED, REJECTED, Tables
 from gridtwin.estimation.parameters import (
     BUSY_STEP_SHARE,
     DRIFT_VARIANCE_PER_S,
     EARLIER_FRAME_AGE_US,
+    FULL_SCALE_SIGMAS,
     MIN_ACTIVITY,
     MIN_DISCORDANT_COUNT,
     MIN_DISCORDANT_SHARE,
     STEP_MEMORY_US,
     STEP_SIGMAS,
+    TRANSFORMATION_SIGMAS,
 )
 from gridtwin.model.frame import NO_AGE_US, QuantityFlag, RejectionReason
 
 _ON_CHANGE = int(QuantityFlag.ON_CHANGE)
 
 
+@compile_helper
+def _is_transformation(old: float, new: float, variance: float, was_transformed: bool) -> bool:
+    """Return whether a step looks like a wrong sign or unit, which a change of the grid hardly ever does."""
+    sigma = math.sqrt(variance)
+    if abs(old) < TRANSFORMATION_SIGMAS * sigma:
+        return was_transformed and abs(new) > FULL_SCALE_SIGMAS * sigma
+    tolerance = STEP_SIGMAS * math.sqrt(2) * sigma
+    if abs(new + old) < tolerance:
+        return not was_transformed
+    exponent = round(math.log10(max(new / old, 1.0)))
+    if exponent > 0 and abs(new / 10.0**exponent - old) < tolerance:
+        return True
+    return was_transformed and new / old > 0.5  # The faulty sensor follows the grid.
+
+
 @compile_entry
 def record_facts(tables: Tables, quantity_map: RecordArray, quantities: RecordArray, as_of_us: int) -> tuple[int, bool]:
     """Add a frame's quantities to `tables.facts`.
 
-    Return the age of the area's latest step, and whether a discarded reading has stepped back to its estimate.
+    Return the age of the area's latest step, and whether a step calls for a search: it has transformed its reading,
+    or returned a discarded one to its estimate.
     """
     step_time_us, has_returned, step_count = 0, False, 0
     for index in range(len(quantity_map)):
@@ -50,6 +68,10 @@ def record_facts(tables: Tables, quantity_map: RecordArray, quantities: RecordAr
         # A small correction does not replace the step that it follows.
         if is_step and (change > 0.3 * fact.step_size or time_us - fact.step_time_us > STEP_MEMORY_US):
             fact.step_size, fact.step_time_us, fact.step_start_us = change, time_us, min(fact.time_us, time_us)
+        if is_step:
+            was_transformed = fact.is_transformed
+            fact.is_transformed = _is_transformation(fact.value, value, fact.variance, was_transformed)
+            has_returned |= fact.is_transformed != was_transformed
         if is_step and tables.rows[target.row].verdict in (REJECTED, DISCOUNTED):
             spread = variance + tables.rows[target.row].variance
             has_returned |= (value - tables.estimates[target.row]) ** 2 < STEP_SIGMAS**2 * spread

@@ -199,6 +199,7 @@ FACT_DTYPE = np.dtype(
         ("flags", "u1"),
         ("is_present", "?"),
         ("is_repeated", "?"),
+        ("is_transformed", "?"),  # Its latest step reversed it, or multiplied it by a power of ten.
     ],
     align=True,
 )
