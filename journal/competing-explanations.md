@@ -73,6 +73,10 @@ The rules were deleted together, because each depended on the verdicts of others
 - **Counting the priors as degrees of freedom** made every fit look consistent.
 - **Currents outside the search** were rejected one by one where they were the only evidence of a tap. Used without P and Q
   readings to choose between their two solutions, they stuck on the wrong one and invented misfits.
+- **Near misses.** Granting a load, tap or shunt that fell short of its cost by less than 8 also granted them on fault-free
+  readings, and the results left the reference. It did not find the missing load that it was meant for.
+- **Doubting a late status only after a change as large as the branch's flow** invented a flow on a line that had tripped between
+  silent gateways.
 - **No allowance for unreported small changes** started searches in six of 32 areas in every version of `small.toml`. Three times
   the present allowance stopped that, but hid faults of up to 12 sigma. The measured lag variance as the allowance was tried only
   while another cause kept those searches running, so it is untested.

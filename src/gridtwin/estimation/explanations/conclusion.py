@@ -91,21 +91,8 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     # An injection reading excludes the shunt, so it constrains the flows only as far as the shunt is known.
     for rows, shunt_variance in (hypotheses.get_effect(item) for item in shared if item.kind == Kind.SHUNT):
         assumptions.added_variances.flat[rows] = np.maximum(assumptions.added_variances.flat[rows], shunt_variance)
-    reports = hypotheses.get_trusted_reports(shared).copy()
-    reports[[item.subject for item in shared if item.kind == Kind.POSITION]] = UNREPORTED
-    if any(item.kind == Kind.CHANGE for item in disturbances):
-        # A false operation makes the readings that contradict it look obsolete.
-        reports[hypotheses.changes.find_unconfirmed_operations() // 2] = UNREPORTED
-    # A status is as obsolete as the readings that its gateway sent with it.
-    is_obsolete = np.zeros(region.bus_count, np.bool_)
-    is_changed = obsolete > parameters.SENSOR_COST * hypotheses.evidence.readings["variance"]
-    is_obsolete[region.element_bus[is_changed.any(axis=1)]] = True
-    is_obsolete_end = is_obsolete[layout.end_bus[: 2 * region.branch_count]].reshape(-1, 2)
-    reports[hypotheses.branch_ends["is_late"] & is_obsolete_end] = UNREPORTED
-    # Near a disturbance, a status that has not followed the far end's opening needs the flows' confirmation.
     is_near = _count_hops(search, disturbances) <= parameters.HIDDEN_HOP_COUNT
-    is_near_branch = is_near[layout.end_bus[: 2 * region.branch_count : 2], None]
-    reports[(reports == CLOSED) & (reports[:, ::-1] == OPEN) & is_near_branch] = UNREPORTED
+    reports = _select_reports(search, shared, disturbances, obsolete, is_near)
     analysis, positions = search.get_analysis(shared), np.zeros(region.branch_count, np.uint8)
     if analysis is None or not analysis.fit.is_converged or len(plausible) > 1 or not reports.all() or is_reversed:
         analysis, positions = yield from _resolve_positions(search, assumptions, reports)
@@ -186,6 +173,28 @@ def _count_hops(search: Search, hypotheses: Iterable[Hypothesis]) -> ByteArray:
     """Return each bus's distance from the nearest of `hypotheses`."""
     buses = np.concatenate([np.zeros(0, np.int64), *map(search.hypotheses.find_buses, hypotheses)])
     return np.asarray(search.scorer.region.hop_counts[np.unique(buses)].min(axis=0, initial=99))
+
+
+def _select_reports(
+    search: Search, shared: Explanation, disturbances: Explanation, obsolete: FloatArray, is_near: BoolArray
+) -> ByteArray:
+    """Return each branch's two reports, with UNREPORTED for those that the flows must confirm."""
+    hypotheses, region, layout = search.hypotheses, search.scorer.region, search.scorer.region.layout
+    reports = hypotheses.get_trusted_reports(shared).copy()
+    reports[[item.subject for item in shared if item.kind == Kind.POSITION]] = UNREPORTED
+    if any(item.kind == Kind.CHANGE for item in disturbances):
+        # A false operation makes the readings that contradict it look obsolete.
+        reports[hypotheses.changes.find_unconfirmed_operations() // 2] = UNREPORTED
+    # A status is as obsolete as the readings that its gateway sent with it.
+    is_obsolete = np.zeros(region.bus_count, np.bool_)
+    is_changed = obsolete > parameters.SENSOR_COST * hypotheses.evidence.readings["variance"]
+    is_obsolete[region.element_bus[is_changed.any(axis=1)]] = True
+    is_obsolete_end = is_obsolete[layout.end_bus[: 2 * region.branch_count]].reshape(-1, 2)
+    reports[hypotheses.branch_ends["is_late"] & is_obsolete_end] = UNREPORTED
+    # Near a disturbance, a status that has not followed the far end's opening needs the flows' confirmation.
+    is_near_branch = is_near[layout.end_bus[: 2 * region.branch_count : 2], None]
+    reports[(reports == CLOSED) & (reports[:, ::-1] == OPEN) & is_near_branch] = UNREPORTED
+    return reports
 
 
 def _find_hidden_faults(search: Search, shared: Explanation) -> Explanation:
