@@ -402,6 +402,7 @@ class Area:
         if (
             self.residual_score > 0
             and current.remaining_count > 1 - current.is_live
+            and current.can_search
             and not self.explainer.is_searching
         ):
             return Change.SEARCH

@@ -155,7 +155,7 @@ class Estimator:
                     area.condense_model(self._base, is_exact, is_live)
             await self._solver.solve(blocks, is_changed, attempt, 2 * round_index)
             remaining_count = round_limit - 1 - round_index
-            current = Round(round_index, remaining_count, is_live, is_exact, is_settled)
+            current = Round(round_index, remaining_count, is_live, is_exact, is_settled, budget.solve_count > 0)
             changes = []
             for area in areas:
                 changes.append(area.review_solution(current, self._tie_table))
@@ -213,7 +213,7 @@ class Estimator:
         """Send each area that starts a search the evidence of its region, and advance all searches."""
         worker_areas, worker, exchange = self._assignment.worker_areas, attempt.worker_index, attempt.exchange
         candidates = sorted((a for a in areas if a.wants_evidence), key=lambda a: a.explainer.get_priority())
-        starting = candidates[:MAX_NEW_SEARCH_COUNT] if budget.solve_count < np.inf else candidates
+        starting = candidates[: MAX_NEW_SEARCH_COUNT * (budget.solve_count > 0)] if budget.solve_count < np.inf else candidates
         needed = {
             item for area in starting for item in self._regions.get_source_areas(area.index, area.explainer.extent)
         }
@@ -233,13 +233,13 @@ class Estimator:
             else:
                 payload = await exchange.receive(int(attempt.area_worker[source]), create_tag(round_index, 1 + source))
                 evidence[source] = decode_evidence(payload)
-        for area in starting:
-            area.start_search(evidence)
-            if budget.solve_count == np.inf:
-                area.advance_search(budget)  # This releases the region before the next one is built.
-        busy = [area for area in areas if area.explainer.is_searching or area.explainer.is_unresolved]
+        busy = [a for a in areas if a in starting or a.explainer.is_searching or a.explainer.is_unresolved]
         for area in sorted(busy, key=lambda area: area.explainer.get_priority()):
-            area.advance_search(budget)
+            # A search that waited for the budget would have an old snapshot by then, so it waits as a request.
+            if area in starting and budget.solve_count > 0:
+                area.start_search(evidence)
+            if area.explainer.is_searching or area.explainer.is_unresolved:
+                area.advance_search(budget)
 
     def _update_assignment(self, area_worker: IndexArray, worker_index: int) -> None:
         if len(area_worker) != self._boundary.area_count:

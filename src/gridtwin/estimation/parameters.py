@@ -177,7 +177,7 @@ MISFIT_RETRY_US = 3_000_000
 """Fitted: between searches for a misfit that no single reading shows."""
 LIVE_SOLVE_COUNT = 120
 """Fitted: the solves and analyses, of about 0.3 ms each, after which a worker suspends its searches for an attempt."""
-MAX_NEW_SEARCH_COUNT = 6
+MAX_NEW_SEARCH_COUNT = 12
 """Derived: about as many searches end within LIVE_SOLVE_COUNT."""
 
 # Observability. See journal/observability.md.

@@ -28,3 +28,5 @@ class Round:
     """The attempt iterates from a flat start until the step is negligible."""
     is_settled: bool
     """No area's previous step was inexact enough to distort residuals elsewhere."""
+    can_search: bool
+    """This worker's budget of solves is not used up."""

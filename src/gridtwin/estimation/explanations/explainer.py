@@ -110,9 +110,11 @@ class Explainer:
         """Whether the conclusion is known not to explain the readings."""
         return Urgency.URGENT in (self._request, self._running and self._running.urgency)
 
-    def get_priority(self) -> tuple[bool, int]:
-        """Return a key that sorts unresolved conflicts first, and then the oldest snapshots or conclusions."""
-        return not self.is_unresolved, self._concluded_as_of_us if self._running is None else self._running.as_of_us
+    def get_priority(self) -> tuple[int, bool, int]:
+        """Return a key that sorts by urgency, then running searches before requests, and then by age."""
+        if self._running is not None and not self.wants_evidence:
+            return -max(self._request, self._running.urgency), False, self._running.as_of_us
+        return -max(self._request, Urgency.DEFERRABLE), True, self._concluded_as_of_us
 
     def start_attempt(self, as_of_us: int) -> bool:
         """Return whether the conclusion of a deferred search has changed the tables."""
