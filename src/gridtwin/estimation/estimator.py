@@ -213,7 +213,9 @@ class Estimator:
         """Send each area that starts a search the evidence of its region, and advance all searches."""
         worker_areas, worker, exchange = self._assignment.worker_areas, attempt.worker_index, attempt.exchange
         candidates = sorted((a for a in areas if a.wants_evidence), key=lambda a: a.explainer.get_priority())
-        starting = candidates[: MAX_NEW_SEARCH_COUNT * (budget.solve_count > 0)] if budget.solve_count < np.inf else candidates
+        starting = (
+            candidates[: MAX_NEW_SEARCH_COUNT * (budget.solve_count > 0)] if budget.solve_count < np.inf else candidates
+        )
         needed = {
             item for area in starting for item in self._regions.get_source_areas(area.index, area.explainer.extent)
         }

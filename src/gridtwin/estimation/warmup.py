@@ -11,6 +11,7 @@ import numpy as np
 from gridtwin.estimation.boundary.blocks import Boundary
 from gridtwin.estimation.compilation import record_signatures
 from gridtwin.estimation.estimator import Estimator
+from gridtwin.estimation.explanations.changes import TARGET_DTYPE, compute_reaches
 from gridtwin.estimation.explanations.region import RegionBuilder
 from gridtwin.estimation.explanations.score import Assumptions, Scorer
 from gridtwin.estimation.local import estimate_frames
@@ -58,7 +59,7 @@ def _call_search_kernels(estimator: Estimator) -> None:
     assumptions = Assumptions(scorer.measured, scorer.measured, np.zeros(1, np.uint8), np.zeros(1))
     scorer.solve(assumptions, scorer.create_start(assumptions), 1)
     scorer.compute_occam_term()
-    region.hop_counts.max()
+    compute_reaches(np.zeros(0, TARGET_DTYPE), region.hop_counts, np.zeros(0, np.int64), np.zeros((3, 2)), np.zeros(0))
     scorer.compute_covariance(0, 0)
     set_own_corrections(areas[0].tables, np.zeros(2, CORRECTION_DTYPE), np.zeros(1, np.complex128))
 

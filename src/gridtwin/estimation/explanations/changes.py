@@ -5,16 +5,36 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, FloatArray, Int64Array
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, Int64Array, RecordArray
 from gridtwin.estimation import parameters
+from gridtwin.estimation.compilation import compile_entry
 from gridtwin.estimation.explanations.evidence import Evidence
-from gridtwin.estimation.explanations.region import Region
+from gridtwin.estimation.explanations.region import MAX_HOP_COUNT, Region
 from gridtwin.model.frame import NO_AGE_US
 
 MAX_STEP_COUNT = 96
 """The largest and newest steps of a region stand for all of them."""
 VOLTAGE = 2
 """A step's quantity is 0 for active power and currents, 1 for reactive power, or this."""
+TARGET_DTYPE = np.dtype(
+    [("reach", "f8"), *((name, "i8") for name in ("bus", "far_bus", "quantity", "age_us", "max_hop_count"))]
+)
+"""A reading that steps may have made obsolete, and the largest change that any of them may have caused in it."""
+
+
+@compile_entry
+def compute_reaches(
+    targets: RecordArray, hop_counts: ByteArray, ages_us: Int64Array, sizes: FloatArray, decays: FloatArray
+) -> None:
+    """Set each target's `reach`. `hop_counts` has shape (bus_count, step_count), and `sizes` (3, step_count)."""
+    for index in range(len(targets)):
+        target, reach = targets[index], 0.0
+        near, far, quantity_sizes = hop_counts[target.bus], hop_counts[target.far_bus], sizes[target.quantity]
+        for step in range(len(ages_us)):
+            hop_count = min(near[step], far[step])  # A flow can carry a step from either of its ends.
+            is_reached = (target.age_us > ages_us[step]) & (hop_count <= target.max_hop_count)
+            reach = max(reach, decays[hop_count] * quantity_sizes[step] * is_reached)
+        target.reach = reach
 
 
 class Steps(NamedTuple):
@@ -138,25 +158,30 @@ class Changes:
         step_ages_us = (self._event_ages_us[is_used] if profile.is_one_event else step_ages_us) - profile.spread_us
         ages_us = np.where(self._has_reading, readings["confirmed_age_us" if profile.trusts_silence else "age_us"], -1)
         elements, parts = np.nonzero(ages_us > step_ages_us.min())
-        buses, is_voltage = region.element_bus[elements], elements < bus_count
-        # A flow can carry a step from either of its ends.
-        step_hops = region.hop_counts[step_buses].T
-        hop_counts = np.minimum(step_hops[buses], step_hops[region.element_far_bus[elements]])
-        reach = (profile.decay ** np.arange(100, dtype=np.float32))[hop_counts] * sizes
         impedances = np.full(bus_count, 1.0)
         np.minimum.at(impedances, region.layout.end_bus, np.maximum(np.abs(self._evidence.ends["impedance"]), 0.01))
         is_voltage_step = quantities == VOLTAGE
         couplings = np.where(quantities == np.arange(2)[:, None], 1.0, parameters.CROSS_COUPLING) * ~is_voltage_step
         voltage_couplings = np.where(is_voltage_step, 1.0, couplings[1] * impedances[step_buses])
-        reach *= np.vstack([couplings, voltage_couplings]).astype(np.float32)[np.where(is_voltage, VOLTAGE, parts)]
+        targets = np.zeros(len(elements), TARGET_DTYPE)
+        targets["bus"], targets["far_bus"] = region.element_bus[elements], region.element_far_bus[elements]
+        targets["quantity"], targets["age_us"] = (
+            np.where(elements < bus_count, VOLTAGE, parts),
+            ages_us[elements, parts],
+        )
         # A reading that has itself stepped since already shows the change.
         own_step_ages_us = np.where(self._has_stepped, readings["step_age_us"], NO_AGE_US)[elements, parts]
-        is_older = ages_us[elements, parts][:, None] > step_ages_us
-        is_older &= own_step_ages_us[:, None] > step_ages_us + 2 * profile.spread_us
-        if profile.is_one_event:
-            is_load = (elements >= bus_count) & (elements < 2 * bus_count) & ~region.is_source[buses]
-            is_older &= ~is_load[:, None] | (hop_counts <= 1)
-        sigmas[elements, parts] = profile.scale * (reach * is_older).max(axis=1)
+        targets["age_us"] = np.minimum(targets["age_us"], own_step_ages_us - 2 * profile.spread_us)
+        is_load = (elements >= bus_count) & (elements < 2 * bus_count) & ~region.is_source[targets["bus"]]
+        targets["max_hop_count"] = np.where(is_load & profile.is_one_event, 1, MAX_HOP_COUNT)
+        compute_reaches(
+            targets,
+            np.ascontiguousarray(region.hop_counts[step_buses].T),
+            step_ages_us.astype(np.int64),
+            np.vstack([couplings, voltage_couplings]) * sizes.astype(np.float64),
+            profile.decay ** np.arange(MAX_HOP_COUNT + 1.0),
+        )
+        sigmas[elements, parts] = profile.scale * targets["reach"]
         return np.where(sigmas**2 > 0.25 * readings["variance"], sigmas**2, 0.0)
 
     def has_missed_change(self, is_selected: BoolArray) -> bool:

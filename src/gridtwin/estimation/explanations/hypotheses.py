@@ -76,18 +76,19 @@ class Hypotheses:
         self.has_reading: BoolArray = np.isfinite(scorer.variances[: len(self.gateways)])
         self.branch_ends = evidence.ends[: 2 * region.branch_count].reshape(-1, 2)
         self._reports = np.ascontiguousarray(self.branch_ends["report"])
+        self._has_stepped = evidence.readings["step_size"].ravel() > 0
         self.changes = self.get_changes(frozenset())
+        self._change_effects: dict[tuple[int, Changes], tuple[Int64Array, FloatArray]] = {}
         self._effects: dict[Hypothesis, tuple[Int64Array, FloatArray | float]] = {}
         self._costs: dict[Hypothesis, float] = {}
 
     def get_changes(self, explanation: Explanation) -> Changes:
         """Return the changes that the steps show, without those of the sensors that `explanation` blames."""
-        has_stepped = self.evidence.readings["step_size"].ravel() > 0
         faults = frozenset(
             item
             for item in explanation
             if item.kind in GATEWAY_KINDS
-            or (item.kind in (Kind.SENSOR, Kind.METER) and has_stepped[self.get_effect(item)[0]].any())
+            or (item.kind in (Kind.SENSOR, Kind.METER) and self._has_stepped[self.get_effect(item)[0]].any())
         )
         if faults not in self._changes:
             is_trusted, end_gateways = self.has_reading.copy(), self.evidence.ends["gateway"]
@@ -230,10 +231,11 @@ class Hypotheses:
     ) -> tuple[Int64Array, FloatArray | float]:
         """Return the rows to which `hypothesis` adds variance, as a part of `explanation`, and that variance."""
         if hypothesis.kind == Kind.CHANGE:
-            added = self.changes.get_variances(0).ravel()
-            if hypothesis.level > 0:
-                added = np.maximum(added, self.get_changes(explanation).get_variances(hypothesis.level).ravel())
-            return np.flatnonzero(added), added[added > 0]
+            key = level, changes = hypothesis.level, self.get_changes(explanation) if hypothesis.level else self.changes
+            if key not in self._change_effects:
+                added = np.maximum(self.changes.get_variances(0), changes.get_variances(level)).ravel()
+                self._change_effects[key] = np.flatnonzero(added), added[added > 0]
+            return self._change_effects[key]
         if hypothesis not in self._effects:
             rows, variances = self._compute_effect(*hypothesis)
             self._effects[hypothesis] = np.asarray(rows, np.int64), variances

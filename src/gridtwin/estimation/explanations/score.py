@@ -180,9 +180,10 @@ class Scorer:
         """Describe the latest solve, which gave `fit`."""
         self.solve_count += 1
         sparse.compute_variances(self._tables, self.region.structure, False)
-        weights, residuals, variances, excess = (
-            np.nan_to_num(self._rows[name].reshape(-1, 2)) for name in ("weight", "residual", "variance", "excess")
+        columns = np.stack([self._rows[name] for name in ("weight", "residual", "variance", "excess")]).reshape(
+            4, -1, 2
         )
+        weights, residuals, variances, excess = columns if np.isfinite(columns).all() else np.nan_to_num(columns)
         variances += np.where(weights > 0, 0.0, excess)
         priors = slice(self.region.layout.prior_start, self.region.layout.link_start)
         return Analysis(assumptions, fit, weights, residuals, variances, self._sensitivities.copy(), priors)

@@ -55,6 +55,8 @@ class Search:
         self._fits: dict[Explanation, Fit] = {}
         self._analyses: dict[Explanation, tuple[Analysis, list[Hypothesis]]] = {}
         self._occam_terms: dict[Explanation, float] = {}
+        self._redundancy_shares: dict[int, FloatArray] = {}
+        """By the identity of an effect's rows, which `hypotheses` keeps."""
         self._occam_point: FloatArray | None = None
         self._latest: Explanation | None = None
         self._start: FloatArray | None = None
@@ -190,11 +192,14 @@ class Search:
 
     def _measure_lost_redundancy(self, hypothesis: Hypothesis, explanation: Explanation) -> float:
         rows, added = self.hypotheses.get_effect(hypothesis, explanation)
-        with np.errstate(invalid="ignore"):
-            shares = np.nan_to_num(1 / (1 + self.scorer.variances.flat[rows] / added))
-        if hypothesis.kind == Kind.CHANGE:  # The rows that every explanation doubts have lost theirs already.
-            shares *= self.hypotheses.changes.get_variances(0).flat[rows] < self.scorer.variances.flat[rows]
-        return float(self._redundancies[rows] @ shares)
+        if id(rows) not in self._redundancy_shares:
+            variances = self.scorer.variances.ravel()[rows]
+            with np.errstate(invalid="ignore"):
+                shares = np.fmax(1 / (1 + variances / added), 0.0)
+            if hypothesis.kind == Kind.CHANGE:  # The rows that every explanation doubts have lost theirs already.
+                shares *= self.hypotheses.changes.get_variances(0).ravel()[rows] < variances
+            self._redundancy_shares[id(rows)] = shares
+        return float(self._redundancies[rows] @ self._redundancy_shares[id(rows)])
 
     def _estimate_net_cost(self, explanation: Explanation) -> float:
         """Return what `explanation` adds to the cost of readings that need none of it, without a solve."""

@@ -82,9 +82,9 @@ class SettingLabeller:
 
     def _find_suspects(self, parameters: RecordArray) -> list[int]:
         """Return the taps and shunts at whose branch or bus a parameter is in doubt."""
-        if len(parameters) == 0:
-            return []
         kind, rows = parameters["kind"], self._reports.rows
+        if (kind == SettingKind.REACTANCE_PU.value).all():
+            return []
         branches = parameters["element_index"][(kind == SettingKind.TAP_RATIO) | (kind == SettingKind.PHASE_SHIFT_DEG)]
         buses = parameters["element_index"][SETTING_ELEMENT_TYPES[kind] == ElementType.BUS]
         is_suspect = (rows["kind"] == SettingKind.TAP_POSITION) & np.isin(rows["element_index"], branches)

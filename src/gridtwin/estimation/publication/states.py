@@ -80,15 +80,15 @@ class StateBuilder:
         if len(findings) == 0 and len(ties) == 0:
             return NO_PARAMETERS
         # No single setting describes such a tie's parameters, unless the area itself has found a tap and nothing else.
-        applied = self._tables.branches["applied"][ties]
+        applied = self._tables.branches["applied"].take(ties)
         is_tap = (findings["kind"] == SettingKind.TAP_RATIO) | (findings["kind"] == SettingKind.PHASE_SHIFT_DEG)
-        ties = ties[
-            (applied["impedance"] != 0) | (applied["charging"] != 0) | ~np.isin(ties, findings["index"][is_tap])
-        ]
+        is_match = findings["index"][:, None] == ties
+        is_listed = (applied["impedance"] != 0) | (applied["charging"] != 0) | ~is_match[is_tap].any(axis=0)
+        ties = ties[is_listed]
         tie_findings = np.zeros(len(ties), findings.dtype)
         tie_findings["kind"], tie_findings["index"] = SettingKind.REACTANCE_PU, ties
-        is_replaced = (findings["kind"] == SettingKind.REACTANCE_PU) & np.isin(findings["index"], ties)
-        findings = np.concatenate([findings[~is_replaced], tie_findings])
+        is_replaced = (findings["kind"] == SettingKind.REACTANCE_PU) & is_match[:, is_listed].any(axis=1)
+        findings = np.concatenate([findings[~is_replaced], tie_findings], dtype=findings.dtype)
 
         parameters = np.zeros(len(findings), SETTING_DTYPE)
         is_shunt, is_certain = findings["kind"] == SettingKind.SHUNT_MVAR, findings["is_certain"]
