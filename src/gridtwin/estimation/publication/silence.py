@@ -41,16 +41,24 @@ def _withhold_value(target: RecordArray) -> None:
     target["label"], target["reason"], target["flags"] = _UNKNOWN, _NO_EVIDENCE, 0
 
 
+@compile_inline
+def _rests_on_others(tables: Tables, value: RecordArray, row_index: int) -> bool:
+    """Return whether a value is inferred, or observed by a reading that a change has made too uncertain to hold it."""
+    past = tables.history[row_index]
+    return bool(value["label"] == _INFERRED or (value["label"] != _UNKNOWN and past.doubt_variance > past.variance))
+
+
 @compile_helper
 def _withhold_inferred_powers(tables: Tables, index: int, buses: RecordArray, branches: RecordArray) -> None:
     bus = tables.buses[index]
     for column in range(2, 4):
-        if buses[index, column].label == _INFERRED and bus.zero_injection_weight == 0:
+        row_index = 2 * (tables.injection_start + index) + column - 2
+        if _rests_on_others(tables, buses[index, column], row_index) and bus.zero_injection_weight == 0:
             _withhold_value(buses[index, column])
     for position in range(bus.incident_start, bus.incident_stop):
         branch = tables.incident_ends[position] // 2
         for column in range(4 if branch < len(branches) else 0):
-            if branches[branch, column].label == _INFERRED:
+            if _rests_on_others(tables, branches[branch, column], 2 * (tables.flow_start + 2 * branch) + column):
                 _withhold_value(branches[branch, column])
                 _withhold_value(branches[branch, 4])
 
