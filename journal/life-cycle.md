@@ -71,3 +71,7 @@ The length of the history costs nothing, but each stream costs 0.07 ms and 1 KB 
 
 The soak at 1,000 buses, 50,000 readings/s, a retention of 120 s and 16 faults in 7 minutes had no violation. By sixths, the undisturbed p99 was 204, 206, 196, 188, 192 and 200 ms, the local
 disks held 0.49 to 0.53 GiB, and the archive levelled at 0.11 GiB. Memory rose from 4.2 to 5.05 GiB, mostly in the log nodes; the cause was not isolated.
+
+A second run of 10 minutes with 24 faults, on a machine with a load of 30 to 50 from other work, had no violation either. Memory levelled off (4.6, 4.9, 5.0, 5.2, 5.2 and 5.2 GiB), as did the
+local disks (0.58 to 0.61 GiB) and the archive. The p99 followed the machine's load, from 412 ms in the first sixth through 256 to 381 in the last. A full-size run at a load of 85 published 39 versions in 140 s,
+which shows only that the soak needs a quiet machine.

@@ -1,6 +1,7 @@
 """Entries of which every copy is destroyed."""
 
 import asyncio
+import time
 
 import pytest
 
@@ -9,7 +10,7 @@ from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.errors import DataDeletedError, InvalidInputError, UnavailableError
 from gridtwin.log import loss
 from gridtwin.log.cuts import encode_cut
-from gridtwin.log.entries import EntryId, StreamKind, create_stream_id
+from gridtwin.log.entries import LOSS_MARKER_STREAM_ID, EntryId, StreamKind, create_stream_id
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.rpc import RpcPool
 from tests.alarms.test_cluster import wait_for_alarm
@@ -142,3 +143,12 @@ async def test_a_cluster_publishes_again_after_every_disk_of_its_only_shard_is_l
             with pytest.raises(DataDeletedError, match="lost"):
                 await client.get_update(version=lost.version)
             assert not any(supervisor.processes.get_crash_counts().values())
+
+
+async def test_the_acceptance_waits_for_a_member_that_is_copying_the_same_stream(tmp_path, peers):
+    async with LogCluster(tmp_path) as cluster:
+        assert cluster["c0"].core.begin_install(LOSS_MARKER_STREAM_ID, 0, time.monotonic())
+        asyncio.get_running_loop().call_later(1.0, cluster["c0"].handle_installed, LOSS_MARKER_STREAM_ID, 0)
+        found = {name: [] for name in NAMES}
+        await loss.accept_loss(cluster["a0"].core.membership, peers, found, loss.compute_confirmation_code(found))
+        assert cluster["c0"].core.streams[LOSS_MARKER_STREAM_ID].durable_count == 1

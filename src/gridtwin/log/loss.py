@@ -22,6 +22,8 @@ from gridtwin.runtime.config import LogConfig
 LIVE_LATENESS_US = 60_000_000
 """More than a live reading can precede those of the entry before it: the live window and the span of a batch."""
 REQUEST_TIMEOUT_S = 300.0
+INSTALL_TIMEOUT_S = 60.0
+POLL_INTERVAL_S = 0.02
 LOST_DIRECTORY_NAME = "lost"
 
 
@@ -111,7 +113,7 @@ class LossService:
             stream_id, first_index = key = tombstone.stream_id, tombstone.first_index
             if key in self._store.damaged_segments:
                 await asyncio.to_thread(self._replace_damaged_segment, tombstone)
-            elif self._replica.core.begin_install(stream_id, first_index, time.monotonic()):
+            elif await self._begin_install(stream_id, first_index):
                 installed_count = first_index
                 try:
                     self._replica.writer.close_segment(stream_id)
@@ -120,8 +122,17 @@ class LossService:
                     installed_count = tombstone.end_index
                 finally:
                     self._replica.handle_installed(stream_id, installed_count)
-            elif self._replica.core.streams[stream_id].received_count <= first_index:
-                raise UnavailableError(f"log node {self._replica.core.name} is not storing entries; repeat the command")
+
+    async def _begin_install(self, stream_id: int, first_index: int) -> bool:
+        """Return False if the replica gets the entry otherwise, as it does from a peer that has the tombstone."""
+        core, deadline_s = self._replica.core, time.monotonic() + INSTALL_TIMEOUT_S
+        while not core.begin_install(stream_id, first_index, time.monotonic()):
+            if core.streams[stream_id].durable_count > first_index:
+                return False
+            if time.monotonic() > deadline_s:
+                raise UnavailableError(f"log node {core.name} has stored no entries for {INSTALL_TIMEOUT_S:g} s")
+            await asyncio.sleep(POLL_INTERVAL_S)
+        return True
 
     def _replace_damaged_segment(self, tombstone: Segment) -> None:
         """The file stays in `lost/`, because most of its records may be intact."""

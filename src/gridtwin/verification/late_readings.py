@@ -5,6 +5,7 @@ conflict (P2) and an invalid value (P3); a later version must contain them (P9),
 """
 
 import asyncio
+import math
 from pathlib import Path
 
 import numpy as np
@@ -62,7 +63,10 @@ class LateReadingProbe:
         self._context = f"a late reading of sensor {system.sensors.id[sensor].decode()}"
 
     async def run(self) -> None:
-        await sleep_until((self._simulation.measurement_start_us + self._simulation.end_us) // 2)
+        simulation = self._simulation
+        duration_s = min(simulation.scenario.duration_s, simulation.scenario.cluster.retention_s or math.inf)
+        # Once versions have expired, a query for an older time is refused.
+        await sleep_until(simulation.measurement_start_us + round(duration_s * 1e6 / 2))
         try:
             earlier_version = (await self._client.get_status([0])).version
             await self._send_readings()
