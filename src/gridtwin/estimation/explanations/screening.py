@@ -8,6 +8,7 @@ from gridtwin.estimation.explanations import residuals
 from gridtwin.estimation.measurements import readings
 from gridtwin.estimation.network import breakers, islands, physics
 from gridtwin.estimation.network.layout import COMPONENT_DTYPE, MODE_SERIES, Structure, Tables
+from gridtwin.estimation.parameters import URGENT_SIGMAS
 from gridtwin.estimation.solver import convergence, sparse, starts
 
 DAMPING = 0.3
@@ -51,8 +52,15 @@ class Screening:
         buses = tables.buses[: tables.own_count]
         # In a component without a live reading, zero power through a shunt correctly draws the voltage to zero.
         is_live = buses["is_solved"] & (self._components["live_count"][buses["component"]] > 0)
-        is_plausible = np.abs(tables.point[: len(buses), 1][is_live] - 1).max(initial=0.0) < MAX_DEVIATION_PU
-        self.is_trusted = bool(is_plausible and max(self.score, self._error, residual) < MAX_TRUSTED_SIGMAS)
+        is_implausible = is_live & ~(np.abs(tables.point[: len(buses), 1] - 1) < MAX_DEVIATION_PU)
+        self.is_trusted = not is_implausible.any() and max(self.score, self._error, residual) < MAX_TRUSTED_SIGMAS
+        if not self.is_trusted and self.score <= URGENT_SIGMAS:
+            # No normalized residual locates the failure, and without a location the whole area would be unknown.
+            misfits = np.nan_to_num(np.abs(tables.rows["measured"] - tables.estimates) * np.sqrt(tables.rows["weight"]))
+            misfits[tables.rows["reading_weight"] == 0] = 0.0
+            self.scores[:] = np.where(misfits > MAX_TRUSTED_SIGMAS, np.minimum(misfits, 1e6), 0.0)
+            self.scores[1 : 2 * len(buses) : 2][is_implausible] = max(self.scores.max(), MAX_TRUSTED_SIGMAS)
+            self.score = float(self.scores.max())
         return is_analyzed
 
     def _score_runaway_buses(self) -> bool:
