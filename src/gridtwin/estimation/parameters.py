@@ -55,6 +55,14 @@ NOISE_GAIN = 1.3
 """Fitted: what noise alone gains for each such unit. Rows that are removed together lose more than each would alone."""
 MAX_CLUSTER_COST = 130.0
 """Fitted: six independent faults next to each other are less probable than one that no hypothesis describes."""
+CONNECTION_COST = 48.0
+"""Fitted: for a bus whose connections differ from the model's. No single fault of a meter is within its margin."""
+CONNECTION_HOP_COUNT = 3
+"""Fitted: a wrongly modelled branch ends within this distance of where the model has it."""
+MAX_LINE_LOSS_SHARE = 0.1
+"""Derived: a line within its rating loses less of its active power."""
+RIVAL_SIGMAS = 3.0
+"""Derived: as MARGIN. The value under a plausible explanation lies within this many published sigmas."""
 CLUSTER_HOP_COUNT = 2
 """Derived: a residual spreads to the readings that share a bus's balance or a neighbour's."""
 

@@ -11,6 +11,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, ComplexArray, FloatArray, Int64Array, RecordArray
 from gridtwin.estimation import parameters
+from gridtwin.estimation.explanations.connections import find_connection_doubts
 from gridtwin.estimation.explanations.equations import ANY_POSITION, CLOSED_BRANCH
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, KNOWN_CHANGE, Explanation, Hypothesis, Kind
@@ -107,7 +108,8 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     shunt_corrections, variances = np.zeros(region.bus_count, np.complex128), np.zeros_like(lasting)
     findings: list[tuple[float, float, int, int, bool]] = []
     if any(item.kind in PARAMETER_KINDS for item in shared):
-        _estimate_corrections(search, analysis, shared, corrections, shunt_corrections)
+        is_out_of_range = _estimate_corrections(search, analysis, shared, corrections, shunt_corrections)
+        is_unexplained[layout.end_bus[: 2 * region.branch_count][is_out_of_range.repeat(2)]] = True
         variances = yield from _measure_parameter_variances(search, analysis, shared)
         findings = _list_findings(
             search, analysis, [*plausible, *[hidden] * bool(hidden)], corrections, shunt_corrections
@@ -121,7 +123,12 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     variances[region.bus_count : 2 * region.bus_count, 1] += shunt_sigmas**2
     has_missing_load = np.zeros(region.bus_count, np.bool_)
     has_missing_load[layout.constrained_buses[[item.subject for item in shared if item.kind == Kind.LOAD]]] = True
-    is_affected = is_unexplained.copy()
+    connections = yield from find_connection_doubts(search)
+    is_unexplained |= connections.is_misconnected
+    has_missing_load[layout.constrained_buses] |= connections.is_balance_free[layout.constrained_buses]
+    lasting[region.bus_count + np.flatnonzero(connections.is_balance_free)] = np.inf
+    variances[region.bus_count : 2 * region.bus_count] += connections.injection_variances[:, None]
+    is_affected = is_unexplained | (connections.injection_variances > 0)
     for hypothesis in disturbances - {KNOWN_CHANGE}:
         is_affected[hypotheses.find_buses(hypothesis)] = True
     is_uncertain = variances[: 2 * region.bus_count] > analysis.variances[: 2 * region.bus_count] / 2
@@ -342,8 +349,11 @@ def _find_unexplained_buses(search: Search, analysis: Analysis) -> BoolArray:
 
 def _estimate_corrections(
     search: Search, analysis: Analysis, shared: Explanation, corrections: RecordArray, shunt_corrections: ComplexArray
-) -> None:
-    """Set the parameters with which exact equations reproduce the estimate that the loosened ones gave."""
+) -> BoolArray:
+    """Set the parameters with which exact equations reproduce the estimate that the loosened ones gave.
+
+    Return the branches whose suspected impedance is so far outside its prior that the hypothesis does not describe it.
+    """
     region, assumptions, point = search.scorer.region, analysis.assumptions, analysis.fit.point
     layout, count, ends = region.layout, region.branch_count, search.hypotheses.branch_ends[:, 0]
     links, is_closed = slice(layout.link_start, layout.balance_start), assumptions.models == CLOSED_BRANCH
@@ -361,7 +371,8 @@ def _estimate_corrections(
     current = np.conj(received) / voltages[:, 1] ** 2
     is_soft = is_closed & (assumptions.impedance_sigmas > 0) & (np.abs(current) > 1e-6)
     impedance = -(1 - ends["impedance"] * current) * np.expm1(relative) / np.where(is_soft, current, 1) * is_soft
-    corrections["impedance"] = np.where(np.abs(impedance) < 0.9 * np.abs(ends["impedance"]), impedance, 0)
+    is_in_range = np.abs(impedance) < parameters.RIVAL_SIGMAS * parameters.IMPEDANCE_SIGMA * np.abs(ends["impedance"])
+    corrections["impedance"] = np.where(is_in_range, impedance, 0)
     imbalance = -analysis.residuals[layout.balance_start :] @ [1, 1j]
     imbalance -= corrections["impedance"] * np.abs(current * voltages[:, 1]) ** 2
     corrections["charging"] = imbalance / voltages[:, 0] ** 2 * np.abs(ends["tap"]) ** 2 * is_soft
@@ -372,6 +383,7 @@ def _estimate_corrections(
             if analysis.weights.flat[row] > 0:
                 voltage = max(point[hypothesis.subject, 1], 0.5)
                 shunt_corrections[hypothesis.subject] = 1j * analysis.residuals.flat[row] / voltage**2
+    return np.asarray(is_soft & ~is_in_range & (assumptions.impedance_sigmas == parameters.IMPEDANCE_SIGMA))
 
 
 def _measure_parameter_variances(search: Search, analysis: Analysis, shared: Explanation) -> Steps[FloatArray]:

@@ -128,6 +128,10 @@ class Search:
     def get_analysis(self, explanation: Explanation) -> Analysis | None:
         return self._analyses[explanation][0] if explanation in self._analyses else None
 
+    def get_cost(self, hypothesis: Hypothesis, explanation: Explanation) -> float:
+        """Return what `hypothesis` adds to the cost of `explanation`, apart from its effect on the squares."""
+        return self.hypotheses.get_prior_cost(hypothesis) + self._get_occam_cost(hypothesis, explanation)
+
     def get_fit(self, explanation: Explanation) -> Fit:
         return self._fits[explanation]
 
