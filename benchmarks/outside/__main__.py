@@ -33,6 +33,11 @@ def run_case(arguments, case):
     return result
 
 
+def has_failed(result):
+    """Unknown is a correct outcome of an unforeseen fault, so its coverage is only reported."""
+    return bool(set(result.list_failures()) - ({"coverage"} if result.faults[0] in UNFORESEEN_FAULTS else set()))
+
+
 def parse_arguments():
     def split_faults(text):
         names = {"designed": DESIGNED_FAULTS, "unforeseen": UNFORESEEN_FAULTS}.get(text) or text.split(",")
@@ -58,18 +63,18 @@ def main():
     run = partial(run_case, arguments)
     if arguments.show is not None:
         print_result(result := run((arguments.faults[0], arguments.show)))
-        return bool(result.list_failures())
+        return has_failed(result)
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     cases = [(fault, seed) for fault in arguments.faults for seed in seeds]
     results = [run(cases[0])]  # Loads the kernels once, before the processes fork.
     with ProcessPoolExecutor(arguments.jobs) as pool:
         results += pool.map(run, cases[1:])
     for result in results:
-        if result.exception or (arguments.list and result.list_failures()):
+        if result.exception or (arguments.list and has_failed(result)):
             print_result(result)
     groups = {fault: [result for result in results if result.faults == (fault,)] for fault in arguments.faults}
     print_table(groups | {"all": results})
-    return any(result.list_failures() for result in results)
+    return any(map(has_failed, results))
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 """The rival of every explanation: the model's connections at a bus are wrong.
 
-A line that the model lacks or ends at the wrong bus, and a split busbar, fit as several faults of sensors and parameters.
+A line that the model lacks or misplaces, and a split busbar, fit as several faults of sensors and parameters.
 Such a fault has no estimate, so where it is plausible the bus is unexplained, and its power may arrive at any bus
 nearby whose balance nothing checks.
 """
@@ -32,8 +32,8 @@ class ConnectionDoubts:
 
 
 def find_connection_doubts(search: Search) -> Steps[ConnectionDoubts]:
-    region = search.scorer.region
-    doubts = ConnectionDoubts(*np.zeros((2, region.bus_count), np.bool_), np.zeros(region.bus_count))
+    region, count = search.scorer.region, search.scorer.region.bus_count
+    doubts = ConnectionDoubts(np.zeros(count, np.bool_), np.zeros(count, np.bool_), np.zeros(count))
     faults = {item: search.hypotheses.find_buses(item) for item in search.best if _may_be_symptom(search, item)}
     best_analysis = search.get_analysis(search.best)
     if not faults or best_analysis is None:

@@ -1,0 +1,23 @@
+"""Faults of the model that no hypothesis estimates, replayed from an outside power flow."""
+
+import pytest
+
+from benchmarks.outside.cases import create_field, judge_states, replay_field
+
+
+@pytest.mark.parametrize(
+    ("fault", "seed"),
+    [
+        pytest.param("missing_line", 0, id="a missing line between two metered buses"),
+        pytest.param("missing_line", 1, id="a missing line between two zero injections"),
+        pytest.param("wrong_connection", 5, id="a line that ends at an unmetered bus"),
+        pytest.param("busbar_split", 0, id="a split busbar that fits as a meter and an impedance"),
+        pytest.param("busbar_split", 2, id="a split busbar that fits as a failed gateway"),
+        pytest.param("capacitor_bypass", 0, id="an impedance far outside its prior"),
+    ],
+)
+async def test_a_wrong_model_gives_no_false_value(fault, seed):
+    field = create_field(fault, seed)
+    result, _ = judge_states(fault, seed, field, *await replay_field(field))
+    assert set(result.list_failures()) <= {"coverage"}, result.examples
+    assert result.coverage > 0.8
