@@ -6,18 +6,20 @@ nearby whose balance nothing checks.
 """
 
 from dataclasses import dataclass
+from itertools import compress
+from typing import NamedTuple
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, FloatArray, Int64Array
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, Int64Array
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.equations import ANY_POSITION
 from gridtwin.estimation.explanations.hypotheses import Explanation, Hypothesis, Kind
 from gridtwin.estimation.explanations.score import Analysis
 from gridtwin.estimation.explanations.search import Search, Steps
 
-MAX_TEST_COUNT = 6
-"""Bounds the solves of one conclusion. The buses with the costliest hypotheses are tested first."""
+MAX_TESTED_BUS_COUNT = 6
+"""Bounds the solves of one conclusion. The buses nearest to the costliest hypotheses are tested."""
 
 
 @dataclass(frozen=True)
@@ -31,35 +33,76 @@ class ConnectionDoubts:
     """What a branch that the model lacks adds to the variance of the bus's injections."""
 
 
+class _Imbalances(NamedTuple):
+    """The buses whose injection readings or zero injections the flows refute."""
+
+    buses: Int64Array
+    powers: FloatArray
+    """Shape (count, 2): the P and Q that leave each bus on no branch of the model."""
+    variances: FloatArray
+    """Of P."""
+
+
 def find_connection_doubts(search: Search) -> Steps[ConnectionDoubts]:
     region, count = search.scorer.region, search.scorer.region.bus_count
     doubts = ConnectionDoubts(np.zeros(count, np.bool_), np.zeros(count, np.bool_), np.zeros(count))
-    faults = {item: search.hypotheses.find_buses(item) for item in search.best if _may_be_symptom(search, item)}
-    best_analysis = search.get_analysis(search.best)
-    if not faults or best_analysis is None:
+    faults = [item for item in sorted(search.best) if _may_be_symptom(search, item)]
+    best = search.get_analysis(search.best)
+    if not faults or best is None:
         return doubts
-    powers = _find_opposite_imbalances(search, best_analysis)
-    savings = np.zeros(region.bus_count)
-    for fault, buses in faults.items():
-        savings[buses] += search.get_cost(fault, search.best)
-    for bus in np.argsort(-savings, kind="stable")[:MAX_TEST_COUNT].tolist():
-        if savings[bus] < parameters.CONNECTION_COST - parameters.MARGIN:
-            break
-        remaining = search.best - {fault for fault, buses in faults.items() if bus in buses}
+    costs = np.array([search.get_cost(fault, search.best) for fault in faults])
+    distances = np.array([region.hop_counts[search.hypotheses.find_buses(fault)].min(axis=0) for fault in faults])
+    imbalances = _find_imbalances(search, best)
+    powers = _find_opposite_imbalances(imbalances, count)
+    far_costs = np.array([costs @ ((distances[:, bus] == 0) & _is_local(faults)) for bus in imbalances.buses])
+    is_far_end = region.hop_counts[imbalances.buses] <= parameters.CONNECTION_HOP_COUNT
+    for bus, is_replaced in _list_rivals(
+        costs, distances, far_costs[:, None] * is_far_end * (region.hop_counts[imbalances.buses] > 0)
+    ):
+        remaining = search.best - set(compress(faults, is_replaced))
         analysis = _analyze_without_connections(search, remaining, bus)
         yield
+        flows, variances = _get_branch_flows(search, analysis, bus)
+        # A refuted balance nearby is a symptom too, if it lacks the power of one of the bus's branches.
+        is_matching = _are_opposite(imbalances.powers[:, :1], imbalances.variances[:, None], flows[:, 0], variances)
+        is_symptom = (
+            is_matching.any(axis=1) & is_far_end[:, bus] & (distances[is_replaced] > 0).all(axis=0)[imbalances.buses]
+        )
+        saving = costs @ is_replaced + far_costs[is_symptom].max(initial=0.0)
         # As for a failed gateway, the freed rows pay for the redundancy that they remove.
-        cost = parameters.CONNECTION_COST + parameters.NOISE_GAIN * max(best_analysis.freedom - analysis.freedom, 0)
-        if cost + analysis.fit.squares < savings[bus] + best_analysis.fit.squares + parameters.MARGIN:
+        cost = parameters.CONNECTION_COST + parameters.NOISE_GAIN * max(best.freedom - analysis.freedom, 0)
+        if cost + analysis.fit.squares < saving + best.fit.squares + parameters.MARGIN:
             doubts.is_misconnected[bus] = True
-            flows = analysis.fit.point[region.bus_count + _get_incident_ends(search, bus)]
-            power = float(np.hypot(*flows.T).max(initial=0.0))
+            power = max(
+                np.hypot(*flows.T).max(initial=0.0), np.hypot(*imbalances.powers[is_symptom].T).max(initial=0.0)
+            )
             is_exposed = _get_balance_information(search, analysis) * power**2 < parameters.SENSOR_COST
             is_exposed &= region.hop_counts[bus] <= parameters.CONNECTION_HOP_COUNT
             doubts.is_balance_free[is_exposed] = True
             powers[is_exposed] = np.maximum(powers[is_exposed], power)
     doubts.injection_variances[:] = (powers / parameters.RIVAL_SIGMAS) ** 2
     return doubts
+
+
+def _is_local(faults: list[Hypothesis]) -> BoolArray:
+    return np.array([fault.kind != Kind.FAILED_GATEWAY for fault in faults])
+
+
+def _list_rivals(costs: FloatArray, distances: ByteArray, far_costs: FloatArray) -> list[tuple[int, BoolArray]]:
+    """Return buses, each with the faults that wrong connections there would replace: its own, or also those nearby.
+
+    `distances` has shape (fault_count, bus_count), and `far_costs` has shape (imbalance_count, bus_count).
+    """
+    is_own, is_near = distances == 0, distances <= parameters.CLUSTER_HOP_COUNT
+    limit = parameters.CONNECTION_COST - parameters.MARGIN
+    other_costs = far_costs.max(axis=0, initial=0.0)
+    rivals = []
+    for bus in np.argsort(-(costs @ 0.5**distances), kind="stable")[:MAX_TESTED_BUS_COUNT].tolist():
+        if is_own[:, bus].any() and costs @ is_own[:, bus] + other_costs[bus] > limit:
+            rivals.append((bus, is_own[:, bus]))
+        if (is_near[:, bus] != is_own[:, bus]).any() and costs @ is_near[:, bus] > limit and is_near[:, bus].sum() > 1:
+            rivals.append((bus, is_near[:, bus]))
+    return rivals
 
 
 def _may_be_symptom(search: Search, hypothesis: Hypothesis) -> bool:
@@ -99,16 +142,33 @@ def _get_balance_information(search: Search, analysis: Analysis) -> FloatArray:
     return np.asarray(weights * np.maximum(1 - weights * analysis.variances[elements, 0], 0.0))
 
 
-def _find_opposite_imbalances(search: Search, analysis: Analysis) -> FloatArray:
-    """Return the imbalance of each bus whose active power another bus has in excess, as at the two ends of a line."""
-    elements, scorer = _get_balance_elements(search), search.scorer
-    imbalances, variances = analysis.residuals[elements], analysis.variances[elements] + scorer.variances[elements]
-    is_refuted = (analysis.weights[elements] == 0) & (imbalances**2 > parameters.SENSOR_COST * variances)
+def _get_branch_flows(search: Search, analysis: Analysis, bus: int) -> tuple[FloatArray, FloatArray]:
+    """Return the flows at both ends of the bus's branches, and the variances of their active parts."""
+    region, ends = search.scorer.region, _get_incident_ends(search, bus)
+    ends = np.concatenate([ends, ends[ends < 2 * region.branch_count] ^ 1])
+    return analysis.fit.point[region.bus_count + ends], analysis.variances[2 * region.bus_count + ends, 0]
+
+
+def _find_imbalances(search: Search, analysis: Analysis) -> _Imbalances:
+    elements = _get_balance_elements(search)
+    powers, variances = analysis.residuals[elements], analysis.variances[elements] + search.scorer.variances[elements]
+    is_refuted = (analysis.weights[elements] == 0) & (powers**2 > parameters.SENSOR_COST * variances)
     buses = np.flatnonzero(is_refuted.any(axis=1))
-    active, variances = imbalances[buses, 0], variances[buses, 0]
-    limits = parameters.REFUTATION_SIGMAS * np.sqrt(variances + variances[:, None])
-    limits += parameters.MAX_LINE_LOSS_SHARE * np.abs(active - active[:, None]) / 2
-    is_opposite = (np.abs(active + active[:, None]) < limits) & ~np.eye(len(buses), dtype=np.bool_)
-    powers = np.zeros(len(elements))
-    powers[buses] = np.hypot(*imbalances[buses].T) * is_opposite.any(axis=1)
+    return _Imbalances(buses, powers[buses], variances[buses, 0])
+
+
+def _are_opposite(
+    first: FloatArray, first_variance: FloatArray, second: FloatArray, second_variance: FloatArray
+) -> BoolArray:
+    """Return whether two active powers could be those at the ends of one line."""
+    limits = parameters.REFUTATION_SIGMAS * np.sqrt(first_variance + second_variance)
+    return np.asarray(np.abs(first + second) < limits + parameters.MAX_LINE_LOSS_SHARE * np.abs(first - second) / 2)
+
+
+def _find_opposite_imbalances(imbalances: _Imbalances, bus_count: int) -> FloatArray:
+    """Return the imbalance of each bus whose active power another bus has in excess, however far apart they are."""
+    active, variances, powers = imbalances.powers[:, 0], imbalances.variances, np.zeros(bus_count)
+    is_opposite = _are_opposite(active[:, None], variances[:, None], active, variances)
+    np.fill_diagonal(is_opposite, False)
+    powers[imbalances.buses] = np.hypot(*imbalances.powers.T) * is_opposite.any(axis=1)
     return powers
