@@ -11,7 +11,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, ComplexArray, FloatArray, Int64Array, RecordArray
 from gridtwin.estimation import parameters
-from gridtwin.estimation.explanations.connections import find_connection_doubts
+from gridtwin.estimation.explanations.connections import find_connection_doubts, free_connections
 from gridtwin.estimation.explanations.equations import ANY_POSITION, CLOSED_BRANCH
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, KNOWN_CHANGE, Explanation, Hypothesis, Kind
@@ -98,6 +98,11 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     if analysis is None or not analysis.fit.is_converged or len(plausible) > 1 or not reports.all() or is_reversed:
         analysis, positions = yield from _resolve_positions(search, assumptions, reports)
     is_unexplained = _find_unexplained_buses(search, analysis)
+    connections = yield from find_connection_doubts(search)
+    if connections.is_misconnected.any():  # Parameters must not be fitted to what wrong connections would explain.
+        is_unexplained |= connections.is_misconnected
+        free_connections(search, assumptions, np.flatnonzero(connections.is_misconnected))
+        analysis = search.scorer.analyze(assumptions, search.scorer.solve(assumptions, analysis.fit.point))
     if unchecked_taps := _find_unchecked_taps(search, disturbances, analysis):
         shared |= unchecked_taps
         for rows, variance in map(hypotheses.get_effect, unchecked_taps):
@@ -123,8 +128,6 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     variances[region.bus_count : 2 * region.bus_count, 1] += shunt_sigmas**2
     has_missing_load = np.zeros(region.bus_count, np.bool_)
     has_missing_load[layout.constrained_buses[[item.subject for item in shared if item.kind == Kind.LOAD]]] = True
-    connections = yield from find_connection_doubts(search)
-    is_unexplained |= connections.is_misconnected
     has_missing_load[layout.constrained_buses] |= connections.is_balance_free[layout.constrained_buses]
     lasting[region.bus_count + np.flatnonzero(connections.is_balance_free)] = np.inf
     variances[region.bus_count : 2 * region.bus_count] += connections.injection_variances[:, None]

@@ -14,11 +14,11 @@ import numpy as np
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, Int64Array
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.equations import ANY_POSITION
-from gridtwin.estimation.explanations.hypotheses import Explanation, Hypothesis, Kind
-from gridtwin.estimation.explanations.score import Analysis
+from gridtwin.estimation.explanations.hypotheses import Hypothesis, Kind
+from gridtwin.estimation.explanations.score import Analysis, Assumptions
 from gridtwin.estimation.explanations.search import Search, Steps
 
-MAX_TESTED_BUS_COUNT = 6
+MAX_TESTED_BUS_COUNT = 8
 """Bounds the solves of one conclusion. The buses nearest to the costliest hypotheses are tested."""
 
 
@@ -46,7 +46,9 @@ class _Imbalances(NamedTuple):
 def find_connection_doubts(search: Search) -> Steps[ConnectionDoubts]:
     region, count = search.scorer.region, search.scorer.region.bus_count
     doubts = ConnectionDoubts(np.zeros(count, np.bool_), np.zeros(count, np.bool_), np.zeros(count))
-    faults = [item for item in sorted(search.best) if _may_be_symptom(search, item)]
+    # A carried explanation also has the lasting faults of its rivals, which are alternatives and no coincidence.
+    likeliest = min(search.costs, key=lambda item: (search.costs[item], len(item))) & search.best
+    faults = [item for item in sorted(likeliest) if _may_be_symptom(search, item)]
     best = search.get_analysis(search.best)
     if not faults or best is None:
         return doubts
@@ -54,28 +56,27 @@ def find_connection_doubts(search: Search) -> Steps[ConnectionDoubts]:
     distances = np.array([region.hop_counts[search.hypotheses.find_buses(fault)].min(axis=0) for fault in faults])
     imbalances = _find_imbalances(search, best)
     powers = _find_opposite_imbalances(imbalances, count)
-    far_costs = np.array([costs @ ((distances[:, bus] == 0) & _is_local(faults)) for bus in imbalances.buses])
-    is_far_end = region.hop_counts[imbalances.buses] <= parameters.CONNECTION_HOP_COUNT
-    for bus, is_replaced in _list_rivals(
-        costs, distances, far_costs[:, None] * is_far_end * (region.hop_counts[imbalances.buses] > 0)
-    ):
-        remaining = search.best - set(compress(faults, is_replaced))
-        analysis = _analyze_without_connections(search, remaining, bus)
+    # What each imbalance costs, for each bus from which a branch could end there instead.
+    is_local = np.array([fault.kind != Kind.FAILED_GATEWAY for fault in faults])
+    far_hop_counts = region.hop_counts[imbalances.buses]
+    far_costs = ((costs * is_local) @ (distances[:, imbalances.buses] == 0))[:, None] * (far_hop_counts > 0)
+    far_costs *= far_hop_counts <= parameters.CONNECTION_HOP_COUNT
+    for bus, is_replaced in _list_rivals(costs, distances, far_costs):
+        assumptions = search.hypotheses.create_assumptions(search.best - set(compress(faults, is_replaced)))
+        free_connections(search, assumptions, np.array([bus]))
+        analysis = search.scorer.analyze(assumptions, search.scorer.solve(assumptions, best.fit.point))
         yield
-        flows, variances = _get_branch_flows(search, analysis, bus)
         # A refuted balance nearby is a symptom too, if it lacks the power of one of the bus's branches.
+        flows, variances = _get_branch_flows(search, analysis, bus)
         is_matching = _are_opposite(imbalances.powers[:, :1], imbalances.variances[:, None], flows[:, 0], variances)
-        is_symptom = (
-            is_matching.any(axis=1) & is_far_end[:, bus] & (distances[is_replaced] > 0).all(axis=0)[imbalances.buses]
-        )
-        saving = costs @ is_replaced + far_costs[is_symptom].max(initial=0.0)
+        is_symptom = is_matching.any(axis=1) & (distances[is_replaced][:, imbalances.buses] > 0).all(axis=0)
+        is_symptom &= far_costs[:, bus] > 0
+        saving = costs @ is_replaced + far_costs[is_symptom, bus].max(initial=0.0)
         # As for a failed gateway, the freed rows pay for the redundancy that they remove.
         cost = parameters.CONNECTION_COST + parameters.NOISE_GAIN * max(best.freedom - analysis.freedom, 0)
         if cost + analysis.fit.squares < saving + best.fit.squares + parameters.MARGIN:
             doubts.is_misconnected[bus] = True
-            power = max(
-                np.hypot(*flows.T).max(initial=0.0), np.hypot(*imbalances.powers[is_symptom].T).max(initial=0.0)
-            )
+            power = np.hypot(*np.concatenate([flows, imbalances.powers[is_symptom]]).T).max(initial=0.0)
             is_exposed = _get_balance_information(search, analysis) * power**2 < parameters.SENSOR_COST
             is_exposed &= region.hop_counts[bus] <= parameters.CONNECTION_HOP_COUNT
             doubts.is_balance_free[is_exposed] = True
@@ -84,8 +85,13 @@ def find_connection_doubts(search: Search) -> Steps[ConnectionDoubts]:
     return doubts
 
 
-def _is_local(faults: list[Hypothesis]) -> BoolArray:
-    return np.array([fault.kind != Kind.FAILED_GATEWAY for fault in faults])
+def free_connections(search: Search, assumptions: Assumptions, buses: Int64Array) -> None:
+    """Remove the balances of `buses`, and the equations that make their branches join two voltages."""
+    region = search.scorer.region
+    assumptions.added_variances[region.bus_count + buses] = np.inf
+    assumptions.added_variances[_get_balance_elements(search)[buses]] = np.inf
+    is_incident = np.isin(region.layout.end_bus[: 2 * region.branch_count], buses)
+    assumptions.models[np.flatnonzero(is_incident) // 2] = ANY_POSITION
 
 
 def _list_rivals(costs: FloatArray, distances: ByteArray, far_costs: FloatArray) -> list[tuple[int, BoolArray]]:
@@ -94,13 +100,11 @@ def _list_rivals(costs: FloatArray, distances: ByteArray, far_costs: FloatArray)
     `distances` has shape (fault_count, bus_count), and `far_costs` has shape (imbalance_count, bus_count).
     """
     is_own, is_near = distances == 0, distances <= parameters.CLUSTER_HOP_COUNT
-    limit = parameters.CONNECTION_COST - parameters.MARGIN
-    other_costs = far_costs.max(axis=0, initial=0.0)
-    rivals = []
+    limit, rivals = parameters.CONNECTION_COST - parameters.MARGIN, []
     for bus in np.argsort(-(costs @ 0.5**distances), kind="stable")[:MAX_TESTED_BUS_COUNT].tolist():
-        if is_own[:, bus].any() and costs @ is_own[:, bus] + other_costs[bus] > limit:
+        if is_own[:, bus].any() and costs @ is_own[:, bus] + far_costs[:, bus].max(initial=0.0) > limit:
             rivals.append((bus, is_own[:, bus]))
-        if (is_near[:, bus] != is_own[:, bus]).any() and costs @ is_near[:, bus] > limit and is_near[:, bus].sum() > 1:
+        if (is_near[:, bus] != is_own[:, bus]).any() and costs @ is_near[:, bus] > limit:
             rivals.append((bus, is_near[:, bus]))
     return rivals
 
@@ -112,26 +116,12 @@ def _may_be_symptom(search: Search, hypothesis: Hypothesis) -> bool:
     return hypothesis.kind < Kind.FAILED_GATEWAY and hypothesis not in search.hypotheses.evident_failures
 
 
-def _get_incident_ends(search: Search, bus: int) -> Int64Array:
-    layout = search.scorer.region.layout
-    return layout.incident_ends[layout.incident_start[bus] : layout.incident_start[bus + 1]].astype(np.int64)
-
-
 def _get_balance_elements(search: Search) -> Int64Array:
     """Return, for each bus, the element of its zero injection or else that of its injection readings."""
     region = search.scorer.region
     elements = region.bus_count + np.arange(region.bus_count)
     elements[region.layout.constrained_buses] = np.arange(region.layout.constraint_start, region.layout.prior_start)
     return elements
-
-
-def _analyze_without_connections(search: Search, explanation: Explanation, bus: int) -> Analysis:
-    """Solve without the bus's balance, its voltage and the equations of its branches."""
-    scorer, assumptions = search.scorer, search.hypotheses.create_assumptions(explanation)
-    region, ends = scorer.region, _get_incident_ends(search, bus)
-    assumptions.added_variances[[region.bus_count + bus, _get_balance_elements(search)[bus]]] = np.inf
-    assumptions.models[ends[ends < 2 * region.branch_count] // 2] = ANY_POSITION
-    return scorer.analyze(assumptions, scorer.solve(assumptions, search.get_fit(search.best).point))
 
 
 def _get_balance_information(search: Search, analysis: Analysis) -> FloatArray:
@@ -144,7 +134,8 @@ def _get_balance_information(search: Search, analysis: Analysis) -> FloatArray:
 
 def _get_branch_flows(search: Search, analysis: Analysis, bus: int) -> tuple[FloatArray, FloatArray]:
     """Return the flows at both ends of the bus's branches, and the variances of their active parts."""
-    region, ends = search.scorer.region, _get_incident_ends(search, bus)
+    region = search.scorer.region
+    ends = np.flatnonzero(region.layout.end_bus == bus)
     ends = np.concatenate([ends, ends[ends < 2 * region.branch_count] ^ 1])
     return analysis.fit.point[region.bus_count + ends], analysis.variances[2 * region.bus_count + ends, 0]
 
