@@ -219,10 +219,16 @@ def _find_hidden_faults(search: Search, shared: Explanation) -> Explanation:
 def _find_transformed_readings(search: Search) -> Explanation:
     """Return the readings whose latest step looks like a fault, unless trustworthy others check them."""
     hypotheses, analysis = search.hypotheses, search.get_analysis(search.best)
-    is_transformed = hypotheses.evidence.readings["is_transformed"] & hypotheses.has_reading
+    readings, gateways = hypotheses.evidence.readings, hypotheses.gateways
+    is_transformed = readings["is_transformed"] & hypotheses.has_reading
     if analysis is not None and is_transformed.any():
-        is_common = np.bincount(hypotheses.gateways[is_transformed], minlength=hypotheses.gateways.max() + 1) > 2
-        is_transformed &= (analysis.redundancies[: len(is_transformed)] < 0.1) | is_common[hypotheses.gateways]
+        # Beside a transformed reading, one that is too small for that test counts if its step was twice its value.
+        is_reversal = np.isclose(2 * np.abs(readings["value"]), readings["step_size"], rtol=0.2, atol=0)
+        is_transformed |= (
+            is_reversal & hypotheses.has_reading & ~readings["is_zero"] & np.isin(gateways, gateways[is_transformed])
+        )
+        is_common = np.bincount(gateways[is_transformed], minlength=gateways.max() + 1) > 2
+        is_transformed &= (analysis.redundancies[: len(is_transformed)] < 0.1) | is_common[gateways]
     return frozenset(Hypothesis(Kind.SENSOR, row) for row in np.flatnonzero(is_transformed).tolist())
 
 
