@@ -11,6 +11,9 @@ SENSOR_COST = 25.0
 """Derived: 5 sigma. Noise exceeds that once in 1.7 million readings, or in one of 5 versions of 330,000 readings."""
 MARGIN = 12.0
 """Derived: an explanation that is 400 times less probable than the best is outside three sigma."""
+ISOLATED_STEP_COST = 15.0
+MAX_ISOLATED_STEP_COUNT = 4
+"""Fitted: the cost of blaming a reading that has stepped, in a region where at most this many have."""
 TIE_MARGIN = 2.0
 """Derived: explanations within this are about equally probable, and the sensors of all of them are listed."""
 SECOND_READING_COST = 7.0

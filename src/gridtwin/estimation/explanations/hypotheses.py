@@ -150,6 +150,10 @@ class Hypotheses:
     @cached_property
     def sensor_costs(self) -> FloatArray:
         costs = np.where(self.is_obsolete, parameters.OBSOLETE_READING_COST, parameters.SENSOR_COST)
+        # A fault of the model explains no step, and a change of the grid moves more than a few readings.
+        has_stepped = self._has_stepped.reshape(costs.shape) & self.has_reading
+        if has_stepped.sum() <= parameters.MAX_ISOLATED_STEP_COUNT:
+            costs[has_stepped] = np.minimum(costs[has_stepped], parameters.ISOLATED_STEP_COST)
         return np.where(self.changes.has_fault_signature, parameters.SIGNATURE_COST, costs)
 
     @cached_property
