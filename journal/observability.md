@@ -139,7 +139,7 @@ feeder's voltages for one version each time. It now follows new rank, and otherw
 
 In `field_small.toml` and `field_radial.toml` (seed 1), 7.7 and 7.4% of the determinable values were `not_converged`. One bus without a solution kept
 every screening step short, so its whole area failed; such a bus now becomes a pocket. And relaxations were deferred to the next version at any
-time, now only in the 2 s after an outage starts or ends. That left 2.6 and 1.8%.
+time, now only in the 2 s after an outage ends. That left 2.6 and 1.8%, measured while its start counted too.
 
 On the 22 cases of 1,500 to 14,000 buses, five estimates with injections only were incomplete, because a search for faults ran on a flat start that had not
 converged elsewhere. It now waits. One more, case2869pegase in 179 areas, published sigmas of 0: a front with multipliers of 1e4 amplified the rounding errors of

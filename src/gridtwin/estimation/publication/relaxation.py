@@ -192,9 +192,9 @@ class Relaxation:
     def __init__(self, tables: Tables, gateway_count: int) -> None:
         self._tables = tables
         self._absent_at_us = np.zeros(gateway_count, np.int64)
-        self._last_absence_us = self._weak_at_us = self._absent_count = self._absence_changed_at_us = 0
+        self._last_absence_us = self._weak_at_us = self._absent_count = self._returned_at_us = 0
         self.was_weak = False
-        """Whether branches are being relaxed as an outage starts or ends. That recurs in many attempts, so each may
+        """Whether branches are being relaxed as an outage ends. That recurs in many attempts, so each may
         leave it to the next. Otherwise a relaxation gets its own round, and the values around it do not flicker."""
         self.has_new_relaxation = False
         """Whether a branch has been relaxed in this attempt."""
@@ -226,7 +226,7 @@ class Relaxation:
         previous_us, self._loaded_at_us = self._loaded_at_us, as_of_us
         self._weak_at_us = as_of_us if self._has_relaxed else self._weak_at_us
         self.was_weak = as_of_us - self._weak_at_us < RETRY_INTERVAL_US
-        self.was_weak &= as_of_us - self._absence_changed_at_us < RETURN_DURATION_US
+        self.was_weak &= as_of_us - self._returned_at_us < RETURN_DURATION_US
         if not self._has_relaxed:
             return False
         self._is_retry_due |= self._has_gained_evidence(tie_table, was_solve_final)
@@ -261,8 +261,9 @@ class Relaxation:
     def relax_returning_gateways(self, as_of_us: int, gateway_age_us: IndexArray) -> None:
         """Relax unmeasured branches in advance at gateways whose readings are still arriving after an outage."""
         absent_count = int(np.count_nonzero(gateway_age_us > MAX_READING_AGE_US))
-        if absent_count != self._absent_count:
-            self._absent_count, self._absence_changed_at_us = absent_count, as_of_us
+        if absent_count < self._absent_count:
+            self._returned_at_us = as_of_us
+        self._absent_count = absent_count
         if absent_count:
             self._absent_at_us[gateway_age_us > MAX_READING_AGE_US] = self._last_absence_us = as_of_us
         if as_of_us - self._last_absence_us < RETURN_DURATION_US:
