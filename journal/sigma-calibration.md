@@ -106,3 +106,6 @@ which has every fault at once, stayed at 1.8% in the fit.
 On clean data the error ratio was 1.052, and 1.000 without the discount of flows near a step. That discount had treated Q like P. With a third of it for Q the
 ratio is 1.024, and 1 of 1,259 steps in a storm of 3,800 buses missed a version. A third of the variance for P too gave the same ratio, and two hops instead of three 1.037.
 Clean case9241pegase keeps 77% within one sigma, from its active flows (83%); a larger margin for noise did not change that.
+
+In 4 of 304 random instances the lag term alone took sigmas past the coverage limit: it had counted the jumps of a changing explanation as volatility. It is now
+capped at 4 sensor sigmas. With that and later changes to the search, seed 3 of ACTIVSg10k has 98.95% within 3 sigma and 79% within one.

@@ -35,6 +35,9 @@ SATURATING_REJECTED_SHARE = 0.0015
 """Where many sensors are rejected, others have faults that are still too small to detect, so variances grow."""
 SLOW_VARIANCE_GAIN_PER_S = 2.5
 """Fitted, for angles and active flows: with slow scans and flushes, unreported steps add to the tails."""
+MAX_LAG_SIGMAS = 4.0
+TYPICAL_VOLTAGE_SIGMA = 0.002
+"""Fitted, in sensor sigmas. Larger movements come from a changing explanation, which has its own sigmas."""
 MISFIT_MARGIN_SIGMAS = 2.5
 MISFIT_TIME_S = 1.3
 MISFIT_GAINS = (20.0, 6.0, 25.0)
@@ -61,6 +64,15 @@ def _get_group(tables: Tables, index: int) -> tuple[int, int]:
     return group, 0 if group == 0 else (2 if group == 4 else 1)
 
 
+@compile_inline
+def _get_sensor_sigma(tables: Tables, index: int) -> float:
+    """Return the sigma of a row's sensor or, for a flow, the larger of both ends'; 0 without a sensor."""
+    sigma, offset = float(tables.history[index].sensor_sigma), index - 2 * tables.flow_start
+    return (
+        max(sigma, float(tables.history[2 * tables.flow_start + (offset ^ 2)].sensor_sigma)) if offset >= 0 else sigma
+    )
+
+
 @compile_entry
 def measure_misfit(tables: Tables) -> float:
     """Return the readings' sum of squares for each degree of freedom, less the most that chance would give."""
@@ -84,7 +96,7 @@ def update_lag_variances(
     `rejected_share` is the share of the area's sensors that are listed as rejected, and `misfit` the recent mean of
     `measure_misfit`.
     """
-    rows, trends, history, estimates = tables.rows, tables.trends, tables.history, tables.estimates
+    rows, trends, estimates = tables.rows, tables.trends, tables.estimates
     age_s = tables.reading_age_s[0]
     fault_factor = FAULT_VARIANCE_RATIO * min(rejected_share / SATURATING_REJECTED_SHARE, 1.0)
     decay = math.exp(-interval_s / AVERAGE_TIME_S)
@@ -97,9 +109,7 @@ def update_lag_variances(
         row, trend = rows[index], trends[index]
         change = estimates[index] - trend.previous
         trend.previous = estimates[index] if is_determined(row) else math.nan
-        sigma = history[index].sensor_sigma
-        if index >= 2 * tables.flow_start:
-            sigma = max(sigma, history[2 * tables.flow_start + ((index - 2 * tables.flow_start) ^ 2)].sensor_sigma)
+        sigma = _get_sensor_sigma(tables, index)
         limit = max((REPORTED_CHANGE_SIGMAS * sigma) ** 2, 100 * row.variance if sigma == 0 else 0.0)
         limit *= 1.0 + SLOW_LIMIT_GAIN_PER_S * max(age_s - PROMPT_AGE_S, 0.0)
         group, kind = _get_group(tables, index)
@@ -128,3 +138,6 @@ def update_lag_variances(
         factor = 1 + min(MISFIT_GAINS[group // 2] * max(misfit, 0.0), MAX_MISFIT_FACTOR)
         factor += SLOW_VARIANCE_GAIN_PER_S * max(age_s - PROMPT_AGE_S, 0.0) * (kind != 1 and history_s > 0)
         trend.lag_variance = factor * (1 + fault_factor) * (variance + trend.lag_variance) - variance
+        if kind != 0:
+            sigma = max(_get_sensor_sigma(tables, index), TYPICAL_VOLTAGE_SIGMA if group == 1 else tables.typical_sigma)
+            trend.lag_variance = min(trend.lag_variance, (MAX_LAG_SIGMAS * sigma) ** 2)
