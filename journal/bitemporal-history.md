@@ -84,6 +84,12 @@ Writes bypass the page cache, so summarizing reads the storm back from the disk:
 | Summarize only while queries arrive | Not built. The first console to open in a storm would read 10 minutes, 60 GB, at once. |
 | **Read once, and pace what is not recent** | Chosen. A restarted scanner used to read its 10 minutes as fast as it could. |
 
+That choice was later reversed. The read-back was a fifth of the disk's traffic, whether or not
+anyone asked a question. The log node now copies each live entry into a ring buffer that it shares with its scanner. The ring holds three segments, because
+the breaker index waits for a segment to be sealed. A job lists the ring's entries with their checksums, so no lock is needed: an overwritten entry is read from the
+disk. On one shard, the scanner's reads fell from 25.1 MB/s to 0, and packing the summaries took their writes from 6.5 to 3.8 MB/s. A query now pays for its own
+reads, 32 spans at a time. Keeping the summaries in memory too would take 2.3 GB for each scanner.
+
 ## The estimate
 
 | Option | Result |

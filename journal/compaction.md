@@ -94,3 +94,15 @@ No storm had lasted the 300 s after which compaction starts. The first that did 
 log nodes from 6.8 to 14.3 GiB and the cluster to 23.6, because all twelve started a compactor of 350 to 500 MB at once.
 Smaller segments would shrink each compactor, but not their number, and cost bytes per reading. Nodes that share a data
 directory now share four slots, held as file locks so that a crash releases them.
+
+## No longer the default
+
+Packing took away most of what compaction was for. In a storm it turned 5.2 bytes into 4.96, and format 3 is smaller than either. To keep up it would
+have added 300 MB/s of writes, 600 of reads and 6 cores; forced to start early, it added 26 and 54 MB/s to one shard and fell behind. No storm benchmark had
+seen this, because all ended before 300 s.
+
+A normal day is different. A batch has 33 readings, mostly of different sensors, so a reading as written takes 8.6 bytes against 5.1 in Parquet: 2 for the batch's header, 2.8 for
+the value, 1.7 for the time and 0.7 for the record's padding. No coding of single batches can reach 6. So the choice is between 40% of the space and 0.6 cores with twice the
+writes. It stays as `log.compaction`, off by default, because it would also run in a storm. Compacting only the segments above 6 bytes a reading would get both, and was not built.
+
+Segments now reach the archive raw, so `gridtwin log convert` makes Parquet from those.

@@ -65,6 +65,39 @@ Considered and not built, because each costs latency for less than a longer comm
 - Linux AIO from the event loop: no threads, but `io_submit` blocks on the file system journal, so a slow disk would stall
   frames.
 
+## The attempt to halve the CPU
+
+It failed. One shard takes 1.3 to 1.5 cores in the storm, and 1.0 to 1.2 with a tenth of the readings. No stage dominates:
+
+| Stage | Share in the storm, % |
+|---|---|
+| Applying readings to the table | 17 |
+| Acknowledgements, nearly all in the kernel's `send` | 14 |
+| RPC | 12 |
+| Reading batches | 10 |
+| Frames | 10 |
+| Event loop | 9 |
+| Disk writes | 8 |
+| Replication protocol | 7 |
+| Thread hand-offs | 6 |
+| Validation, packing, checksums | 8 |
+
+All rows below are prototypes on one shard of a busy machine, compared by their ratio to the gateways' CPU time. None is in the product.
+
+| Change | CPU, by itself | Why not |
+|---|---|---|
+| Two copies, with the third replica on standby | −20%, and −34% of the bytes | With an active replica paused, frames stopped for 3.0 s instead of 0.15. It needs streams that a replica can join midway, and leaves single copies after one lost disk. |
+| A group commit every 50 ms (`ingest.group_commit_ms`) | −16% | The median acknowledgement rises from 16 to 36 ms, and the as-of lag must follow |
+| One writer for each shard | −16% | It saturates with TLS: p99 310 ms |
+| A table on two replicas only | −5% | A failure leaves one table |
+| Two copies, one writer and 200 ms flushes together | −38% | All of the above |
+| io_uring for gateway sockets | 10.9 instead of 12.1 µs a batch | Its Python binding is an alpha |
+| The three writers commit at the same moment, so that their pushes and statuses share wake-ups | +2% | Within the noise; one run of a normal day |
+| The same, and statuses wait up to 1 ms for the other writes | −1% | Likewise |
+
+I had expected the last two to gain 10 to 15%, since a node wakes about 750 times a second. The remaining ideas each change what a gateway or an
+operator sees: acknowledging two batches at once would halve the sends, and delay every other acknowledgement by 100 ms.
+
 ## Memory that seemed to grow
 
 The storm's report showed 2 to 3.6 GiB of growth per minute. It compares two samples 22 s apart, so I sampled every process

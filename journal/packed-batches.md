@@ -51,3 +51,37 @@ within 1 s. The log nodes' total CPU did not change measurably (8.4 cores, now w
   the record version that they understand, and a node packs only while all members report version 2.
 - **Sizes.** A stuck sensor packs to almost nothing, so 64 MiB of segment or 24 MiB of pending data could hold any number of
   readings. An overload test found the second. Both limits count the size before packing.
+
+## Format 3: every series is a run
+
+The storm still wrote 318 MB/s to the log, on a disk that sustains 300 to 450. Bytes per reading of one shard's entries, with batch headers:
+
+| Coding | Storm | With 0.4 ms of jitter | Normal day | ns to encode / decode all / decode for a table, in the storm |
+|---|---|---|---|---|
+| Format 2 | 5.13 | 6.01 | 8.76 | 6.5 / 3.1 / 1.4 |
+| Then zstd −5 / −1 / 1 (prototype) | 5.10 / 5.05 / 4.95 | | | +3 / +3 / +8 to encode |
+| Byte planes of differences, zstd 1, without headers (prototype) | 4.78 | | | 21 to encode |
+| **Format 3** | **4.46** | **5.26** | **7.87** | 9.7 / 6.2 / 3.8 |
+| Each value against the sensor's previous batch (prototype, sizes summed) | 4.22 | 4.93 | | 13 to encode |
+| The values' noise alone | 2.58 | | | |
+
+The last coding was not built: a batch would depend on all earlier ones of its stream, while tables, summaries and repair all read
+batches alone. I had assumed that this left a single reading at 32 bits. Printing a batch showed otherwise: sensors with adjacent wire
+indices often measure one quantity, so a run's newest value takes 25 bits against the run before. That depends on the order of a
+gateway's point list, and is worth 0.25 bytes; with unrelated neighbours the field takes up to 35 bits. The rest of a storm reading: older values 1.98,
+newest times 0.66, steps 0.54, headers 0.20, wire indices 0.10, counts 0.08.
+
+Estimated and left out: the middle of the range as the reference for long runs (0.01 bytes), a flag for short times in batches that
+also have late readings (0.03), and steps as multiples of the shortest, for runs with dropped readings (at most 0.17, and nothing with jitter).
+
+By itself it took one shard from 79.5 to 68.8 MB/s in the storm, and from 14.3 to 12.9 on a normal day. It costs about 0.4 cores in the
+storm, calculated from the times above: each run's length now depends on the run before, and format 2 decoded its single readings without a branch.
+The disk was the scarcer of the two.
+
+Two traps:
+
+- Numba's cache of a kernel depends only on its own file. After an upgrade from a checkout, the table's cached kernels would have read
+  the new bodies as rows. `jit.py` now hashes the format's modules into the stamp of every kernel that imports them.
+- The old gate followed the present members, so a spare of an earlier release could join a shard that already had new entries. The
+  version that all members once shared now never decreases, and a member below it gets no entries. During an upgrade batches stay unpacked, which
+  leaves one encoder.
