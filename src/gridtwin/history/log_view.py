@@ -1,6 +1,8 @@
 """Reads a replica's files from another process, which shares no lock with the live path."""
 
 import contextlib
+import itertools
+import os
 import threading
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -15,13 +17,31 @@ from gridtwin.log.archive import Archive
 from gridtwin.log.catalog import Catalog
 from gridtwin.log.cuts import CutTracker
 from gridtwin.log.entries import Entry
-from gridtwin.log.segment import CorruptSegmentError, Segment, SegmentFormat
+from gridtwin.log.segment import CorruptSegmentError, Segment, SegmentFormat, get_record_bytes
 from gridtwin.log.store import SegmentCodec, SegmentStore
 
 RAW_CHUNK_ENTRY_COUNT = 16
+PREFETCH_BYTES = 2 << 20
+"""A query's reads overlap, but what is in flight delays a live sync by only 5 ms at 400 MB/s."""
 
 StreamCounts = dict[int, Int64Array]
 """For each stream, the number of its entries that each area's cut contains; 0 for an area that is not selected."""
+
+
+def _prefetch_range(descriptor: int, offset: int, size: int) -> None:
+    if hasattr(os, "posix_fadvise"):
+        os.posix_fadvise(descriptor, offset, size, os.POSIX_FADV_WILLNEED)
+
+
+def prefetch_ranges(descriptor: int, ranges: Sequence[tuple[int, int]]) -> Iterator[int]:
+    """Yield each position in `ranges`, of (offset, size), while the disk reads the next PREFETCH_BYTES of them."""
+    end = requested_bytes = 0
+    for position, (_, size) in enumerate(ranges):
+        while end < len(ranges) and requested_bytes < PREFETCH_BYTES:
+            _prefetch_range(descriptor, *ranges[end])
+            requested_bytes, end = requested_bytes + ranges[end][1], end + 1
+        yield position
+        requested_bytes -= size
 
 
 class LogView(SegmentStore):
@@ -106,5 +126,17 @@ class LogView(SegmentStore):
         """Yield the entries at the increasing `indexes`, last first."""
         # A compacted file is decoded once. A raw file is read in chunks, which bounds memory.
         chunk_size = RAW_CHUNK_ENTRY_COUNT if segment.format == SegmentFormat.RAW else max(len(indexes), 1)
-        for end in range(len(indexes), 0, -chunk_size):
-            yield from reversed(list(self.read_segment(segment, indexes[max(0, end - chunk_size) : end], areas)))
+        chunks = [indexes[max(0, end - chunk_size) : end] for end in range(len(indexes), 0, -chunk_size)]
+        for position, chunk in enumerate(chunks):
+            self._prefetch_entries(segment, itertools.chain(*chunks[position + (position > 0) : position + 2]))
+            yield from reversed(list(self.read_segment(segment, chunk, areas)))
+
+    def _prefetch_entries(self, segment: Segment, indexes: Iterable[int]) -> None:
+        """The kernel reads ahead only in increasing order."""
+        if segment.format != SegmentFormat.RAW or segment.is_archived:
+            return
+        with contextlib.suppress(OSError), self.open_raw_file(segment) as file:
+            for index in indexes:
+                if self._ring is None or not self._ring.has_entry(segment.stream_id, index):
+                    location = segment.locations[index - segment.first_index]
+                    _prefetch_range(file.fileno(), location.offset, get_record_bytes(location.payload_bytes))

@@ -68,6 +68,9 @@ class RingReader:
     def set_locations(self, locations: list[RingLocation]) -> None:
         self._locations = {location[:2]: location for location in locations}
 
+    def has_entry(self, stream_id: int, index: int) -> bool:
+        return (stream_id, index) in self._locations
+
     def read_payload(self, stream_id: int, index: int) -> bytes | None:
         if (location := self._locations.get((stream_id, index))) is None:
             return None

@@ -21,7 +21,7 @@ from gridtwin.arrays import RecordArray
 from gridtwin.errors import UnavailableError
 from gridtwin.history import summary_kernels as kernels
 from gridtwin.history.claims import merge_claims
-from gridtwin.history.log_view import LogView
+from gridtwin.history.log_view import LogView, prefetch_ranges
 from gridtwin.history.point_layout import PointLayout
 from gridtwin.log.entries import Entry, StreamKind, get_stream_kind
 from gridtwin.log.segment import HEADER_BYTES, Segment, SegmentFormat
@@ -37,8 +37,6 @@ MAX_SUMMARY_COUNT = 4096
 BLOCK_ENTRY_COUNT = 128
 """A segment's entries are summarized in blocks of this many, which take 2.6 s at the default group commit interval."""
 JOINED_PAYLOAD_BYTES = 256 << 10
-PREFETCH_SPAN_COUNT = 32
-"""About 256 KiB in a storm."""
 MAX_BLOCK_SPAN_US = 20_000_000
 MIN_BLOCK_BYTES = 256 << 10
 """A block that is smaller, or took longer to fill, is cheap to read and hardly shrinks."""
@@ -69,13 +67,6 @@ def _read_section(descriptor: int, offset: int, size: int, checksum: int) -> byt
     if xxh3_64_intdigest(data) != checksum:
         raise OSError(f"{size} bytes at offset={offset} fail their checksum")
     return data
-
-
-def _prefetch_sections(descriptor: int, sections: list[Section]) -> None:
-    """Let the reads overlap, and keep the kernel from reading the bytes between them."""
-    if hasattr(os, "posix_fadvise"):
-        for offset, size, _ in sections:
-            os.posix_fadvise(descriptor, offset, size, os.POSIX_FADV_WILLNEED)
 
 
 @dataclass
@@ -194,10 +185,8 @@ class SummaryCache:
     def _read_spans(self, segment: Segment, spans: RecordArray) -> Iterator[bytes]:
         with self._view.open_raw_file(segment) as file:
             sections = spans[["offset", "size", "checksum"]][::-1].tolist()
-            for start in range(0, len(sections), PREFETCH_SPAN_COUNT):
-                _prefetch_sections(file.fileno(), sections[start : start + PREFETCH_SPAN_COUNT])
-                for section in sections[start : start + PREFETCH_SPAN_COUNT]:
-                    yield _read_section(file.fileno(), *section)
+            for position in prefetch_ranges(file.fileno(), [section[:2] for section in sections]):
+                yield _read_section(file.fileno(), *sections[position])
 
     def _write_summary(self, segment: Segment, block: range, summary: Summary) -> None:
         # After an error, the workspace is not empty and is not reused.
