@@ -88,7 +88,9 @@ That choice was later reversed. The read-back was a fifth of the disk's traffic,
 anyone asked a question. The log node now copies each live entry into a ring buffer that it shares with its scanner. The ring holds three segments, because
 the breaker index waits for a segment to be sealed. A job lists the ring's entries with their checksums, so no lock is needed: an overwritten entry is read from the
 disk. On one shard, the scanner's reads fell from 25.1 MB/s to 0, and packing the summaries took their writes from 6.5 to 3.8 MB/s. A query now pays for its own
-reads, 32 spans at a time. Keeping the summaries in memory too would take 2.3 GB for each scanner.
+reads. I first prefetched only its spans, 32 at a time, and one shard's scan went from 143 to 372 ms at the median and from 191 to 1,499 at p90: blocks that a cut divides are read
+backwards, which the kernel does not read ahead. With both prefetched 2 MiB ahead it took 273 ms against 202 (p90 754 against 430; one run each, side by side on a busy machine).
+A sixth of that is waiting for the disk; the slower decoding of format 3 is probably the rest. With one query a second the shard read 10 MB/s instead of 25. Keeping the summaries in memory too would take 2.3 GB for each scanner.
 
 ## The estimate
 

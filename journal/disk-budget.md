@@ -48,7 +48,30 @@ One shard at 5M readings/s (69 MB/s) with more replay than it can finish. The th
 queue with a burst of 1 s. Only the budget's limit on replay differs between the rows. The machine was busy (load 37 to 50), which
 the acknowledgement times mostly reflect, so only the emulated queue is given.
 
-RPTABLE
+| Emulated disk | Replay's limit | Queue p50 / p99 in two runs, ms | Replayed readings, millions |
+|---|---|---|---|
+| 78 MB/s | Commit delay only | 42 / 86 and 0 / 88 | 28 and 29 |
+| | Budget | 0 / 28 and 0 / 61 | 26 and 28 |
+| 100 MB/s | Commit delay only | 0 / 24; the other run lacked CPU | 57 |
+| | Budget | 0 / 20; the other run lacked CPU | 67 |
+
+So the budget by itself matters only where the old minimum exceeded what the disk had left, and it costs little replay.
+
+The whole cluster, on a quiet 32-core machine with one disk, seed 731, **one run each**. The later commit also has the
+[denser packing](packed-batches.md#format-3-every-series-is-a-run), summaries from memory, and 30 minutes of other work on the estimator.
+
+| | `31d02b9` | `dbbc6d1` |
+|---|---|---|
+| Storm: all writes to the device, MB/s | 350 | 300 |
+| Storm: reads, with one history query a second, MB/s | 91 to 136 | 41 to 112 |
+| Storm: log nodes' cores, scanners included | 7.9 | 8.8; the host withheld 1.6 cores |
+| Replay beside the storm: readings/s | 6.3M | 9.6M |
+| p99 freshness with / without replay, ms | 998 / 493; the host withheld 0.9 cores | 503 / 404 |
+| P12 | Violated | Held, at a ratio of 1.245 |
+
+The replay runs are `reconnect.toml` with `--set traffic.readings_per_s=2e7 --set traffic.process_count=10 --set duration_s=50 --set backlog.start_s=20`.
+The target of 290 MB/s is missed. One shard's figures put the log at 275 MB/s and history's summaries at 15, before any versions. Not measured
+beside the storm: the rebuild of an empty disk, a backup, and scrubbing.
 
 ## Limits
 

@@ -109,6 +109,9 @@ async def record_history(supervisor, system, directory):
         await asyncio.to_thread(run_command, "backup", config_path, location)
         await asyncio.to_thread(interrupt_backup, supervisor, location, 4)
 
+        await asyncio.to_thread(run_command, "log", "convert", config_path, location, directory / "converted")
+        assert list(directory.glob("converted/*.parquet"))
+
         record.new_answers = [await ask_questions(client, update, 2) for update in record.updates]
         await add_update()
         record.last_version = record.updates.pop().version
