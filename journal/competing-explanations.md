@@ -26,6 +26,9 @@ parameters as constants plus the variance that they add.
 solve drops or loosens whatever any of them doubts. It is unbiased under each of them, and the rank test and the covariances carry
 the consequences across areas, with P11 intact.
 
+**A lone step points at its sensor.** Two swapped Q sensors passed as two wrong reactances for 8 s, but a parameter causes no step.
+A reading that steps where at most four have costs 15 to blame. That fixed the one such instance of 228, and broke none.
+
 **Constant costs for discarded rows.** Frozen or obsolete readings agree with each other, so their marginal likelihood under
 independent errors is far too low, and a few good neighbours get blamed instead. Such hypotheses pay for the redundancy that they
 remove. Only noise and model-wide errors use the determinant of the gain matrix.
@@ -83,8 +86,12 @@ The rules were deleted together, because each depended on the verdicts of others
 
 ## What remains
 
+On seeds 750 to 977, run once after the last change, 11 of 228 instances have a false value for over 1 s (the longest 4.1 s), 4 a
+wrong past state, and 34 miss the coverage limit. None has a wrong breaker or energization for over 5 s. Mean coverage is 0.978.
+
 - A fault that leaves no residual is not searched for. If an unrelated contradiction lies within four branches, its false values are
-  not exempt: a tap before an unmeasured bus, a missing load between coarse sensors, a stuck status on a line without charging.
+  not exempt: a tap before an unmeasured bus, a missing load between coarse sensors, a stuck status on a line without charging,
+  a capacitor step at a bus without a Q sensor.
 - At low redundancy, errors in all parameters can look like one wrong reactance.
 - Under slow scans, a fault that looks like a change is believed until its neighbours have been scanned.
 - The level of the model hypothesis is estimated for each region, not for the whole grid.
