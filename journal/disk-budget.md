@@ -75,6 +75,8 @@ beside the storm: the rebuild of an empty disk, a backup, and scrubbing.
 
 ## Limits
 
+- Catching up takes longer. A replica that was paused for 6 s in one shard's storm had everything again after 5.1 s instead of 2.5 (one run each, side by
+  side at load 55). It acknowledges new entries meanwhile, but serves no frames.
 - The signal includes the writer thread's wait for a CPU. On a saturated machine background work therefore slows down too, which is
   right for replay but can starve archiving until the alarm.
 - A disk with a burst allowance gives no warning. The budget spends the allowance, and backs off only once syncs queue.
