@@ -91,6 +91,7 @@ class Process:
         return await self.call_stores(lambda: self.world.put_blob(data))
 
     async def get(self, key):
+        await asyncio.sleep(self.world.read_delay_s)
         return await self.call_stores(lambda: self.world.head if isinstance(key, str) else self.world.blobs[key])
 
     async def compare_and_swap(self, key, expected_revision, value):
@@ -193,6 +194,7 @@ class World:
         self.blocked_links, self.lost_shards, self.solve_duration_s = set(), set(), {}
         self.delivery_time_s = defaultdict(float)
         self.blobs, self.head, self.frame_delay_s = {}, None, 0.0
+        self.read_delay_s = 0.0
         self.commits, self.failures, self.leader = [], [], SEQUENCERS[0]
         for name in WORKERS + SEQUENCERS:
             self.start_process(name)

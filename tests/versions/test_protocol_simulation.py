@@ -225,3 +225,47 @@ def test_as_of_time_waits_for_gateways_that_stay_late():
     manifest = world.commits[-1][1]
     assert get_max_gap_s(world, 2) < 0.2
     assert 0.5 < world.commits[-1][0] + 1 - manifest.as_of_us / 1e6 < 1
+
+
+def test_lost_machine_delays_the_head_the_adoption_and_the_frames_at_the_same_time():
+    async def run_scenario(world):
+        world.solve_duration_s = dict.fromkeys(WORKERS, 0.2)
+        await asyncio.sleep(3 + world.generator.random())
+        world.inject_fault("isolate", world.generator.choice(WORKERS))
+        world.read_delay_s = world.frame_delay_s = 0.15  # Each request waits for its hedge.
+        await asyncio.sleep(2)
+
+    for seed in range(20):
+        world = run_simulation(run_scenario, seed)
+        check_safety(world)
+        assert get_max_gap_s(world, 2.5) <= 1.0, f"seed={seed}"
+
+
+def test_slow_first_attempt_of_a_term_is_not_abandoned():
+    async def run_scenario(world):
+        world.solve_duration_s = dict.fromkeys(WORKERS, 0.35)
+        await asyncio.sleep(5)
+        world.inject_fault("isolate", world.leader)
+        world.inject_fault("isolate", WORKERS[1])
+        world.solve_duration_s[WORKERS[0]] = 1.5
+        await asyncio.sleep(1)
+        world.solve_duration_s.clear()
+        await asyncio.sleep(2)
+
+    world = run_simulation(run_scenario, 0)
+    check_safety(world)
+    assert {len(manifest.parts) for time_s, manifest in world.commits if time_s > 5.1} == {2}
+
+
+def test_standby_continues_with_the_lag_of_the_leader():
+    async def run_scenario(world):
+        world.get_gateway_age_us = lambda as_of_us: max(as_of_us - int((world.loop.time() + 0.5) * 1e6), 0)
+        await asyncio.sleep(3)
+        world.inject_fault("crash", world.leader)
+        await asyncio.sleep(2)
+
+    world = run_simulation(run_scenario, 0)
+    check_safety(world)
+    ages_s = [time_s + 1 - manifest.as_of_us / 1e6 for time_s, manifest in world.commits if time_s > 3.1]
+    assert len(ages_s) > 10
+    assert min(ages_s) > 0.5

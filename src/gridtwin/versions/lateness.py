@@ -72,6 +72,11 @@ class LagController:
         self.extra_lag_us, self._hold_s, self._held_until_s = 0, MIN_HOLD_S, -math.inf
         self._discard_count = 0
 
+    def adopt_lag(self, now_s: float, extra_lag_us: int) -> None:
+        """Continue with the leading sequencer's `extra_lag_us`, so that a takeover meets no late gateways."""
+        self._attempts.clear()
+        self.extra_lag_us, self._held_until_s = extra_lag_us, now_s + MIN_HOLD_S if extra_lag_us else -math.inf
+
     def record_attempt(self, now_s: float, extra_lag_us: int, histograms: Iterable[list[int]]) -> bool:
         """Update `extra_lag_us`, and return whether the attempt's frames were complete enough to be published.
 

@@ -102,6 +102,9 @@ class WorkerHeartbeat(msgspec.Struct):
 class SequencerHeartbeat(msgspec.Struct):
     term: int
     version: int = 0
+    extra_lag_us: int = 0
+    attempt_duration_s: float | None = None
+    """The median. A standby starts its term with this and with `extra_lag_us`."""
 
 
 class PartStored(msgspec.Struct):

@@ -139,10 +139,10 @@ class Sequencer:
             is_stalled = self._running_s - min(self._commit_started_at_s, self._worker_heard_at_s) > STALL_TIMEOUT_S
             if self._is_leader and not is_stalled and self._running_s - heartbeat_at_s >= HEARTBEAT_INTERVAL_S:
                 heartbeat_at_s = self._running_s
+                lag_us, duration_s = self._lag_controller.extra_lag_us, self._get_usual_duration_s()
+                heartbeat = SequencerHeartbeat(self._writer.head.term, self._witness.version, lag_us, duration_s)
                 for address in peers:
-                    self._context.peers.get(address).notify(
-                        SequencerHeartbeat(self._writer.head.term, self._witness.version)
-                    )
+                    self._context.peers.get(address).notify(heartbeat)
 
     async def _check_returning_workers(self) -> None:
         """A standby checks too, so that it starts its term with the same workers."""
@@ -175,6 +175,8 @@ class Sequencer:
     async def _lead(self) -> None:
         logger.info("sequencer_term_started", term=self._writer.head.term)
         self._is_leader = True
+        # The machine of the last leader may have had a worker too, whose areas now start cold.
+        self._abandoned_count = 1
         generation = failure_count = 0
         while workers := self._select_workers():
             generation += 1
@@ -184,14 +186,16 @@ class Sequencer:
             model_hash = self._change.model_hash if self._change else self._get_model_hash()
             starter = asyncio.create_task(self._start_attempts(generation, workers, model_hash))
             try:
+                if generation > 1:
+                    # Workers also fail the attempts of a leader that has been replaced without noticing. The attempt
+                    # runs meanwhile, because a lost machine may have taken an etcd member with it.
+                    await self._writer.confirm_term()
                 await self._commit_attempts(workers)
             finally:
                 starter.cancel()
             if self._change is not None:
                 logger.warning("model_activation_failed", model_hash=model_hash)
                 self.changes.record_failure(self._change, self._running_s)
-            # Workers also fail the attempts of a leader that has been replaced without noticing.
-            await self._writer.confirm_term()
             failure_count = failure_count + 1 if self._writer.revision == revision else 0
             if failure_count > 2:
                 await asyncio.sleep(FAILURE_BACKOFF_S)
@@ -243,12 +247,14 @@ class Sequencer:
             while not attempt.is_solved or len(self._attempts) >= MAX_OPEN_ATTEMPTS:
                 await self._wait_for_change()
 
+    def _get_usual_duration_s(self) -> float:
+        return statistics.median(self._attempt_durations_s) if self._attempt_durations_s else INITIAL_DURATION_S
+
     def _get_deadline_s(self) -> float:
         """Allow a multiple of the usual duration, doubled by each consecutive failure so that progress is certain."""
-        usual_s = statistics.median(self._attempt_durations_s) if self._attempt_durations_s else INITIAL_DURATION_S
         # Every worker starts all of its areas cold with a new model.
         doubling_count = self._abandoned_count + (self._change is not None)
-        timeout_s = max(MIN_ATTEMPT_TIMEOUT_S, 4 * usual_s) * 2.0 ** min(doubling_count, 10)
+        timeout_s = max(MIN_ATTEMPT_TIMEOUT_S, 4 * self._get_usual_duration_s()) * 2.0 ** min(doubling_count, 10)
         return self._running_s + min(timeout_s, MAX_ATTEMPT_TIMEOUT_S)
 
     async def _commit_attempts(self, workers: list[str]) -> None:
@@ -352,6 +358,9 @@ class Sequencer:
         self._witness.record_version(message.version)
         if message.term >= self._writer.head.term:
             self._leader_heard_at_s = self._running_s
+            if not self._is_leader and message.attempt_duration_s is not None:
+                self._attempt_durations_s.append(message.attempt_duration_s)
+                self._lag_controller.adopt_lag(self._get_time_s(), message.extra_lag_us)
 
     def _get_status(self) -> dict[str, object]:
         status: dict[str, object] = {"is_leader": self._is_leader, "term": self._writer.head.term}

@@ -171,10 +171,13 @@ class Worker:
             async with asyncio.timeout(MAX_ATTEMPT_TIMEOUT_S):
                 # Both locks are fair, so attempts fetch and solve in the order of their numbers.
                 async with generation.fetch_lock:
-                    await self._adopt_base(generation)
-                    frames, cuts = await generation.model.fetcher.fetch_frames(
+                    fetch = generation.model.fetcher.fetch_frames(
                         request.as_of_us, generation.cuts, report_delay, is_first=request.generation is not None
                     )
+                    if generation.base is None:
+                        frames, cuts = await fetch
+                    else:  # After the loss of a machine, each of the two can wait for a hedge.
+                        (frames, cuts), _ = await asyncio.gather(fetch, self._adopt_base(generation))
                     generation.cuts = cuts
                 async with self._solve_lock:
                     if self._searching is not None:
