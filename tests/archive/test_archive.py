@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import shutil
 import sqlite3
+import threading
 from pathlib import Path
 
 import pytest
@@ -22,7 +23,7 @@ from gridtwin.metadata.memory import MemoryStore
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.operator import AuditRecord
 from tests.archive.support import NAMES, append_segments, archive_all, check_payloads, list_local_files
-from tests.log.harness import LogCluster, flip_byte, retry_call, wait_until
+from tests.log.harness import TIMEOUT_S, LogCluster, flip_byte, retry_call, wait_until
 
 
 def create_cluster(directory, **settings):
@@ -231,3 +232,28 @@ def test_archived_audit_files_are_still_read(tmp_path, monkeypatch):
         assert files.list_checksums() == checksums
     assert [path.name for path in tmp_path.glob("api-0/*.jsonl")] == ["audit.jsonl"]
     assert [record.id for record in files.read_records(audit_files.AuditQuery(10))] == list("dcba")
+
+
+async def test_a_segment_that_expires_during_its_upload_leaves_no_object(tmp_path, monkeypatch):
+    monkeypatch.setattr(archiver, "MIN_RETENTION_STEP_S", 0.1)
+    is_uploading, may_finish, finished_segments = threading.Event(), threading.Event(), []
+    store_segment = Archive.store_segment
+
+    def store_slowly(archive, segment, file):
+        is_uploading.set()
+        may_finish.wait(TIMEOUT_S)
+        finished_segments.append(archived := store_segment(archive, segment, file))
+        return archived
+
+    monkeypatch.setattr(Archive, "store_segment", store_slowly)
+    async with create_cluster(tmp_path, retention_s=0.0) as cluster:
+        await cluster.append("a0", b"reading", 1)
+        await cluster.wait_until_replicated(*NAMES)
+        await cluster.seal(*NAMES)
+        await wait_until(is_uploading.is_set)
+        cluster.retention_state = RetentionState(MAX_TIME_US, [])
+        await asyncio.sleep(0.3)
+        for name in NAMES:
+            await cluster.services[name].archiver.expire_segments()
+        may_finish.set()
+        await wait_until(lambda: finished_segments and not list(tmp_path.glob("archive/shard-0/live/*")))

@@ -4,11 +4,14 @@ import asyncio
 import base64
 import hashlib
 from collections import Counter
+from unittest.mock import MagicMock
 
 import pytest
 from aiohttp import web
+from xxhash import xxh3_64_intdigest
 
 from gridtwin.errors import UnavailableError
+from gridtwin.log.budget import DiskBudget
 from gridtwin.log.object_stores import MissingObjectError, VerifiedObjects, open_object_store
 from tests.archive.support import NAMES, append_segments, archive_all, check_payloads
 from tests.log.harness import LogCluster
@@ -77,3 +80,15 @@ async def test_status_403_means_missing_only_while_the_marker_is_readable(strict
         assert not isinstance(raised.value, MissingObjectError)
 
     await asyncio.to_thread(use_bucket)
+
+
+async def test_transfers_that_use_no_local_disk_leave_its_budget_unused(strict_bucket, monkeypatch):
+    objects, budget = VerifiedObjects([open_object_store("s3://bucket/grid", strict_bucket[0])]), DiskBudget()
+    monkeypatch.setattr(budget, "reserve_chunk", reserve_chunk := MagicMock())
+    data = bytes(600_000)
+    await asyncio.to_thread(objects.create_markers)
+    await budget.run_in_thread(objects.write_bytes, "key", data)
+    assert not reserve_chunk.called
+    await budget.run_in_thread(objects.read_bytes, "key", xxh3_64_intdigest(data))
+    assert reserve_chunk.called
+    budget.close()

@@ -4,7 +4,7 @@ import asyncio
 import bisect
 import contextlib
 import time
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -71,6 +71,8 @@ class Archiver:
         self._config = config
         self._fetch_state = fetch_state
         self._upload_lock = asyncio.Lock()
+        self._busy_keys: set[tuple[int, int]] = set()
+        """The segments that are being uploaded or deleted. An upload during a deletion would leave its objects."""
         self._retention_step = 0
         self._pending_state: RetentionState | None = None
         self._check_due_s = 0.0
@@ -138,11 +140,25 @@ class Archiver:
                     bisect.bisect_left(pinned, (segment.stream_id, index))
                     for index in (segment.first_index, segment.end_index)
                 )
-                if start < end or segment.end_index > self._replica.core.streams[segment.stream_id].visible_count:
-                    kept_count += 1
-                else:
-                    await asyncio.to_thread(self._delete_segment, segment)
-                    metrics.SEGMENT_OPERATIONS.labels("expire").inc()
+                is_visible = segment.end_index <= self._replica.core.streams[segment.stream_id].visible_count
+                with self._claim_segment(segment) as is_claimed:
+                    if start < end or not is_visible or not is_claimed:
+                        kept_count += 1
+                    else:
+                        await asyncio.to_thread(self._delete_segment, segment)
+                        metrics.SEGMENT_OPERATIONS.labels("expire").inc()
+
+    @contextlib.contextmanager
+    def _claim_segment(self, segment: Segment) -> Iterator[bool]:
+        """Yield False if another task is uploading or deleting `segment`."""
+        if (key := (segment.stream_id, segment.first_index)) in self._busy_keys:
+            yield False
+            return
+        self._busy_keys.add(key)
+        try:
+            yield True
+        finally:
+            self._busy_keys.remove(key)
 
     def _delete_segment(self, segment: Segment) -> None:
         """The objects go first, so that a crash leaves none that no catalog names."""
@@ -209,7 +225,10 @@ class Archiver:
     async def _upload_segment(self, archive: Archive, segment: Segment) -> None:
         store = self._store
         async with self._upload_lock:
-            if await asyncio.to_thread(store.catalog.find_segment, segment.stream_id, segment.first_index) == segment:
+            with self._claim_segment(segment) as is_claimed:
+                key = segment.stream_id, segment.first_index
+                if not is_claimed or await asyncio.to_thread(store.catalog.find_segment, *key) != segment:
+                    return
                 await self._require_safe_archive(archive)
                 checked = await self._run_transfer(store.add_file_checksum, segment)
                 with store.get_sealed_path(segment).open("rb") as file:

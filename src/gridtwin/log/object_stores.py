@@ -12,9 +12,10 @@ from pathlib import Path
 from typing import IO, Protocol
 from urllib.parse import urlsplit
 
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64, xxh3_64_intdigest
 
 from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.log.budget import CHUNK_BYTES
 from gridtwin.log.segment import CorruptSegmentError, copy_chunks, drop_cached_pages
 from gridtwin.runtime.files import sync_directory
 
@@ -175,10 +176,10 @@ class S3ObjectStore:
         from botocore.exceptions import ClientError
 
         # With Object Lock, S3 refuses an upload without Content-MD5, and keeps every replaced version.
-        digest = hashlib.md5(usedforsecurity=False)
         options = {} if may_replace else {"IfNoneMatch": "*"}
         with self._translate_errors():
-            copy_chunks(source, digest.update)
+            # The caller has just read `source` for its checksum, so this reads the page cache and is not paced.
+            digest = hashlib.file_digest(source, lambda: hashlib.md5(usedforsecurity=False))  # type: ignore[arg-type]
             source.seek(0)
             options["ContentMD5"] = base64.b64encode(digest.digest()).decode()
             try:
@@ -271,5 +272,14 @@ def _copy_object(
     store: ObjectStore, key: str, checksum: int, write_chunk: Callable[[bytes], object] | None = None
 ) -> None:
     with store.open_object(key) as source:
-        if copy_chunks(source, write_chunk) != checksum:
+        # Verifying a remote object uses no local disk, so it does not draw on the disk's budget.
+        is_paced = write_chunk is not None or store.find_path(key) is not None
+        if (copy_chunks(source, write_chunk) if is_paced else _compute_checksum(source)) != checksum:
             raise CorruptSegmentError(f"object {key} in {store.location} fails its checksum")
+
+
+def _compute_checksum(source: IO[bytes]) -> int:
+    digest = xxh3_64()
+    while chunk := source.read(CHUNK_BYTES):
+        digest.update(chunk)
+    return digest.intdigest()
