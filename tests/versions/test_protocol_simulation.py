@@ -269,3 +269,20 @@ def test_standby_continues_with_the_lag_of_the_leader():
     ages_s = [time_s + 1 - manifest.as_of_us / 1e6 for time_s, manifest in world.commits if time_s > 3.1]
     assert len(ages_s) > 10
     assert min(ages_s) > 0.5
+
+
+def test_takeover_after_an_election_of_the_metadata_store_needs_one_read():
+    async def run_scenario(world):
+        await asyncio.sleep(2)
+        version_count = len(world.commits)
+        while len(world.commits) == version_count:
+            await asyncio.sleep(0.001)
+        world.solve_duration_s = dict.fromkeys(WORKERS, 0.25)
+        await asyncio.sleep(0.2)
+        world.inject_fault("isolate", world.leader)
+        world.read_delay_s, world.first_leader = 0.3, world.leader
+        await asyncio.sleep(0.5)
+
+    for seed in range(10):
+        world = run_simulation(run_scenario, seed)
+        assert world.leader != world.first_leader, f"seed={seed}"

@@ -94,6 +94,8 @@ class Sequencer:
         """Stands still while this process is paused or starved, so that it then suspects nobody."""
         self._is_leader = False
         self._leader_heard_at_s = 0.0
+        self._leader_position: tuple[int, int] | None = None
+        """The term and version of the leader's last heartbeat."""
         self._commit_started_at_s = math.inf
         self._worker_heard_at_s = 0.0
         self._attempts: deque[_Attempt] = deque()
@@ -165,6 +167,8 @@ class Sequencer:
                 revision = -1
                 continue
             await self._writer.read_head()
+            if (self._writer.head.term, self._writer.head.get_newest_version()) == self._leader_position:
+                revision = self._writer.revision  # No second read is needed to show that it has not committed.
             if revision not in (-1, self._writer.revision):
                 self._leader_heard_at_s = self._running_s - 2 * HEARTBEAT_INTERVAL_S
             elif revision != -1 and self._running_s - self._leader_heard_at_s >= timeout_s and self._select_workers():
@@ -357,7 +361,7 @@ class Sequencer:
     def _handle_sequencer_heartbeat(self, message: SequencerHeartbeat) -> None:
         self._witness.record_version(message.version)
         if message.term >= self._writer.head.term:
-            self._leader_heard_at_s = self._running_s
+            self._leader_heard_at_s, self._leader_position = self._running_s, (message.term, message.version)
             if not self._is_leader and message.attempt_duration_s is not None:
                 self._attempt_durations_s.append(message.attempt_duration_s)
                 self._lag_controller.adopt_lag(self._get_time_s(), message.extra_lag_us)
