@@ -32,7 +32,14 @@ from gridtwin.runtime.files import sync_directory
 from gridtwin.runtime.launcher import bind_to_parent, get_module_command
 from gridtwin.runtime.logs import configure_logging
 from gridtwin.runtime.monitoring import serve_monitoring
-from gridtwin.runtime.process import CLOCK_OFFSET_VARIABLE, freeze_heap, lower_priority, raise_open_file_limit
+from gridtwin.runtime.process import (
+    BACKGROUND_NICENESS,
+    CLOCK_OFFSET_VARIABLE,
+    HISTORY_NICENESS,
+    freeze_heap,
+    lower_priority,
+    raise_open_file_limit,
+)
 from gridtwin.runtime.security import Security
 from gridtwin.runtime.status import GetNodeStatus, PrepareRestart, ProcessStatus, RestartNode, get_release
 
@@ -46,7 +53,7 @@ ROLE_MODULES: dict[Role, str] = {
     "metadata": "gridtwin.metadata.node",
     "etcd": "gridtwin.metadata.etcd_member",
 }
-BACKGROUND_ROLES = ("history", "whatif")
+ROLE_NICENESS = {"history": HISTORY_NICENESS, "whatif": BACKGROUND_NICENESS}
 STORE_ROLES = ("metadata", "etcd")
 CHILDLESS_ROLES = ("worker", "sequencer", "metadata")
 SHUTDOWN_TIMEOUT_S = 4.0
@@ -209,8 +216,8 @@ def run_node_process(config_path: Path, name: str) -> None:
     node = config.get_node(name)
     configure_logging(name)
     open_file_limit = raise_open_file_limit()
-    if node.role in BACKGROUND_ROLES:
-        lower_priority()
+    if node.role in ROLE_NICENESS:
+        lower_priority(ROLE_NICENESS[node.role])
     gc.set_threshold(*GC_THRESHOLDS)
     logger.info("node_starting", role=node.role, address=str(node.rpc_address), open_file_limit=open_file_limit)
     uvloop.run(_serve_and_exit(config, node))

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from gridtwin.arrays import ByteArray, FloatArray, RecordArray
+from gridtwin.arrays import FloatArray, RecordArray
 from gridtwin.estimation.boundary.blocks import Boundary, BoundaryBlock
 from gridtwin.estimation.explanations import residuals
 from gridtwin.estimation.explanations.evidence import Evidence
@@ -17,6 +17,7 @@ from gridtwin.estimation.measurements.frames import normalize_frame
 from gridtwin.estimation.measurements.settings import ReportedSettings
 from gridtwin.estimation.network import breakers, islands, layout, physics, ties
 from gridtwin.estimation.network.layout import Structure
+from gridtwin.estimation.network.snapshot import TableSnapshot
 from gridtwin.estimation.network.tables import TableBuilder, set_branch_parameters
 from gridtwin.estimation.parameters import LATE_GATEWAY_AGE_US, MISFIT_SIGMAS, URGENT_SIGMAS
 from gridtwin.estimation.publication import relaxation
@@ -24,7 +25,7 @@ from gridtwin.estimation.publication.settings import SettingLabeller
 from gridtwin.estimation.publication.states import StateBuilder
 from gridtwin.estimation.rounds import Change, Round
 from gridtwin.estimation.solver import convergence, critical, sparse, starts
-from gridtwin.estimation.solver.structure_cache import StructureCache
+from gridtwin.estimation.solver.structure_cache import RETAINED_STRUCTURE_COUNT, StructureCache
 from gridtwin.estimation.solver.variances import Variances
 from gridtwin.model.frame import NO_AGE_US, Frame
 from gridtwin.model.state import State, create_unknown_state
@@ -60,7 +61,7 @@ class Area:
     ) -> None:
         partition = system.partition
         self.index = area
-        self._builder = builder
+        self._builder, self._base_mva = builder, system.grid.base_mva
         self._max_residual = MAX_TRUSTED_SIGMAS if rejects_bad_data else np.inf
         self._rejects_bad_data = rejects_bad_data
         self.tables, self._quantity_map, self._boundary_buses = builder.create_tables(area)
@@ -82,7 +83,7 @@ class Area:
         self._scores = np.zeros(len(self.tables.rows), np.float32)
         self._tie_slots = self.tables.ends["tie_slot"][self.tables.tie_ends]
         self._far_areas = boundary.slot_area[boundary.far_slot[self._tie_slots]]
-        self._initial_tables: list[tuple[ByteArray, ByteArray]] = []
+        self._initial_tables: TableSnapshot | None = None
         gateways = slice(partition.gateway_start[area], partition.gateway_start[area + 1] + 1)
         self._gateway_sensor_start = np.array(system.gateway_sensor_start[gateways], np.int32)
         self._states = StateBuilder(system, builder, area, self.tables, self._quantity_map)
@@ -105,18 +106,15 @@ class Area:
         self._relaxation = relaxation.Relaxation(self.tables, self._gateway_count)
         self._variances = Variances(self.tables, self.block, self.index)
 
+    def prepare_structures(self) -> None:
+        self._structures.prepare_structures()
+
     def reset(self) -> None:
         """Forget every estimate and verdict."""
-        if not self._initial_tables:
-            initial = self._builder.create_tables(self.index)[0]
-            pairs = zip(self.tables, initial, strict=True)
-            self._initial_tables = [
-                (a.view(np.uint8), b.view(np.uint8))
-                for a, b in pairs
-                if isinstance(a, np.ndarray) and isinstance(b, np.ndarray)
-            ]
-        for array, content in self._initial_tables:
-            array[:] = content
+        if self._initial_tables is None:
+            self._initial_tables = TableSnapshot(self.tables, self._builder.create_tables(self.index)[0])
+        self._initial_tables.restore_tables()
+        self._structures.evict_structures(RETAINED_STRUCTURE_COUNT)
         self._clear_history()
 
     @property
@@ -128,6 +126,9 @@ class Area:
         voltage = state.buses["value"][:, [1, 0]] * [np.pi / 180, 1]
         is_known = np.isfinite(voltage).all(axis=1) & (voltage[:, 1] > readings.MIN_VOLTAGE_PU)
         tables.estimate_point[: tables.own_count][is_known] = voltage[is_known]
+        # Without their flows, the differences between the angles would be taken for a resynchronization and removed.
+        flows = state.branches["value"][:, :4].reshape(-1, 2) / self._base_mva
+        np.copyto(tables.estimate_point[len(tables.buses) :][: len(flows)], flows, where=np.isfinite(flows))
         self._is_flat = self._is_cold = self._is_cold and bool(is_known.mean() < 0.5)
         self._needs_screening = True
         self._states.adopt_state(state)
@@ -352,7 +353,8 @@ class Area:
             error = max(error, residual)  # No single reading is to blame, so this is a false solution.
         is_converged = fraction == 1 and error < (convergence.SETTLED_SIGMAS if may_defer else TOLERANCE_SIGMAS)
         is_testable = is_converged or (error < 0.2 * score and current.is_settled)
-        if self._is_cold and not current.is_live and not starts.can_solve_alone(tables):
+        has_misfit = score > 0 or misfit > MISFIT_SIGMAS
+        if has_misfit and self._is_cold and not current.is_live and not starts.can_solve_alone(tables):
             # Without flow readings, residuals come from wherever the flat start has not converged yet.
             is_testable = (is_converged and current.is_settled) or current.index >= 2 * starts.MAX_APPROACH_ROUND_COUNT
         else:

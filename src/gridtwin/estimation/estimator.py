@@ -88,12 +88,12 @@ class Estimator:
         self._neighbours = np.unique(np.stack([boundary.slot_area, boundary.slot_area[boundary.far_slot]]), axis=1)
 
     def prepare(self, areas: Iterable[int]) -> None:
-        """Build the tables and elimination orders of `areas`, so that they can move here without delay."""
+        """Build the tables and matrix structures of `areas`, so that they can move here without delay."""
         from gridtwin.estimation.warmup import warm_up_kernels  # It runs an Estimator itself.
 
         warm_up_kernels()
         for area in areas:
-            self.get_area(int(area))
+            self.get_area(int(area)).prepare_structures()
 
     def adopt(self, area: int, state: State) -> None:
         """Seed the warm start of `area` from its last published state."""

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, RecordArray
+from gridtwin.arrays import BoolArray, FloatArray, RecordArray
 from gridtwin.estimation.parameters import MARGIN
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import BUS_COLUMNS, Label, Reason, State
@@ -26,6 +26,7 @@ MIN_SIGMA_SHARE = 0.5
 ANGLE_COLUMN = BUS_COLUMNS.index("angle_deg")
 """Angles are not compared, because those of an island turn."""
 REASONS_WITHOUT_READING = (Reason.NO_FRAME, Reason.DETERMINED, Reason.UNOBSERVABLE, Reason.NO_EVIDENCE)
+_LACKS_READING = np.isin(np.arange(256), REASONS_WITHOUT_READING)
 
 
 def is_surrounded(time_us: int, as_of_times_us: Sequence[int]) -> bool:
@@ -57,7 +58,7 @@ def _find_comparable_areas(system: System, past: State, versions: Sequence[State
     for name, row_area in (("buses", bus_area), ("branches", end_area[:, 0])):
         is_new = getattr(past, name)["label"] == Label.OBSERVED
         for version in versions:
-            is_new &= np.isin(getattr(version, name)["reason"], REASONS_WITHOUT_READING)
+            is_new &= _LACKS_READING[getattr(version, name)["reason"]]
         has_evidence[row_area[is_new.any(axis=1)]] = True
     # A position may have been reported too briefly to be in any of the versions.
     name = "last_report_position"
@@ -69,19 +70,24 @@ def _find_comparable_areas(system: System, past: State, versions: Sequence[State
 
 def _widen_sigmas(past: RecordArray, versions: Sequence[RecordArray], is_comparable: BoolArray) -> None:
     """Each version is a rival explanation, and a sigma must cover the nearest, as in the estimator."""
-    value, sigma, covering_sigma = past["value"].copy(), past["sigma"].copy(), np.full(past.shape, np.inf)
-    for version in versions:
-        distance = np.abs(value - version["value"])
-        distance[distance <= AGREEMENT_SIGMAS * np.hypot(sigma, version["sigma"])] = 0.0
-        needed_sigma = np.maximum(distance / math.sqrt(MARGIN), MIN_SIGMA_SHARE * version["sigma"])
-        np.fmin(covering_sigma, needed_sigma, out=covering_sigma)
-    is_exact = np.isin(past["reason"], (Reason.DE_ENERGIZED, Reason.BREAKER_OPEN))
-    is_unconfirmed = is_comparable & (covering_sigma > sigma)
-    if is_exact.any():
-        is_unconfirmed[is_exact] &= np.all([version["value"][is_exact] != value[is_exact] for version in versions], 0)
-    past["sigma"][is_unconfirmed] = covering_sigma[is_unconfirmed]
+    # Nearly every value is confirmed by the first version, so the others are compared only with the rest.
+    cells = np.nonzero(is_comparable & ~(_compute_covering_sigmas(past, versions[0]) <= past["sigma"]))
+    selected, rivals = past[cells], [version[cells] for version in versions]
+    covering_sigma = np.fmin.reduce([_compute_covering_sigmas(selected, rival) for rival in rivals], initial=np.inf)
+    is_exact = np.isin(selected["reason"], (Reason.DE_ENERGIZED, Reason.BREAKER_OPEN))
+    is_unconfirmed = covering_sigma > selected["sigma"]
+    is_unconfirmed &= ~is_exact | np.all([rival["value"] != selected["value"] for rival in rivals], axis=0)
+    selected["sigma"][is_unconfirmed] = covering_sigma[is_unconfirmed]
     is_withheld = is_unconfirmed & (is_exact | np.isinf(covering_sigma))
-    past[is_withheld] = (np.nan, np.nan, Label.UNKNOWN, Reason.CONTRADICTED, 0)
+    selected[is_withheld] = (np.nan, np.nan, Label.UNKNOWN, Reason.CONTRADICTED, 0)
+    past[cells] = selected
+
+
+def _compute_covering_sigmas(past: RecordArray, version: RecordArray) -> FloatArray:
+    """Return the least sigma with which `version` confirms each value, or NaN where either is unknown."""
+    distance, sigma = np.abs(past["value"] - version["value"]), version["sigma"]
+    distance *= distance**2 > AGREEMENT_SIGMAS**2 * (past["sigma"] ** 2 + sigma**2)
+    return np.asarray(np.maximum(distance / math.sqrt(MARGIN), MIN_SIGMA_SHARE * sigma))
 
 
 def _withhold_states(past: RecordArray, versions: Sequence[RecordArray], name: str, is_comparable: BoolArray) -> None:

@@ -29,15 +29,19 @@ from gridtwin.protocol.operator import ErrorDetail
 from gridtwin.rollout.per_model import SPARE_LIFETIME_S
 from gridtwin.runtime.logs import configure_logging
 from gridtwin.runtime.pipes import open_reply_stream, read_message, write_message
-from gridtwin.runtime.process import lower_priority, raise_open_file_limit, release_freed_memory, retain_freed_memory
+from gridtwin.runtime.process import (
+    HISTORY_NICENESS,
+    lower_priority,
+    raise_open_file_limit,
+    release_freed_memory,
+    retain_freed_memory,
+)
 from gridtwin.telemetry.columns import encode_columns, get_array_bytes
 from gridtwin.telemetry.layout import TableLayout
 
 QUERY_INDEX_TIME_S = 1.0
 """After this time, a request for breaker events lets other scans run."""
 MAX_MODEL_COUNT = 3
-NICENESS = 6
-"""A fifth of a busy core. The niceness of other background work would leave 3%, in which no query is answered."""
 
 
 def _count_disk_bytes() -> int:
@@ -158,7 +162,7 @@ def serve_jobs(settings: ScannerSettings, ring: RingReader) -> None:
 
 if __name__ == "__main__":
     signal.signal(signal.SIGINT, signal.SIG_IGN)
-    lower_priority(NICENESS)
+    lower_priority(HISTORY_NICENESS)
     retain_freed_memory()
     configure_logging("history-scanner")
     serve_jobs(msgspec.json.decode(sys.argv[1], type=ScannerSettings), RingReader(int(sys.argv[2])))

@@ -5,11 +5,11 @@ import contextlib
 import gc
 import time
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import fields
 from functools import partial
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 import structlog
@@ -50,6 +50,8 @@ STAGES = ("queue", "frames", "estimate", "store")
 
 STAGE_SECONDS = Histogram("gridtwin_history_stage_seconds", "Time of each stage of a new past state", ["stage"])
 
+Result = TypeVar("Result")
+
 logger = structlog.get_logger()
 
 
@@ -59,12 +61,19 @@ class PastEstimator:
     def __init__(self, system: System) -> None:
         self._system = system
         self._estimator = Estimator(system, is_exact=False)
+        self._is_reset = False
 
     def prepare(self) -> None:
-        """Build the matrix structures of a silent and of the normal grid, so that time and memory are level."""
+        """Estimate a grid without readings and build the usual matrix structures, so that time and memory are level."""
+        self.estimate_state(_create_normal_frames(self._system), 1)
+        self.reset()
         self._estimator.prepare(range(self._system.partition.area_count))
-        for evidence in (Evidence.NONE, Evidence.FRESH):
-            self.estimate_state(_create_normal_frames(self._system, evidence), 1)
+
+    def reset(self) -> None:
+        """Forget the previous estimate now, which the next one otherwise does first."""
+        if not self._is_reset:
+            self._estimator.reset()
+            self._is_reset = True
 
     def estimate_state(
         self,
@@ -79,13 +88,12 @@ class PastEstimator:
         `earlier_frames`, from EARLIER_FRAME_AGE_US before `time_us`, show which sensors have stepped or are frozen.
         `surrounding` holds the versions at COMPARISON_OFFSETS_US from it, or none.
         """
-        self._estimator.reset()
+        self.reset()
+        self._is_reset = False
         self._estimator.record_earlier_frames(time_us - EARLIER_FRAME_AGE_US, earlier_frames or {})
         whole = estimate_frames(self._system, [frames[area] for area in sorted(frames)], time_us, self._estimator)
-        for version_state in published:
-            if np.isfinite(version_state.buses["sigma"][:, 0]).mean() > 0.5:
-                add_lag_variances(whole, version_state)
-                break
+        if (version_state := next(filter(_knows_most_voltages, published), None)) is not None:
+            add_lag_variances(whole, version_state)
         if versions := list(surrounding):
             widen_unconfirmed_values(self._system, whole, versions)
         answer = EncodedAreas([], [])
@@ -103,6 +111,10 @@ class _ModelEstimator:
         self._model_hash = system.content_hash
         self._estimator: PastEstimator | None = PastEstimator(system)
         self._estimator.prepare()
+
+    def reset(self) -> None:
+        if self._estimator is not None:
+            self._estimator.reset()
 
     def estimate_state(self, system: System, *arguments: Any) -> EncodedAreas:
         """`arguments` are those of `PastEstimator.estimate_state`."""
@@ -174,24 +186,17 @@ class PastStates:
                 message = f"the past state was queued for {wait_s:.1f} s; expected at most {MAX_QUEUE_WAIT_S:g} s"
                 raise UnavailableError(message, RETRY_DELAY_S)
             system = await self._reader.load_model(manifest, time_us)
-            (frames, _), earlier_frames, published, surrounding = await asyncio.gather(
+            # The estimator's thread resets its tables and decodes the versions while the shards scan.
+            (frames, _), earlier_frames, published, surrounding, _ = await asyncio.gather(
                 self._scans.fetch_frames(system.content_hash, manifest, time_us, range(self._area_count)),
                 self._fetch_earlier_frames(system.content_hash, manifest, time_us),
-                self._read_published_versions(system.content_hash, manifest, time_us),
+                self._read_published_version(system.content_hash, manifest, time_us),
                 self._read_surrounding_versions(system.content_hash, manifest, time_us),
+                self._run_in_thread(self._estimator.reset),
             )
             times_s.append(time.monotonic())
-            # The versions are decoded in the estimator's thread, and only as far as they are used.
-            arguments = (
-                frames,
-                time_us,
-                map(_decode_version, published),
-                earlier_frames,
-                map(_decode_version, surrounding),
-            )
-            answer = await asyncio.get_running_loop().run_in_executor(
-                self._executor, self._estimator.estimate_state, system, *arguments
-            )
+            arguments = frames, time_us, published, earlier_frames, surrounding
+            answer = await self._run_in_thread(self._estimator.estimate_state, system, *arguments)
             times_s.append(time.monotonic())
         stored = await self._answers.put_answer(key, encode_record(answer))
         durations_s = dict(zip(STAGES, np.diff([*times_s, time.monotonic()]).round(3).tolist(), strict=True))
@@ -207,10 +212,15 @@ class PastStates:
             return {}
         return (await self._scans.fetch_frames(model_hash, manifest, earlier_us, range(self._area_count)))[0]
 
-    async def _read_published_versions(
-        self, model_hash: str, manifest: Manifest, time_us: int
-    ) -> list[list[AreaRecord]]:
-        """Return those with the model among the version that was current at `time_us` and that of `manifest`."""
+    async def _run_in_thread(self, function: Callable[..., Result], *arguments: Any) -> Result:
+        return await asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
+
+    async def _read_version(self, manifest: Manifest) -> State:
+        records = await self._reader.read_areas(manifest, range(self._area_count))
+        return await self._run_in_thread(_decode_version, records)
+
+    async def _read_published_version(self, model_hash: str, manifest: Manifest, time_us: int) -> list[State]:
+        """Return the first usable one, if any, of the version that was current at `time_us` and that of `manifest`."""
         manifests = [manifest]
         with contextlib.suppress(NotFoundError):
             current = await self._reader.find_version_at(time_us)
@@ -220,36 +230,39 @@ class PastStates:
             ):
                 current = await self._reader.get_manifest(current.version + 1)
             manifests.insert(0, current)
-        areas = range(self._area_count)
-        return [await self._reader.read_areas(item, areas) for item in manifests if item.model_hash == model_hash]
+        for item in manifests:
+            if item.model_hash == model_hash and _knows_most_voltages(state := await self._read_version(item)):
+                return [state]
+        return []
 
-    async def _read_surrounding_versions(
-        self, model_hash: str, manifest: Manifest, time_us: int
-    ) -> list[list[AreaRecord]]:
+    async def _read_surrounding_versions(self, model_hash: str, manifest: Manifest, time_us: int) -> list[State]:
         """Return the versions up to `manifest` that were current at COMPARISON_OFFSETS_US from `time_us`, or none."""
         find_version = partial(self._reader.find_version_near, tolerance_us=VERSION_TOLERANCE_US, head=manifest)
         with contextlib.suppress(NotFoundError):
             found = await asyncio.gather(*(find_version(time_us + offset_us) for offset_us in COMPARISON_OFFSETS_US))
             manifests = [item for item in found if item is not None and item.model_hash == model_hash]
             if len(manifests) == len(found) and is_surrounded(time_us, [item.as_of_us for item in manifests]):
-                areas = range(self._area_count)
-                return await asyncio.gather(*(self._reader.read_areas(item, areas) for item in manifests))
+                return await asyncio.gather(*map(self._read_version, manifests))
         return []
+
+
+def _knows_most_voltages(state: State) -> bool:
+    return bool(np.isfinite(state.buses["sigma"][:, 0]).mean() > 0.5)
 
 
 def _decode_version(records: list[AreaRecord]) -> State:
     return concatenate_states([decode_area(record) for record in records])
 
 
-def _create_normal_frames(system: System, evidence: Evidence) -> dict[int, Frame]:
-    """Return frames without analog readings, in which every breaker has `evidence` of its position in the model."""
+def _create_normal_frames(system: System) -> dict[int, Frame]:
+    """Return frames without analog readings, in which every breaker reports its position in the model."""
     branches, partition, branch_index = system.grid.branches, system.partition, system.breakers.branch_index
     is_closed = np.where(
         system.breakers.side, branches.is_to_closed[branch_index], branches.is_from_closed[branch_index]
     )
     breakers = np.zeros(len(is_closed), BREAKER_EVIDENCE_DTYPE)
     breakers["position"] = np.where(is_closed, Position.CLOSED, Position.OPEN)
-    breakers["evidence"], breakers["change_age_us"] = evidence, NO_AGE_US
+    breakers["evidence"], breakers["change_age_us"] = Evidence.FRESH, NO_AGE_US
     return {
         area: Frame(
             np.zeros(partition.quantity_start[area + 1] - partition.quantity_start[area], QUANTITY_DTYPE),

@@ -18,6 +18,8 @@ THREAD_COUNT_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_TH
 AVX512_FLAGS = frozenset({"avx512f", "avx512cd", "avx512bw", "avx512dq", "avx512vl"})
 """What OpenBLAS's SkylakeX kernels need."""
 BACKGROUND_NICENESS = 15
+HISTORY_NICENESS = 6
+"""A fifth of a busy core. BACKGROUND_NICENESS would leave 3%, in which no history query is answered."""
 MAX_OPEN_FILE_COUNT = 1 << 20
 M_TRIM_THRESHOLD = -1
 M_MMAP_THRESHOLD = -3

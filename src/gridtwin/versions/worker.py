@@ -126,7 +126,7 @@ class Worker:
             async with self._solve_lock:
                 deadline_s = time.monotonic() + PREPARATION_SLICE_S
                 while areas and time.monotonic() < deadline_s:
-                    estimator.get_area(areas.popleft())
+                    estimator.get_area(areas.popleft()).prepare_structures()
             await asyncio.sleep(PREPARATION_SLICE_S)
         return self._create_model(system, estimator)
 

@@ -2,11 +2,16 @@
 
 from collections import OrderedDict
 
+import numpy as np
+
 from gridtwin.arrays import IndexArray
-from gridtwin.estimation.network.layout import Structure, Tables
+from gridtwin.estimation.network.breakers import assign_modes
+from gridtwin.estimation.network.layout import BOTH_CLOSED, Structure, Tables
 from gridtwin.estimation.solver.structure import create_structure, order_buses
 
 MAX_STRUCTURE_COUNT = 8
+RETAINED_STRUCTURE_COUNT = 2
+"""By a reset: the isolated and the joined one. A structure takes 0.25 MiB for an area of 127 buses."""
 
 
 class StructureCache:
@@ -21,7 +26,23 @@ class StructureCache:
         if key not in self._structures:
             boundary_count = 0 if is_isolated else self._boundary_count
             self._structures[key] = create_structure(self._tables, self._bus_order, boundary_count)
-            if len(self._structures) > MAX_STRUCTURE_COUNT:
-                self._structures.popitem(last=False)
+            self.evict_structures(MAX_STRUCTURE_COUNT)
         self._structures.move_to_end(key)
         return self._structures[key]
+
+    def prepare_structures(self) -> None:
+        """Build the structures that serve while every branch has a decided position. The tables do not change."""
+        tables = self._tables
+        arrays = [array.view(np.uint8) for array in (tables.branches, tables.ends, tables.flow_source)]
+        contents = [array.copy() for array in arrays]
+        tables.branches["accepted"] = BOTH_CLOSED
+        for is_isolated in (True, False):
+            assign_modes(tables, is_isolated)
+            self.get_structure(is_isolated)
+        for array, content in zip(arrays, contents, strict=True):
+            array[:] = content
+
+    def evict_structures(self, kept_count: int) -> None:
+        """Keep the `kept_count` most recently used structures."""
+        while len(self._structures) > kept_count:
+            self._structures.popitem(last=False)
