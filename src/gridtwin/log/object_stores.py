@@ -179,7 +179,7 @@ class S3ObjectStore:
         options = {} if may_replace else {"IfNoneMatch": "*"}
         with self._translate_errors():
             # The caller has just read `source` for its checksum, so this reads the page cache and is not paced.
-            digest = hashlib.file_digest(source, lambda: hashlib.md5(usedforsecurity=False))  # type: ignore[arg-type]
+            digest = hashlib.file_digest(source, lambda: hashlib.md5(usedforsecurity=False))  # type: ignore[call-overload]
             source.seek(0)
             options["ContentMD5"] = base64.b64encode(digest.digest()).decode()
             try:
