@@ -144,3 +144,6 @@ time, now only in the 2 s after an outage ends. That left 2.6 and 1.8%, measured
 On the 22 cases of 1,500 to 14,000 buses, five estimates with injections only were incomplete, because a search for faults ran on a flat start that had not
 converged elsewhere. It now waits. One more, case2869pegase in 179 areas, published sigmas of 0: a front with multipliers of 1e4 amplified the rounding errors of
 its covariance until it was indefinite. A negative variance now counts with its magnitude; errors of 10 sigma remain there. Pivoting in the fronts would be the cure.
+
+Open: ACTIVSg70k with injections only, in 546 areas, diverges from a flat start after the third round. Half of its determined values are withheld and 363 good
+sensors rejected, without a wrong value. The survey of the three largest cases did not finish.
