@@ -5,6 +5,7 @@ Such a fault has no estimate, so where it is plausible the bus is unexplained, a
 nearby whose balance nothing checks.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import compress
 from typing import NamedTuple
@@ -14,7 +15,7 @@ import numpy as np
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, Int64Array
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.equations import ANY_POSITION
-from gridtwin.estimation.explanations.hypotheses import Hypothesis, Kind
+from gridtwin.estimation.explanations.hypotheses import Explanation, Hypothesis, Kind
 from gridtwin.estimation.explanations.score import Analysis, Assumptions
 from gridtwin.estimation.explanations.search import Search, Steps
 
@@ -49,9 +50,9 @@ def find_connection_doubts(search: Search) -> Steps[ConnectionDoubts]:
     # A carried explanation also has the lasting faults of its rivals, which are alternatives and no coincidence.
     likeliest = min(search.costs, key=lambda item: (search.costs[item], len(item))) & search.best
     faults = [item for item in sorted(likeliest) if _may_be_symptom(search, item)]
-    best = search.get_analysis(search.best)
-    if not faults or best is None:
+    if not faults:
         return doubts
+    best = search.get_analysis(search.best) or _analyze_explanation(search, search.best)
     costs = np.array([search.get_cost(fault, search.best) for fault in faults])
     distances = np.array([region.hop_counts[search.hypotheses.find_buses(fault)].min(axis=0) for fault in faults])
     imbalances = _find_imbalances(search, best)
@@ -62,9 +63,7 @@ def find_connection_doubts(search: Search) -> Steps[ConnectionDoubts]:
     far_costs = ((costs * is_local) @ (distances[:, imbalances.buses] == 0))[:, None] * (far_hop_counts > 0)
     far_costs *= far_hop_counts <= parameters.CONNECTION_HOP_COUNT
     for bus, is_replaced in _list_rivals(costs, distances, far_costs):
-        assumptions = search.hypotheses.create_assumptions(search.best - set(compress(faults, is_replaced)))
-        free_connections(search, assumptions, np.array([bus]))
-        analysis = search.scorer.analyze(assumptions, search.scorer.solve(assumptions, best.fit.point))
+        analysis = _analyze_explanation(search, search.best - set(compress(faults, is_replaced)), [bus])
         yield
         # A refuted balance nearby is a symptom too, if it lacks the power of one of the bus's branches.
         flows, variances = _get_branch_flows(search, analysis, bus)
@@ -92,6 +91,12 @@ def free_connections(search: Search, assumptions: Assumptions, buses: Int64Array
     assumptions.added_variances[_get_balance_elements(search)[buses]] = np.inf
     is_incident = np.isin(region.layout.end_bus[: 2 * region.branch_count], buses)
     assumptions.models[np.flatnonzero(is_incident) // 2] = ANY_POSITION
+
+
+def _analyze_explanation(search: Search, explanation: Explanation, free_buses: Sequence[int] = ()) -> Analysis:
+    assumptions = search.hypotheses.create_assumptions(explanation)
+    free_connections(search, assumptions, np.array(free_buses, np.int64))
+    return search.scorer.analyze(assumptions, search.scorer.solve(assumptions, search.get_fit(search.best).point))
 
 
 def _list_rivals(costs: FloatArray, distances: ByteArray, far_costs: FloatArray) -> list[tuple[int, BoolArray]]:
