@@ -70,7 +70,7 @@ class BackupRun:
             raise InvalidInputError(f"{backup.location} is the cluster's archive; expected a location of its own")
         seed, manifest = await self._read_metadata()
         entry_counts = await self._fetch_entry_counts()
-        logged_version = (await self._read_head())[1].version
+        logged_version = decode_record((await self._read_head())[0], Head).get_newest_version()
         previous_state = await asyncio.to_thread(self._open_backup, manifest)
         semaphore = asyncio.Semaphore(MAX_CONCURRENT_SHARD_COUNT)
 

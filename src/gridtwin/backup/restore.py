@@ -29,6 +29,7 @@ from gridtwin.runtime.config_file import CONFIG_FILE_NAME, save_config, validate
 from gridtwin.runtime.credentials import PUBLIC_ROLES
 from gridtwin.runtime.files import write_checked_json, write_file_atomically
 from gridtwin.runtime.security import SecretPaths
+from gridtwin.versions.witness import RESTORED_VERSION_NAME
 
 TOKEN_NAME = "restore.token"
 """In each directory that an unfinished restore has created, and that its repetition may therefore delete."""
@@ -166,6 +167,7 @@ def _claim_directories(directory: Path, node_directories: Sequence[Path]) -> Non
 def _restore_node_files(backup: Backup, state: ClusterState, seed: Seed, node: NodeConfig, directory: Path) -> None:
     if node.role == "sequencer":
         write_checked_json(directory / SEED_NAME, replace(seed, logged_version=state.logged_version))
+        write_checked_json(directory / RESTORED_VERSION_NAME, state.logged_version)
     if node.role in PUBLIC_ROLES:
         write_checked_json(directory / "revocations.json", seed.credential_records)
     if node.role == "api":

@@ -58,7 +58,7 @@ async def restore_metadata(
     if await store.get(HEAD_KEY) is not None:
         raise InvalidInputError("the metadata store has a head; only an empty store is restored")
     summaries = await _fetch_summaries(config, peers)
-    manifest = await _fetch_newest_manifest(summaries)
+    manifest, tag = await _fetch_newest_manifest(summaries)
     for _, summary in summaries:
         stored, revision = await fetch_membership(store, config, summary.membership.shard)
         if summary.membership.epoch > stored.epoch:
@@ -80,7 +80,7 @@ async def restore_metadata(
             await store.compare_and_swap(ALARM_HEAD_KEY, entry.revision, None) is not None, "the alarm list"
         )
     # Workers refuse a term below one that they have seen. A takeover adds 1, so the time in ms exceeds every term.
-    head = Head(time.time_ns() // 1_000_000, manifest, is_successor_lost=True)
+    head = Head(time.time_ns() // 1_000_000, manifest, is_successor_lost=True, skipped_version=tag + 1)
     _require_written(await store.compare_and_swap(HEAD_KEY, 0, encode_record(head)) is not None, "the head")
     return manifest.version
 
@@ -106,11 +106,13 @@ async def _fetch_summaries(config: ClusterConfig, peers: RpcPool) -> list[tuple[
     return summaries
 
 
-async def _fetch_newest_manifest(summaries: list[tuple[RpcClient, ShardSummary]]) -> Manifest:
+async def _fetch_newest_manifest(summaries: list[tuple[RpcClient, ShardSummary]]) -> tuple[Manifest, int]:
+    """Also return its tag, which exceeds its version if an earlier restore has skipped numbers after it."""
     blobs = [summary.tagged_blob for _, summary in summaries if summary.tagged_blob is not None]
     if not blobs:
         raise InvalidInputError("the log holds no version, so there is nothing to restore")
-    return decode_record(await _fetch_blob(summaries, max(blobs, key=lambda blob: blob.tag).ref), Manifest)
+    newest = max(blobs, key=lambda blob: blob.tag)
+    return decode_record(await _fetch_blob(summaries, newest.ref), Manifest), newest.tag
 
 
 async def _fetch_answer_buckets(summaries: list[tuple[RpcClient, ShardSummary]]) -> dict[str, bytes]:

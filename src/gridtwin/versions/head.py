@@ -60,7 +60,11 @@ class HeadWriter:
             raise UnavailableError("no shard has said which versions it holds")
         if self.revision == 0 or self.head.get_newest_version() < self._witness.version:
             await self._compare_with_log()
-        await self._swap_head(replace(self.head, term=self.head.term + 1))
+        head = self.head
+        if head.is_successor_lost and head.get_newest_version() <= self._witness.restored_version + 1:
+            # `metadata restore` found only the backup's versions in the log. Its term is the time in milliseconds.
+            head = replace(head, skipped_version=max(head.skipped_version, head.term))
+        await self._swap_head(replace(head, term=head.term + 1))
 
     async def _compare_with_log(self) -> None:
         """Raise an error if the head is behind the log. Such a head is deleted, so that nothing builds on the store."""
@@ -121,9 +125,9 @@ class HeadWriter:
         """Start to store the head's manifest, off the critical path of the next commit.
 
         A restore of the metadata store relies on the tag: only committed manifests have one, and only the newest
-        version can lack a tagged manifest.
+        version can lack a tagged manifest. After a restore, the tag includes the numbers that the next version skips.
         """
-        manifest = self.head.manifest
+        manifest, tag = self.head.manifest, self.head.get_newest_version()
         assert manifest is not None
-        self._manifest_blob = asyncio.create_task(self._blob_store.put(encode_record(manifest), tag=manifest.version))
+        self._manifest_blob = asyncio.create_task(self._blob_store.put(encode_record(manifest), tag=tag))
         self._manifest_blob.add_done_callback(lambda task: task.cancelled() or task.exception())

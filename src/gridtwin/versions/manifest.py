@@ -85,7 +85,7 @@ class Head(msgspec.Struct, frozen=True, omit_defaults=True):
     is_successor_lost: bool = False
     """`manifest` was recovered from the log. Clients may have seen one more version, whose number is never reused."""
     skipped_version: int = 0
-    """`manifest` is from a backup. Clients may have seen any number up to this one."""
+    """`manifest` is from a backup or the log. Clients may have seen any number up to this one."""
 
     def get_newest_version(self) -> int:
         """Return the highest version that clients may have seen."""

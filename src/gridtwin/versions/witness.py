@@ -10,15 +10,20 @@ import math
 import time
 from collections import Counter
 
+import msgspec
+
 from gridtwin.errors import UnavailableError
 from gridtwin.log.status import GetLogStatus, LogNodeStatus
 from gridtwin.runtime.config import NodeConfig
 from gridtwin.runtime.context import NodeContext
+from gridtwin.runtime.files import read_checked_json
 
 REQUEST_TIMEOUT_S = 2.0
 POLL_INTERVAL_S = 0.05
 ABSENT_SHARD_TIMEOUT_S = 5.0
 """After one shard has answered, the others are awaited for this long. A version needs only one shard."""
+RESTORED_VERSION_NAME = "restored-version.json"
+"""In the directory of a sequencer that was restored from a backup."""
 
 
 class VersionWitness:
@@ -27,6 +32,8 @@ class VersionWitness:
         """It has been committed, so an intact head has at least this version."""
         self.is_informed = is_informed
         """Whether `version` covers the time before this process started."""
+        self.restored_version = 0
+        """The newest version of the backup that this node was restored from. Clients may have seen any later one."""
 
     def record_version(self, version: int) -> None:
         """`version` is from a leading sequencer, whose own witness was informed."""
@@ -34,6 +41,8 @@ class VersionWitness:
 
     async def consult_log(self, context: NodeContext) -> None:
         """Return once the witness is informed. Any two replicas of a shard have all of its manifests together."""
+        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+            self.restored_version = read_checked_json(context.data_directory / RESTORED_VERSION_NAME, int)
         reply_counts: Counter[int] = Counter()
         requests = [
             asyncio.create_task(self._ask_node(context, node, reply_counts)) for node in context.config.get_nodes("log")

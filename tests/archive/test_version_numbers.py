@@ -1,0 +1,41 @@
+"""A version number is never reused, however soon after a restore the metadata store is lost."""
+
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+from gridtwin.cluster.metadata_recovery import Snapshot, restore_metadata
+from gridtwin.metadata.memory import MemoryStore
+from gridtwin.protocol.rpc import RpcPool
+from gridtwin.runtime.files import write_checked_json
+from gridtwin.versions.head import HeadWriter
+from gridtwin.versions.manifest import Manifest, encode_record
+from gridtwin.versions.witness import RESTORED_VERSION_NAME, VersionWitness
+from tests.log.harness import SECURITY, LogCluster, retry_call
+
+
+async def restore_and_commit(cluster, data_directory):
+    """Return the first version after `metadata restore`. Its manifest never reaches the log."""
+    store, peers, witness = MemoryStore(), RpcPool(SECURITY), VersionWitness()
+    await retry_call(restore_metadata, store, AsyncMock(), cluster.config, peers, Snapshot())
+    await witness.consult_log(SimpleNamespace(config=cluster.config, peers=peers, data_directory=data_directory))
+    peers.close()
+    writer = HeadWriter(store, cluster.blobs, witness)
+    await writer.read_head()
+    await writer.start_term()
+    manifest = await writer.commit_version(2, 2, "", ())
+    writer._manifest_blob.cancel()
+    return manifest.version
+
+
+async def test_two_losses_in_a_row_reuse_no_version(tmp_path):
+    async with LogCluster(tmp_path) as cluster:
+        await cluster.blobs.put(encode_record(Manifest(7, 1, 1, "", (), ())), 60, tag=7)
+        assert [await restore_and_commit(cluster, tmp_path) for _ in range(3)] == [9, 10, 11]
+
+
+async def test_a_loss_before_the_first_version_of_a_restored_backup_reuses_no_version(tmp_path):
+    async with LogCluster(tmp_path) as cluster:
+        await cluster.blobs.put(encode_record(Manifest(7, 1, 1, "", (), ())), 60, tag=7)
+        write_checked_json(tmp_path / RESTORED_VERSION_NAME, 7)
+        assert (version := await restore_and_commit(cluster, tmp_path)) > 10**12
+        assert await restore_and_commit(cluster, tmp_path / "empty-disk") == version + 1
