@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridtwin.api import audit_files
-from gridtwin.errors import DataDeletedError
+from gridtwin.errors import DataDeletedError, UnavailableError
 from gridtwin.log import archiver
 from gridtwin.log.archive import Archive
 from gridtwin.log.archiver import RetentionState
@@ -22,7 +22,9 @@ from gridtwin.log.retention import advance_retention_clock
 from gridtwin.metadata.memory import MemoryStore
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.operator import AuditRecord
+from gridtwin.runtime.clock import ClusterClock
 from tests.archive.support import NAMES, append_segments, archive_all, check_payloads, list_local_files
+from tests.log import harness
 from tests.log.harness import TIMEOUT_S, LogCluster, flip_byte, retry_call, wait_until
 
 
@@ -71,6 +73,53 @@ async def test_an_unmounted_archive_gets_nothing(tmp_path):
         assert not (tmp_path / "archive").exists()
         (tmp_path / "unmounted").rename(tmp_path / "archive")
         await archive_all(cluster)
+
+
+async def test_a_node_with_an_empty_disk_does_not_make_a_mount_point_an_archive(tmp_path):
+    async with create_cluster(tmp_path) as cluster:
+        await append_segments(cluster, 1)
+        await archive_all(cluster)
+        await cluster.stop("c0")
+        cluster.wipe("c0")
+        (tmp_path / "archive").rename(tmp_path / "unmounted")
+        (tmp_path / "archive").mkdir()
+        await cluster.start("c0")
+        await wait_until((tmp_path / "c0" / "archive.used").exists)
+        await cluster.append("a0", b"reading", 100)
+        await cluster.seal("a0")
+        await wait_until(lambda: "mount it" in (cluster["a0"].archive_problem or ""))
+        assert list_local_files(cluster, "a0")
+
+
+async def test_an_archive_that_is_unmounted_during_an_upload_evicts_nothing(tmp_path, monkeypatch):
+    store_index = Archive.store_index
+
+    def unmount_and_store_index(archive, segment):
+        with contextlib.suppress(OSError):
+            (tmp_path / "archive").rename(tmp_path / "unmounted")
+        return store_index(archive, segment)
+
+    async with create_cluster(tmp_path, archive_after_s=1000) as cluster:
+        await append_segments(cluster, 1)
+        store, service = cluster["a0"].store, cluster.services["a0"]
+        await wait_until(lambda: all((tmp_path / name / "archive.used").exists() for name in NAMES))
+        monkeypatch.setattr(Archive, "store_index", unmount_and_store_index)
+        (segment,) = store.catalog.find_local_segments(True, MAX_TIME_US, 10)
+        with pytest.raises(UnavailableError, match="mount it"):
+            await service.archiver._upload_segment(store.archive, segment)
+        assert store.get_sealed_path(segment).exists()
+
+
+async def test_a_rebuilt_catalog_has_the_cluster_time_despite_a_wrong_local_clock(tmp_path, monkeypatch):
+    async with create_cluster(tmp_path, archive=None) as cluster:
+        written = await append_segments(cluster, 1)
+        await cluster.stop("a0")
+        for path in cluster.get_shard_directory("a0").glob("catalog.sqlite*"):
+            path.unlink()
+        monkeypatch.setattr(harness, "ClusterClock", lambda: ClusterClock(lambda: get_system_time_us() + 10**11))
+        await cluster.start("a0")
+        await check_payloads(cluster, written)
+        assert not cluster["a0"].store.catalog.find_expired_segments(get_system_time_us() + 10**10, 0, 10)
 
 
 async def test_a_write_that_the_archive_corrupts_evicts_nothing(tmp_path, monkeypatch):
@@ -211,6 +260,7 @@ def test_days_until_full_follow_the_last_hour():
 def test_archived_audit_files_are_still_read(tmp_path, monkeypatch):
     monkeypatch.setattr(audit_files, "MAX_FILE_BYTES", 1)
     objects = VerifiedObjects([DirectoryObjectStore(tmp_path / "archive")])
+    objects.create_markers()
     (tmp_path / "api-0").mkdir()
     files = audit_files.AuditFiles(tmp_path / "api-0", lambda: objects)
     for name in "abcd":

@@ -37,18 +37,20 @@ def open_archive_objects(config: LogConfig) -> VerifiedObjects | None:
 
 def require_safe_archive(objects: VerifiedObjects, config: LogConfig, node_directory: Path) -> None:
     """Raise UnavailableError, naming the remedy, unless a local file may be deleted once `objects` hold it."""
-    used_path = node_directory / USED_LOCATIONS_NAME
-    if used_path.exists() and not any(store.has_object(MARKER_KEY) for store in objects.stores):
+    # Each node has its own marker, because one with an empty disk cannot tell a mount point from a new archive.
+    used_path, node_key = node_directory / USED_LOCATIONS_NAME, f"nodes/{node_directory.name}"
+    if used_path.exists() and not any(store.has_object(node_key) for store in objects.stores):
         raise UnavailableError(
-            f"archive {config.archive} lacks the object {MARKER_KEY!r}, which this node has stored; mount it, or copy "
+            f"archive {config.archive} lacks the object {node_key!r}, which this node has stored; mount it, or copy "
             "all objects of the earlier archive there"
         )
     used_locations = used_path.read_text(errors="replace").splitlines() if used_path.exists() else []
     for store in objects.stores:
-        if store.location in used_locations and not store.has_object(MARKER_KEY):
-            raise UnavailableError(f"archive {store.location} lacks the object {MARKER_KEY!r}; mount it")
+        if store.location in used_locations and not store.has_object(node_key):
+            raise UnavailableError(f"archive {store.location} lacks the object {node_key!r}; mount it")
     if used_locations != config.archive_locations:
         objects.create_markers()
+        objects.write_bytes(node_key, b"")
         write_file_atomically(used_path, "\n".join(config.archive_locations).encode())
     is_redundant = config.archive_is_redundant
     if is_redundant is None:

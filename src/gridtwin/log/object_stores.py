@@ -238,6 +238,13 @@ class VerifiedObjects:
                 source.seek(0)
                 store.write_object(key, source, may_replace=not isinstance(error, MissingObjectError))
                 _copy_object(store, key, checksum)
+        self.require_markers()
+
+    def require_markers(self) -> None:
+        """A directory can be unmounted at any moment, and its mount point then accepts writes."""
+        for store in self.stores:
+            if not store.has_object(MARKER_KEY):
+                raise UnavailableError(f"{store.location} lacks the object {MARKER_KEY!r}; mount it", RETRY_DELAY_S)
 
     def write_bytes(self, key: str, data: bytes) -> None:
         self.write_object(key, io.BytesIO(data), xxh3_64_intdigest(data))

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import sqlite3
-import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -22,6 +21,7 @@ from gridtwin.log.catalog import (
 )
 from gridtwin.log.segment import Segment, parse_segment_name, recover_segment
 from gridtwin.log.store import CATALOG_NAME, SegmentCodec, SegmentStore, set_file_aside
+from gridtwin.model.times import get_system_time_us
 from gridtwin.runtime.files import sync_directory, write_file_atomically
 
 logger = structlog.get_logger()
@@ -33,12 +33,17 @@ def has_catalog(directory: Path) -> bool:
 
 
 def open_store(
-    directory: Path, codec: SegmentCodec | None, archive: Archive | None, report_damage: Callable[[], None]
+    directory: Path,
+    codec: SegmentCodec | None,
+    archive: Archive | None,
+    report_damage: Callable[[], None],
+    get_time_us: Callable[[], int] = get_system_time_us,
 ) -> tuple[SegmentStore, dict[int, tuple[int, int]]]:
     """Return the store and the result of its `recover`. `report_damage` is called before entries can be dropped."""
 
     def recover_store() -> tuple[SegmentStore, dict[int, tuple[int, int]]]:
         store = SegmentStore(directory, codec, archive)
+        store.get_time_us = get_time_us
         try:
             return store, store.recover(report_damage)
         except BaseException:
@@ -55,7 +60,7 @@ def open_store(
     if not is_outdated:
         logger.error("log_catalog_damaged", directory=str(directory))
         report_damage()
-    _rebuild_catalog(directory, is_outdated, report_damage)
+    _rebuild_catalog(directory, is_outdated, report_damage, get_time_us())
     return recover_store()
 
 
@@ -66,10 +71,9 @@ def _read_rows(path: Path, statement: str) -> Iterator[Any]:
         yield from database.execute(statement)
 
 
-def _read_intact_segments(path: Path) -> Iterator[tuple[Segment, int]]:
+def _read_intact_segments(path: Path, now_us: int) -> Iterator[tuple[Segment, int]]:
     for checksum, body, sealed_us in _read_rows(path, "SELECT checksum, body, sealed_us FROM segments NOT INDEXED"):
         if (segment := decode_segment_row(checksum, body)) is not None:
-            now_us = time.time_ns() // 1000
             yield segment, min(sealed_us, now_us) if isinstance(sealed_us, int) else now_us
 
 
@@ -80,7 +84,7 @@ def _read_committed_counts(path: Path, is_outdated: bool) -> dict[int, int]:
     return {row[0]: row[2] for row in rows if row[4:] == (StreamRow(*row[:4]).compute_checksum(),)}
 
 
-def _rebuild_catalog(directory: Path, is_outdated: bool, report_damage: Callable[[], None]) -> None:
+def _rebuild_catalog(directory: Path, is_outdated: bool, report_damage: Callable[[], None], now_us: int) -> None:
     """Keep each stream up to its first segment that has neither an intact row nor an intact raw file."""
     path, new_path = directory / CATALOG_NAME, directory / f"new-{CATALOG_NAME}"
     marker_path = get_corruption_marker_path(path)
@@ -89,7 +93,7 @@ def _rebuild_catalog(directory: Path, is_outdated: bool, report_damage: Callable
     for stale_path in directory.glob(f"{new_path.stem}*"):
         stale_path.unlink()
     end_indexes: defaultdict[int, dict[int, int]] = defaultdict(dict)
-    for segment, _ in _read_intact_segments(path):
+    for segment, _ in _read_intact_segments(path, now_us):
         end_indexes[segment.stream_id][segment.first_index] = segment.end_index
     files: defaultdict[int, dict[int, Path]] = defaultdict(dict)
     for file_path in sorted(directory.glob("sealed/*/*/*")):
@@ -98,7 +102,9 @@ def _rebuild_catalog(directory: Path, is_outdated: bool, report_damage: Callable
     with contextlib.closing(Catalog(new_path, is_synchronous=False)) as catalog:
         counts = {}
         for stream_id in end_indexes.keys() | files.keys():
-            count = counts[stream_id] = _index_raw_files(catalog, stream_id, end_indexes[stream_id], files[stream_id])
+            count = counts[stream_id] = _index_raw_files(
+                catalog, stream_id, end_indexes[stream_id], files[stream_id], now_us
+            )
             if any(first_index >= count for first_index in (*end_indexes[stream_id], *files[stream_id])):
                 report_damage()
             for first_index, file_path in files[stream_id].items():
@@ -106,7 +112,7 @@ def _rebuild_catalog(directory: Path, is_outdated: bool, report_damage: Callable
                     set_file_aside(directory, file_path)
                     file_path.unlink()
         catalog.import_segments(
-            item for item in _read_intact_segments(path) if item[0].end_index <= counts[item[0].stream_id]
+            item for item in _read_intact_segments(path, now_us) if item[0].end_index <= counts[item[0].stream_id]
         )
         catalog.store_committed_counts(_read_committed_counts(path, is_outdated))
     with new_path.open("rb") as file:
@@ -119,7 +125,9 @@ def _rebuild_catalog(directory: Path, is_outdated: bool, report_damage: Callable
     logger.info("log_catalog_rebuilt", stream_count=len(counts))
 
 
-def _index_raw_files(catalog: Catalog, stream_id: int, end_indexes: dict[int, int], files: dict[int, Path]) -> int:
+def _index_raw_files(
+    catalog: Catalog, stream_id: int, end_indexes: dict[int, int], files: dict[int, Path], now_us: int
+) -> int:
     """Index the files that fill the gaps between `end_indexes`, and return the length of the gapless prefix."""
     count = 0
     while True:
@@ -134,5 +142,5 @@ def _index_raw_files(catalog: Catalog, stream_id: int, end_indexes: dict[int, in
         # Records from a write that reported a failure were stored again in the next file.
         if later_indexes := [index for index in (*end_indexes, *files) if index > count]:
             del segment.locations[min(later_indexes) - count :]
-        catalog.import_segments([(segment, time.time_ns() // 1000)])
+        catalog.import_segments([(segment, now_us)])
         count = segment.end_index

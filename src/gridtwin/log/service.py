@@ -144,8 +144,7 @@ class LogService:
         if self._identity.value.has_store and not has_catalog(directory):
             self._report_damage()
         archive = None if self._objects is None else Archive(self._objects, shard, directory / "archive-cache")
-        opened = open_store(directory, self._codec, archive, self._report_damage)
-        opened[0].get_time_us = self._context.clock.get_time_us
+        opened = open_store(directory, self._codec, archive, self._report_damage, self._context.clock.get_time_us)
         if not self._identity.value.has_store:
             self._identity.update(has_store=True)
         return opened
