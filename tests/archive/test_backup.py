@@ -1,6 +1,7 @@
 """`gridtwin backup` and `gridtwin restore`, with real processes."""
 
 import asyncio
+import re
 import shutil
 from types import SimpleNamespace
 
@@ -16,10 +17,10 @@ from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.layout import Layout
 from gridtwin.cluster.supervisor import Supervisor
-from gridtwin.errors import AuthenticationError, GridtwinError, InvalidInputError, NotFoundError
+from gridtwin.errors import AuthenticationError, DataDeletedError, GridtwinError, InvalidInputError, NotFoundError
 from gridtwin.log.object_stores import DirectoryObjectStore
 from gridtwin.log.store import SegmentStore
-from gridtwin.model.times import get_system_time_us
+from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.protocol.what_if import Action
 from gridtwin.runtime.config import EstimationConfig, LogConfig
 from gridtwin.verification.model_edits import EditedModel
@@ -199,6 +200,28 @@ def test_a_damaged_backup_gives_no_cluster(record, tmp_path, pattern, is_missing
             Backup(str(tmp_path / "backup"), None), tmp_path / "cluster", RestoreOptions(archive="none"), print
         )
     assert not (tmp_path / "cluster" / "cluster.toml").exists()
+
+
+async def test_a_backup_with_a_damaged_segment_restores_the_rest(record, tmp_path):
+    shutil.copytree(record.location, tmp_path / "backup")
+    flip_byte(min(tmp_path.glob("backup/shard-0/live/*.parquet")), -1)
+    arguments = ("restore", tmp_path / "backup", tmp_path / "cluster", "--archive", "none")
+    assert "--accept-loss" in run_command(*arguments, expected_status=1)
+    (times,) = re.findall(r"Lost from shard 0: .* between (\S+) and (\S+)", run_command(*arguments, "--accept-loss"))
+    with Supervisor(tmp_path / "cluster" / "cluster.toml") as supervisor:
+        supervisor.wait_until_ready()
+        async with connect(supervisor.config_path) as client:
+            update = record.updates[-1]
+            assert await client.export_state("csv", version=update.version) == record.stored_answers[-1][1]
+            with pytest.raises(DataDeletedError, match="lost"):
+                await client.read_readings(parse_time(times[0]), parse_time(times[1]) + 1, gateway_id=update.gateway_id)
+
+
+def test_verification_finds_damage_in_an_earlier_snapshot(running_cluster, tmp_path):
+    arguments = ("backup", running_cluster.config_path, tmp_path, "--verify")
+    run_command(*arguments)
+    (path := min(tmp_path.glob("shard-0/blob/*.seg"))).unlink()
+    assert path.name in run_command(*arguments, expected_status=1)
 
 
 def test_a_restore_never_touches_the_data_of_another_cluster(record, tmp_path):

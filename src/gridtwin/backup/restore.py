@@ -22,7 +22,8 @@ from gridtwin.cluster.initialization import require_empty_directory, sync_tree
 from gridtwin.errors import InvalidInputError, NotFoundError
 from gridtwin.log.archive import Archive, open_archive_objects, require_safe_archive
 from gridtwin.log.entries import StreamKind, get_stream_kind
-from gridtwin.log.segment import Segment
+from gridtwin.log.loss import describe_loss
+from gridtwin.log.segment import CorruptSegmentError, Deletion, Segment
 from gridtwin.log.store import SegmentStore
 from gridtwin.runtime.config import ClusterConfig, LogConfig, NodeConfig
 from gridtwin.runtime.config_file import CONFIG_FILE_NAME, save_config, validate_config
@@ -43,6 +44,7 @@ class RestoreOptions(NamedTuple):
     archive: str | None = None
     archive_mirror: str | None = None
     archive_is_redundant: bool = False
+    accepts_loss: bool = False
 
 
 def restore_cluster(
@@ -88,7 +90,7 @@ def restore_cluster(
         for current in range(1, number + 1):
             for shard, segment in backup.read_snapshot(current).segments:
                 if shard in shards and segment.first_index < state.entry_counts[shard].get(segment.stream_id, 0):
-                    shards[shard].add_segment(segment)
+                    shards[shard].add_segment(segment, report if options.accepts_loss else None)
             if current < number:
                 report(f"Restored {current} of {number} snapshots")
         for shard, writer in shards.items():
@@ -192,10 +194,32 @@ class _ShardWriter:
             for path in node_directories:
                 require_safe_archive(self._archive_objects, config, path)
 
-    def add_segment(self, segment: Segment) -> None:
+    def add_segment(self, segment: Segment, report_loss: Callable[[str], None] | None) -> None:
+        """With `report_loss`, a tombstone replaces a segment whose objects in the backup are damaged."""
         if segment.first_index != self._entry_counts.get(segment.stream_id, 0):
             raise InvalidInputError(f"the backup lacks the entries before segment {segment} of shard {self._shard}")
         self._entry_counts[segment.stream_id] = segment.end_index
+        try:
+            self._copy_segment(segment)
+        except CorruptSegmentError as error:
+            if not self._is_damaged(segment):
+                raise
+            if report_loss is None:
+                raise InvalidInputError(f"{error}; --accept-loss restores all but the damaged segments") from error
+            tombstone = segment.create_tombstone(Deletion.LOST)
+            report_loss(f"Lost from shard {self._shard}: {describe_loss({'': [tombstone]})[0]}")
+            self._copy_segment(tombstone)
+
+    def _is_damaged(self, segment: Segment) -> bool:
+        """A failed copy can also stem from its target, or from a backup that is no longer mounted."""
+        try:
+            self._source.verify_segment(segment)
+        except CorruptSegmentError:
+            self._source.objects.require_markers()
+            return True
+        return False
+
+    def _copy_segment(self, segment: Segment) -> None:
         objects = None if get_stream_kind(segment.stream_id) == StreamKind.CHECKPOINT else self._archive_objects
         if segment.deletion is None and objects is None:
             self._install_file(segment)

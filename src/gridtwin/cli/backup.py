@@ -25,9 +25,18 @@ def _report_progress(message: str) -> None:
     typer.echo(message, err=True)
 
 
-def create_backup(config_path: ConfigArgument, location: LocationArgument, endpoint_url: EndpointOption = None) -> None:
+def create_backup(
+    config_path: ConfigArgument,
+    location: LocationArgument,
+    endpoint_url: EndpointOption = None,
+    verify: Annotated[
+        bool, typer.Option("--verify", help="Also read everything that earlier runs have copied.")
+    ] = False,
+) -> None:
     """Copy what the running cluster has added since the last backup there. The backup includes the cluster's keys."""
     from gridtwin.backup.create import BackupRun
+    from gridtwin.backup.verification import find_damage
+    from gridtwin.errors import InvalidInputError
     from gridtwin.model.times import format_time
     from gridtwin.runtime.config_file import load_config, resolve_config_path
 
@@ -39,6 +48,9 @@ def create_backup(config_path: ConfigArgument, location: LocationArgument, endpo
         f"Snapshot {number} has versions up to {state.version}, as of {format_time(state.as_of_us)}; "
         f"{copied_bytes / 2**20:.1f} MiB of the log were new"
     )
+    if verify and (problems := list(find_damage(backup, number, state))):
+        _report_progress("\n".join(problems))
+        raise InvalidInputError(f"{backup.location} has {len(problems)} damaged objects; back up to a new location")
 
 
 def restore_backup(
@@ -52,13 +64,16 @@ def restore_backup(
     archive_is_redundant: Annotated[
         bool, typer.Option("--archive-is-redundant", help="The archive survives the loss of a disk.")
     ] = False,
+    accept_loss: Annotated[
+        bool, typer.Option("--accept-loss", help="Give up the backup's damaged segments, and restore the rest.")
+    ] = False,
     endpoint_url: EndpointOption = None,
 ) -> None:
     """Recreate a cluster, with its history, from a backup. Start it afterwards as usual."""
     from gridtwin.backup.restore import RestoreOptions, restore_cluster
     from gridtwin.model.times import format_time
 
-    options = RestoreOptions(snapshot, host, data_directory, archive, archive_mirror, archive_is_redundant)
+    options = RestoreOptions(snapshot, host, data_directory, archive, archive_mirror, archive_is_redundant, accept_loss)
     state = restore_cluster(_open_backup(location, endpoint_url), directory.absolute(), options, _report_progress)
     typer.echo(
         f"Restored versions up to {state.version}, as of {format_time(state.as_of_us)}. "
