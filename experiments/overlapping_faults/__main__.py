@@ -11,7 +11,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from experiments.overlapping_faults import clients, schedules
+from experiments.overlapping_faults import clients, schedules, storage
 from experiments.overlapping_faults.trial import Trial
 from gridtwin.cluster.initialization import initialize_cluster
 from gridtwin.cluster.layout import Layout
@@ -35,17 +35,19 @@ async def run_trial(trial, schedule):
 def create_cluster(name, directory):
     grid = create_synthetic_grid(120, seed=1)
     counts = {"shard_count": 1, "worker_count": 2, "api_count": 1, "history_count": 1, "whatif_count": 1}
+    if settings := getattr(get_schedule(name), "log", {}):
+        settings["archive"] = str(directory / "archive")
     initialize_cluster(
         directory / "cluster",
         build_system(grid, create_sensors(grid, 1500, 12, seed=1), 4),
         Layout(**counts | getattr(get_schedule(name), "layout", {})),
         estimation=EstimationConfig(version_interval_ms=200.0),
-        log=LogConfig(replace_after_s=8.0, compaction=True, compact_after_s=20.0),
+        log=LogConfig(replace_after_s=8.0, compaction=True, compact_after_s=20.0, **settings),
     )
 
 
 def get_schedule(name):
-    return getattr(schedules, name, None) or getattr(clients, name)
+    return getattr(schedules, name, None) or getattr(storage, name, None) or getattr(clients, name)
 
 
 def main(name, seed="1"):

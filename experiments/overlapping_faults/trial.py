@@ -123,10 +123,12 @@ class Trial:
     async def _get_as_of_us(self, client, version):
         return parse_time((await client.get_version(version)).as_of)
 
+    def get_loops(self):
+        return self._report_forever, self._subscribe_forever, self._poll_forever, self._ask_forever
+
     async def start(self):
         await asyncio.gather(*map(self.start_gateway, self.values))
-        loops = self._report_forever, self._subscribe_forever, self._poll_forever, self._ask_forever
-        self.tasks = [asyncio.create_task(loop()) for loop in loops]
+        self.tasks = [asyncio.create_task(loop()) for loop in self.get_loops()]
         await self.wait_for_versions()
         await asyncio.sleep(5)
 

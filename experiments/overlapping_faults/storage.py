@@ -1,0 +1,110 @@
+"""Schedules for the archive, retention, backups and restores."""
+
+import asyncio
+import contextlib
+import shutil
+import sys
+
+from experiments.overlapping_faults.schedules import lose_metadata, restore_metadata, with_layout
+from gridtwin.errors import DataDeletedError
+from gridtwin.model.times import get_system_time_us
+from gridtwin.protocol.batch import READING_DTYPE
+from tests.rollout.support import run_command
+
+
+def with_archive(**settings):
+    def set_settings(schedule):
+        schedule.log = {"archive_is_redundant": True, "archive_after_s": 1.0, "segment_bytes": 100_000} | settings
+        return schedule
+
+    return set_settings
+
+
+async def kill_command(trial, pattern, *arguments):
+    """Send SIGKILL to `gridtwin` shortly after the number of files that match `pattern` has changed."""
+    file_count = len(list(trial.directory.glob(pattern)))
+    process = await asyncio.create_subprocess_exec(sys.executable, "-m", "gridtwin", *map(str, arguments))
+    while process.returncode is None and len(list(trial.directory.glob(pattern))) == file_count:
+        await asyncio.sleep(0.005)
+    await asyncio.sleep(trial.random.uniform(0, 0.05))
+    with contextlib.suppress(ProcessLookupError):
+        process.kill()
+    trial.log(arguments[0], "ended with status", await process.wait())
+
+
+@with_archive()
+async def kill_during_archiving(trial):
+    """Log nodes get SIGKILL while an upload's temporary file exists."""
+    for _ in range(14):
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(8):
+                while not list(trial.directory.glob("archive/temporary/*")):
+                    await asyncio.sleep(0.001)
+        await trial.kill_nodes(*(names := trial.random.sample(trial.get_names("log"), trial.random.randint(1, 3))))
+        for path in trial.directory.glob("archive/temporary/*"):
+            path.unlink(missing_ok=True)
+        await trial.start_nodes(*names)
+        await trial.wait_for_versions()
+    await asyncio.sleep(10)
+    trial.log("archived objects of readings:", len(list(trial.directory.glob("archive/*/live/*"))))
+
+
+@with_archive()
+@with_layout(metadata="etcd")
+async def kill_backup_and_restore(trial):
+    """Afterwards the restored cluster loses its metadata store."""
+    location, directory = trial.directory / "backup", trial.config_path.parent
+    await asyncio.sleep(10)
+    for _ in range(4):
+        await kill_command(trial, "backup/shard-0/*/*", "backup", trial.config_path, location)
+    await trial.run_command("backup", options=[location])
+    for task in trial.tasks:
+        task.cancel()
+    for client in trial.gateways.values():
+        await client.drain(20)
+    await trial.run_command("backup", options=[location])
+    await trial.kill_nodes(*trial.get_names())
+    shutil.rmtree(directory)
+    shutil.rmtree(trial.directory / "archive")
+    arguments = "restore", location, directory, "--archive", trial.directory / "archive"
+    for _ in range(3):
+        await kill_command(trial, "archive/shard-0/*/*", *arguments)
+    trial.log(*await run_command(*arguments))
+    await trial.start_nodes(*trial.get_names())
+    trial.tasks = [asyncio.create_task(loop()) for loop in trial.get_loops()]
+    await trial.wait_for_versions()
+    await lose_metadata(trial)
+    await restore_metadata(trial)
+
+
+@with_archive(retention_s=120.0)
+async def expire_around_overrides(trial):
+    """An override, a withdrawal, the model and readings that were replayed late must outlive a full restart."""
+    kept_id, withdrawn_id = (name.decode() for name in trial.system.sensors.id[:2])
+    async with trial.connect() as client:
+        await client.suppress_sensor(kept_id, reason="kept", duration_s=3600)
+        await client.suppress_sensor(withdrawn_id, reason="withdrawn", duration_s=3600)
+        await asyncio.sleep(15)
+        await client.withdraw_override("suppression", withdrawn_id, reason="done")
+    await asyncio.sleep(140)
+    gateway_id, old_us = next(iter(trial.gateways)), get_system_time_us() - 3_600_000_000
+    trial.gateways[gateway_id].submit_encoded(bytes(READING_DTYPE.itemsize), old_us, 0)
+    await asyncio.sleep(30)
+    trial.acknowledged[gateway_id] -= (replayed := {row for row in trial.acknowledged[gateway_id] if row[1] == old_us})
+    await trial.kill_nodes(*trial.get_names())
+    shutil.rmtree(trial.data_directory / "log-0-1")
+    await trial.start_nodes(*trial.get_names())
+    await trial.wait_for_versions()
+    async with trial.connect(30) as client:
+        if (reasons := [item.reason for item in await client.list_overrides()]) != ["kept"]:
+            trial.report_violation(f"the overrides have {reasons=}")
+        if len(await client.read_readings(old_us - 1, old_us + 1, gateway_id=gateway_id)) != len(replayed):
+            trial.report_violation(f"{replayed=} is missing")
+        with contextlib.suppress(DataDeletedError):
+            await client.read_readings(trial.start_us, get_system_time_us(), gateway_id=gateway_id)
+            trial.report_violation("nothing has expired")
+    trial.start_us, trial.jobs = get_system_time_us() - 60_000_000, {}
+    for rows in trial.acknowledged.values():
+        rows -= {row for row in rows if row[1] < trial.start_us}
+    trial.shown = dict(sorted(trial.shown.items())[-100:])
+    trial.answers = {key: value for key, value in trial.answers.items() if key[0] > trial.start_us}
