@@ -74,11 +74,29 @@ killed nodes restarted. A control run with the same failure and no change publis
 explain the gap: back-to-back preparation and the restart compete for the same cores. Two history estimators now took 2.3 GiB, so a node keeps one. The checker's read-back of the probe gateway, a scan of the whole run's log,
 exceeded its 60 s; it now has the timeout of the other read-back. Neither of these two changes has been run at full size.
 
+### What delays a version
+
+The guess was that preparation holds the GIL or the event loop. A run with the full grid, 3 million readings/s and a sampler in every node refuted it: no
+preparation step appeared in a stall of a serving log or API node over 0.1 s, and the collection after a release takes a worker 0.05 s. The long stalls were
+searches inside attempts, and the activation itself. In one process, for all 300 areas:
+
+| Attempt | Core-seconds | Rounds |
+|---|---|---|
+| Steady | 0.30 | 1 |
+| Flat start | 0.84 | 2 |
+| The first with the next model, after adopting the last state | 1.14 | 3 |
+| The same, with the matrix structures built during preparation (0.15 s) and the flows adopted too | 0.76 | 2 |
+
+Adoption was worse than a flat start. It copied only voltages, and `repair_start` took angles that disagree with zero flows for a resynchronization.
+Areas that move after a failure, or back to a restarted worker, gain the same.
+
 ## Memory with many models
 
 With 100 stored models, memory after a restart is 1% higher and the restart takes the same 4.2 s. Without a restart it was 24% higher, and 9% after 25
 models in an earlier run. Two causes are fixed: a loop variable kept a log node's first table, and each render process cached two models. After six changes a log
-node still has 105 MiB more than at its start (it was 150), although it maps no earlier model; the cause is not known. The 100-model run was not repeated.
+node still has 105 MiB more than at its start (it was 150), although it maps no earlier model. Repeating a log node's
+preparation in one process adds about 70 MiB with the first change and nothing with five more, with one heap arena too. So it is no leak; the likely cause is
+the tables between keys and rows, which the first model does not need. The 100-model run was not repeated.
 
 ## Mistakes that a user would make
 

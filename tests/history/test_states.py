@@ -24,6 +24,11 @@ def estimate_case(estimator, case):
     return estimator.estimate_state(dict(enumerate(case.get_frames())), case.as_of_us)
 
 
+def decode_answer(answer):
+    pairs = zip(answer.keyframes, answer.deltas, strict=True)
+    return concatenate_states([decode_state(decode_keyframe(keyframe), delta) for keyframe, delta in pairs])
+
+
 def test_an_earlier_query_and_a_failed_one_leave_no_trace(small_system):
     estimator, case = PastEstimator(small_system), create_case(small_system)
     first = estimate_case(estimator, case)
@@ -36,8 +41,7 @@ def test_an_earlier_query_and_a_failed_one_leave_no_trace(small_system):
         estimator.estimate_state(frames, case.as_of_us)
     assert estimate_case(estimator, case) == first
 
-    pairs = zip(first.keyframes, first.deltas, strict=True)
-    state = concatenate_states([decode_state(decode_keyframe(keyframe), delta) for keyframe, delta in pairs])
+    state = decode_answer(first)
     expected = estimate_frames(small_system, case.get_frames(), case.as_of_us, Estimator(small_system, is_exact=False))
     np.testing.assert_allclose(state.branches["value"], expected.branches["value"], atol=0.02)
     exact = case.estimate().branches
@@ -62,17 +66,14 @@ def test_lag_variances_come_from_the_first_version_that_knew_the_grid(small_syst
     frames = dict(enumerate(case.get_frames()))
     plain = estimator.estimate_state(frames, case.as_of_us)
 
-    def decode_answer(answer):
-        pairs = zip(answer.keyframes, answer.deltas, strict=True)
-        return [decode_state(decode_keyframe(keyframe), delta) for keyframe, delta in pairs]
-
     def create_version(sigma_factor):
-        state = concatenate_states(decode_answer(plain))
+        state = decode_answer(plain)
         state.buses["sigma"] *= sigma_factor
         return state
 
     revised = estimator.estimate_state(frames, case.as_of_us, [create_version(np.nan), create_version(4.0)])
-    before, after = (concatenate_states(decode_answer(answer)).buses for answer in (plain, revised))
+    control = estimator.estimate_state(frames, case.as_of_us, [create_version(1.0)])
+    before, after = (decode_answer(answer).buses for answer in (control, revised))
     np.testing.assert_array_equal(after["value"], before["value"])
     assert np.median(after["sigma"][:, 0] / before["sigma"][:, 0]) == pytest.approx(4.0, rel=0.1)
 
@@ -159,3 +160,15 @@ async def test_one_person_stores_a_limited_number_of_new_states(small_system, mo
         await read_state("eve", 3)
     assert await read_state("ada", 3) == await read_state("eve", 3)
     assert len(answers) == 3
+
+
+def test_a_wrong_published_version_supplies_only_the_start(small_system):
+    estimator, case = PastEstimator(small_system), create_case(small_system)
+    frames, published = dict(enumerate(case.get_frames())), create_case(small_system, open_ends=[(3, 0)]).estimate()
+    published.branches["value"][::7] += 50.0
+    published.buses["value"][::5, 1] += 20.0
+    flat, started = (
+        decode_answer(estimator.estimate_state(frames, case.as_of_us, items)) for items in ([], [published])
+    )
+    assert np.array_equal(started.branches["label"], flat.branches["label"])
+    assert (np.abs(started.branches["value"] - flat.branches["value"]) <= flat.branches["sigma"] + 0.02).all()

@@ -121,7 +121,8 @@ class Area:
     def is_cold(self) -> bool:
         return self._is_cold and self._has_frame
 
-    def adopt_state(self, state: State) -> None:
+    def load_start(self, state: State) -> None:
+        """Take only the first linearization point from `state`."""
         tables = self.tables
         voltage = state.buses["value"][:, [1, 0]] * [np.pi / 180, 1]
         is_known = np.isfinite(voltage).all(axis=1) & (voltage[:, 1] > readings.MIN_VOLTAGE_PU)
@@ -129,8 +130,11 @@ class Area:
         # Without their flows, the differences between the angles would be taken for a resynchronization and removed.
         flows = state.branches["value"][:, :4].reshape(-1, 2) / self._base_mva
         np.copyto(tables.estimate_point[len(tables.buses) :][: len(flows)], flows, where=np.isfinite(flows))
-        self._is_flat = self._is_cold = self._is_cold and bool(is_known.mean() < 0.5)
-        self._needs_screening = True
+        self._is_flat, self._needs_screening = self._is_cold and bool(is_known.mean() < 0.5), True
+
+    def adopt_state(self, state: State) -> None:
+        self.load_start(state)
+        self._is_cold = self._is_flat
         self._states.adopt_state(state)
         self._settings.adopt_reports(state.settings)
 

@@ -56,7 +56,7 @@ logger = structlog.get_logger()
 
 
 class PastEstimator:
-    """Every estimate has a flat start and no verdicts, so nothing that an earlier query knew can reach it."""
+    """Every estimate starts without verdicts, flat or at a published version, so no earlier query can affect it."""
 
     def __init__(self, system: System) -> None:
         self._system = system
@@ -83,16 +83,19 @@ class PastEstimator:
         earlier_frames: dict[int, Frame] | None = None,
         surrounding: Iterable[State] = (),
     ) -> EncodedAreas:
-        """`published` holds whole versions. The first that knows most voltages supplies the lag variances.
+        """`published` holds whole versions. The first that knows most voltages supplies start and lag variances.
 
         `earlier_frames`, from EARLIER_FRAME_AGE_US before `time_us`, show which sensors have stepped or are frozen.
         `surrounding` holds the versions at COMPARISON_OFFSETS_US from it, or none.
         """
         self.reset()
         self._is_reset = False
+        version_state = next(filter(_knows_most_voltages, published), None)
+        for area, state in enumerate(() if version_state is None else _split_state(self._system, version_state)):
+            self._estimator.get_area(area).load_start(state)
         self._estimator.record_earlier_frames(time_us - EARLIER_FRAME_AGE_US, earlier_frames or {})
         whole = estimate_frames(self._system, [frames[area] for area in sorted(frames)], time_us, self._estimator)
-        if (version_state := next(filter(_knows_most_voltages, published), None)) is not None:
+        if version_state is not None:
             add_lag_variances(whole, version_state)
         if versions := list(surrounding):
             widen_unconfirmed_values(self._system, whole, versions)
