@@ -206,3 +206,22 @@ def test_a_value_that_has_not_moved_gets_a_lag_term_from_the_movement_of_its_are
     tables.estimates[flows[1:]] += 2 * tables.history["sensor_sigma"][flows[1:]]
     update_lag_variances(tables, 0.05, 5.0, 0.0, 0.0)
     assert tables.trends["lag_variance"][flows[0]] > 0.1 * tables.rows["variance"][flows[0]]
+
+
+async def test_the_attempt_after_areas_moved_starts_no_search_and_publishes_no_false_value(system, monkeypatch):
+    estimators, started_areas, start_search = [Estimator(system) for _ in range(4)], [], Area.start_search
+    monkeypatch.setattr(
+        Area, "start_search", lambda area, *rest: (started_areas.append(area), start_search(area, *rest))
+    )
+    for step, worker_count in enumerate([4, 4, 3, 3, 3]):
+        case = create_case(system, step, time_s=0.1 * step)
+        sensors = case.find_sensors(SensorKind.P_FLOW_MW, find_meshed_branches(system, False, 4), 0)
+        case.value[sensors] += 80
+        started_areas.clear()
+        state = await estimate_distributed(
+            case, assign_areas(system.partition, worker_count), estimators[-worker_count:]
+        )
+        assert step != 2 or not started_areas
+        assert get_errors(case, state).max() < 6
+    assert set(sensors.tolist()) <= set(state.rejections["sensor_index"].tolist())
+    assert get_coverage(state) > 0.99

@@ -17,6 +17,7 @@ from gridtwin.metadata.store import Versioned
 from gridtwin.model.state import Label, create_unknown_state
 from gridtwin.runtime.clock import GetWallTime, WallTime
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
+from gridtwin.telemetry.service import LAG_MARGIN_US, MIN_LAG_US
 from gridtwin.versions.heartbeat import send_heartbeats
 from gridtwin.versions.manifest import Head, decode_record
 from gridtwin.versions.messages import HEARTBEAT_INTERVAL_S
@@ -101,6 +102,9 @@ class Process:
         def create_frames():
             if shard in self.world.lost_shards:
                 raise UnavailableError("every replica is down")
+            age_us, lag_us = (self.world.loop.time() + 1) * 1e6 - as_of_us, self.world.replica_lag_us
+            self.world.declined_count += age_us > max(MIN_LAG_US, lag_us)
+            self.world.replica_lag_us = age_us + LAG_MARGIN_US
             # The replica is as far behind as the request's previous cuts permit.
             offset = max((int(cut) for cut in previous_cuts), default=0) + self.world.generator.randrange(2)
             age_us = np.full(10, self.world.get_gateway_age_us(as_of_us), np.int32)
@@ -195,6 +199,8 @@ class World:
         self.delivery_time_s = defaultdict(float)
         self.blobs, self.head, self.frame_delay_s = {}, None, 0.0
         self.read_delay_s = 0.0
+        self.replica_lag_us = self.declined_count = 0
+        """The requests for frames that a real replica would have declined as too old."""
         self.commits, self.failures, self.leader = [], [], SEQUENCERS[0]
         for name in WORKERS + SEQUENCERS:
             self.start_process(name)

@@ -286,3 +286,16 @@ def test_takeover_after_an_election_of_the_metadata_store_needs_one_read():
     for seed in range(10):
         world = run_simulation(run_scenario, seed)
         assert world.leader != world.first_leader, f"seed={seed}"
+
+
+def test_lag_grows_no_faster_than_the_replicas_follow_even_if_attempts_are_slow():
+    async def run_scenario(world):
+        world.solve_duration_s = dict.fromkeys(WORKERS, 0.95)
+        await asyncio.sleep(5)
+        world.get_gateway_age_us = lambda as_of_us: max(as_of_us - int((world.loop.time() - 0.4) * 1e6), 0)
+        await asyncio.sleep(15)
+
+    world = run_simulation(run_scenario, 0)
+    check_safety(world)
+    assert max(time_s + 1 - manifest.as_of_us / 1e6 for time_s, manifest in world.commits) > 2.2
+    assert world.declined_count == 0

@@ -128,12 +128,14 @@ class Estimator:
         A live attempt does a bounded amount of work; what it cannot settle is unknown, and the next one continues.
         """
         attempt = Attempt(area_worker, worker_index, exchange)
+        has_moved = self._assignment.key[0] not in (b"", area_worker.tobytes())
         self._update_assignment(area_worker, worker_index)
         if worker_index not in self._assignment.worker_areas:
             return {}
         areas = [self.get_area(index) for index in self._assignment.worker_areas[worker_index].tolist()]
         blocks = {area.index: area.block for area in areas}
-        budget = Budget(LIVE_SOLVE_COUNT if is_live else np.inf)
+        # The first version after a worker's failure is already late, so it leaves the searches to the next one.
+        budget = Budget((0 if has_moved else LIVE_SOLVE_COUNT) if is_live else np.inf)
         for area in areas:
             area.load_frame(frames.get(area.index), int(as_of_us), self._tie_table, is_live)
             if area.is_cold:

@@ -24,6 +24,8 @@ TOLERATED_LATE_SHARE = 0.03
 TOLERATED_LATE_COUNT = 2
 MAX_EXTRA_LAG_US = 1_500_000
 """The lag adds to the time for which a silent gateway's breaker can be shown wrong, which must stay below 5 s."""
+MAX_LAG_STEP_US = 350_000
+"""From one attempt to the next. A replica declines an as-of time that is LAG_MARGIN_US older than the last one was."""
 WINDOW_S = 2.0
 """Lateness is ignored unless it affects half of the attempts of this period, or has just been found to persist."""
 MIN_WINDOW_ATTEMPT_COUNT = 4

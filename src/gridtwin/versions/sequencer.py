@@ -20,7 +20,7 @@ from gridtwin.rollout.records import ActivateModel, ModelChange
 from gridtwin.runtime.context import NodeContext
 from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.head import HeadWriter, TermLostError
-from gridtwin.versions.lateness import LagController
+from gridtwin.versions.lateness import MAX_LAG_STEP_US, LagController
 from gridtwin.versions.links import check_worker_links
 from gridtwin.versions.manifest import Manifest
 from gridtwin.versions.membership import PROBATION_S, WorkerMonitor, place_areas
@@ -88,6 +88,8 @@ class Sequencer:
         self._witness = witness
         self._statistics = PipelineStatistics()
         self._lag_controller = LagController()
+        self._used_lag_us = 0
+        """The extra lag of the newest attempt."""
         self._get_time_s: Callable[[], float] = asyncio.get_running_loop().time
         self._changed = asyncio.Event()
         self._running_s = 0.0
@@ -141,7 +143,10 @@ class Sequencer:
             is_stalled = self._running_s - min(self._commit_started_at_s, self._worker_heard_at_s) > STALL_TIMEOUT_S
             if self._is_leader and not is_stalled and self._running_s - heartbeat_at_s >= HEARTBEAT_INTERVAL_S:
                 heartbeat_at_s = self._running_s
-                lag_us, duration_s = self._lag_controller.extra_lag_us, self._get_usual_duration_s()
+                lag_us, duration_s = (
+                    min(self._used_lag_us, self._lag_controller.extra_lag_us),
+                    self._get_usual_duration_s(),
+                )
                 heartbeat = SequencerHeartbeat(self._writer.head.term, self._witness.version, lag_us, duration_s)
                 for address in peers:
                     self._context.peers.get(address).notify(heartbeat)
@@ -234,13 +239,13 @@ class Sequencer:
         settings = self._context.config.estimation
         while True:
             lagged_time_us = self._context.clock.get_time_us() - int(settings.as_of_lag_ms * 1000)
-            extra_lag_us = self._lag_controller.extra_lag_us
+            extra_lag_us = min(self._lag_controller.extra_lag_us, self._used_lag_us + MAX_LAG_STEP_US)
             as_of_us = max(as_of_us + 1000, (lagged_time_us - extra_lag_us) // 1000 * 1000)
             self._attempt_number += 1
             attempt_id = AttemptId(self._writer.head.term, generation_number, self._attempt_number)
             pending = {name for name in workers if self._placement[name]}
             attempt = _Attempt(attempt_id, as_of_us, self._get_time_s(), self._get_deadline_s(), pending)
-            attempt.extra_lag_us = max(lagged_time_us - as_of_us, 0)
+            attempt.extra_lag_us = self._used_lag_us = max(lagged_time_us - as_of_us, 0)
             self._attempts.append(attempt)
             for name in sorted(pending):
                 request = RunAttempt(attempt_id, as_of_us, self._context.node.name, generations.pop(name, None))
@@ -365,6 +370,7 @@ class Sequencer:
             if not self._is_leader and message.attempt_duration_s is not None:
                 self._attempt_durations_s.append(message.attempt_duration_s)
                 self._lag_controller.adopt_lag(self._get_time_s(), message.extra_lag_us)
+                self._used_lag_us = message.extra_lag_us
 
     def _get_status(self) -> dict[str, object]:
         status: dict[str, object] = {"is_leader": self._is_leader, "term": self._writer.head.term}
