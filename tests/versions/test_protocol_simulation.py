@@ -245,8 +245,9 @@ def test_slow_first_attempt_of_a_term_is_not_abandoned():
     async def run_scenario(world):
         world.solve_duration_s = dict.fromkeys(WORKERS, 0.35)
         await asyncio.sleep(5)
-        world.inject_fault("isolate", world.leader)
         world.inject_fault("isolate", WORKERS[1])
+        await asyncio.sleep(0.1)
+        world.inject_fault("isolate", world.leader)
         world.solve_duration_s[WORKERS[0]] = 1.5
         await asyncio.sleep(1)
         world.solve_duration_s.clear()
@@ -254,7 +255,7 @@ def test_slow_first_attempt_of_a_term_is_not_abandoned():
 
     world = run_simulation(run_scenario, 0)
     check_safety(world)
-    assert {len(manifest.parts) for time_s, manifest in world.commits if time_s > 5.1} == {2}
+    assert {len(manifest.parts) for time_s, manifest in world.commits if time_s > 5.2} == {2}
 
 
 def test_standby_continues_with_the_lag_of_the_leader():
