@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import shutil
 import sys
 
@@ -9,6 +10,7 @@ from experiments.overlapping_faults.schedules import lose_metadata, restore_meta
 from gridtwin.errors import DataDeletedError
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.batch import READING_DTYPE
+from tests.log.harness import flip_byte
 from tests.rollout.support import run_command
 
 
@@ -34,7 +36,8 @@ async def kill_command(trial, pattern, *arguments):
 
 @with_archive()
 async def kill_during_archiving(trial):
-    """Log nodes get SIGKILL while an upload's temporary file exists."""
+    """Log nodes get SIGKILL while an upload's temporary file exists. Readings stay local for their first 75 s."""
+    await asyncio.sleep(80)
     for _ in range(14):
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(8):
@@ -108,3 +111,19 @@ async def expire_around_overrides(trial):
         rows -= {row for row in rows if row[1] < trial.start_us}
     trial.shown = dict(sorted(trial.shown.items())[-100:])
     trial.answers = {key: value for key, value in trial.answers.items() if key[0] > trial.start_us}
+
+
+@with_archive()
+async def damage_archive(trial):
+    """While objects are damaged or missing, a read is complete or refused. Afterwards they are copied back."""
+    await asyncio.sleep(95)
+    paths = sorted(trial.directory.glob("archive/shard-0/*/*"))
+    trial.log("archived objects of readings:", sum(path.parent.name == "live" for path in paths))
+    for suffix, is_missing in itertools.product((".parquet", ".index"), (False, True)):
+        intact = {path: path.read_bytes() for path in paths if path.suffix == suffix}
+        for path, data in intact.items():
+            path.unlink() if is_missing else flip_byte(path, trial.random.randrange(len(data)))
+        await trial.check_readings(may_refuse=True)
+        for path, data in intact.items():
+            path.write_bytes(data)
+        await trial.wait_for_health()

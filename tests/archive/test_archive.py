@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import errno
+import io
 import shutil
 import sqlite3
 import threading
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -122,18 +125,24 @@ async def test_a_rebuilt_catalog_has_the_cluster_time_despite_a_wrong_local_cloc
         assert not cluster["a0"].store.catalog.find_expired_segments(get_system_time_us() + 10**10, 0, 10)
 
 
-async def test_a_write_that_the_archive_corrupts_evicts_nothing(tmp_path, monkeypatch):
+@pytest.mark.parametrize("problem", ["checksum", "No space"])
+async def test_a_write_that_the_archive_corrupts_or_refuses_evicts_nothing(tmp_path, monkeypatch, problem):
     write_object = DirectoryObjectStore.write_object
 
     def write_damaged_object(store, key, source, **options):
-        write_object(store, key, source, **options)
+        # The damage precedes the write, so that no other replica can read an intact object meanwhile.
         if key.endswith(".seg"):
-            flip_byte(store.find_path(key), 70)
+            data = bytearray(source.read())
+            data[70] ^= 0xFF
+            source = io.BytesIO(data)
+            if problem == "No space":
+                source.read = source.readinto = Mock(side_effect=OSError(errno.ENOSPC, "No space left on device"))
+        write_object(store, key, source, **options)
 
     monkeypatch.setattr(DirectoryObjectStore, "write_object", write_damaged_object)
     async with create_cluster(tmp_path) as cluster:
         written = await append_segments(cluster, 1)
-        await wait_for_problem(cluster, "checksum")
+        await wait_for_problem(cluster, problem)
         assert all(list_local_files(cluster, name) for name in NAMES)
         monkeypatch.undo()
         await archive_all(cluster)
