@@ -56,6 +56,10 @@ need two. The result was an injection of 63 ± 2 MW for -97, for ever.
 
 A second fault was plain: an impedance correction over 90% was replaced by 0, and the values were published as if it had been applied.
 
+The one failure of swapped P and Q was a third: a load at a zero injection cost 20 and a bad meter 32, exactly the margin apart, so noise
+decided whether the meter was a rival, and 67 MW were invented. A load now costs 24. That case passes; of 76 instances of the designed
+faults, the failure counts are unchanged and one with noise bursts has a coverage of 0.87 for 0.93. The tables are from before this change.
+
 ## Options
 
 Counts are of false values over 1 s in 120 development cases of six wiring and model faults. Other changes of the estimator
@@ -92,5 +96,5 @@ Each case is `python -m benchmarks.outside --faults FAULT --show SEED`.
 | A VT ratio error behind a transformer fits as a tap | `vt_ratio` 2 | The scaled powers have no other check. |
 | Not diagnosed | `wrong_connection` 102, 112, 114; `capacitor_bypass` 12, 102, 109; `crossed_bays` 106; `outage_with_trip` 107, 115; `lines_10_percent` 110 | |
 
-Where the connections are in doubt, the best explanation's sensors are still listed as rejected, up to 144 good ones with redundant
+Where the connections are in doubt, the best explanation's sensors are still listed as rejected, up to 132 good ones with redundant
 sensors, and nothing tells the operator that the model is the suspect.

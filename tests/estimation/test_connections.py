@@ -1,4 +1,4 @@
-"""Faults of the model that no hypothesis estimates, replayed from an outside power flow."""
+"""Faults of the model or the wiring that resemble others, replayed from an outside power flow."""
 
 import pytest
 
@@ -14,9 +14,10 @@ from benchmarks.outside.cases import create_field, judge_states, replay_field
         pytest.param("busbar_split", 0, id="a split busbar that fits as a meter and an impedance"),
         pytest.param("busbar_split", 2, id="a split busbar that fits as a failed gateway"),
         pytest.param("capacitor_bypass", 0, id="an impedance far outside its prior"),
+        pytest.param("p_q_swapped", 115, id="a bad meter that fits as a load at a zero injection"),
     ],
 )
-async def test_a_wrong_model_gives_no_false_value(fault, seed):
+async def test_an_ambiguous_fault_gives_no_false_value(fault, seed):
     field = create_field(fault, seed)
     result, _ = judge_states(fault, seed, field, *await replay_field(field))
     assert set(result.list_failures()) <= {"coverage"}, result.examples

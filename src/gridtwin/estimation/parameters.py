@@ -30,7 +30,8 @@ OPERATION_COST = 10.0
 """Fitted: added for a status that has just changed, which a stuck contact cannot do."""
 SHUNT_COST = 14.0
 """Fitted. Within the margin of SENSOR_COST, because one snapshot cannot tell a shunt from its bus's Q sensor."""
-LOAD_COST = 20.0
+LOAD_COST = 24.0
+"""Fitted. Within the margin of a meter's cost, because a load at a zero injection fits as a flow meter there does."""
 METERED_LOAD_COST = 12.0
 """Fitted: a meter at a bus without injection suggests that the model is incomplete."""
 EVIDENT_FAILURE_COST = 8.0
