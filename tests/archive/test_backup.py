@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from gridtwin.backup import create
 from gridtwin.backup.restore import RestoreOptions, restore_cluster
-from gridtwin.backup.snapshots import Backup
+from gridtwin.backup.snapshots import Backup, Snapshot
 from gridtwin.cli.connections import create_context, run_operation
 from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
@@ -189,7 +189,7 @@ async def test_restored_clusters_have_the_history_and_reuse_no_version(record, t
     assert not list(tmp_path.glob("second/data/log-0-0/shard-0/sealed/live/*/*.parquet"))
 
 
-@pytest.mark.parametrize("pattern", ["snapshots/00000001", "files/*", "shard-0/live/*.parquet", "shard-1/blob/*.index"])
+@pytest.mark.parametrize("pattern", ["snapshot*/00000001", "files/*", "shard-0/live/*.parquet", "shard-1/blob/*.index"])
 @pytest.mark.parametrize("is_missing", [False, True])
 def test_a_damaged_backup_gives_no_cluster(record, tmp_path, pattern, is_missing):
     shutil.copytree(record.location, tmp_path / "backup")
@@ -200,6 +200,16 @@ def test_a_damaged_backup_gives_no_cluster(record, tmp_path, pattern, is_missing
             Backup(str(tmp_path / "backup"), None), tmp_path / "cluster", RestoreOptions(archive="none"), print
         )
     assert not (tmp_path / "cluster" / "cluster.toml").exists()
+
+
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_a_damaged_snapshot_is_read_from_its_copy(tmp_path, is_missing):
+    backup, snapshots = Backup(str(tmp_path), None), [Snapshot(name, {}, []) for name in "ab"]
+    for number, snapshot in enumerate(snapshots, 1):
+        backup.write_snapshot(number, snapshot)
+    for path in tmp_path.glob("snapshots/*"):
+        path.unlink() if is_missing else flip_byte(path, -1)
+    assert [backup.read_snapshot(number + 1) for number in range(backup.find_last_number())] == snapshots
 
 
 async def test_a_backup_with_a_damaged_segment_restores_the_rest(record, tmp_path):

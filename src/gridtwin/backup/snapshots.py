@@ -1,10 +1,12 @@
 """The layout of a backup. No object is ever replaced or listed.
 
 snapshots/NNNNNNNN   what one run, or one minute of it, has added; numbered from 1
+snapshot-copies/...  the same again, because every later snapshot depends on it
 files/CHECKSUM       a file of the cluster's directory, an audit file, or the metadata
 shard-N/...          segments, as in an archive
 """
 
+import contextlib
 import io
 
 import msgspec
@@ -61,17 +63,28 @@ class Backup:
         """Return 0 if there is no snapshot."""
         number, step, is_growing = 0, 1, True
         while True:
-            if self._store.has_object(_get_snapshot_key(number + step)):
+            if self._has_snapshot(number + step):
                 number, step = number + step, 2 * step if is_growing else step
             elif step > 1:
                 step, is_growing = step // 2, False
-            elif any(self._store.has_object(_get_snapshot_key(number + 2 + gap)) for gap in range(MAX_GAP_COUNT)):
-                raise InvalidInputError(f"backup {self.location} lacks {_get_snapshot_key(number + 1)}")
+            elif any(self._has_snapshot(number + 2 + gap) for gap in range(MAX_GAP_COUNT)):
+                raise InvalidInputError(f"backup {self.location} lacks {_get_snapshot_keys(number + 1)[0]}")
             else:
                 return number
 
+    def _has_snapshot(self, number: int) -> bool:
+        return any(map(self._store.has_object, _get_snapshot_keys(number)))
+
     def read_snapshot(self, number: int) -> Snapshot:
-        key = _get_snapshot_key(number)
+        key, copy_key = _get_snapshot_keys(number)
+        try:
+            return self._read_snapshot_object(key)
+        except (InvalidInputError, UnavailableError):
+            with contextlib.suppress(InvalidInputError):
+                return self._read_snapshot_object(copy_key)
+            raise
+
+    def _read_snapshot_object(self, key: str) -> Snapshot:
         try:
             with self._store.open_object(key) as file:
                 data = file.read()
@@ -90,12 +103,13 @@ class Backup:
         return None
 
     def write_snapshot(self, number: int, snapshot: Snapshot) -> None:
-        body, key = zstandard.compress(msgspec.msgpack.encode(snapshot)), _get_snapshot_key(number)
+        body = zstandard.compress(msgspec.msgpack.encode(snapshot))
         data = SNAPSHOT_MAGIC + xxh3_64_digest(body) + body
-        self._store.write_object(key, io.BytesIO(data))
-        with self._store.open_object(key) as file:
-            if file.read() != data:
-                raise UnavailableError(f"{key} of backup {self.location} differs; run only one backup at a time")
+        for key in _get_snapshot_keys(number):
+            self._store.write_object(key, io.BytesIO(data))
+            with self._store.open_object(key) as file:
+                if file.read() != data:
+                    raise UnavailableError(f"{key} of backup {self.location} differs; run only one backup at a time")
 
     def write_file(self, data: bytes) -> int:
         self.objects.write_bytes(_get_file_key(checksum := xxh3_64_intdigest(data)), data)
@@ -108,8 +122,8 @@ class Backup:
         return self.objects.read_bytes(_get_file_key(checksum), checksum)
 
 
-def _get_snapshot_key(number: int) -> str:
-    return f"snapshots/{number:08d}"
+def _get_snapshot_keys(number: int) -> tuple[str, str]:
+    return f"snapshots/{number:08d}", f"snapshot-copies/{number:08d}"
 
 
 def _get_file_key(checksum: int) -> str:

@@ -12,7 +12,7 @@ from gridtwin.log.segment import CorruptSegmentError
 def find_damage(backup: Backup, last_number: int, state: ClusterState) -> Iterator[str]:
     """Describe each damaged or missing segment or file that a restore of `last_number` needs.
 
-    Raises InvalidInputError for a damaged snapshot.
+    Raises InvalidInputError if both copies of a snapshot are damaged.
     """
     audit_checksums = (checksum for files in state.audit_files.values() for checksum in files.values())
     for checksum in {state.metadata, *state.files.values(), *audit_checksums}:
