@@ -157,3 +157,38 @@ def test_quiet_areas_never_search(monkeypatch):
     estimator = Estimator(system)
     for step in range(10):
         assert get_coverage(create_case(system, step, time_s=0.05 * step).estimate(estimator, is_live=True)) == 1
+
+
+def estimate_with_small_error(error_steps, step_count):
+    """Yield the estimator and state of each live attempt. In `error_steps`, one flow reading is 9 sigma off."""
+    system = create_system(1000, 8)
+    estimator, (branch,) = Estimator(system), find_meshed_branches(system, False, 1)
+    create_case(system).estimate(estimator)
+    for step in range(1, 1 + step_count):
+        case = create_case(system, time_s=0.1 * step)
+        sensors = case.find_sensors(SensorKind.P_FLOW_MW, branch, 0)
+        case.value[sensors] += 9 * system.sensors.sigma[sensors] / np.sqrt(len(sensors)) * (step in error_steps)
+        yield estimator, case.estimate(estimator, is_live=True)
+
+
+def test_the_search_for_a_small_residual_runs_between_attempts():
+    step_counts, rejection_counts = [], []
+    for estimator, state in estimate_with_small_error(range(2, 6), 5):
+        step_counts.append(sum(iter(estimator.advance_deferred_search, False)))
+        rejection_counts.append(len(state.rejections))
+    assert np.flatnonzero(step_counts).tolist() == [2]
+    assert np.flatnonzero(rejection_counts).tolist() == [3, 4]
+
+
+def test_a_small_residual_in_a_single_attempt_costs_no_solve():
+    for estimator, state in estimate_with_small_error([2], 5):
+        assert not estimator.advance_deferred_search()
+        assert len(state.rejections) == 0
+
+
+def test_the_values_around_a_small_residual_are_withheld_while_its_search_is_overdue(monkeypatch):
+    monkeypatch.setattr("gridtwin.estimation.estimator.LIVE_SOLVE_COUNT", 0)
+    coverages = [get_coverage(state) for _, state in estimate_with_small_error(range(1, 11), 12)]
+    assert coverages[:7] == [1] * 7
+    assert all(0.95 < coverage < 1 for coverage in coverages[7:10])
+    assert coverages[-1] == 1

@@ -7,6 +7,7 @@ import numpy as np
 from gridtwin.arrays import FloatArray, RecordArray
 from gridtwin.estimation.boundary.blocks import Boundary, BoundaryBlock
 from gridtwin.estimation.explanations import residuals
+from gridtwin.estimation.explanations.conflicts import ConflictTimer
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.explainer import Budget, Explainer, Urgency
 from gridtwin.estimation.explanations.region import RegionBuilder
@@ -19,7 +20,7 @@ from gridtwin.estimation.network import breakers, islands, layout, physics, ties
 from gridtwin.estimation.network.layout import Structure
 from gridtwin.estimation.network.snapshot import TableSnapshot
 from gridtwin.estimation.network.tables import TableBuilder, set_branch_parameters
-from gridtwin.estimation.parameters import LATE_GATEWAY_AGE_US, MISFIT_SIGMAS, URGENT_SIGMAS
+from gridtwin.estimation.parameters import LATE_GATEWAY_AGE_US, MAX_SEARCH_DEFERRAL_US, MISFIT_SIGMAS, URGENT_SIGMAS
 from gridtwin.estimation.publication import relaxation
 from gridtwin.estimation.publication.settings import SettingLabeller
 from gridtwin.estimation.publication.states import StateBuilder
@@ -102,6 +103,8 @@ class Area:
         self._has_frame = self._has_failed = self._is_estimated = self._has_pocket = self._is_top_row_global = False
         self._is_unsettled = self._has_suspicious_rows = self._needs_retest = False
         self._was_unsettled = self._is_relaxation_pending = self._is_next_attempt_near = False
+        self._may_defer_search = self._has_switched = False
+        self._conflicts = ConflictTimer(len(self.tables.rows))
         self._loaded_at_us = self._elapsed_us = 0
         self._relaxation = relaxation.Relaxation(self.tables, self._gateway_count)
         self._variances = Variances(self.tables, self.block, self.index)
@@ -149,6 +152,8 @@ class Area:
         is_needed, switching_age_us = readings.load_reports(tables, frame.breakers, frame.gateway_age_us)
         elapsed_us = -1 if self._is_cold else min(max(as_of_us - self._loaded_at_us, 0), NO_AGE_US)
         self._is_next_attempt_near = is_live and 0 <= elapsed_us < MAX_DEFERRAL_US
+        self._has_switched = switching_age_us < MAX_SEARCH_DEFERRAL_US
+        self._may_defer_search = is_live and 0 <= elapsed_us < MAX_SEARCH_DEFERRAL_US
         self._variances.start_attempt(as_of_us, self._loaded_at_us)
         self._loaded_at_us, self._elapsed_us = as_of_us, max(elapsed_us, 0)
         step_age_us, has_returned = facts.record_facts(tables, self._quantity_map, frame.quantities, as_of_us)
@@ -203,7 +208,9 @@ class Area:
         is_changed, has_exact_zero = readings.classify_buses(tables)
         is_undecided = breakers.choose_positions(tables)
         if self._rejects_bad_data and (is_impossible or is_changed or is_undecided):
-            self.explainer.request_search(Urgency.URGENT if has_exact_zero else Urgency.PROMPT)
+            # An undecided branch is free meanwhile, so only the display of an operation would wait.
+            urgency = Urgency.PROMPT if is_impossible or is_changed or self._has_switched else Urgency.DEFERRABLE
+            self.explainer.request_search(Urgency.URGENT if has_exact_zero else urgency)
         return breakers.assign_modes(tables, True) or is_changed or self._has_pocket
 
     def _screen_readings(self) -> None:
@@ -229,7 +236,7 @@ class Area:
             self.explainer.request_search(Urgency.URGENT if is_urgent else Urgency.DEFERRABLE)
 
     def start_search(self, area_evidence: Mapping[int, Evidence]) -> None:
-        self.explainer.start_search(area_evidence, self._is_next_attempt_near)
+        self.explainer.start_search(area_evidence, self._may_defer_search)
 
     def advance_search(self, budget: Budget) -> None:
         """Adopt a search's conclusion if it ends within the budget. Whatever stays unexplained becomes a pocket."""
@@ -472,8 +479,11 @@ class Area:
         self._needs_retest = False
         is_distorted = self._is_unsettled and self._previous_error > DISTORTION_SIGMAS
         self._failure_count = self._failure_count + 1 if self._has_failed or is_distorted else 0
+        overdue = self._conflicts.find_overdue_rows(self._scores if self.residual_score and is_live else None, as_of_us)
+        has_conflict = self._has_suspicious_rows or overdue is not None
+        scores = self._scores if overdue is None or self._has_suspicious_rows else overdue
         convergence.mark_unsettled_buses(
-            tables, self._scores, self._is_unsettled, self._has_suspicious_rows, self._max_residual
+            tables, scores, self._is_unsettled or has_conflict, has_conflict, self._max_residual
         )
         if self._has_failed:
             tables.buses["is_unsettled"] = True

@@ -22,9 +22,11 @@ def estimate_frames(
     """Return the whole grid's state from one frame per area. It needs no event loop, and may be called inside one.
 
     Pass the same `estimator` again to keep its tables, warm start and verdicts; without one the start is flat.
-    With `is_live`, the work is bounded as on a cluster.
+    With `is_live`, the work is bounded as on a cluster, and the next call completes the deferred searches.
     """
     estimator = estimator or Estimator(system)
+    while estimator.advance_deferred_search():
+        pass
     area_worker = np.zeros(system.partition.area_count, np.int32)
     coroutine = estimator.estimate(
         as_of_us, dict(enumerate(frames)), area_worker, 0, create_memory_exchanges(1)[0], is_live

@@ -37,7 +37,7 @@ class Urgency(IntEnum):
     TENTATIVE = 1
     """As DEFERRABLE, if the next solve still has a large residual. A noisy reading is usually replaced by then."""
     DEFERRABLE = 2
-    """Before the solve of the next attempt."""
+    """Between attempts, for up to MAX_IDLE_SEARCH_US."""
     PROMPT = 3
     """Before the solve of this attempt, if the budget lasts."""
     URGENT = 4
@@ -74,7 +74,7 @@ class Explainer:
         """The areas that a new conclusion concerns, and that have not been told."""
         self._running: _RunningSearch | None = None
         self._carried: tuple[int, Explanation] = 0, EMPTY
-        self._request, self._is_closed_off = Urgency.NONE, False
+        self._request, self._idle_at_us, self._is_closed_off = Urgency.NONE, 0, False
         self._as_of_us = self._concluded_as_of_us = self._challenged_as_of_us = self._refresh_at_us = 0
         self._attempts_since_conclusion = NO_AGE_US
 
@@ -84,10 +84,10 @@ class Explainer:
 
     @property
     def wants_evidence(self) -> bool:
-        """Whether a search is due. A misfit restarts a search that only refreshes the conclusion."""
+        """Whether a search is due. A more urgent request restarts one, unless it can be deferred."""
         if self._running is None:
             return self._request != Urgency.NONE
-        return self._request == Urgency.URGENT != self._running.urgency
+        return self._request > max(self._running.urgency, Urgency.DEFERRABLE)
 
     @property
     def has_open_positions(self) -> bool:
@@ -111,14 +111,19 @@ class Explainer:
         return Urgency.URGENT in (self._request, self._running and self._running.urgency)
 
     def get_priority(self) -> tuple[int, bool, int]:
-        """Return a key that sorts by urgency, then running searches before requests, and then by age."""
+        """Return a key that sorts by urgency, then running searches before requests, and then by age.
+
+        A request that has waited long ranks with the most urgent ones, which could otherwise starve it.
+        """
         if self._running is not None and not self.wants_evidence:
             return -max(self._request, self._running.urgency), False, self._running.as_of_us
-        return -max(self._request, Urgency.DEFERRABLE), True, self._concluded_as_of_us
+        is_overdue = self._as_of_us - self._idle_at_us > parameters.MAX_SNAPSHOT_AGE_US
+        return -max(self._request, Urgency.URGENT if is_overdue else Urgency.DEFERRABLE), True, self._concluded_as_of_us
 
     def start_attempt(self, as_of_us: int) -> bool:
         """Return whether the conclusion of a deferred search has changed the tables."""
         self._as_of_us = as_of_us
+        self._idle_at_us = self._idle_at_us if self._request else as_of_us
         self._attempts_since_conclusion += 1
         if self._running is not None and not 0 <= as_of_us - self._running.as_of_us <= parameters.MAX_SNAPSHOT_AGE_US:
             # The next search continues from the best explanation so far.
@@ -126,7 +131,8 @@ class Explainer:
             self._carried, self._running = (self.extent, self._running.search.best), None
         previous = self.conclusion
         if self._running is not None:
-            self._running.urgency = max(self._running.urgency, Urgency.PROMPT)
+            is_late = as_of_us - self._running.as_of_us > parameters.MAX_IDLE_SEARCH_US
+            self._running.urgency = max(self._running.urgency, Urgency.PROMPT if is_late else Urgency.DEFERRABLE)
             if not self.is_unresolved:
                 self.advance_search(Budget(0))
         is_due = not self._concluded_as_of_us <= as_of_us < self._refresh_at_us
