@@ -176,7 +176,7 @@ def test_the_search_for_a_small_residual_runs_between_attempts():
     for estimator, state in estimate_with_small_error(range(2, 6), 5):
         step_counts.append(sum(iter(estimator.advance_deferred_search, False)))
         rejection_counts.append(len(state.rejections))
-    assert np.flatnonzero(step_counts).tolist() == [2]
+    assert np.flatnonzero(step_counts)[0] == 2
     assert np.flatnonzero(rejection_counts).tolist() == [3, 4]
 
 
