@@ -103,7 +103,7 @@ class Area:
         self._has_frame = self._has_failed = self._is_estimated = self._has_pocket = self._is_top_row_global = False
         self._is_unsettled = self._has_suspicious_rows = self._needs_retest = False
         self._was_unsettled = self._is_relaxation_pending = self._is_next_attempt_near = False
-        self._may_defer_search = self._has_switched = False
+        self._may_defer_search = False
         self._conflicts = ConflictTimer(len(self.tables.rows))
         self._loaded_at_us = self._elapsed_us = 0
         self._relaxation = relaxation.Relaxation(self.tables, self._gateway_count)
@@ -152,7 +152,6 @@ class Area:
         is_needed, switching_age_us = readings.load_reports(tables, frame.breakers, frame.gateway_age_us)
         elapsed_us = -1 if self._is_cold else min(max(as_of_us - self._loaded_at_us, 0), NO_AGE_US)
         self._is_next_attempt_near = is_live and 0 <= elapsed_us < MAX_DEFERRAL_US
-        self._has_switched = switching_age_us < MAX_SEARCH_DEFERRAL_US
         self._may_defer_search = is_live and 0 <= elapsed_us < MAX_SEARCH_DEFERRAL_US
         self._variances.start_attempt(as_of_us, self._loaded_at_us)
         self._loaded_at_us, self._elapsed_us = as_of_us, max(elapsed_us, 0)
@@ -208,9 +207,7 @@ class Area:
         is_changed, has_exact_zero = readings.classify_buses(tables)
         is_undecided = breakers.choose_positions(tables)
         if self._rejects_bad_data and (is_impossible or is_changed or is_undecided):
-            # An undecided branch is free meanwhile, so only the display of an operation would wait.
-            urgency = Urgency.PROMPT if is_impossible or is_changed or self._has_switched else Urgency.DEFERRABLE
-            self.explainer.request_search(Urgency.URGENT if has_exact_zero else urgency)
+            self.explainer.request_search(Urgency.URGENT if has_exact_zero else Urgency.PROMPT)
         return breakers.assign_modes(tables, True) or is_changed or self._has_pocket
 
     def _screen_readings(self) -> None:
