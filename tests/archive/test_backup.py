@@ -184,7 +184,8 @@ async def test_restored_clusters_have_the_history_and_reuse_no_version(record, t
                 job = await client.run_what_if([Action("lose_branch", 9000)])
                 assert job.result.version >= seen_version
                 assert await client.export_state("parquet", version=seen_version)
-                await client.export_past_state(get_system_time_us() - 10**6, seen_version)
+                as_of_us = parse_time((await client.get_version(seen_version)).as_of)
+                await client.export_past_state(as_of_us - 1, seen_version)
     assert list(tmp_path.glob("archive/shard-0/live/*"))
     assert not list(tmp_path.glob("second/data/log-0-0/shard-0/sealed/live/*/*.parquet"))
 
