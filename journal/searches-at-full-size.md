@@ -21,6 +21,7 @@ next reading usually replaced. A solve of a region costs about 1.5 ms with its P
 | A search starts only when there is budget for it | `field_storm`: starts 61 to 21 in each attempt for about as many conclusions; their delay 469 to 105 ms |
 | The reach of steps in a kernel; cached effects | `field_storm`: 1,910 to 1,744 ms in each attempt, with the same conclusions |
 | A residual that waits 0.75 s is withheld; requests of over 1 s rank as urgent | `field_storm`: the longest false value 4.5 to 3.3 s, measured with other fixes |
+| A refresh starts one attempt earlier | Deferral had let a conclusion last over 1 s; the cluster runs below had false voltages of 1.0 to 1.1 s. Not measured again there. |
 | A silent gateway's obsolete readings no longer count as holding a value | The storm, seed 1: the longest false value 1.35 to 0.18 s |
 
 In the last case a load step next to an outage made the silent gateways' readings obsolete. Their flows were then in effect inferred from
@@ -30,7 +31,7 @@ Deferring the searches for undecided branches in outages too was undone: it chan
 
 ## On a cluster
 
-Three alternating runs of `scenarios/storm.toml --seed 7` on a quiet machine with 32 cores, with all of the above and the undone deferral:
+Three alternating runs of `scenarios/storm.toml --seed 7` on a quiet machine with 32 cores, with the undone deferral and without the earlier refresh:
 
 | | 0.2.0 | Searches |
 |---|---|---|

@@ -192,3 +192,13 @@ def test_the_values_around_a_small_residual_are_withheld_while_its_search_is_ove
     assert coverages[:7] == [1] * 7
     assert all(0.95 < coverage < 1 for coverage in coverages[7:10])
     assert coverages[-1] == 1
+
+
+def test_a_conclusion_is_replaced_within_its_refresh_period_although_its_search_is_deferred():
+    ages_us = []
+    for estimator, _ in estimate_with_small_error(range(2, 26), 25):
+        explainers = [estimator.get_area(area).explainer for area in range(8)]
+        ages_us += [item._as_of_us - item._concluded_as_of_us for item in explainers if item.conclusion is not None]
+        while estimator.advance_deferred_search():
+            pass
+    assert max(ages_us) == 800_000

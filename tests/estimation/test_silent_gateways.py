@@ -180,3 +180,21 @@ def test_no_power_is_inferred_from_readings_before_and_after_an_unreported_trip(
     old, new = (subtract_values(state, item.bus_truth, item.branch_truth) for item in (before, case))
     assert not ((old * new > 0) & (np.minimum(abs(old), abs(new)) > 5 + 10 * flatten_state(state, "sigma"))).any()
     assert get_coverage(state) > 0.9
+
+
+def test_an_obsolete_reading_of_a_silent_gateway_holds_no_flow(system):
+    system, (branch,) = declare_flush_interval(system, 0.1), find_meshed_branches(system, False, 1)
+    before, case = create_case(system, 1, time_s=-1.5), create_case(system, 2, [(branch, 0), (branch, 1)])
+    estimator, gateways = Estimator(system), system.sensors.gateway_index
+    before.estimate(estimator)
+    is_silent = (gateways % 2 == 0) & ~np.isin(gateways, [get_breaker_gateway(case, branch, side) for side in (0, 1)])
+    hold_readings(case, before, is_silent)
+    state, labels = estimate_after_operation(case, estimator, branch, 0)[-1], []
+    for area in range(system.partition.area_count):
+        tables, area_labels = estimator.get_area(area).tables, state.branches["label"][:, :4]
+        area_labels = area_labels[slice(*system.partition.branch_start[area : area + 2])].ravel()
+        rows = slice(2 * tables.flow_start, 2 * tables.flow_start + len(area_labels))
+        history, is_used = tables.history[rows], tables.rows["weight"][rows] > 0
+        is_obsolete = (history["doubt_variance"] > history["variance"]) & (history["oldest_age_us"] > 1_000_000)
+        labels += area_labels[is_obsolete & is_used].tolist()
+    assert set(labels) == {Label.UNKNOWN}

@@ -122,7 +122,7 @@ class Explainer:
 
     def start_attempt(self, as_of_us: int) -> bool:
         """Return whether the conclusion of a deferred search has changed the tables."""
-        self._as_of_us = as_of_us
+        interval_us, self._as_of_us = max(as_of_us - self._as_of_us, 0), as_of_us
         self._idle_at_us = self._idle_at_us if self._request else as_of_us
         self._attempts_since_conclusion += 1
         if self._running is not None and not 0 <= as_of_us - self._running.as_of_us <= parameters.MAX_SNAPSHOT_AGE_US:
@@ -135,7 +135,8 @@ class Explainer:
             self._running.urgency = max(self._running.urgency, Urgency.PROMPT if is_late else Urgency.DEFERRABLE)
             if not self.is_unresolved:
                 self.advance_search(Budget(0))
-        is_due = not self._concluded_as_of_us <= as_of_us < self._refresh_at_us
+        # A deferred search takes effect one attempt later, so it starts one attempt earlier.
+        is_due = not self._concluded_as_of_us <= as_of_us < self._refresh_at_us - interval_us
         if self.conclusion is not None and self._running is None and is_due:
             self._request = max(self._request, Urgency.DEFERRABLE)
         return self.conclusion is not previous
