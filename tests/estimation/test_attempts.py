@@ -225,3 +225,22 @@ async def test_the_attempt_after_areas_moved_starts_no_search_and_publishes_no_f
         assert get_errors(case, state).max() < 6
     assert set(sensors.tolist()) <= set(state.rejections["sensor_index"].tolist())
     assert get_coverage(state) > 0.99
+
+
+def test_searches_past_the_time_limit_wait_for_later_attempts_and_publish_no_false_value(system, monkeypatch):
+    estimator, started_areas, start_search = Estimator(system), [], Area.start_search
+    monkeypatch.setattr(
+        Area, "start_search", lambda area, *rest: (started_areas.append(area), start_search(area, *rest))
+    )
+    create_case(system).estimate(estimator, is_live=True)
+    estimator.max_search_duration_s = 0.0
+    for step in range(1, 20):
+        case = create_case(system, step, time_s=0.1 * step)
+        sensors = case.find_sensors(SensorKind.P_FLOW_MW, find_meshed_branches(system, False, 4), 0)
+        case.value[sensors] += 80
+        started_areas.clear()
+        state = case.estimate(estimator, is_live=True)
+        assert len(started_areas) <= 1
+        assert get_errors(case, state).max() < 6
+    assert set(sensors.tolist()) <= set(state.rejections["sensor_index"].tolist())
+    assert get_coverage(state) > 0.99

@@ -1,6 +1,7 @@
 """One worker's part of the distributed estimate."""
 
 import asyncio
+import time
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from functools import cache
@@ -69,6 +70,9 @@ class Estimator:
 
         Without `is_exact`, an offline flat start stops at the live tolerance and omits currents close to zero.
         """
+        self.max_search_duration_s = np.inf
+        """For one live attempt. A finite value makes results depend on the machine's speed."""
+        self._search_duration_s = 0.0
         self._is_exact = is_exact
         self._rejects_bad_data = rejects_bad_data
         self.system = system
@@ -136,6 +140,7 @@ class Estimator:
         blocks = {area.index: area.block for area in areas}
         # The first version after a worker's failure is already late, so it leaves the searches to the next one.
         budget = Budget((0 if has_moved else LIVE_SOLVE_COUNT) if is_live else np.inf)
+        self._search_duration_s = 0.0 if is_live else -np.inf
         for area in areas:
             area.load_frame(frames.get(area.index), int(as_of_us), self._tie_table, is_live)
             if area.is_cold:
@@ -239,11 +244,15 @@ class Estimator:
                 evidence[source] = decode_evidence(payload)
         busy = [a for a in areas if a in starting or a.explainer.is_searching or a.explainer.is_unresolved]
         for area in sorted(busy, key=lambda area: area.explainer.get_priority()):
+            started_at_s = time.monotonic()
             # A search that waited for the budget would have an old snapshot by then, so it waits as a request.
             if area in starting and budget.solve_count > 0:
                 area.start_search(evidence)
             if area.explainer.is_searching or area.explainer.is_unresolved:
                 area.advance_search(budget)
+            self._search_duration_s += time.monotonic() - started_at_s
+            if self._search_duration_s > self.max_search_duration_s:
+                budget.solve_count = 0
 
     def _update_assignment(self, area_worker: IndexArray, worker_index: int) -> None:
         if len(area_worker) != self._boundary.area_count:

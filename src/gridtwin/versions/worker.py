@@ -49,6 +49,8 @@ from gridtwin.versions.warmup import warm_up_kernels
 ADOPTION_TIMEOUT_S = 0.15
 STORE_WAIT_S = 0.015
 PREPARATION_SLICE_S = 0.01
+MAX_SEARCH_DURATION_S = 0.07
+"""Twice what an attempt's solves usually take. On a slower machine they would make the next attempt slow too."""
 IDLE_PASS_COUNT = 6
 """The passes of the event loop between two solves of a deferred search. One reply passes through about as many."""
 
@@ -114,6 +116,7 @@ class Worker:
 
     def _create_model(self, system: System, estimator: Estimator) -> WorkerModel:
         fetcher = FrameFetcher(self._frame_client, self._context.config.shard_count, system.content_hash)
+        estimator.max_search_duration_s = MAX_SEARCH_DURATION_S
         return WorkerModel(system, estimator, fetcher)
 
     async def _prepare_model(self, system: System) -> WorkerModel:
