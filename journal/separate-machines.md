@@ -3,7 +3,8 @@
 All machines are virtual, and servers have one core and 4 GiB. Traffic passes through a tunnel that runs on the machine's
 own core and is not charged to the process. Processors differ by up to a factor of 2, and the hypervisor withheld 10 to 25% of
 a busy core. Above 256 machines, a link that was idle for 30 s delays its next packet. TLS is on everywhere, and each row
-below is one run. docs/scaling.md has the current figures.
+below is one run. docs/scaling.md has the current figures,
+and [machine-failover.md](machine-failover.md) the runs of 0.3.0.
 
 ## The first runs
 
@@ -136,3 +137,79 @@ That is not fixed.
 - 300 workers with the full storm, or on 1,000 machines.
 - A rate above 150M/s on 337 servers, and the storm on 72 to 108.
 - The replay again, after the change to the clients.
+
+## The figures of release 0.2.0
+
+Each column is one run, with seed 201 unless stated. The tunnel carried about 55 MB/s, with a round trip of 2 to 3 ms. The checker's
+estimate of the clock offsets, which includes the time of a request, was up to 201 ms.
+
+### Ingest capacity
+
+A rate counts as sustained if 99.9% of its readings are acknowledged within 1 s, for 60 s. The scenario is `storm.toml` with
+`traffic.zipf_exponent=0.4` and `traffic.front_factor=1`, because the storm's [busiest gateway](../docs/scaling.md#sizing) alone saturates a
+shard. The two small clusters have a smaller grid, with the same number of gateways for each log node as the third.
+
+| Servers | 12 | 30 | 109 | 337 |
+|---|---|---|---|---|
+| Shards, result shards, workers | 2, 0, 2 | 7, 0, 4 | 25, 1, 16 | 100, 2, 16 |
+| Buses; gateways | 3,167; 500 | 10,640; 1,680 | 38,000; 6,000 | 38,000; 6,000 |
+| Highest rate sustained, readings/s | 6M | 17.5M | 50M | 150M |
+| For each server (against the smallest cluster) | 500k | 583k (+17%) | 459k (-8%) | 445k (-11%) |
+| For each shard | 3.0M | 2.5M | 2.0M | 1.5M |
+| Next rate tried (% acknowledged within 1 s) | 7M (99.3) | 21M (99.6) | 70M (95.6) | None |
+| Freshness p50 / p99, ms | 392 / **877** | 331 / **518** | 498 / **886** | 392 / **632** |
+| Simulator lag p99, ms | 27 | 6 | 72 | 7 |
+| History p95, s | **2.6** | **2.8** | **Timed out** | **2.8** |
+| Promise violations | 0 | 0 | 0 | 0 |
+| Commit | `24cf785` | `24cf785` | `8849e2f` | `327e8b7` |
+
+The slowest machine sets the limit. The largest cluster was not at its limit: its log machines were 54% busy on average. In that
+run, the record of one of 150 gateway processes was lost with its machine; the others account for 149.2M readings/s.
+
+### The storm
+
+| | 109 servers | 998 machines | 300 workers |
+|---|---|---|---|
+| Servers; machines for gateways and clients | 109; 60 | 494; 504 | 391; 33 |
+| Shards, result shards, workers | 25, 1, 16 | 150, 2, 16 | 20, 6, 300 |
+| Readings/s; gateways; clients | 20M; 6,000; 90 | 20M; 6,000; 90 | 5M; 1,500; 30 |
+| Duration, s | 60 | 300 | 60 |
+| Fault | None | A worker paused for 30 s | None |
+| Acknowledged within 1 s, % | **99.0** | **98.6** | 100 |
+| Freshness p50 / p99, ms | 425 / **638** | 446 / **691** | 950 / **2,325** |
+| Worst area p95, ms | **712** | **748** | **2,468** |
+| Longest version gap, ms | 420 | 777 | **1,607** |
+| Frames, solve, store, commit: p50, ms | 51, 136, 34, 21 | 33, 140, 35, 18 | 31, 258, 49, 69 |
+| Error ratio; coverage, % | 1.12; 99.96 | 1.11; 99.98 | Not measured |
+| What-if p95; history p95, s | **7.3**; **3.9** | **5.8**; **3.1** | Not measured |
+| Server cores; memory, GiB | **35**; **47** | **129**; **187** | **51**; **165** |
+| Promise violations | 0 | 0 | 0 of P1 to P7 |
+| Commit | `8849e2f` | `2b0f5e7` | `71cad9d` with the etcd fix of `24cf785` |
+
+- 109 servers is the smallest cluster that held the storm and passed every check. With 71 (15 shards, 8 workers), p99 was 877 ms,
+  but history queries timed out, which violated P8, and one shard was not read back.
+- Of 1,000 machines started, one was lost and one was not ready in time. Twelve machines for gateways and checks had 2 or 4 cores.
+  Every late acknowledgement was in one gateway process, the one with the busiest gateway.
+- With one area for each worker, a version takes nearly three times as long. That run used seed 101 and a quarter of the storm's
+  traffic, and the inspector's and prober's records are missing, so accuracy, P8 to P11 and most of P5 were not checked.
+
+### The four-hour replay
+
+`reconnect_full.toml` on the 337 servers above, for 420 s, at commit `327e8b7`. One log machine lost power for 10 s, and another
+was paused for 20 s.
+
+| | Measured | Target |
+|---|---|---|
+| Backlog acknowledged and read back | All 28.8 billion readings, in 352 s | All |
+| Replay rate, beside 19.9M live readings/s | 81.8M/s; 147M/s while most shards had a backlog | 50M/s |
+| Longest version gap, ms | 931 | 1,000 |
+| Freshness p99 with replay; without, ms | **1,658**; **626** | 250 |
+| Live readings acknowledged within 1 s, % | **99.5** | 99.9 |
+| Slowest reconnection, s | **5.9** | 5 |
+| Error ratio; coverage, % | 1.02; 99.96 | 1.5; 99 |
+| Stored on all replicas, GB | 500 | |
+| Promise violations | **1, of P12** | 0 |
+
+Two things raised freshness. For 40 s the API nodes were saturated by clients that subscribed on all of them at once; clients no
+longer do that, and the run has not been repeated. And several gateway machines were saturated, so that their flushes were up to 5 s
+late and 0.1% were skipped; 94 of 183,439 samples never showed. The record of one of the 90 clients was lost with its machine.
