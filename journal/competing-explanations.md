@@ -84,14 +84,38 @@ The rules were deleted together, because each depended on the verdicts of others
   the present allowance stopped that, but hid faults of up to 12 sigma. The measured lag variance as the allowance was tried only
   while another cause kept those searches running, so it is untested.
 
+## Faults without a residual
+
+Four of the ten failing instances among the seeds 750 to 977 had two causes. A known change whose reports were about to arrive was
+never scored again, so a sensor that stayed silent remained discounted until its next periodic report. But that silence is the
+evidence that tells a capacitor step, or two swapped sensors, from a change. The discount now ends after 0.4 s. And a reactive
+injection without a trusted reading had the sigma of its flows, although only that reading separates it from the shunt. Its sigma
+now covers its change from a baseline, up to the shunt's size.
+
+| Instances of 228: seeds 750 to 977 / 400 to 627 | False value over 1 s | Any exempt false value | Coverage |
+|---|---|---|---|
+| Before | 10 / 10 | 22 / 22 | 0.982 / 0.981 |
+| Both changes | 6 / 9 | 19 / 18 | 0.982 / 0.981 |
+| Also unchecked shunts and zero injections near a disturbance (not adopted) | 4 / 8 | 18 / 16 | 0.981 / 0.980 |
+
+The changes were derived from the first range, so the second shows the gain to expect. A wide sigma does not correct the value, and
+an error that is no longer false is no longer exempt: on 120 instances rich in capacitor steps the median error ratio rose from 1.38 to 1.50.
+
+- **The shunt's whole uncertainty in every live version** needs no baseline, which a new worker lacks. It fixed the same instances, but
+  made live and offline sigmas differ by a factor of 30 on fault-free readings.
+- **Unchecked shunts and zero injections** ([the patch](../experiments/unchecked_balances.patch)) were granted a variance like unchecked taps.
+  On `field_small.toml` that cut the false values from 3,980 to 2,500, but broke P11, probably by shunt corrections that no setting lists,
+  and cost some instances 0.09 of their coverage. The missing load at bus index 465 stayed false, at 21 MW with a sigma of 3 MW. The
+  active balance of that bus has no redundancy at all, so no search can find it; only a wider prior would cover it.
+
 ## What remains
 
-On seeds 750 to 977, run once after the last change, 11 of 228 instances have a false value for over 1 s (the longest 4.1 s), 4 a
-wrong past state, and 34 miss the coverage limit. None has a wrong breaker or energization for over 5 s. Mean coverage is 0.978.
+On seeds 400 to 627, 9 of 228 instances have a false value for over 1 s (the longest 7.9 s), 4 a wrong past state, 2 a wrong breaker
+for over 5 s, and 28 miss the coverage limit. Mean coverage is 0.981.
 
 - A fault that leaves no residual is not searched for. If an unrelated contradiction lies within four branches, its false values are
   not exempt: a tap before an unmeasured bus, a missing load between coarse sensors, a stuck status on a line without charging,
-  a capacitor step at a bus without a Q sensor.
+  a capacitor step between unmeasured flows.
 - At low redundancy, errors in all parameters can look like one wrong reactance.
 - Under slow scans, a fault that looks like a change is believed until its neighbours have been scanned.
 - The level of the model hypothesis is estimated for each region, not for the whole grid.

@@ -75,6 +75,8 @@ class Explainer:
         self._running: _RunningSearch | None = None
         self._carried: tuple[int, Explanation] = 0, EMPTY
         self._request, self._idle_at_us, self._is_closed_off = Urgency.NONE, 0, False
+        self._awaits_reports = False
+        """Whether readings are discounted for a known change, by a conclusion that is not scored again."""
         self._as_of_us = self._concluded_as_of_us = self._challenged_as_of_us = self._refresh_at_us = 0
         self._attempts_since_conclusion = NO_AGE_US
 
@@ -139,6 +141,9 @@ class Explainer:
         is_due = not self._concluded_as_of_us <= as_of_us < self._refresh_at_us - interval_us
         if self.conclusion is not None and self._running is None and is_due:
             self._request = max(self._request, Urgency.DEFERRABLE)
+        if self._awaits_reports and as_of_us - self._concluded_as_of_us >= parameters.TRANSIENT_REFRESH_US:
+            # A sensor that has not reported the change by now has not seen it, which may refute the change.
+            self._tables.doubts["obsolete_variance"], self._awaits_reports = 0.0, False
         return self.conclusion is not previous
 
     def apply_verdicts(self) -> bool:
@@ -255,6 +260,7 @@ class Explainer:
             or self._area in conclusion.affected_areas
         )
         self.conclusion = conclusion if is_relevant else None
+        self._awaits_reports = has_change and not is_relevant
         self._write_doubts(conclusion, has_change)
         self._start = conclusion.voltages, conclusion.flows
         corrections.set_own_corrections(self._tables, conclusion.corrections, conclusion.shunt_corrections)

@@ -229,6 +229,7 @@ TREND_DTYPE = np.dtype(
         ("volatility", "f4"),  # The moving average of the squared deviation, less the share of noise.
         ("lag_variance", "f4"),
         ("adopted_variance", "f4"),  # As published by the area's previous worker; 0 once it has been used.
+        ("baseline", "f4"),  # Of a reactive injection: its latest observed estimate, or else its first. 0 for none.
     ]
 )
 

@@ -36,6 +36,7 @@ from gridtwin.estimation.network.layout import (
 )
 from gridtwin.estimation.network.physics import wrap_angle
 from gridtwin.estimation.network.ties import get_evidence_age
+from gridtwin.estimation.parameters import HIDDEN_SHUNT_RATIO
 from gridtwin.model.frame import NO_AGE_US, Evidence
 from gridtwin.model.state import Label, Reason, ValueFlag
 
@@ -101,6 +102,22 @@ def _write_zero(target: RecordArray, row: RecordArray, reason: int) -> None:
     _write_value(target, 0.0, 0.0, _OBSERVED if is_confirmed else _INFERRED, reason)
 
 
+@compile_inline
+def _update_shunt_sigma(tables: Tables, bus: int) -> float:
+    """Return the sigma that an unreported switching of the shunt leaves in the reactive injection of `bus`.
+
+    Only the injection's own reading separates the two. Without it, any change from the baseline may be the shunt's.
+    """
+    index = 2 * (tables.injection_start + bus) + 1
+    past, trend, size = tables.history[index], tables.trends[index], abs(tables.buses[bus].nominal_shunt.imag)
+    has_reading = is_observed(tables.rows[index])
+    if has_reading and past.doubt_variance > past.variance:
+        return float(HIDDEN_SHUNT_RATIO * size)
+    if has_reading or trend.baseline == 0:
+        trend.baseline = tables.estimates[index]
+    return float(HIDDEN_SHUNT_RATIO * min(size, abs(tables.estimates[index] - trend.baseline)))
+
+
 @compile_entry
 def label_buses(tables: Tables, base_mva: float, values: RecordArray, energized: RecordArray) -> None:
     rows, estimates = tables.rows, tables.estimates
@@ -129,6 +146,8 @@ def label_buses(tables: Tables, base_mva: float, values: RecordArray, energized:
                 scale = base_mva if column >= 2 else (180 / math.pi if column == 1 else 1.0)
                 _write_row(target, tables, row_index, value, scale, _UNOBSERVABLE)
                 target.flags = _CRITICAL if tables.is_critical[row_index] and target.label != _UNKNOWN else 0
+                if column == 3 and target.label != _UNKNOWN:
+                    target.sigma = max(target.sigma, _update_shunt_sigma(tables, index) * base_mva)
         state = energized[index]
         if bus.energization == LIVE:
             state.value = 1

@@ -1,0 +1,53 @@
+"""Faults that leave no residual, at first or ever."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from gridtwin.estimation.estimator import Estimator
+from gridtwin.model.sensors import SensorKind
+from gridtwin.model.state import Label
+from tests.estimation.support import create_case, create_system, get_errors
+
+
+@pytest.fixture(scope="module", params=[1, 5])
+def system(request):
+    return create_system("case118", request.param, has_angles=False)
+
+
+def replace_buses(grid, **columns):
+    return replace(grid, buses=replace(grid.buses, **columns))
+
+
+def switch_capacitor_off(system):
+    """Return the metered load bus with the largest capacitor, and the grid without that capacitor."""
+    susceptance = system.grid.buses.shunt_susceptance_pu.copy()
+    measured_buses = system.sensors.element_index[system.sensors.kind == SensorKind.Q_INJECTION_MVAR]
+    measured_buses = np.setdiff1d(measured_buses, system.grid.generators.bus_index)
+    bus = measured_buses[susceptance[measured_buses].argmax()]
+    susceptance[bus] = 0.0
+    return bus, replace_buses(system.grid, shunt_susceptance_pu=susceptance)
+
+
+def test_a_step_of_an_unmetered_injection_may_be_its_shunt(system):
+    bus, true_grid = switch_capacitor_off(system)
+    estimator = Estimator(system)
+    for step, grid in enumerate([system.grid, *[true_grid] * 4]):
+        case = create_case(system, step, true_grid=grid, time_s=3.0 * step)
+        case.is_present[case.find_sensors(SensorKind.Q_INJECTION_MVAR, bus)] = False
+        state = case.estimate(estimator, is_live=True)
+    assert state.buses["label"][bus, 3] == Label.INFERRED
+    assert get_errors(case, state).max() < 6
+
+
+def test_a_reading_that_a_change_has_discounted_counts_again_if_its_sensor_stays_silent(system):
+    bus, true_grid = switch_capacitor_off(system)
+    estimator, previous = Estimator(system), create_case(system, noise=0)
+    previous.estimate(estimator, is_live=True)
+    for step in range(1, 9):
+        case = create_case(system, noise=0, true_grid=true_grid, time_s=0.1 * step)
+        silent = case.find_sensors(SensorKind.Q_INJECTION_MVAR, bus)
+        case.value[silent], case.time_us[silent] = previous.value[silent], previous.time_us[silent]
+        state = case.estimate(estimator, is_live=True)
+    assert state.buses["value"][bus, 3] == pytest.approx(case.bus_truth[bus, 3], abs=2)
