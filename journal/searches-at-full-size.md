@@ -51,5 +51,8 @@ Each p99 above 1 s came with version gaps near the 40th second, in both releases
   deferred search could also run. Next: time each phase on the workers.
 - `field_storm` needs about five times the solves that 8 workers have. All 300 areas ask for a search all the time, a search takes 65
   solves because it challenges every hypothesis of its region again, and every attempt takes three rounds.
-- The storm's RMS voltage error is 1.3 to 1.7 times that with the rules. Noisy readings are sometimes explained as taps, which is the
-  probable cause.
+- One noisy voltage reading behind a transformer is explained as its tap, which costs less than a sensor. The voltages there then
+  follow that reading, with honest sigmas but errors 100 times the reference's, so one such area can double the error ratio (2.3 on the
+  cluster). The tap also fitted the next readings, and so stayed. Challenging a new parameter every 250 ms for 2 s took the RMS voltage
+  error from 0.000126 to 0.000117 (seed 1, 24 s, 200 ms apart). A tap cost of 40 gives 0.000109, but then would miss real taps. A tap
+  that is believed only after a second reading would remove the rest.

@@ -185,6 +185,9 @@ MIN_PROGRESS = 0.25
 """Fitted: a descent ends at a step that closes less than this share of its distance from the best cost."""
 MAX_SNAPSHOT_AGE_US = 1_000_000
 """Derived: a conclusion about older readings could sustain a false value for too long, so its search restarts."""
+PARAMETER_TRIAL_US = 2_000_000
+TRIAL_REFRESH_US = 250_000
+"""Fitted: a newly suspected parameter is challenged this often, until its sensors have probably reported again."""
 MAX_SEARCH_DEFERRAL_US = 500_000
 """Fitted: at a longer interval between attempts, no search is left to the next one."""
 MAX_IDLE_SEARCH_US = 250_000

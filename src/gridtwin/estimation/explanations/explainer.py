@@ -11,7 +11,7 @@ from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations import verdicts
 from gridtwin.estimation.explanations.conclusion import FINDING_DTYPE, Conclusion, conclude_search
 from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
-from gridtwin.estimation.explanations.hypotheses import KNOWN_CHANGE, Explanation, Kind
+from gridtwin.estimation.explanations.hypotheses import KNOWN_CHANGE, Explanation, Hypothesis, Kind
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
 from gridtwin.estimation.explanations.score import Scorer
 from gridtwin.estimation.explanations.search import EMPTY, Search, Steps
@@ -72,6 +72,7 @@ class Explainer:
         """An index into HALO_BUS_COUNTS."""
         self.woken_areas: frozenset[int] = frozenset()
         """The areas that a new conclusion concerns, and that have not been told."""
+        self._suspected_at_us: dict[Hypothesis, int] = {}
         self._running: _RunningSearch | None = None
         self._carried: tuple[int, Explanation] = 0, EMPTY
         self._request, self._idle_at_us, self._is_closed_off = Urgency.NONE, 0, False
@@ -251,6 +252,11 @@ class Explainer:
             item.kind == Kind.CHANGE and item.level for item in conclusion.shared
         )
         self._refresh_at_us = as_of_us + (parameters.TRANSIENT_REFRESH_US if is_brief else parameters.REFRESH_US)
+        suspected = (item for item in conclusion.shared if Kind.SHUNT <= item.kind <= Kind.IMPEDANCE and not item.level)
+        self._suspected_at_us = {item: self._suspected_at_us.get(item, as_of_us) for item in suspected}
+        if any(as_of_us - time_us < parameters.PARAMETER_TRIAL_US for time_us in self._suspected_at_us.values()):
+            # One noisy reading can look like a parameter, which then fits the sensor's next readings too.
+            self._refresh_at_us, self._challenged_as_of_us = as_of_us + parameters.TRIAL_REFRESH_US, 0
         self._concluded_as_of_us, self._attempts_since_conclusion = as_of_us, 0
         self._carried, self._is_closed_off = (self.extent, conclusion.explanation), region.is_closed_off
         is_relevant = (
