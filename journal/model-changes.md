@@ -90,6 +90,15 @@ searches inside attempts, and the activation itself. In one process, for all 300
 Adoption was worse than a flat start. It copied only voltages, and `repair_start` took angles that disagree with zero flows for a resynchronization.
 Areas that move after a failure, or back to a restarted worker, gain the same.
 
+The fourth run, with that, still missed: 2.3 versions/s, gaps over 1 s in 13 of the 160 seconds, and 3,717 ms when the killed nodes restarted. It had no
+violation, a longest false value of 0.75 s and no node over 1.55 GiB. The host was short of CPU (workers waited for 2.1 cores while using 2.9, log nodes for
+6.0 while using 10.5), and the solve's p99 was 720 ms. Only two of those gaps were near an activation. In the longest, six processes started together, a
+worker that had not failed missed its deadline about 2 s later, and the remaining six took over its areas. Why that worker was late is not known. Untried: starting a
+node at low priority until it is ready, which an unprivileged process cannot undo.
+
+History queries fail in this scenario for a reason of their own. Their times are spread over all earlier models, so most need a new estimator: estimates took 1.1
+to 5.5 s, and frames 0.8 to 8 s. The control run with the same failure and no changes had a freshness p99 of 1,060 ms, against 3.0 s here.
+
 ## Memory with many models
 
 With 100 stored models, memory after a restart is 1% higher and the restart takes the same 4.2 s. Without a restart it was 24% higher, and 9% after 25
