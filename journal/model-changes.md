@@ -90,9 +90,9 @@ searches inside attempts, and the activation itself. In one process, for all 300
 Adoption was worse than a flat start. It copied only voltages, and `repair_start` took angles that disagree with zero flows for a resynchronization.
 Areas that move after a failure, or back to a restarted worker, gain the same.
 
-The fourth run, with that, still missed: 2.3 versions/s, gaps over 1 s in 13 of the 160 seconds, and 3,717 ms when the killed nodes restarted. It had no
+The fourth run, with that, still missed: 2.3 versions/s, gaps over 1 s in 12 of the 160 seconds, and 3,717 ms when the killed nodes restarted. It had no
 violation, a longest false value of 0.75 s and no node over 1.55 GiB. The host was short of CPU (workers waited for 2.1 cores while using 2.9, log nodes for
-6.0 while using 10.5), and the solve's p99 was 720 ms. Only two of those gaps were near an activation. In the longest, six processes started together, a
+6.0 while using 10.5), and the solve's p99 was 720 ms. Only three of those gaps began at an activation, one together with the failure. In the longest, six processes started together, a
 worker that had not failed missed its deadline about 2 s later, and the remaining six took over its areas. Why that worker was late is not known. Untried: starting a
 node at low priority until it is ready, which an unprivileged process cannot undo.
 
