@@ -73,6 +73,13 @@ The wrong guess was that the listed faults were all. With them fixed, the benchm
 The operator's cause is not established. Its p50 hardly moves, which suggests the initial burst of 200 writes on each API node, each
 with four audit syncs on the shared disk. Runs of overrides alone and what-ifs alone on a loaded machine did not separate them.
 
+## An operator's writes
+
+With the shares above, the benchmark's operator still raised p99 from 248, 239 and 232 ms to 338, 274 and 306. Its requests take little CPU on
+the API node, but each syncs the audit files, the log or etcd, and the rate limit allowed a burst of 200 on each node. Beyond a burst of 10,
+writes now wait their turn at 12 a second. Alternating runs on a lightly loaded machine then gave 234, 227 and 212 ms undisturbed, and 223, 214 and 210
+beside the operator. Which of the syncs did the harm was not separated, and the estimator had changed between the two series.
+
 ## Sessions
 
 The cookie held the person's own credential, which cannot be revoked for one browser. A session now has a signed credential with an
