@@ -26,7 +26,7 @@ every gap was the estimator. An undisturbed attempt took 320 to 500 ms, and the 
 | The lag grows by at most 350 ms an attempt; every machine in turn | 10 | | 4,196 |
 | At most 70 ms of searches in an attempt | 10 | 203 | 1,340 |
 
-Only the last two rows include the machines that hold replicas of two busy shards and are not the slowest one.
+Three machines hold replicas of two shards of readings. Only the last two rows cut off all of them.
 
 1. **An abandoned first attempt.** A new leader assumed attempts of 300 ms and no extra lag. Its first one ran past 1.2 s, a healthy worker was
    blamed, and two others got 75 areas each: 2.95 s.
@@ -52,3 +52,44 @@ Only the last two rows include the machines that hold replicas of two busy shard
 | Spreading a lost worker's areas over all others | Not built. A hop on the merge tree takes 5 to 15 ms each way, about what the better balance would save. |
 | Starting an attempt before the term is won | Not built. Workers would reject the true leader if the standby then lost. |
 | Fewer discarded attempts on slow machines | It trades a gap for a version that mixes moments |
+
+## The final runs
+
+At `58b4f26`, with each attempt logged. The partitions are the last row above, which deferred all work, not only searches, at intervals up to 500 ms.
+
+| Fault | Gaps over 1 s, ms | Violations of P5 |
+|---|---|---|
+| Partitions | 1,192; 1,019; 1,115; 1,179; 1,340 with both leaders | 10 |
+| Pauses | 1,406, 1,334 and 1,770 after one fault; 1,232; 1,037. With both leaders: 878 and 781. | 5 |
+| Power losses | 1,003; 1,007 with both leaders; 2,665, 4,749 and 1,899 after one fault | 1 |
+| The other four power losses | 1,122 and 1,161; 1,031; 1,052. The simulator missed its schedule. | 0 |
+| None | 1,322. Freshness p99 was 1,983 ms. | 4 |
+| None, repeated to measure stolen CPU | None. Freshness p99 was 1,516 ms, and one machine lost 1.7 times what it used. | 0 |
+
+The target is not met. In the worst case, acknowledgements took over a second at p99, two attempts were discarded for late gateways, and eight
+versions missed the coverage target, most of them while the restarted replicas caught up. The two remaining replicas of those shards were probably
+short of CPU; that was not sampled, and more shards were not tried. Two history nodes never kept up with one query a second.
+
+## The soak
+
+At `da4645d`, before every change above: six 8-core machines, 4M readings/s, seed 9101, and SeaweedFS as the archive.
+
+| Minutes | 5 to 10 | 15 to 20 | 25 to 30 | 35 to 40 | 40 to 45 | 45 to 50 | 55 to 59 |
+|---|---|---|---|---|---|---|---|
+| Memory, GiB | 18.1 | 18.7 | 19.1 | 19.7 | 19.7 | 20.9 | 27.6 |
+| Local disks, GiB | 26.9 | 22.4 | 21.9 | 19.1 | 20.6 | 31.3 | 44.3 |
+
+Freshness p99 was 2,279, 1,501, 1,625 and 2,372 ms in the first four periods of ten minutes, and 2,043 ms from minute 35 to 45. Log nodes grew from
+7.8 to 8.8 GiB in all, and what-if nodes from 0.85 to 1.1; whether that levels off is not known.
+
+- **The archive fell behind** on the three busier machines, whose disks reached the alarm level after 7 minutes. Their budget was about 12 MB/s, and
+  an upload was charged five times its size, three of them for the page cache and the network. It is now charged twice. That was not measured again.
+- **Objects outlived the retention time**, 45 to 155 MB for every two minutes. A segment that expired during its upload left its objects, which
+  a test reproduces; pinned segments may be part of that figure.
+- **The experiment failed after 45 minutes.** SeaweedFS reclaims one volume in 10 s, less than was deleted. Its disk was full for 75 s in minute 37, and
+  for most of the time from minute 45, when it also refused deletions. The log's disks filled, and it refused readings and results, as designed.
+  Give such a server several times the retained size.
+- **Not fixed:** one failed deletion in the archive ends the whole pass of expiry, so local segments past the retention time stay too. And in those
+  last minutes the history nodes grew from 1.4 to 2.7 GiB and the workers by half, for an unknown reason.
+- The read-back covers the last half of the retention time and found no reading, so this run says nothing about P1 and P2, although the checker lists them.
+  Past states had 16 false values, some of them before minute 45.
