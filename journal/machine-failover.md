@@ -93,3 +93,5 @@ Freshness p99 was 2,279, 1,501, 1,625 and 2,372 ms in the first four periods of 
   last minutes the history nodes grew from 1.4 to 2.7 GiB and the workers by half, for an unknown reason.
 - The read-back covers the last half of the retention time and found no reading, so this run says nothing about P1 and P2, although the checker lists them.
   Past states had 16 false values, some of them before minute 45.
+- The inspector had not finished its checks 5 minutes after the run, when the machines were released. So live values, coverage and P11 are
+  unchecked, and the gaps are the clients'. Of those, 41 in the first 45 minutes exceeded 1 s.
