@@ -8,7 +8,7 @@ from gridtwin.client.operator_history import HistoryClient
 from gridtwin.client.operator_subscription import Subscription
 from gridtwin.client.operator_telemetry import TelemetryClient
 from gridtwin.client.operator_transport import Parameters
-from gridtwin.client.operator_update import CurrencyClaim, EncodedKeyframe, Update, read_monotonic_clock_s
+from gridtwin.client.operator_update import CurrencyClaim, Update, read_monotonic_clock_s
 from gridtwin.client.operator_what_if import WhatIfClient
 from gridtwin.model.times import format_optional_time
 from gridtwin.protocol import operator as wire
@@ -66,16 +66,7 @@ class OperatorClient(AlarmClient, HistoryClient, TelemetryClient, WhatIfClient):
         header, keyframes, deltas = decode_update(response.body)
         self._record_version(header.version)
         claim = CurrencyClaim.from_header(header, requested_at_s)
-        encoded_keyframes = {area: EncodedKeyframe(data) for area, data in keyframes.items()}
-        return Update(
-            header.version,
-            header.as_of_us,
-            claim,
-            encoded_keyframes,
-            deltas,
-            header.model_hash,
-            self.fetched_model_hashes,
-        )
+        return Update.from_response(header, claim, keyframes, deltas, self.fetched_model_hashes)
 
     async def get_state(self, areas: Sequence[int] | None = None, *, version: int | None = None) -> dict[str, Any]:
         """Return the latest or a stored version as the API's JSON. The latest has `stale`, `stale_areas`, `age_s`."""

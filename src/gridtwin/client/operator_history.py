@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 
 from gridtwin.client.operator_transport import OperatorTransport, Parameters
-from gridtwin.client.operator_update import CurrencyClaim, EncodedKeyframe, Update, read_monotonic_clock_s
+from gridtwin.client.operator_update import CurrencyClaim, Update, read_monotonic_clock_s
 from gridtwin.model.times import format_optional_time, format_time
 from gridtwin.protocol.history import BreakerEventReport, ChangeReport, Provenance, Series
 from gridtwin.protocol.operator import VersionInfo
@@ -33,16 +33,7 @@ class HistoryClient(OperatorTransport):
         response = await self.request("GET", "/v1/history/encoded-state", parameters)
         header, keyframes, deltas = decode_update(response.body)
         claim = CurrencyClaim(read_monotonic_clock_s(), _EXPIRED_AGE_S)
-        encoded_keyframes = {area: EncodedKeyframe(data) for area, data in keyframes.items()}
-        return Update(
-            header.version,
-            header.as_of_us,
-            claim,
-            encoded_keyframes,
-            deltas,
-            header.model_hash,
-            self.fetched_model_hashes,
-        )
+        return Update.from_response(header, claim, keyframes, deltas, self.fetched_model_hashes)
 
     async def list_changes(
         self,

@@ -87,6 +87,19 @@ class Update:
         self.deltas = deltas
         self._states: dict[int, State] = {}
 
+    @classmethod
+    def from_response(
+        cls,
+        header: UpdateHeader,
+        claim: CurrencyClaim,
+        keyframes: Mapping[int, bytes],
+        deltas: Mapping[int, bytes],
+        fetched_model_hashes: Collection[str],
+    ) -> "Update":
+        """Return the update of a response that has the keyframe of each of its areas."""
+        encoded = {area: EncodedKeyframe(data) for area, data in keyframes.items()}
+        return cls(header.version, header.as_of_us, claim, encoded, deltas, header.model_hash, fetched_model_hashes)
+
     def get_state(self, area: int) -> State:
         """Return the area's values and labels as published, which hold at `as_of_us`.
 
