@@ -6,12 +6,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from gridtwin.model.grid import get_end_buses
 from gridtwin.model.sensors import FIRST_BRANCH_KIND, Position, Readings, SensorKind
 from gridtwin.model.state import Label, create_unknown_state
 from gridtwin.verification import records
 from gridtwin.verification.exemptions import measure_non_exempt_durations
 from gridtwin.verification.false_values import ErrorMonitor, check_past_state
-from gridtwin.verification.field import get_end_buses, get_true_quantities
+from gridtwin.verification.field import get_true_quantities
 from gridtwin.verification.network import get_sensor_rows
 from gridtwin.verification.summary import Findings
 

@@ -12,6 +12,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, RecordArray
 from gridtwin.estimation.parameters import MARGIN
+from gridtwin.model.grid import get_end_buses
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import BUS_COLUMNS, Label, Reason, State
 from gridtwin.model.system import System
@@ -51,9 +52,9 @@ def widen_unconfirmed_values(system: System, past: State, versions: Sequence[Sta
 
 def _find_comparable_areas(system: System, past: State, versions: Sequence[State]) -> BoolArray:
     """Leave out the areas in which `past` has evidence that no version had, and their neighbours."""
-    partition, branches = system.partition, system.grid.branches
+    partition = system.partition
     bus_area = np.arange(partition.area_count).repeat(np.diff(partition.bus_start))
-    end_area = bus_area[np.column_stack([branches.from_bus_index, branches.to_bus_index])]
+    end_area = bus_area[get_end_buses(system.grid)]
     has_evidence = np.zeros(partition.area_count, bool)
     for name, row_area in (("buses", bus_area), ("branches", end_area[:, 0])):
         is_new = getattr(past, name)["label"] == Label.OBSERVED

@@ -165,3 +165,8 @@ class Grid:
     substations: Substations
     taps: Taps = field(default_factory=create_empty_taps)
     shunt_steps: ShuntSteps = field(default_factory=create_empty_shunt_steps)
+
+
+def get_end_buses(grid: Grid) -> IndexArray:
+    """Return each branch's bus indices, with shape (branch_count, 2), by Side."""
+    return np.column_stack([grid.branches.from_bus_index, grid.branches.to_bus_index])

@@ -8,7 +8,7 @@ import numpy as np
 from gridtwin.arrays import BoolArray, IndexArray, Int64Array, RecordArray
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.graph import find_components
-from gridtwin.model.grid import BranchKind, Grid
+from gridtwin.model.grid import BranchKind, Grid, get_end_buses
 from gridtwin.model.system import System
 from gridtwin.simulator.grid_changes import plan_grid_changes
 from gridtwin.simulator.sampling import create_generator, order_candidates
@@ -92,10 +92,6 @@ def plan_flow_times(scenario: Scenario, seed: int, periods_us: Int64Array) -> In
     if scenario.backlog:
         times_us += range(LIVE_START_US - scenario.backlog.span_s * 1_000_000, LIVE_START_US, BACKLOG_FLOW_INTERVAL_US)
     return np.unique(np.array([time_us for time_us in times_us if time_us < scenario.length_us], np.int64))
-
-
-def get_end_buses(grid: Grid) -> IndexArray:
-    return np.stack([grid.branches.from_bus_index, grid.branches.to_bus_index], axis=1)
 
 
 def get_closed_ends(grid: Grid, trips: RecordArray, row: int) -> BoolArray:

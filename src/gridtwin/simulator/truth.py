@@ -9,12 +9,12 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, Int64Array, RecordArray
 from gridtwin.errors import InvalidInputError
-from gridtwin.model.grid import Grid
+from gridtwin.model.grid import Grid, get_end_buses
 from gridtwin.model.power_flow import PowerFlow, solve_power_flow
 from gridtwin.model.sensors import Position
 from gridtwin.model.system import System
 from gridtwin.runtime.process import get_core_count
-from gridtwin.simulator.events import EventPlan, EventPlanner, Region, get_closed_ends, get_end_buses
+from gridtwin.simulator.events import EventPlan, EventPlanner, Region, get_closed_ends
 from gridtwin.simulator.grid_changes import apply_grid_changes, perturb_parameters
 from gridtwin.simulator.sampling import create_generator
 from gridtwin.simulator.scenario import Scenario

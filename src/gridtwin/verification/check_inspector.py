@@ -7,6 +7,7 @@ from functools import partial
 import numpy as np
 
 from gridtwin.arrays import Int64Array, RecordArray
+from gridtwin.model.grid import get_end_buses
 from gridtwin.model.sensors import MAX_READING_AGE_US, SensorKind
 from gridtwin.model.system import System
 from gridtwin.runtime.process import get_core_count
@@ -25,7 +26,7 @@ FLAGGED_BY_QUALITY = (CorruptionKind.SUBSTITUTED, CorruptionKind.COMMUNICATION_L
 
 
 def add_neighbour_areas(system: System, areas: Int64Array) -> Int64Array:
-    ends = np.column_stack([system.grid.branches.from_bus_index, system.grid.branches.to_bus_index])
+    ends = get_end_buses(system.grid)
     end_area = np.searchsorted(system.partition.bus_start, ends, side="right") - 1
     return np.union1d(areas, end_area[np.isin(end_area, areas).any(axis=1)])
 

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, Int64Array, RecordArray
-from gridtwin.model.grid import Grid
+from gridtwin.model.grid import Grid, get_end_buses
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, SensorKind
 from gridtwin.model.settings import apply_settings, fill_reported_values
 from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, SettingKind, State, ValueFlag
@@ -38,7 +38,7 @@ class StateChecker:
     def __init__(self, system: System, findings: Findings, context: str = "") -> None:
         self._system, self._findings, self._context = system, findings, context
         grid = system.grid
-        self._end_bus = np.column_stack([grid.branches.from_bus_index, grid.branches.to_bus_index])
+        self._end_bus = get_end_buses(grid)
         end_area = np.searchsorted(system.partition.bus_start, self._end_bus, side="right")
         self._ties = np.flatnonzero((end_area[:, 0] != end_area[:, 1]) & ~find_couplers(grid))
 

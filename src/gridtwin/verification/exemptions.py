@@ -10,10 +10,10 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array, RecordArray
 from gridtwin.errors import GridtwinError
-from gridtwin.model.grid import Grid
+from gridtwin.model.grid import Grid, get_end_buses
 from gridtwin.model.sensors import FIRST_BRANCH_KIND, Position, SensorKind
 from gridtwin.model.tables import select_rows
-from gridtwin.verification.field import Field, get_end_buses, get_true_voltages
+from gridtwin.verification.field import Field, get_true_voltages
 from gridtwin.verification.network import find_components, find_supplied_buses, get_kind_offsets, get_sensor_rows
 from gridtwin.verification.reference import estimate_reference, get_reading_sigmas, wrap_angle
 

@@ -6,7 +6,7 @@ from typing import Protocol
 import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, Int64Array, RecordArray
-from gridtwin.model.grid import Grid
+from gridtwin.model.grid import Grid, get_end_buses
 from gridtwin.model.sensors import Readings
 from gridtwin.model.system import System
 from gridtwin.simulator.simulation import Truth
@@ -39,10 +39,6 @@ def get_reference_grid(field: Field, time_us: int) -> Grid:
     """Return the grid with its true settings. Line parameters are the model's, because nobody knows the true ones."""
     grid, model = field.get_true_grid(time_us), field.system.grid.branches
     return replace(grid, branches=replace(grid.branches, **{name: getattr(model, name) for name in LINE_PARAMETERS}))
-
-
-def get_end_buses(grid: Grid) -> RecordArray:
-    return np.column_stack([grid.branches.from_bus_index, grid.branches.to_bus_index])
 
 
 def flatten_tables(grid: Grid, buses: RecordArray, branches: RecordArray) -> FloatArray:

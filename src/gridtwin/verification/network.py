@@ -6,7 +6,7 @@ from scipy.sparse.csgraph import connected_components
 from scipy.sparse.linalg import spsolve
 
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int64Array
-from gridtwin.model.grid import BranchKind, Grid
+from gridtwin.model.grid import BranchKind, Grid, get_end_buses
 from gridtwin.model.sensors import FIRST_BRANCH_KIND, SensorKind, Sensors
 
 
@@ -66,7 +66,7 @@ def get_unit_scales(grid: Grid) -> FloatArray:
     scale = np.full(offsets[-1], float(grid.base_mva))
     scale[: offsets[SensorKind.ANGLE_DEG]] = 1.0
     scale[offsets[SensorKind.ANGLE_DEG] : offsets[SensorKind.P_INJECTION_MW]] = np.degrees(1.0)
-    end_kv = grid.buses.base_kv[np.column_stack([grid.branches.from_bus_index, grid.branches.to_bus_index]).ravel()]
+    end_kv = grid.buses.base_kv[get_end_buses(grid).ravel()]
     scale[offsets[SensorKind.CURRENT_KA] :] /= np.sqrt(3.0) * np.where(end_kv > 0, end_kv, 1.0)
     return scale
 
@@ -84,7 +84,7 @@ class Network:
         is_closed_coupler = self._is_connected & find_couplers(grid)
         self.bus_node = find_components(grid, is_closed_coupler)
         self.node_count = int(self.bus_node.max()) + 1
-        end_bus = np.column_stack([grid.branches.from_bus_index, grid.branches.to_bus_index])
+        end_bus = get_end_buses(grid)
         self._couplers = np.flatnonzero(is_closed_coupler & is_energized[end_bus[:, 0]])
         self.variable_count = 2 * (self.node_count + len(self._couplers))
         own, mutual = compute_admittances(grid, is_closed)
