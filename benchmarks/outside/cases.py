@@ -14,7 +14,8 @@ from benchmarks.replay.pipeline import START_US, Pipeline, PipelineOptions
 from gridtwin.model.importers import load_model
 from gridtwin.simulator.scenario import MATPOWER_PREFIX, find_model_path
 from gridtwin.verification.accuracy import SampleEvaluation
-from gridtwin.verification.false_values import MAX_DURATIONS_S, ErrorMonitor, check_past_state
+from gridtwin.verification.false_values import ErrorMonitor, check_past_state
+from gridtwin.verification.records import MAX_DURATIONS_S
 from gridtwin.verification.summary import Findings
 
 NETWORKS = ("case39", "case57", "case118", "case118", "case_ACTIVSg200")

@@ -5,7 +5,8 @@ import numpy as np
 from gridtwin.model.frame import RejectionReason
 from gridtwin.model.state import Label
 from gridtwin.simulator.tables import CorruptionKind, GridChangeKind
-from gridtwin.verification.false_values import MAX_DURATIONS_S, describe_error
+from gridtwin.verification.false_values import describe_error
+from gridtwin.verification.records import MAX_DURATIONS_S
 
 MAX_LISTED_COUNT = 6
 

@@ -26,7 +26,8 @@ from gridtwin.model.frame import RejectionReason
 from gridtwin.simulator.instances import FAULTS, NETWORKS, TIMINGS, InstanceSpace, create_instance
 from gridtwin.simulator.sampling import create_generator
 from gridtwin.verification.accuracy import SampleEvaluation
-from gridtwin.verification.false_values import MAX_DURATIONS_S, ErrorMonitor, check_past_state
+from gridtwin.verification.false_values import ErrorMonitor, check_past_state
+from gridtwin.verification.records import MAX_DURATIONS_S
 from gridtwin.verification.summary import Findings
 
 SETTLING_US = 1_000_000
@@ -36,6 +37,9 @@ SAMPLE_DELAY_US = 5_000_000
 PAST_STATE_DELAYS_S = ((0.0, 1.0), (1.0, 4.0))
 """One past state lies in each of these ranges after the first fault."""
 MIN_COVERAGE = 0.95
+WRONG_SETTING_FAULTS = ("tap_step", "capacitor_step", "tap_step_stuck", "capacitor_step_stuck", "generator_trip_stuck")
+MAX_REJECTED_GOOD_COUNT = 2
+"""In an instance whose only fault is a wrong setting."""
 
 
 @dataclass
@@ -62,6 +66,8 @@ class Result:
     def list_failures(self):
         failures = [name for name, limit_s in MAX_DURATIONS_S.items() if self.durations_s.get(name, 0) > limit_s]
         failures += ["past_state"] * any(self.sums.get(f"past_{name}_count") for name in MAX_DURATIONS_S)
+        has_wrong_setting = len(self.faults) == 1 and self.faults[0] in WRONG_SETTING_FAULTS
+        failures += ["rejections"] * (has_wrong_setting and self.rejected_good_count > MAX_REJECTED_GOOD_COUNT)
         return failures + ["coverage"] * (self.coverage < MIN_COVERAGE) + ["exception"] * bool(self.exception)
 
 

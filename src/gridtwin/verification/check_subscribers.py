@@ -7,7 +7,7 @@ import numpy as np
 from gridtwin.arrays import Int64Array, RecordArray
 from gridtwin.simulator.simulation import Simulation
 from gridtwin.verification.clock import format_offset
-from gridtwin.verification.records import SubscriberRecord
+from gridtwin.verification.records import MAX_DURATIONS_S, SubscriberRecord
 from gridtwin.verification.summary import Findings
 
 STALE_AFTER_US = 5_000_000
@@ -16,7 +16,6 @@ CLOCK_TOLERANCE_US = 50_000
 CERTAINLY_CURRENT_US = 2_000_000
 """A version whose as-of time is less than this ago must not be shown as stale."""
 MAX_FUTURE_US = 1_000_000
-MAX_WRONG_BREAKER_S = 5.0
 
 
 def measure_max_gap(simulation: Simulation, received_at_us: Int64Array, findings: Findings) -> None:
@@ -70,7 +69,7 @@ def check_wrong_breakers(simulation: Simulation, record: SubscriberRecord, findi
     findings.mark_checked("P5")
     periods = record.wrong_breakers[record.wrong_breakers["end_us"] >= simulation.measurement_start_us]
     durations_s = (periods["end_us"] - periods["start_us"]) / 1e6
-    is_long = durations_s > MAX_WRONG_BREAKER_S
+    is_long = durations_s > MAX_DURATIONS_S["wrong_breaker"]
     if is_long.any():
         # Only then does a client pay for importing SciPy and the reference estimator.
         from gridtwin.verification.exemptions import measure_non_exempt_durations
@@ -79,7 +78,7 @@ def check_wrong_breakers(simulation: Simulation, record: SubscriberRecord, findi
     findings.add_maximum("wrong_breaker_max_s", durations_s.max(initial=0.0))
     system = simulation.system
     for period, duration_s in zip(periods, durations_s, strict=True):
-        if duration_s > MAX_WRONG_BREAKER_S:
+        if duration_s > MAX_DURATIONS_S["wrong_breaker"]:
             breaker_id = system.sensors.id[system.breakers.sensor_index[period["breaker_index"]]].decode()
             findings.add_violation(
                 "P5",

@@ -16,13 +16,12 @@ from gridtwin.verification.clock import format_offset
 from gridtwin.verification.exemptions import Pocket, PublishedTopology, get_row_buses
 from gridtwin.verification.field import Field, flatten_tables
 from gridtwin.verification.network import get_kind_offsets
-from gridtwin.verification.records import ERROR_DTYPE, VersionErrors
+from gridtwin.verification.records import ERROR_DTYPE, MAX_DURATIONS_S, VersionErrors
 from gridtwin.verification.summary import Findings
 
 FALSE_VALUE_SIGMAS = 6.0
 MIN_FALSE_ERRORS = np.array([0.01, np.inf, 5.0, 5.0, 5.0, 5.0, np.inf])
 """By analog SensorKind."""
-MAX_DURATIONS_S = {"false_value": 1.0, "wrong_breaker": 5.0, "wrong_energization": 5.0}
 EXEMPTION_INTERVAL_US = 500_000
 """The versions of one such interval share one decision on exemptions, which needs a solve."""
 MAX_THREAD_COUNT = 16

@@ -16,6 +16,8 @@ UPDATE_DTYPE = np.dtype([("version", "<i8"), ("as_of_us", "<i8"), ("received_at_
 DISPLAY_DTYPE = np.dtype([("time_us", "<i8"), ("update_index", "<i4"), ("is_stale", "?")])
 SHOWN_STEP_DTYPE = np.dtype([("step_index", "<i4"), ("shown_at_us", "<i8"), ("as_of_us", "<i8")])
 WRONG_BREAKER_DTYPE = np.dtype([("breaker_index", "<i4"), ("start_us", "<i8"), ("end_us", "<i8")])
+MAX_DURATIONS_S = {"false_value": 1.0, "wrong_breaker": 5.0, "wrong_energization": 5.0}
+"""For each table of VersionErrors."""
 ERROR_DTYPE = np.dtype([("index", "<i4"), ("value", "<f4"), ("sigma", "<f4"), ("true_value", "<f4")])
 POLL_DTYPE = np.dtype([("node_index", "<i4"), ("sent_at_us", "<i8"), *UPDATE_DTYPE.descr, ("is_stale", "?")])
 USAGE_DTYPE = np.dtype(
