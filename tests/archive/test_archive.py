@@ -316,3 +316,22 @@ async def test_a_segment_that_expires_during_its_upload_leaves_no_object(tmp_pat
             await cluster.services[name].archiver.expire_segments()
         may_finish.set()
         await wait_until(lambda: finished_segments and not list(tmp_path.glob("archive/shard-0/live/*")))
+
+
+@pytest.mark.parametrize("max_failed_time_s", [0.0, 60.0])
+async def test_an_archive_that_refuses_deletions_does_not_stop_local_expiry(tmp_path, monkeypatch, max_failed_time_s):
+    monkeypatch.setattr(archiver, "MIN_RETENTION_STEP_S", 0.1)
+    monkeypatch.setattr(archiver, "DELETION_RETRY_DELAY_S", 0.2)
+    monkeypatch.setattr(archiver, "MAX_FAILED_DELETION_TIME_S", max_failed_time_s)
+    async with create_cluster(tmp_path, retention_s=0.0) as cluster:
+        await append_segments(cluster, 1)
+        await archive_all(cluster)
+        with monkeypatch.context() as full_archive:
+            for name in ("delete_segment", "store_segment"):
+                full_archive.setattr(Archive, name, Mock(side_effect=UnavailableError("the archive is full")))
+            await append_segments(cluster, 1)
+            assert all(list_local_files(cluster, name) for name in NAMES)
+            cluster.retention_state = RetentionState(MAX_TIME_US, [])
+            await wait_until(lambda: not any(list_local_files(cluster, name) for name in NAMES))
+            assert list(tmp_path.glob("archive/shard-0/*/*.seg"))
+        await wait_until(lambda: not list(tmp_path.glob("archive/shard-0/*/*.seg")))

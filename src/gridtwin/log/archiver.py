@@ -33,6 +33,10 @@ IDLE_CHECK_INTERVAL_S = 60.0
 LIVE_LOOKBACK_US = 75_000_000
 """A restart rebuilds the frames from newer readings and overrides. They stay local, so that it needs no archive."""
 PAGE_SEGMENT_COUNT = 64
+DELETION_RETRY_DELAY_S = 60.0
+"""The passes until then reach the segments behind the one that failed."""
+MAX_FAILED_DELETION_TIME_S = 1.0
+"""Once failed deletions have taken this long, a pass of expiry skips the other archived segments."""
 
 logger = structlog.get_logger()
 
@@ -76,6 +80,8 @@ class Archiver:
         self._retention_step = 0
         self._pending_state: RetentionState | None = None
         self._check_due_s = 0.0
+        self._deletion_due_s: dict[tuple[int, int], float] = {}
+        """For each segment whose deletion has failed, the earliest time of the next try."""
 
     def register_handlers(self, server: RpcServer) -> None:
         server.register(ArchiveSegment, self._handle_request)
@@ -128,10 +134,12 @@ class Archiver:
             self._pending_state = None
 
     async def _expire_before(self, before_us: int, state: RetentionState) -> None:
+        """A segment that cannot be deleted holds up no other: local disks must stay bounded without the archive."""
         pinned = sorted(
             (blob.stream_id, blob.index) for blob in state.pinned_blobs if blob.shard == self._replica.shard
         )
-        kept_count = 0
+        kept_count, failed_time_s = 0, 0.0
+        self._deletion_due_s = {key: due_s for key, due_s in self._deletion_due_s.items() if due_s > time.monotonic()}
         while segments := await asyncio.to_thread(
             self._store.catalog.find_expired_segments, before_us, kept_count, PAGE_SEGMENT_COUNT
         ):
@@ -141,12 +149,27 @@ class Archiver:
                     for index in (segment.first_index, segment.end_index)
                 )
                 is_visible = segment.end_index <= self._replica.core.streams[segment.stream_id].visible_count
+                key, started_at_s = (segment.stream_id, segment.first_index), time.monotonic()
+                is_skipped = segment.is_archived and failed_time_s > MAX_FAILED_DELETION_TIME_S
                 with self._claim_segment(segment) as is_claimed:
-                    if start < end or not is_visible or not is_claimed:
+                    if start < end or not is_visible or not is_claimed or is_skipped or key in self._deletion_due_s:
                         kept_count += 1
-                    else:
-                        await asyncio.to_thread(self._delete_segment, segment)
-                        metrics.SEGMENT_OPERATIONS.labels("expire").inc()
+                    elif not await self._expire_segment(segment):
+                        kept_count += 1
+                        self._deletion_due_s[key] = time.monotonic() + DELETION_RETRY_DELAY_S
+                        failed_time_s += time.monotonic() - started_at_s
+
+    async def _expire_segment(self, segment: Segment) -> bool:
+        """Return whether `segment` was deleted."""
+        try:
+            await asyncio.to_thread(self._delete_segment, segment)
+        except (OSError, UnavailableError) as error:
+            if self._store.catalog.is_corrupt:
+                raise
+            logger.warning("log_segment_not_expired", segment=str(segment), error=str(error))
+            return False
+        metrics.SEGMENT_OPERATIONS.labels("expire").inc()
+        return True
 
     @contextlib.contextmanager
     def _claim_segment(self, segment: Segment) -> Iterator[bool]:
