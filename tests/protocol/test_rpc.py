@@ -1,6 +1,8 @@
 import asyncio
 import contextlib
+import gc
 import random
+import weakref
 from types import NoneType, SimpleNamespace
 
 import msgspec
@@ -57,6 +59,52 @@ async def client(server):
 async def test_concurrent_requests_get_their_own_responses(client):
     requests = [Echo(bytes([index]) * size) for index, size in enumerate([0, 1, 5_000_000, 300])]
     assert await asyncio.gather(*(client.call(request, Echo, 60) for request in requests)) == requests
+
+
+class Payload:
+    pass
+
+
+@pytest.fixture
+def disabled_collector():
+    gc.disable()
+    yield
+    gc.enable()
+
+
+async def refuse_request():
+    raise UnavailableError("the disk is full")
+
+
+@pytest.mark.usefixtures("disabled_collector")
+async def test_a_failed_handler_frees_its_locals_without_a_collection(server, client):
+    payloads = weakref.WeakSet()
+
+    async def handle_echo(_):
+        payloads.add(payload := Payload())
+        task = asyncio.create_task(refuse_request())
+        await task
+        return payload
+
+    server.register(Echo, handle_echo)
+    with pytest.raises(UnavailableError):
+        await client.call(Echo(b""), Echo, 60)
+    assert not payloads
+
+
+@pytest.mark.usefixtures("disabled_collector")
+async def test_a_failed_hedged_call_frees_the_locals_of_its_caller_without_a_collection():
+    payloads = weakref.WeakSet()
+
+    async def store_payload():
+        payloads.add(payload := Payload())
+        await call_hedged([refuse_request] * 3, 1.0)
+        return payload
+
+    with contextlib.suppress(UnavailableError):
+        await store_payload()
+    await asyncio.sleep(0)
+    assert not payloads
 
 
 async def test_errors_keep_their_type_and_the_connection(client):

@@ -69,6 +69,16 @@ def _get_decoder(message_type: Any) -> Callable[[memoryview], Any]:
     return msgspec.msgpack.Decoder(message_type).decode
 
 
+def _drop_tracebacks(error: BaseException | None) -> None:
+    """Free the locals of a failed handler now.
+
+    A traceback holds them, and among them usually the future that holds the error. Collections are counted in objects
+    and not in bytes, so the arrays of requests that keep failing, as on a full disk, would add up to gigabytes.
+    """
+    while error is not None:
+        error.__traceback__, error = None, error.__context__
+
+
 class _Connection(asyncio.Protocol):
     def __init__(self, max_body_bytes: int) -> None:
         self.parser = FrameParser(max_body_bytes)
@@ -147,10 +157,12 @@ class _ServerConnection(_Connection):
         self._server.tasks.discard(task)
         try:
             self._send_reply(frame, FrameKind.RESPONSE, task.result())
-        except asyncio.CancelledError:
+        except asyncio.CancelledError as error:
             self._send_error(frame, UnavailableError("the request was cancelled"))
+            _drop_tracebacks(error)
         except Exception as error:
             self._send_error(frame, error)
+            _drop_tracebacks(error)
 
     def _send_error(self, frame: RpcFrame, error: Exception) -> None:
         if isinstance(error, msgspec.DecodeError):
@@ -381,6 +393,8 @@ async def call_hedged(
     running: dict[asyncio.Future[Response], int] = {}
     last_error = UnavailableError("no node is available for the request")
     next_index = unavailable_count = 0
+    done: set[asyncio.Future[Response]] = set()
+    future: asyncio.Future[Response] | None = None
     try:
         while unavailable_count < len(attempts):
             if next_index < len(attempts):
@@ -402,3 +416,5 @@ async def call_hedged(
         for future in running:
             if not future.cancel() and not future.cancelled():
                 future.exception()
+        # An error's traceback holds this frame and those of the callers, so this frame must not hold the error.
+        del last_error, running, done, future
