@@ -2,6 +2,7 @@
 
 import re
 from dataclasses import replace
+from unittest.mock import DEFAULT, patch
 
 import numpy as np
 import pytest
@@ -188,6 +189,16 @@ def test_stored_readings_lie_between_the_acknowledged_and_the_offered(simulation
         simulation, GatewayRecord(np.array([0]), None, table, table, None), table, stored, findings
     )
     assert get_violated(findings) == expected
+
+
+@pytest.mark.parametrize(("count", "expected"), [(0, set()), (3, {"P1", "P2"})])
+def test_durability_counts_as_checked_only_if_a_reading_was_read_back(simulation, count, expected):
+    table = DigestTable(np.array([0]), 1, *(np.array([[value]]) for value in (count, 0, count, 0)))
+    stored = records.StoredDigests(np.array([0]), np.array([[count]]), np.array([[0]]))
+    gateways, findings = GatewayRecord(np.array([0]), None, table, table, None), Findings()
+    with patch.multiple(check_storage, check_responses=DEFAULT, measure_traffic=DEFAULT):
+        check_storage.check_storage(simulation, records.StorageRecord(gateways, stored, stored, [], []), findings)
+    assert findings.violation_counts == dict.fromkeys({"P3", *expected}, 0)
 
 
 @pytest.mark.parametrize(

@@ -26,6 +26,10 @@ def check_digests(
         ("P1", is_changed, "has the expected count with another checksum"),
         ("P2", stored.count > offered, "has more readings than the distinct ones offered"),
     ]
+    if acknowledged.any():
+        findings.mark_checked("P1")
+    if stored.count.any():
+        findings.mark_checked("P2")
     for promise, is_violation, description in outcomes:
         if is_violation.any():
             row, interval = np.argwhere(is_violation)[0]
@@ -104,8 +108,6 @@ def measure_traffic(simulation: Simulation, gateways: GatewayRecord, findings: F
 
 def check_storage(simulation: Simulation, record: StorageRecord, findings: Findings) -> None:
     findings.mark_checked("P3")
-    if len(record.live.rows):
-        findings.mark_checked("P1", "P2")
     for error in record.read_errors:
         findings.add_violation("P1", f"acknowledged readings are unreadable: {error}")
     check_digests(simulation, record.gateways, record.gateways.live, record.live, findings)
