@@ -172,3 +172,14 @@ def test_a_wrong_published_version_supplies_only_the_start(small_system):
     )
     assert np.array_equal(started.branches["label"], flat.branches["label"])
     assert (np.abs(started.branches["value"] - flat.branches["value"]) <= flat.branches["sigma"] + 0.02).all()
+
+
+def test_an_area_whose_search_exceeds_the_budget_is_unknown(small_system, monkeypatch):
+    case = create_case(small_system)
+    case.value[case.find_sensors([SensorKind.P_FLOW_MW], [3])] += 200.0
+    assert np.isfinite(decode_answer(estimate_case(PastEstimator(small_system), case)).buses["value"][:, 0]).all()
+    monkeypatch.setattr("gridtwin.history.states.SOLVE_COUNT", 1)
+    flows = decode_answer(estimate_case(PastEstimator(small_system), case)).branches[:, 0]
+    assert flows["label"][3] == 0
+    assert flows["label"].any()
+    assert not (np.abs(flows["value"] - case.branch_truth[:, 0]) > 6 * flows["sigma"] + 0.01).any()

@@ -385,7 +385,8 @@ class Area:
             change = self._request_refinement(current, step)
             if change == Change.NONE and self._variances.has_new_critical and not current.is_live:
                 change = Change.MODEL
-            if self.wants_evidence and not current.is_live and current.remaining_count > UNSETTLED_ROUND_COUNT:
+            may_search = current.can_search and current.remaining_count > UNSETTLED_ROUND_COUNT
+            if self.wants_evidence and not current.is_live and may_search:
                 change = Change.SEARCH
         # Half a step ends between two points that full steps alternate between.
         is_stalled = current.index > 1 and not is_converged and error > 0.5 * self._previous_error

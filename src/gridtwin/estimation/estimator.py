@@ -72,6 +72,8 @@ class Estimator:
         """
         self.max_search_duration_s = np.inf
         """For one live attempt. A finite value makes results depend on the machine's speed."""
+        self.max_offline_solve_count = np.inf
+        """For the searches of one attempt that is not live. Only for a single worker."""
         self._search_duration_s = 0.0
         self._is_exact = is_exact
         self._rejects_bad_data = rejects_bad_data
@@ -84,6 +86,8 @@ class Estimator:
         self._solver = create_solver(boundary)
         self._areas: dict[int, Area] = {}
         self._deferred: list[Area] = []
+        self.unexplained_areas: list[int] = []
+        """The areas whose search had not ended when the latest attempt did."""
         self._assignment = _Assignment((b"", -1), {}, {}, {}, {})
         self._summaries = np.zeros(boundary.area_count, SUMMARY_DTYPE)
         self._tie_table = np.zeros(len(boundary.slot_area), TIE_END_DTYPE)
@@ -139,7 +143,7 @@ class Estimator:
         areas = [self.get_area(index) for index in self._assignment.worker_areas[worker_index].tolist()]
         blocks = {area.index: area.block for area in areas}
         # The first version after a worker's failure is already late, so it leaves the searches to the next one.
-        budget = Budget((0 if has_moved else LIVE_SOLVE_COUNT) if is_live else np.inf)
+        budget = Budget((0 if has_moved else LIVE_SOLVE_COUNT) if is_live else self.max_offline_solve_count)
         self._search_duration_s = 0.0 if is_live else -np.inf
         for area in areas:
             area.load_frame(frames.get(area.index), int(as_of_us), self._tie_table, is_live)
@@ -161,6 +165,8 @@ class Estimator:
                 if is_changed[area.index]:
                     area.condense_model(self._base, is_exact, is_live)
             await self._solver.solve(blocks, is_changed, attempt, 2 * round_index)
+            if not is_live and budget.solve_count <= 0 and is_settled:
+                round_limit = min(round_limit, round_index + WARM_ROUND_LIMIT)
             remaining_count = round_limit - 1 - round_index
             current = Round(round_index, remaining_count, is_live, is_exact, is_settled, budget.solve_count > 0)
             changes = []
@@ -189,6 +195,7 @@ class Estimator:
                 apply_topology = await self._exchange_topology(attempt, areas, 2 * round_index + 2)
                 is_changed[:] = True
         states = {area.index: area.create_state(int(as_of_us), self._tie_table, is_live) for area in areas}
+        self.unexplained_areas = [a.index for a in areas if a.wants_evidence or a.explainer.is_searching]
         self._explain_residuals(areas)
         self._deferred = sorted(areas, key=lambda area: area.explainer.get_priority(), reverse=True)
         return states

@@ -50,6 +50,14 @@ def widen_unconfirmed_values(system: System, past: State, versions: Sequence[Sta
     _withhold_states(past.breakers, [version.breakers for version in versions], "position", is_breaker)
 
 
+def withhold_state(state: State) -> None:
+    """Make every value, energization and position of `state` unknown, in place."""
+    for table in (state.buses, state.branches):
+        table[:] = (np.nan, np.nan, Label.UNKNOWN, Reason.CONTRADICTED, 0)
+    for table, name in ((state.energized, "value"), (state.breakers, "position")):
+        table[name], table["label"], table["reason"] = 0, Label.UNKNOWN, Reason.CONTRADICTED
+
+
 def _find_comparable_areas(system: System, past: State, versions: Sequence[State]) -> BoolArray:
     """Leave out the areas in which `past` has evidence that no version had, and their neighbours."""
     partition = system.partition

@@ -19,7 +19,7 @@ from gridtwin.errors import NotFoundError, UnavailableError
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.estimation.parameters import EARLIER_FRAME_AGE_US
-from gridtwin.history.hindsight import COMPARISON_OFFSETS_US, is_surrounded, widen_unconfirmed_values
+from gridtwin.history.hindsight import COMPARISON_OFFSETS_US, is_surrounded, widen_unconfirmed_values, withhold_state
 from gridtwin.history.lag_variance import add_lag_variances
 from gridtwin.history.messages import EncodedAreas
 from gridtwin.history.shard_client import ScanClient
@@ -46,6 +46,8 @@ RETRY_DELAY_S = 2.0
 """A full queue takes longer than this to drain, and earlier retries would use up the caller's rate limit."""
 VERSION_TOLERANCE_US = 200_000
 SLOW_STATE_S = 2.0
+SOLVE_COUNT = 600
+"""Fitted: the solves of one past state's searches. An area whose search has not ended by then is unknown."""
 STAGES = ("queue", "frames", "estimate", "store")
 
 STAGE_SECONDS = Histogram("gridtwin_history_stage_seconds", "Time of each stage of a new past state", ["stage"])
@@ -61,6 +63,7 @@ class PastEstimator:
     def __init__(self, system: System) -> None:
         self._system = system
         self._estimator = Estimator(system, is_exact=False)
+        self._estimator.max_offline_solve_count = SOLVE_COUNT
         self._is_reset = False
 
     def prepare(self) -> None:
@@ -95,6 +98,9 @@ class PastEstimator:
             self._estimator.get_area(area).load_start(state)
         self._estimator.record_earlier_frames(time_us - EARLIER_FRAME_AGE_US, earlier_frames or {})
         whole = estimate_frames(self._system, [frames[area] for area in sorted(frames)], time_us, self._estimator)
+        for area, state in enumerate(_split_state(self._system, whole)):
+            if area in self._estimator.unexplained_areas:
+                withhold_state(state)
         if version_state is not None:
             add_lag_variances(whole, version_state)
         if versions := list(surrounding):
