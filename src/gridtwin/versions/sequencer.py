@@ -300,7 +300,15 @@ class Sequencer:
         self._changed.set()
         finished_at_s = self._get_time_s()
         histograms = (result.lateness_counts for result in attempt.results.values())
-        if not self._lag_controller.record_attempt(finished_at_s, attempt.extra_lag_us, histograms):
+        is_usable = self._lag_controller.record_attempt(finished_at_s, attempt.extra_lag_us, histograms)
+        logger.debug(
+            "attempt_finished",
+            duration_s=finished_at_s - attempt.started_at_s,
+            extra_lag_us=attempt.extra_lag_us,
+            is_discarded=not is_usable,
+            stage_durations_s={name: result.stage_durations_s for name, result in attempt.results.items()},
+        )
+        if not is_usable:
             return
         parts = tuple(sorted((result.part for result in attempt.results.values()), key=lambda part: part.areas))
         change = self._change or self.changes.find_initial_model(self._writer.head.manifest, self._get_model_hash())
@@ -315,6 +323,7 @@ class Sequencer:
             self._commit_started_at_s = math.inf
         for node in self._context.config.get_nodes("api"):
             self._context.peers.get(node.rpc_address).notify(VersionCommitted(manifest))
+        logger.debug("version_committed", version=manifest.version, as_of_us=attempt.as_of_us)
         self._abandoned_count = 0
         self._attempt_durations_s.append(finished_at_s - attempt.started_at_s)
         self._statistics.record_version(

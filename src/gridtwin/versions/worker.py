@@ -48,7 +48,9 @@ from gridtwin.versions.warmup import warm_up_kernels
 
 ADOPTION_TIMEOUT_S = 0.15
 STORE_WAIT_S = 0.015
-PREPARATION_SLICE_S = 0.01
+PREPARATION_PAUSE_S = 0.02
+PREPARATION_SHARE = 0.1
+MAX_PREPARATION_SLICE_S = 0.03
 MAX_SEARCH_DURATION_S = 0.07
 """Twice what an attempt's solves usually take. On a slower machine they would make the next attempt slow too."""
 IDLE_PASS_COUNT = 6
@@ -96,7 +98,9 @@ class Worker:
     ) -> None:
         self._context = context
         self._frame_client = frame_client
-        self.models = PerModel(context.system, self._create_model(context.system, estimator), self._prepare_model)
+        model = self._create_model(context.system, estimator)
+        self.models = PerModel(context.system, model, self._prepare_model, on_activation=self._prepare_adjacent_areas)
+        self._preparing: asyncio.Task[None] | None = None
         self._blob_store = blob_store
         self._overruler = overruler
         self._reader = VersionReader(context, blob_store)
@@ -120,18 +124,34 @@ class Worker:
         return WorkerModel(system, estimator, fetcher)
 
     async def _prepare_model(self, system: System) -> WorkerModel:
-        """Build the tables of this worker's areas and its neighbours' in short slices, which delay every worker."""
         estimator = await asyncio.to_thread(Estimator, system)
-        workers = self._context.config.get_nodes("worker")
-        distance = np.abs(assign_areas(system.partition, len(workers)) - workers.index(self._context.node))
-        areas = deque(np.flatnonzero(distance <= 1).tolist())
-        while areas:
-            async with self._solve_lock:
-                deadline_s = time.monotonic() + PREPARATION_SLICE_S
-                while areas and time.monotonic() < deadline_s:
-                    estimator.get_area(areas.popleft()).prepare_structures()
-            await asyncio.sleep(PREPARATION_SLICE_S)
+        await self._prepare_areas(estimator, 0)
         return self._create_model(system, estimator)
+
+    def _prepare_adjacent_areas(self, model: WorkerModel) -> None:
+        """Only a neighbour's failure needs these areas, so no change of the model waits for them."""
+        if self._preparing is not None:
+            self._preparing.cancel()
+        self._preparing = asyncio.create_task(self._prepare_areas(model.estimator, 1))
+
+    async def _prepare_areas(self, estimator: Estimator, worker_distance: int) -> None:
+        """Build the tables of the home areas of the workers at `worker_distance`, between attempts.
+
+        All workers wait for each slice, so it is a fixed share of the time since the last one.
+        """
+        workers = self._context.config.get_nodes("worker")
+        distance = np.abs(assign_areas(estimator.system.partition, len(workers)) - workers.index(self._context.node))
+        areas = deque(np.flatnonzero(distance == worker_distance).tolist())
+        while areas:
+            paused_at_s = time.monotonic()
+            await asyncio.sleep(PREPARATION_PAUSE_S)
+            async with self._solve_lock:
+                now_s = time.monotonic()
+                deadline_s = now_s + min(PREPARATION_SHARE * (now_s - paused_at_s), MAX_PREPARATION_SLICE_S)
+                while areas:
+                    estimator.get_area(areas.popleft()).prepare_structures()
+                    if time.monotonic() >= deadline_s:
+                        break
 
     def _check_links(self, request: CheckLinks) -> asyncio.Task[bool]:
         log_nodes = self._context.config.get_nodes("log") if request.resets_log_links else []
