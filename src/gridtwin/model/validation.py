@@ -139,7 +139,7 @@ def _validate_table(element: str, table: Any, ids: NDArray[Any], index_limits: d
 def get_element_ids(grid: Grid, element_type: NDArray[Any], element_index: NDArray[Any]) -> Int64Array:
     """Return the ID of each element, given its ElementType."""
     tables = (grid.buses.id, grid.branches.id, grid.shunt_steps.shunt_id, grid.generators.id)
-    return _take_by_type(tables, element_type, element_index, np.int64)
+    return take_by_type(tables, element_type, element_index).astype(np.int64, copy=False)
 
 
 def find_element_buses(grid: Grid, element_type: NDArray[Any], element_index: NDArray[Any]) -> IndexArray:
@@ -150,13 +150,14 @@ def find_element_buses(grid: Grid, element_type: NDArray[Any], element_index: ND
         grid.shunt_steps.bus_index,
         grid.generators.bus_index,
     )
-    return _take_by_type(tables, element_type, element_index, np.int32)
+    return take_by_type(tables, element_type, element_index).astype(np.int32, copy=False)
 
 
-def _take_by_type(
-    tables: Sequence[NDArray[Any]], element_type: NDArray[Any], element_index: NDArray[Any], dtype: Any
+def take_by_type(
+    tables: Sequence[NDArray[Any]], element_type: NDArray[Any], element_index: NDArray[Any]
 ) -> NDArray[Any]:
-    result = np.empty(len(element_index), dtype)
+    """Return each element's item of `tables`, which has one array for each ElementType."""
+    result = np.empty(len(element_index), np.result_type(*tables))
     for value, table in zip(ElementType, tables, strict=True):
         is_selected = element_type == value
         result[is_selected] = table[element_index[is_selected]]

@@ -111,6 +111,18 @@ class VersionReader:
             manifest = await self._read_record((earlier[0] if is_found else later[-1]).blob, Manifest)
         return manifest
 
+    async def find_version_as_of(self, time_us: int, head: Manifest) -> Manifest | None:
+        """Return the newest version up to `head` whose as-of time is at most `time_us`, if any."""
+        manifest = head
+        while manifest.as_of_us > time_us:
+            if not manifest.ancestors:
+                return None
+            # An as-of time precedes its commit, so the ancestors that were committed earlier need not be read.
+            later = [ancestor for ancestor in manifest.ancestors[1:] if ancestor.committed_at_us > time_us]
+            found = await asyncio.gather(*(self._read_record(a.blob, Manifest) for a in (manifest.ancestors[0], *later)))
+            manifest = next((item for item in reversed(found) if item.as_of_us > time_us), found[0])
+        return manifest
+
     async def follow(self) -> AsyncIterator[Manifest]:
         """Yield committed manifests in increasing order, skipping those that a slow caller missed."""
         self._context.server.register(VersionCommitted, lambda message: self._observe(message.manifest))
