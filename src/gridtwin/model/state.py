@@ -133,7 +133,7 @@ def create_unknown_area_state(partition: Partition, area: int) -> State:
     return create_unknown_state(*(int(start[area + 1] - start[area]) for start in starts))
 
 
-def _concatenate_records(parts: Sequence[RecordArray]) -> RecordArray:
+def concatenate_records(parts: Sequence[RecordArray]) -> RecordArray:
     # NumPy copies padded records field by field, and opaque items ten times faster.
     opaque = np.dtype((np.void, parts[0].itemsize))
     return np.concatenate([part.view(opaque) for part in parts]).view(parts[0].dtype)
@@ -142,4 +142,4 @@ def _concatenate_records(parts: Sequence[RecordArray]) -> RecordArray:
 def concatenate_states(states: Sequence[State]) -> State:
     """Join area states. With every area in order, the rows are the `System`'s indices."""
     tables = ([getattr(state, table.name) for state in states] for table in fields(State))
-    return State(*map(_concatenate_records, tables))
+    return State(*map(concatenate_records, tables))
