@@ -119,7 +119,9 @@ class VersionReader:
                 return None
             # An as-of time precedes its commit, so the ancestors that were committed earlier need not be read.
             later = [ancestor for ancestor in manifest.ancestors[1:] if ancestor.committed_at_us > time_us]
-            found = await asyncio.gather(*(self._read_record(a.blob, Manifest) for a in (manifest.ancestors[0], *later)))
+            found = await asyncio.gather(
+                *(self._read_record(a.blob, Manifest) for a in (manifest.ancestors[0], *later))
+            )
             manifest = next((item for item in reversed(found) if item.as_of_us > time_us), found[0])
         return manifest
 
