@@ -55,9 +55,9 @@ def _call_search_kernels(estimator: Estimator) -> None:
     region = RegionBuilder(system, Boundary(system), np.ones(2, np.bool_)).get_region(0, 0)
     evidence = region.gather_evidence({area.index: area.collect_evidence() for area in areas})
     evidence.ends["impedance"] = evidence.ends["tap"] = evidence.readings["variance"] = 1
-    scorer = Scorer(region, evidence, areas[0].tables)
+    scorer = Scorer(region, evidence, 1.0)
     assumptions = Assumptions(scorer.measured, scorer.measured, np.zeros(1, np.uint8), np.zeros(1))
-    scorer.solve(assumptions, scorer.create_start(assumptions), 1)
+    scorer.analyze(assumptions, scorer.solve(assumptions, scorer.create_start(assumptions), 1))
     scorer.compute_occam_term()
     compute_reaches(np.zeros(0, TARGET_DTYPE), region.hop_counts, np.zeros(0, np.int64), np.zeros((3, 2)), np.zeros(0))
     scorer.compute_covariance(0, 0)

@@ -202,7 +202,7 @@ class Explainer:
 
     def start_search(self, area_evidence: Mapping[int, Evidence], may_defer: bool) -> None:
         region = self._regions.get_region(self._area, self.extent)
-        scorer = Scorer(region, region.gather_evidence(area_evidence), self._tables)
+        scorer = Scorer(region, region.gather_evidence(area_evidence), self._tables.typical_sigma)
         extent, carried = self._carried
         if extent != self.extent:  # Only these hypotheses mean the same in another region.
             carried = frozenset(item for item in carried if item.kind >= Kind.FAILED_GATEWAY)

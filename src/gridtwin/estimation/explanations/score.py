@@ -1,5 +1,6 @@
 """Solves a region under one explanation, and reports what each row could still gain."""
 
+import math
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -7,16 +8,18 @@ import numpy as np
 
 from gridtwin.arrays import ByteArray, FloatArray, Int64Array
 from gridtwin.estimation import parameters
+from gridtwin.estimation.compilation import compile_entry
 from gridtwin.estimation.explanations import equations
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region
 from gridtwin.estimation.measurements.readings import LINEAR_CURRENT_SIGMAS
-from gridtwin.estimation.network.layout import ROW_DTYPE, Tables
-from gridtwin.estimation.solver import sparse
+from gridtwin.estimation.solver import incremental
 
 MAX_ITERATION_COUNT = 6
 MIN_REDUNDANCY = 1e-6
 """Below this, 1 - weight * variance is a rounding error."""
+CUTOFF_TOLERANCE = 0.25
+"""An error of e sigmas changes an excess of x over the cutoff by about 2 e sqrt(x), so this leaves half of it."""
 
 
 @dataclass(frozen=True)
@@ -48,17 +51,10 @@ class Analysis:
     variances: FloatArray
     """Of the estimates."""
     sensitivities: FloatArray
+    redundancies: FloatArray
+    gains: FloatArray
+    """The squared normalized residuals: what discarding each row would take off the sum of squares."""
     priors: slice
-
-    @cached_property
-    def redundancies(self) -> FloatArray:
-        redundancies = 1 - self.weights * self.variances
-        return np.where((self.weights > 0) & (redundancies > MIN_REDUNDANCY), redundancies, 0.0)
-
-    @cached_property
-    def gains(self) -> FloatArray:
-        """The squared normalized residuals: what discarding each row would take off the sum of squares."""
-        return self.compute_gains(slice(None), np.inf)
 
     def compute_gains(self, elements: slice, added_variance: FloatArray | float) -> FloatArray:
         """Return what adding a variance to each row would take off the sum of squares: a rank-one update."""
@@ -88,22 +84,30 @@ class Analysis:
         return bool(is_small and self.gains.max() < parameters.SENSOR_COST)
 
 
-class Scorer:
-    """Holds one snapshot of a region's evidence. The latest solve's factorization stays in the region's structure."""
+@compile_entry
+def _compute_row_gains(rows: incremental.LeastSquares, columns: FloatArray) -> None:
+    """Complete `columns`, which has the variances: weights, residuals, variances, redundancies and gains."""
+    for row in range(len(rows.weights)):
+        weight, residual, variance = rows.weights[row], rows.residuals[row], columns[2, row]
+        residual, variance = residual if math.isfinite(residual) else 0.0, variance if variance > 0 else 0.0
+        redundancy = 1 - weight * variance
+        is_checked = (weight > 0) & (redundancy > MIN_REDUNDANCY)
+        columns[0, row], columns[1, row], columns[2, row] = weight, residual, variance
+        columns[3, row] = redundancy if is_checked else 0.0
+        columns[4, row] = weight * residual**2 / redundancy if is_checked else 0.0
 
-    def __init__(self, region: Region, evidence: Evidence, template: Tables) -> None:
-        """The sparse kernels read their rows from a `Tables`, of which `template` supplies the unused fields."""
+
+class Scorer:
+    """Holds one snapshot of a region's evidence, and the factorization of its latest solve.
+
+    A solve from the point of an earlier one refactorizes only what their assumptions differ in.
+    """
+
+    def __init__(self, region: Region, evidence: Evidence, default_sigma: float) -> None:
+        """`default_sigma` stands for that of the power sensors in a region without any."""
         self.region, self.evidence = region, evidence
         layout, readings, bus_count = region.layout, evidence.readings, region.bus_count
-        shape = (region.structure.element_count, 2)
-        self._rows = np.zeros(2 * shape[0], ROW_DTYPE)
-        self._tables = template._replace(
-            rows=self._rows,
-            values=np.zeros(2 * shape[0]),
-            min_pivots=np.zeros(len(region.structure.variable_slot)),
-            is_critical=np.zeros(2 * shape[0], np.bool_),
-        )
-        self._sensitivities = np.zeros(shape)
+        shape = (len(region.pattern.entry_start) - 1, 2)
         self.measured, self.variances = np.zeros(shape), np.zeros(shape)
         self.variances[: len(readings)] = readings["variance"]
         self.measured[: len(readings)] = np.where(np.isfinite(readings["variance"]), readings["value"], 0.0)
@@ -113,7 +117,7 @@ class Scorer:
         self.variances[currents][is_small] = np.inf
 
         sigmas = readings["sensor_sigma"][bus_count:].astype(np.float64)
-        typical_sigma = float(np.median(sigmas[sigmas > 0])) if sigmas.any() else template.typical_sigma
+        typical_sigma = float(np.median(sigmas[sigmas > 0])) if sigmas.any() else default_sigma
         bus_sigmas = np.full(bus_count, typical_sigma)
         np.minimum.at(bus_sigmas, region.element_bus[bus_count:], np.where(sigmas > 0, sigmas, np.inf).min(axis=1))
         tolerances = parameters.EQUATION_TOLERANCE_RATIO * bus_sigmas
@@ -126,6 +130,14 @@ class Scorer:
         )
         self._reading_count = np.count_nonzero(np.isfinite(self.variances[: len(readings)]))
         self.solve_count = 0
+        self._rows = incremental.allocate_problem(region.pattern)
+        self._problem = equations.Problem(
+            *(evidence.ends, evidence.shunts, self._flow_limits, self.tolerances, parameters.VOLTAGE_PRIOR_SIGMA_PU),
+            *(np.zeros((len(layout.slot_variable), 2)), np.zeros(shape), np.zeros(shape)),
+            *(np.zeros(region.branch_count, np.uint8), np.zeros(region.branch_count), np.zeros(shape)),
+        )
+        self._near_points: list[FloatArray] = []
+        """The points for which the present linearization is exact enough."""
 
     def create_start(self, assumptions: Assumptions) -> FloatArray:
         """Return a point made of the readings that `assumptions` keep, which is never far from a solution."""
@@ -141,56 +153,56 @@ class Scorer:
         point[:bus_count, 1][measured[:bus_count, 1] < 0.1] = 0.0
         return point
 
-    def solve(self, assumptions: Assumptions, start: FloatArray, iteration_count: int = MAX_ITERATION_COUNT) -> Fit:
-        """Iterate until the linearization error is small beside the noise, or beside the misfit."""
-        layout, structure, tables, evidence = self.region.layout, self.region.structure, self._tables, self.evidence
-        problem = equations.Problem(
-            evidence.ends,
-            evidence.shunts,
-            self._flow_limits,
-            self.tolerances,
-            assumptions.measured,
-            self.variances + assumptions.added_variances,
-            assumptions.models,
-            assumptions.impedance_sigmas,
-            self._sensitivities,
-        )
-        point, squares = start.copy(), np.inf
+    def solve(
+        self,
+        assumptions: Assumptions,
+        start: FloatArray,
+        iteration_count: int = MAX_ITERATION_COUNT,
+        cutoff: float = np.inf,
+        linear_cutoff: float = np.inf,
+    ) -> Fit:
+        """Iterate until the linearization error is small beside the noise, or beside the misfit.
+
+        It also ends when its squares exceed `cutoff` by more than that error explains, or `linear_cutoff` at all.
+        """
+        layout, pattern, problem, rows = self.region.layout, self.region.pattern, self._problem, self._rows
+        point, squares = start, np.inf
         for _ in range(iteration_count):
             self.solve_count += 1
+            if id(point) not in map(id, self._near_points):
+                equations.move_origin(layout, problem, pattern, rows, point)
+                self._near_points = [point]
             equations.linearize_region(
-                layout, problem, structure, point, self._rows, tables.values, parameters.VOLTAGE_PRIOR_SIGMA_PU
+                *(layout, problem, pattern, rows, assumptions.measured, self.variances, assumptions.added_variances),
+                *(assumptions.models, assumptions.impedance_sigmas),
             )
-            sparse.assemble_gain(tables, structure)
-            sparse.factorize_gain(tables, structure, 0.0)
-            sparse.substitute_backward(structure)
-            sparse.project_solution(tables, structure)
-            squares, error = equations.take_region_step(layout, problem, structure, point, self._rows)
-            if not np.isfinite(squares):
+            squares, point = incremental.solve_problem(pattern, rows), np.empty_like(start)
+            prior_squares, error = equations.take_region_step(layout, problem, rows, point)
+            squares, error = squares + prior_squares, parameters.EQUATION_TOLERANCE_RATIO * error
+            if not math.isfinite(squares):
                 return Fit(np.inf, start, False)
-            misfit = np.sqrt(max(squares - self._reading_count, 0.0))
-            if parameters.EQUATION_TOLERANCE_RATIO * error < max(0.5, 0.05 * misfit):
+            if error < 0.5:
+                self._near_points.append(point)
+            misfit, excess = (math.sqrt(max(squares - limit, 0.0)) for limit in (self._reading_count, cutoff))
+            is_refuted = squares > linear_cutoff and error < np.inf
+            if is_refuted or error < max(0.5, 0.05 * misfit, CUTOFF_TOLERANCE * excess):
                 return Fit(squares, point, True)
         return Fit(squares, point, False)
 
     def compute_occam_term(self) -> float:
-        return equations.compute_occam_term(self.region.structure, self._rows)
+        return incremental.compute_occam_term(self.region.pattern, self._rows)
 
     def analyze(self, assumptions: Assumptions, fit: Fit) -> Analysis:
         """Describe the latest solve, which gave `fit`."""
         self.solve_count += 1
-        sparse.compute_variances(self._tables, self.region.structure, False)
-        columns = np.stack([self._rows[name] for name in ("weight", "residual", "variance", "excess")]).reshape(
-            4, -1, 2
-        )
-        weights, residuals, variances, excess = columns if np.isfinite(columns).all() else np.nan_to_num(columns)
-        variances += np.where(weights > 0, 0.0, excess)
+        columns = np.empty((5, self.measured.size))
+        incremental.compute_row_variances(self.region.pattern, self._rows, columns[2])
+        _compute_row_gains(self._rows, columns)
+        weights, residuals, variances, redundancies, gains = columns.reshape(5, -1, 2)
         priors = slice(self.region.layout.prior_start, self.region.layout.link_start)
-        return Analysis(assumptions, fit, weights, residuals, variances, self._sensitivities.copy(), priors)
+        sensitivities = self._problem.sensitivities.copy()
+        return Analysis(assumptions, fit, weights, residuals, variances, sensitivities, redundancies, gains, priors)
 
     def compute_covariance(self, first_row: int, second_row: int) -> float:
         """Return the covariance of two rows' estimates in the latest solve."""
-        selector, product = np.zeros((2, len(self._rows)))
-        selector[first_row] = 1.0
-        equations.compute_covariances(self.region.structure, selector, product)
-        return float(product[second_row])
+        return incremental.compute_row_covariance(self.region.pattern, self._rows, first_row, second_row)

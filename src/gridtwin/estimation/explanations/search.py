@@ -37,6 +37,8 @@ MAX_SOLVE_COUNT = 300
 """Past this, the search ends with the explanations that it has."""
 MAX_PLAUSIBLE_START_SQUARES = 3_000.0
 """A worse fit is so distorted that the readings themselves are the better starting point."""
+REFUTING_EXCESS = 100.0
+"""Of 3,500 trials that were this far outside the margin at a good fit's point, iterations brought one inside it."""
 CHANCE_GAIN = 8.0
 """What a hypothesis may take off the squares of a consistent fit by chance."""
 MODEL_LEVEL_COST = 15.0
@@ -123,7 +125,7 @@ class Search:
             if hypothesis.kind not in (Kind.CHANGE, Kind.MODEL) and reduced != self.best:
                 self._fits.pop(reduced, None)
                 self._analyses.pop(reduced, None)
-                yield from self._solve(reduced)
+                yield from self._solve(reduced, is_trial=True)
 
     def get_analysis(self, explanation: Explanation) -> Analysis | None:
         return self._analyses[explanation][0] if explanation in self._analyses else None
@@ -228,11 +230,19 @@ class Search:
     def _get_prior_cost(self, explanation: Explanation) -> float:
         return sum(map(self.hypotheses.get_prior_cost, explanation))
 
-    def _solve(self, explanation: Explanation, iteration_count: int = MAX_ITERATION_COUNT) -> Steps[float]:
+    def _solve(
+        self, explanation: Explanation, iteration_count: int = MAX_ITERATION_COUNT, is_trial: bool = False
+    ) -> Steps[float]:
         if explanation not in self._fits:
             cost = self._get_prior_cost(explanation) + sum(self._get_occam_cost(h, explanation) for h in explanation)
             assumptions, start = self._prepare(explanation)
-            fit = self.scorer.solve(assumptions, start, iteration_count)
+            cutoff = linear_cutoff = np.inf
+            if is_trial and self._start is not None:
+                cutoff = self.costs[self.best] + parameters.MARGIN - cost
+                # Where the best explanation discards many rows, its point is too arbitrary for a linear verdict.
+                if all(item.kind < Kind.FAILED_GATEWAY or item.kind == Kind.MODEL for item in self.best - explanation):
+                    linear_cutoff = cutoff + REFUTING_EXCESS
+            fit = self.scorer.solve(assumptions, start, iteration_count, cutoff, linear_cutoff)
             if not fit.is_converged and iteration_count == 1 and fit.squares < MAX_PLAUSIBLE_START_SQUARES:
                 fit = self.scorer.solve(assumptions, fit.point)
             self._fits[explanation] = fit
@@ -244,12 +254,17 @@ class Search:
 
     def _analyze(self, explanation: Explanation, iteration_count: int) -> Steps[tuple[Analysis, list[Hypothesis]]]:
         """Return the analysis of an explanation's solve, and the positions that it suggests."""
-        yield from self._solve(explanation, iteration_count)
+        yield from self._solve(
+            explanation, iteration_count, is_trial=explanation != self.best and self.best in self._fits
+        )
         if explanation not in self._analyses:
             assumptions, start = self._prepare(explanation)
             fit = self._fits[explanation]
             if self._latest != explanation:
                 is_plausible = fit.squares < MAX_PLAUSIBLE_START_SQUARES
+                is_plausible &= (
+                    self._start is None or self.costs[explanation] < self.costs[self.best] + parameters.MARGIN
+                )
                 fit = self.scorer.solve(assumptions, fit.point if is_plausible else start, 1)
             analysis = self.scorer.analyze(assumptions, fit)
             self._analyses[explanation] = analysis, proposals.propose_positions(self.hypotheses, self.scorer, analysis)
@@ -303,7 +318,7 @@ class Search:
                 > self.costs[chosen] + parameters.MARGIN
             ):
                 continue
-            cost = yield from self._solve(trial)
+            cost = yield from self._solve(trial, is_trial=True)
             if is_change:  # Wider profiles are tried for as long as they gain.
                 change_cost = cost if cost < change_cost + parameters.MARGIN else -np.inf
             if cost < self.costs[chosen] - 0.1:
@@ -349,7 +364,7 @@ class Search:
             if len(explanation) > MAX_HYPOTHESIS_COUNT or self.scorer.solve_count >= MAX_SOLVE_COUNT:
                 return
             analysis, positions = yield from self._analyze(explanation, iteration_count)
-            if analysis.fit.squares < MAX_PLAUSIBLE_START_SQUARES and iteration_count > 1:
+            if analysis.fit.squares < MAX_PLAUSIBLE_START_SQUARES and explanation == self.best:
                 self._start = analysis.fit.point
             ranked = self._list_local_moves(explanation, analysis, excluded, iteration_count == 1)
             # The best of each kind is solved, because the prediction for a finite variance depends on the point.

@@ -122,7 +122,7 @@ def _list_entries(tables: Tables, bus_order: IndexArray) -> tuple[IndexArray, In
 
 
 @compile_allocating
-def _analyze_pattern(
+def analyze_pattern(
     entry_start: IndexArray, entry_variable: IndexArray, variable_count: int, interior_count: int
 ) -> tuple[IndexArray, IndexArray, IndexArray, IndexArray, IndexArray, IndexArray]:
     """Return `pair_start`, `pairs`, `column_start`, `block_row`, `update_start` and `updates`."""
@@ -190,15 +190,8 @@ def _analyze_pattern(
 def create_structure(tables: Tables, bus_order: IndexArray, boundary_count: int) -> Structure:
     """Analyze the gain matrix for `tables.flow_source`; the last `boundary_count` buses form a dense block."""
     variable_slot, entry_start, entry_variable = _list_entries(tables, bus_order)
-    return allocate_structure(variable_slot, entry_start, entry_variable, len(variable_slot) - boundary_count)
-
-
-def allocate_structure(
-    variable_slot: IndexArray, entry_start: IndexArray, entry_variable: IndexArray, interior_count: int
-) -> Structure:
-    """Analyze the gain matrix of the given elements, whose variables are numbered in elimination order."""
-    variable_count = len(variable_slot)
-    pattern = _analyze_pattern(entry_start, entry_variable, variable_count, interior_count)
+    variable_count, interior_count = len(variable_slot), len(variable_slot) - boundary_count
+    pattern = analyze_pattern(entry_start, entry_variable, variable_count, interior_count)
     block_shape, side_shape = (len(pattern[3]), 4), (variable_count, 2, SIDE_COUNT)
     return Structure(
         *(interior_count, len(entry_start) - 1, variable_slot, entry_start, entry_variable),
