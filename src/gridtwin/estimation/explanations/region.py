@@ -89,6 +89,8 @@ class Region:
         outgoing = np.flatnonzero((is_inside & ~is_inside[:, ::-1]).ravel())
         ends = np.concatenate([(2 * branches[:, None] + np.arange(2)).ravel(), outgoing])
         end_bus = local_bus[builder.end_bus.ravel()[ends]]
+        self.buses, self.ends = buses, ends
+        """Indices in the system."""
         self.branch_count, self.end_count = len(branches), len(ends)
         self.is_closed_off = len(outgoing) == 0
         """No branch leaves the region, so a larger one has no more evidence."""
@@ -182,7 +184,7 @@ class Region:
                 (source.ends, source.source_ends),
                 (source.buses, source.source_buses),
             )
-            for target, table, (rows, source_rows) in zip(evidence, part, indices, strict=True):
+            for target, table, (rows, source_rows) in zip(evidence[:3], part[:3], indices, strict=True):
                 opaque = np.dtype((np.void, table.itemsize))  # NumPy copies records field by field.
                 target.view(opaque)[rows] = table.view(opaque)[source_rows]
         return evidence
