@@ -55,7 +55,7 @@ def test_errors_that_all_redundant_sensors_share_are_rejected_with_their_reason(
     assert (values["label"] == Label.INFERRED).all()
     assert (values["reason"] == Reason.SENSOR_REJECTED).all()
     case.is_present[sensors] = False
-    assert_matches_reference(state, case.estimate_reference())
+    assert_matches_reference(state, case.estimate_reference(), has_faults=True)
 
 
 def test_gross_errors_in_one_percent_of_the_quantities_are_removed(system):

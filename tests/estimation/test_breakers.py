@@ -74,7 +74,7 @@ def test_flows_show_that_several_branches_are_closed(system, is_tie, position):
     assert (breakers["flags"] == (ValueFlag.CONFLICT if position == Position.OPEN else 0)).all()
     expected_reasons = [RejectionReason.CONTRADICTED_BY_FLOWS] * 8 if position == Position.OPEN else []
     assert state.rejections["reason"].tolist() == expected_reasons
-    assert_matches_reference(state, case.estimate_reference())
+    assert_matches_reference(state, case.estimate_reference(), has_faults=position == Position.OPEN)
 
 
 @pytest.mark.parametrize("is_live", [False, True])

@@ -6,9 +6,17 @@ import numpy as np
 import pytest
 
 from gridtwin.estimation.estimator import Estimator
+from gridtwin.model.grid import get_end_buses
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import Label
-from tests.estimation.support import create_case, create_system, get_errors
+from tests.estimation.support import (
+    POWER_KINDS,
+    assert_ties_agree,
+    create_case,
+    create_system,
+    get_errors,
+    replace_branches,
+)
 
 
 @pytest.fixture(scope="module", params=[1, 5])
@@ -51,3 +59,27 @@ def test_a_reading_that_a_change_has_discounted_counts_again_if_its_sensor_stays
         case.value[silent], case.time_us[silent] = previous.value[silent], previous.time_us[silent]
         state = case.estimate(estimator, is_live=True)
     assert state.buses["value"][bus, 3] == pytest.approx(case.bus_truth[bus, 3], abs=2)
+
+
+@pytest.mark.parametrize("fault", ["load", "reactance"])
+def test_the_sigmas_near_a_bad_sensor_cover_a_second_fault_that_nothing_checks(system, fault):
+    grid = system.grid
+    # Bus 9 has no injection, and joins the generator at bus 10 to bus 8.
+    hub, middle, leaf = (np.flatnonzero(grid.buses.id == bus_id)[0] for bus_id in (8, 9, 10))
+    leaf_branch = np.flatnonzero((get_end_buses(grid) == leaf).any(axis=1))
+    if fault == "load":
+        true_grid = replace_buses(grid, load_p_mw=grid.buses.load_p_mw + 60 * (np.arange(len(grid.buses)) == middle))
+    else:
+        is_wrong = np.arange(len(grid.branches)) == leaf_branch
+        true_grid = replace_branches(grid, reactance_pu=grid.branches.reactance_pu * np.where(is_wrong, 1.3, 1.0))
+    case = create_case(system, true_grid=true_grid)
+    case.is_present[case.home_bus == leaf] = False
+    case.is_present[case.find_sensors([*POWER_KINDS[2:], SensorKind.CURRENT_KA], leaf_branch)] = False
+    case.is_present[case.find_sensors(POWER_KINDS[:2], middle)] = False
+    assert get_errors(case, case.estimate()).max() > 10
+
+    case.value[case.find_sensors(SensorKind.VOLTAGE_PU, hub)] *= 1.2
+    state = case.estimate()
+    assert state.buses["label"][leaf, 2] == Label.INFERRED
+    assert get_errors(case, state).max() < 6
+    assert_ties_agree(system, state)

@@ -156,7 +156,7 @@ def test_a_voltage_sensor_that_reads_zero_does_not_de_energize_a_loaded_bus():
     assert state.energized["value"].all()
     assert state.rejections["sensor_index"].tolist() == sensors.tolist()
     case.is_present[sensors] = False
-    assert_matches_reference(state, case.estimate_reference())
+    assert_matches_reference(state, case.estimate_reference(), has_faults=True)
 
 
 def test_a_stuck_voltage_sensor_does_not_energize_a_disconnected_load():

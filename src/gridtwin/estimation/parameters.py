@@ -78,10 +78,9 @@ SHIFT_SIGMA_RAD = 0.1
 """Fitted: a few steps of a phase shifter."""
 IMPEDANCE_SIGMA = 0.3
 """Derived: the field conditions' error of a single reactance."""
-HIDDEN_TAP_SIGMA = 0.009
-"""Derived: for a tap near a disturbance that nothing can check. Four steps of 1.25% are within 6 of these sigmas."""
-HIDDEN_SHUNT_RATIO = 0.2
-"""Derived: likewise for a shunt, relative to its size. Switching all of it is within 6 of these sigmas."""
+PROTECTION_SIGMAS = 5.0
+PROTECTION_NOISE_SIGMAS = 2.0
+"""Derived: as REFUTATION_SIGMAS. So many published sigmas cover the largest plausible hidden error plus this noise."""
 HIDDEN_HOP_COUNT = 4
 """Fitted: a disturbance further from a parameter neither hides its evidence nor suggests that it has moved."""
 FULL_SCALE_SIGMAS = 500.0

@@ -15,6 +15,7 @@ from gridtwin.estimation.explanations.connections import find_connection_doubts,
 from gridtwin.estimation.explanations.equations import ANY_POSITION, CLOSED_BRANCH
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, KNOWN_CHANGE, Explanation, Hypothesis, Kind
+from gridtwin.estimation.explanations.protection import measure_protection_variances
 from gridtwin.estimation.explanations.score import Analysis, Assumptions
 from gridtwin.estimation.explanations.search import Search, Steps
 from gridtwin.estimation.network.layout import (
@@ -56,6 +57,8 @@ class Conclusion:
     """The discarded readings whose sensors are at fault in a best explanation."""
     parameter_variances: FloatArray
     """What the uncertainty of the estimated parameters adds to the variance of each estimate."""
+    protection_variances: FloatArray
+    """Of the error that a further fault, which no residual would show, may cause in each estimate."""
     positions: ByteArray
     """For each end, the plausible hypotheses about its branch; 0 where the reports stand."""
     reports: ByteArray
@@ -103,11 +106,7 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         is_unexplained |= connections.is_misconnected
         free_connections(search, assumptions, np.flatnonzero(connections.is_misconnected))
         analysis = search.scorer.analyze(assumptions, search.scorer.solve(assumptions, analysis.fit.point))
-    if unchecked_taps := _find_unchecked_taps(search, disturbances, analysis):
-        shared |= unchecked_taps
-        for rows, variance in map(hypotheses.get_effect, unchecked_taps):
-            assumptions.added_variances.flat[rows] = variance
-        analysis = search.scorer.analyze(assumptions, search.scorer.solve(assumptions, analysis.fit.point, 1))
+    protection_variances = yield from measure_protection_variances(search, analysis, is_near)
 
     corrections = np.zeros(region.branch_count, CORRECTION_DTYPE)
     shunt_corrections, variances = np.zeros(region.bus_count, np.complex128), np.zeros_like(lasting)
@@ -119,23 +118,16 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         findings = _list_findings(
             search, analysis, [*plausible, *[hidden] * bool(hidden)], corrections, shunt_corrections
         )
-    # Without its own reading, a reactive injection is only as certain as the shunt at its bus.
-    reactive = analysis.weights[region.bus_count : 2 * region.bus_count, 1]
-    is_unchecked = (
-        region.has_shunt & (reactive == 0) & is_near & any(item.kind not in SENSOR_KINDS for item in disturbances)
-    )
-    shunt_sigmas = parameters.HIDDEN_SHUNT_RATIO * np.abs(search.scorer.evidence.shunts) * is_unchecked
-    variances[region.bus_count : 2 * region.bus_count, 1] += shunt_sigmas**2
     has_missing_load = np.zeros(region.bus_count, np.bool_)
     has_missing_load[layout.constrained_buses[[item.subject for item in shared if item.kind == Kind.LOAD]]] = True
     has_missing_load[layout.constrained_buses] |= connections.is_balance_free[layout.constrained_buses]
     lasting[region.bus_count + np.flatnonzero(connections.is_balance_free)] = np.inf
-    variances[region.bus_count : 2 * region.bus_count] += connections.injection_variances[:, None]
+    protection_variances[region.bus_count : 2 * region.bus_count] += connections.injection_variances[:, None]
     is_affected = is_unexplained | (connections.injection_variances > 0)
     for hypothesis in disturbances - {KNOWN_CHANGE}:
         is_affected[hypotheses.find_buses(hypothesis)] = True
-    is_uncertain = variances[: 2 * region.bus_count] > analysis.variances[: 2 * region.bus_count] / 2
-    is_affected |= is_uncertain[: region.bus_count, 1]
+    is_affected |= (variances > analysis.variances[: len(variances)] / 2)[: region.bus_count, 1]
+    is_affected[region.element_bus[(protection_variances > analysis.variances[: len(variances)]).any(axis=1)]] = True
 
     def select(table: RecordArray, rows: Int64Array, own_rows: Int64Array, count: int) -> RecordArray:
         selected = np.zeros((count, *table.shape[1:]), table.dtype)
@@ -147,9 +139,11 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     branches = source.ends[is_paired] // 2, source.source_ends[is_paired], len(own.ends)
     buses = source.buses, source.source_buses, len(own.shunts)
     # The area of a tie's from end publishes the flow at its to end too.
-    parameter_variances = select(variances, *elements)
-    far_ends, own_far_ends = source.ends[is_paired] ^ 1, source.source_ends[is_paired] ^ 1
-    parameter_variances[2 * len(own.shunts) + own_far_ends] = variances[2 * region.bus_count + far_ends]
+    published = (
+        np.concatenate([source.elements, 2 * region.bus_count + (source.ends[is_paired] ^ 1)]),
+        np.concatenate([source.source_elements, 2 * len(own.shunts) + (source.source_ends[is_paired] ^ 1)]),
+        len(own.readings),
+    )
     return Conclusion(
         explanation=search.best | {item for item in search.carried & shared if item.kind in LASTING_KINDS},
         rivals={item: search.costs[item] - search.costs[search.best] for item in plausible},
@@ -158,7 +152,8 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         added_variances=select(lasting, *elements),
         obsolete_variances=select(obsolete, *elements),
         is_rejected=select(is_rejected, *elements),
-        parameter_variances=parameter_variances,
+        parameter_variances=select(variances, *published),
+        protection_variances=select(protection_variances, *published),
         positions=select(positions, *branches),
         reports=select(hypotheses.branch_ends["report"], *branches),
         corrections=select(corrections, *branches),
@@ -167,10 +162,7 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         is_unexplained=select(is_unexplained, *buses),
         distrusted_gateways=[item.subject for item in shared if item.kind in GATEWAY_KINDS - {Kind.WRONG_STATUSES}],
         has_local_fault=bool(
-            _count_hops(search, (h for h in shared - unchecked_taps if h.kind < Kind.FAILED_GATEWAY))[
-                source.buses
-            ].min()
-            == 0
+            _count_hops(search, (h for h in shared if h.kind < Kind.FAILED_GATEWAY))[source.buses].min() == 0
         ),
         voltages=select(analysis.fit.point, *buses),
         flows=select(analysis.fit.point[region.bus_count :], source.ends, source.source_ends, len(own.ends)),
@@ -232,22 +224,6 @@ def _find_transformed_readings(search: Search) -> Explanation:
     return frozenset(Hypothesis(Kind.SENSOR, row) for row in np.flatnonzero(is_transformed).tolist())
 
 
-def _find_unchecked_taps(search: Search, shared: Explanation, analysis: Analysis) -> Explanation:
-    """Return the taps near a disturbance whose movement would leave no residual."""
-    region = search.scorer.region
-    links = slice(region.layout.link_start, region.layout.balance_start)
-    information = (analysis.weights * analysis.redundancies)[links, 1]
-    is_unchecked = region.is_transformer & (information * parameters.HIDDEN_TAP_SIGMA**2 < 1)
-    is_unchecked &= (analysis.assumptions.added_variances[links, 1] == 0) & (analysis.weights[links, 1] > 0)
-    shared = frozenset(item for item in shared if item.kind in PARAMETER_KINDS | {Kind.CHANGE, Kind.LOAD})
-    if not (shared and is_unchecked.any()):
-        return frozenset()
-    is_near = (
-        _count_hops(search, shared)[region.layout.end_bus[: 2 * region.branch_count : 2]] <= parameters.HIDDEN_HOP_COUNT
-    )
-    return frozenset(Hypothesis(Kind.TAP, branch, 1) for branch in np.flatnonzero(is_unchecked & is_near).tolist())
-
-
 def _divide_variances(
     search: Search, plausible: list[Explanation], shared: Explanation
 ) -> tuple[FloatArray, FloatArray, BoolArray]:
@@ -280,7 +256,7 @@ def _divide_variances(
             is_blamed = any(item.kind in GATEWAY_KINDS and item.subject == subject for item in search.best)
             is_faulty = kind != Kind.NOISY_GATEWAY and is_blamed and not is_old
         else:
-            is_old = bool(hypotheses.is_obsolete.flat[rows].all())
+            is_old = bool((hypotheses.is_obsolete & ~hypotheses.evidence.readings["is_transformed"]).flat[rows].all())
             is_near = late_hop_counts[hypotheses.find_buses(hypothesis)].min() <= parameters.CLUSTER_HOP_COUNT
             is_faulty = hypothesis in likeliest and not (is_old or is_near)
         target = obsolete if is_old else lasting

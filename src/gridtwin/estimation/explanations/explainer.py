@@ -300,6 +300,7 @@ class Explainer:
             "added_variance": conclusion.added_variances,
             "obsolete_variance": conclusion.obsolete_variances,
             "parameter_variance": conclusion.parameter_variances,
+            "protection_variance": conclusion.protection_variances,
             "is_rejected": conclusion.is_rejected,
         }
         for name, values in columns.items():

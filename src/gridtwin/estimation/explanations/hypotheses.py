@@ -28,7 +28,7 @@ class Kind(IntEnum):
     METER = 1  # A reading element: P and Q are both wrong.
     SHUNT = 2  # A bus.
     LOAD = 3  # A zero injection, in the order of the region's constraints.
-    TAP = 4  # A branch; at level 1, one whose tap nothing checks.
+    TAP = 4  # A branch.
     SHIFT = 5  # A branch.
     IMPEDANCE = 6  # A branch.
     POSITION = 7  # A branch, and its model.
@@ -260,9 +260,7 @@ class Hypotheses:
             case Kind.LOAD:
                 return 2 * (layout.constraint_start + subject) + np.arange(2), np.inf
             case Kind.TAP:
-                return [2 * (layout.link_start + subject) + 1], (
-                    parameters.HIDDEN_TAP_SIGMA if level else parameters.TAP_SIGMA
-                ) ** 2
+                return [2 * (layout.link_start + subject) + 1], parameters.TAP_SIGMA**2
             case Kind.SHIFT:
                 return [2 * (layout.link_start + subject)], parameters.SHIFT_SIGMA_RAD**2
             case Kind.FAILED_GATEWAY:

@@ -24,6 +24,7 @@ from gridtwin.estimation.boundary.blocks import Boundary
 from gridtwin.estimation.compilation import compile_entry
 from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
 from gridtwin.estimation.solver.incremental import Pattern, create_pattern
+from gridtwin.model.generation import sum_scheduled_generation
 from gridtwin.model.grid import BranchKind
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.system import System
@@ -96,6 +97,7 @@ class Region:
         """No branch leaves the region, so a larger one has no more evidence."""
         self.bus_area = builder.bus_area[buses]
         self.is_source: BoolArray = builder.is_source[buses]
+        self.scheduled_powers = builder.scheduled_powers[buses]
         self.has_shunt: BoolArray = builder.has_shunt[buses]
         self.is_transformer: BoolArray = builder.is_transformer[branches]
         self.is_phase_shifter: BoolArray = builder.is_phase_shifter[branches]
@@ -199,6 +201,9 @@ class RegionBuilder:
         self.end_bus = np.column_stack([branches.from_bus_index, branches.to_bus_index])
         self.bus_area = np.repeat(np.arange(partition.area_count), np.diff(partition.bus_start))
         self.is_transformer = (branches.kind == BranchKind.TRANSFORMER) | (branches.ratio != 1)
+        self.scheduled_powers = (
+            sum_scheduled_generation(system.grid) - system.grid.buses.load_p_mw
+        ) / system.grid.base_mva
         # Equipment whose position in the model is neutral can still move.
         taps, steps = system.grid.taps, system.grid.shunt_steps
         self.is_phase_shifter, self.has_shunt = branches.shift_deg != 0, system.grid.buses.shunt_susceptance_pu != 0

@@ -206,10 +206,11 @@ FACT_DTYPE = np.dtype(
 
 DOUBT_DTYPE = np.dtype(
     [
-        # These four are the row's part of the area's `Conclusion`.
+        # These five are the row's part of the area's `Conclusion`.
         ("added_variance", "f4"),
         ("obsolete_variance", "f4"),
         ("parameter_variance", "f4"),
+        ("protection_variance", "f4"),
         ("is_rejected", "?"),
         # These belong to `explanations.residuals`.
         ("is_outlier", "?"),

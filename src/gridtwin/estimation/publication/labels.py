@@ -36,7 +36,7 @@ from gridtwin.estimation.network.layout import (
 )
 from gridtwin.estimation.network.physics import wrap_angle
 from gridtwin.estimation.network.ties import get_evidence_age
-from gridtwin.estimation.parameters import HIDDEN_SHUNT_RATIO
+from gridtwin.estimation.parameters import PROTECTION_NOISE_SIGMAS, PROTECTION_SIGMAS
 from gridtwin.model.frame import NO_AGE_US, Evidence
 from gridtwin.model.state import Label, Reason, ValueFlag
 
@@ -80,6 +80,9 @@ def _write_row(
 ) -> None:
     row = tables.rows[index]
     variance = row["variance"] + tables.trends[index].lag_variance + tables.doubts[index].parameter_variance
+    # A sigma grows only if it does not cover a hidden error and the noise already.
+    noise_sigma = PROTECTION_NOISE_SIGMAS / PROTECTION_SIGMAS * math.sqrt(variance)
+    variance = max(variance, (math.sqrt(tables.doubts[index].protection_variance) + noise_sigma) ** 2)
     has_reading = row["reading_weight"] > 0
     if is_observed(row):
         variance += min(row["excess"], max(1 / row["weight"] - row["variance"], 0.0))
@@ -112,10 +115,10 @@ def _update_shunt_sigma(tables: Tables, bus: int) -> float:
     past, trend, size = tables.history[index], tables.trends[index], abs(tables.buses[bus].nominal_shunt.imag)
     has_reading = is_observed(tables.rows[index])
     if has_reading and past.doubt_variance > past.variance:
-        return float(HIDDEN_SHUNT_RATIO * size)
+        return float(size / PROTECTION_SIGMAS)
     if has_reading or trend.baseline == 0:
         trend.baseline = tables.estimates[index]
-    return float(HIDDEN_SHUNT_RATIO * min(size, abs(tables.estimates[index] - trend.baseline)))
+    return float(min(size, abs(tables.estimates[index] - trend.baseline)) / PROTECTION_SIGMAS)
 
 
 @compile_entry
@@ -134,7 +137,8 @@ def label_buses(tables: Tables, base_mva: float, values: RecordArray, energized:
             elif bus.is_unsettled:
                 _write_value(target, 0.0, 0.0, _UNKNOWN, _NOT_CONVERGED)
             elif column >= 2 and bus.zero_injection_weight > 0:
-                _write_value(target, 0.0, 0.0, _INFERRED, _DETERMINED)
+                sigma = math.sqrt(tables.doubts[row_index].protection_variance) * base_mva
+                _write_value(target, 0.0, sigma, _INFERRED, _DETERMINED)
             elif bus.energization in (DEAD, DISPUTED):
                 _write_value(target, 0.0, 0.0, _UNKNOWN, _DE_ENERGIZED if bus.energization == DEAD else _CONTRADICTED)
             elif not bus.is_solved:

@@ -1,0 +1,120 @@
+"""Protection levels: how far one more fault, which the remaining readings cannot refute, could move each value.
+
+An explanation uses up redundancy, and its cause may have had other effects. Near a disturbance, each tap, shunt,
+impedance, zero injection and stepped sensor may therefore be wrong by as much as its residual still permits (Baarda's
+external reliability). The published sigmas cover that. The estimate does not change, so the areas still agree.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, FloatArray
+from gridtwin.estimation import parameters
+from gridtwin.estimation.explanations.score import MIN_REDUNDANCY, Analysis
+from gridtwin.estimation.explanations.search import Search, Steps
+from gridtwin.estimation.measurements.steps import REACTIVE_RATIO
+
+
+def measure_protection_variances(search: Search, analysis: Analysis, is_near: BoolArray) -> Steps[FloatArray]:
+    """Return what hidden faults at the buses with `is_near` add to the variance of each reading element's estimate."""
+    scorer, assumptions, bus_count = search.scorer, analysis.assumptions, search.scorer.region.bus_count
+    variances = np.zeros((scorer.region.layout.constraint_start, 2))
+    if not is_near.any():
+        return variances
+    bounds = _bound_errors(analysis.weights, analysis.weights * analysis.residuals, analysis.variances)
+    shunt_errors = _bound_shunt_errors(search, analysis) * is_near
+    added = (_bound_row_errors(search, analysis, bounds, is_near, shunt_errors) / parameters.PROTECTION_SIGMAS) ** 2
+    added[added * analysis.weights < 1] = 0.0
+    impedance_sigmas = _compute_impedance_sigmas(search, analysis, bounds, is_near)
+    if added.any() or impedance_sigmas.any():
+        loose = replace(
+            assumptions,
+            added_variances=assumptions.added_variances + added,
+            impedance_sigmas=np.hypot(assumptions.impedance_sigmas, impedance_sigmas),
+        )
+        loose_analysis = scorer.analyze(loose, scorer.solve(loose, analysis.fit.point, 1))
+        yield
+        variances = np.maximum(loose_analysis.variances - analysis.variances, 0.0)[: len(variances)]
+    # An injection is the sum of the flows and the shunt, so only its own reading can tell it from the shunt.
+    injections = slice(bus_count, 2 * bus_count)
+    shunt_errors[scorer.region.layout.constrained_buses] = 0.0
+    variances[injections, 1] += (shunt_errors / parameters.PROTECTION_SIGMAS) ** 2 * (
+        analysis.weights[injections, 1] == 0
+    )
+    return variances
+
+
+def _bound_errors(weights: FloatArray, gradients: FloatArray, variances: FloatArray) -> FloatArray:
+    """Return the largest plausible error of rows with these weights, weighted residuals and estimates' variances."""
+    redundancies = 1 - weights * variances
+    is_checked = redundancies > MIN_REDUNDANCY
+    information = np.maximum(weights * redundancies * is_checked, 1e-30)
+    return np.asarray(np.abs(gradients) * is_checked / information + parameters.RIVAL_SIGMAS / np.sqrt(information))
+
+
+def _bound_shunt_errors(search: Search, analysis: Analysis) -> FloatArray:
+    """A zero injection and a reading at its bus have the same equation, so a shunt moves both."""
+    region, layout = search.scorer.region, search.scorer.region.layout
+    injections = slice(region.bus_count, 2 * region.bus_count)
+    constraints = slice(layout.constraint_start, layout.prior_start)
+    weights, gradients = analysis.weights[injections, 1].copy(), (analysis.weights * analysis.residuals)[:, 1]
+    weights[layout.constrained_buses] += analysis.weights[constraints, 1]
+    gradients[region.bus_count + layout.constrained_buses] += gradients[constraints]
+    bounds = _bound_errors(weights, gradients[injections], analysis.variances[injections, 1])
+    return np.asarray(np.minimum(bounds, np.sqrt(search.hypotheses.shunt_variances)) * region.has_shunt)
+
+
+def _bound_missing_loads(search: Search, analysis: Analysis) -> FloatArray:
+    """Return how large a load each zero injection could hide, whatever its residual.
+
+    The estimate would attribute such a load to an unmetered bus nearby, which would then depart from its schedule.
+    """
+    region, layout = search.scorer.region, search.scorer.region.layout
+    injections = slice(region.bus_count, 2 * region.bus_count)
+    powers = analysis.assumptions.measured[injections, 0] - analysis.residuals[injections, 0]
+    is_free = analysis.weights[injections, 0] == 0
+    is_free[layout.constrained_buses] = False
+    departures = np.abs(powers - region.scheduled_powers) * is_free
+    is_near = region.hop_counts[layout.constrained_buses] <= parameters.CLUSTER_HOP_COUNT
+    return np.asarray((departures * is_near).max(axis=1, initial=0.0))
+
+
+def _find_near_branches(search: Search, is_near: BoolArray) -> BoolArray:
+    end_bus, stop = search.scorer.region.layout.end_bus, 2 * search.scorer.region.branch_count
+    return np.asarray(is_near[end_bus[:stop:2]] | is_near[end_bus[1:stop:2]])
+
+
+def _compute_impedance_sigmas(search: Search, analysis: Analysis, bounds: FloatArray, is_near: BoolArray) -> FloatArray:
+    """An impedance moves the four rows of its link and balance, and the best checked of them bounds its error."""
+    branches = slice(search.scorer.region.layout.link_start, None)
+    sensitivities = analysis.sensitivities[branches]
+    shares = (bounds[branches] / np.sqrt(sensitivities + 1e-60)).reshape(2, -1, 2).min(axis=(0, 2))
+    sigmas = np.minimum(shares, parameters.IMPEDANCE_SIGMA) / parameters.PROTECTION_SIGMAS
+    information = (sensitivities * analysis.weights[branches]).reshape(2, -1, 2).max(axis=(0, 2))
+    return np.asarray(sigmas * (_find_near_branches(search, is_near) & (sigmas**2 * information > 1)))
+
+
+def _bound_row_errors(
+    search: Search, analysis: Analysis, bounds: FloatArray, is_near: BoolArray, shunt_errors: FloatArray
+) -> FloatArray:
+    """Return each row's largest error that both its residual and the range of some hypothesis permit."""
+    region, scorer = search.scorer.region, search.scorer
+    layout, errors = region.layout, np.zeros_like(bounds)
+
+    # A sensor's fault begins with a step of the size of its error.
+    readings, injections = slice(0, layout.constraint_start), slice(region.bus_count, 2 * region.bus_count)
+    step_sizes = scorer.evidence.readings["step_size"] * is_near[region.element_bus, None]
+    errors[readings] = np.minimum(bounds[readings], step_sizes)
+
+    constraints, buses = slice(layout.constraint_start, layout.prior_start), layout.constrained_buses
+    loads = np.minimum(bounds[constraints, 0], _bound_missing_loads(search, analysis)) * is_near[buses]
+    errors[constraints] = np.minimum(bounds[constraints], loads[:, None] * [1.0, REACTIVE_RATIO])
+
+    errors[injections, 1] = np.maximum(errors[injections, 1], shunt_errors)
+    errors[constraints, 1] = np.maximum(errors[constraints, 1], shunt_errors[buses])
+
+    links, is_near_branch = slice(layout.link_start, layout.balance_start), _find_near_branches(search, is_near)
+    tap_errors = np.minimum(bounds[links, 1], parameters.TAP_SIGMA) * (region.is_transformer & is_near_branch)
+    errors[links, 1] = np.maximum(errors[links, 1], tap_errors)
+    return errors
