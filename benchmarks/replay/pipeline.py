@@ -77,7 +77,7 @@ class Pipeline:
             start_cpu_s = time.process_time()
             state = await self.workers.run_attempt(as_of_us, frames)
             self.attempt_cpu_s = time.process_time() - start_cpu_s
-            self.workers.run_deferred_searches()
+            self.workers.run_deferred_searches(options.interval_ms)
             self.deferred_cpu_s = time.process_time() - start_cpu_s - self.attempt_cpu_s
             counts = [] if options.fixed_lag else meter.count_gateways(as_of_us, frames)
             if controller.record_attempt(now_us / 1e6, lagged_us - as_of_us, [counts]):

@@ -8,8 +8,8 @@ from gridtwin.estimation.boundary.placement import assign_areas
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.model.state import concatenate_states
 
-IDLE_STEP_COUNT = 30
-"""About as many steps of searches fit between two attempts of a worker in the storm."""
+IDLE_STEPS_PER_MS = 0.6
+"""A worker is idle for 60% of the time, and a step of a search takes 1 ms."""
 
 
 class WorkerGroup:
@@ -38,12 +38,11 @@ class WorkerGroup:
         self._states = {area: state for part in await asyncio.gather(*calls) for area, state in part.items()}
         return concatenate_states([self._states[area] for area in sorted(self._states)])
 
-    def run_deferred_searches(self):
-        """Do what workers do between attempts."""
-        for estimator in self._active:
-            for _ in range(IDLE_STEP_COUNT):
-                if not estimator.advance_deferred_search():
-                    break
+    def run_deferred_searches(self, interval_ms):
+        """Do what workers do in their idle time between the starts of two attempts."""
+        for _ in range(round(IDLE_STEPS_PER_MS * interval_ms)):
+            if not sum(estimator.advance_deferred_search() for estimator in self._active):
+                break
 
     async def cancel_attempt(self, as_of_us, frames):
         """Cancel an attempt at a random point, then start a generation with a random subset of the workers."""

@@ -1,5 +1,6 @@
 """Summarizes the traces in a directory. Names with + lie inside other spans, and names with = contain others."""
 
+import itertools
 import json
 import sys
 from collections import Counter, defaultdict
@@ -10,7 +11,7 @@ import numpy as np
 attempts, rounds = defaultdict(dict), {}
 for path in Path(sys.argv[1]).glob("*.jsonl"):
     lines = [json.loads(line) for line in path.read_text().splitlines()[:-1]]
-    for (as_of_us, round_count, events), (_, _, following) in zip(lines, lines[1:], strict=False):
+    for (as_of_us, round_count, events), (_, _, following) in itertools.pairwise(lines):
         own = [event for event in following if event[0] == "=estimate"]
         attempts[as_of_us][path.stem] = [event for event in events if event[0] != "=estimate"] + own
         rounds[as_of_us] = round_count

@@ -1,7 +1,5 @@
 """One area's part of an attempt, from its frame to its labelled state."""
 
-from collections.abc import Mapping
-
 import numpy as np
 
 from gridtwin.arrays import FloatArray, RecordArray
@@ -20,7 +18,7 @@ from gridtwin.estimation.network import breakers, islands, layout, physics, ties
 from gridtwin.estimation.network.layout import Structure
 from gridtwin.estimation.network.snapshot import TableSnapshot
 from gridtwin.estimation.network.tables import TableBuilder, set_branch_parameters
-from gridtwin.estimation.parameters import LATE_GATEWAY_AGE_US, MAX_SEARCH_DEFERRAL_US, MISFIT_SIGMAS, URGENT_SIGMAS
+from gridtwin.estimation.parameters import LATE_GATEWAY_AGE_US, MISFIT_SIGMAS, URGENT_SIGMAS
 from gridtwin.estimation.publication import relaxation
 from gridtwin.estimation.publication.settings import SettingLabeller
 from gridtwin.estimation.publication.states import StateBuilder
@@ -103,7 +101,6 @@ class Area:
         self._has_frame = self._has_failed = self._is_estimated = self._has_pocket = self._is_top_row_global = False
         self._is_unsettled = self._has_suspicious_rows = self._needs_retest = False
         self._was_unsettled = self._is_relaxation_pending = self._is_next_attempt_near = False
-        self._may_defer_search = False
         self._conflicts = ConflictTimer(len(self.tables.rows))
         self._loaded_at_us = self._elapsed_us = 0
         self._relaxation = relaxation.Relaxation(self.tables, self._gateway_count)
@@ -147,12 +144,12 @@ class Area:
         self._has_frame, self._has_failed, self._is_estimated = frame is not None, False, False
         self._frame = frame = self._load_settings(normalize_frame(frame, self.index, self._frame_counts))
         tables.point[:] = tables.estimate_point
+        self.residual_score = 0.0
         if self._failure_count >= MAX_FAILURE_COUNT:
             self._failure_count, self._is_flat, self._needs_screening = 0, True, True
         is_needed, switching_age_us = readings.load_reports(tables, frame.breakers, frame.gateway_age_us)
         elapsed_us = -1 if self._is_cold else min(max(as_of_us - self._loaded_at_us, 0), NO_AGE_US)
         self._is_next_attempt_near = is_live and 0 <= elapsed_us < MAX_DEFERRAL_US
-        self._may_defer_search = is_live and 0 <= elapsed_us < MAX_SEARCH_DEFERRAL_US
         self._variances.start_attempt(as_of_us, self._loaded_at_us)
         self._loaded_at_us, self._elapsed_us = as_of_us, max(elapsed_us, 0)
         step_age_us, has_returned = facts.record_facts(tables, self._quantity_map, frame.quantities, as_of_us)
@@ -163,7 +160,11 @@ class Area:
         if is_live:
             expire_silent_gateways(tables, frame.gateway_age_us)
         steps.discount_hidden_steps(tables, tie_table, max(elapsed_us, 0))
+        was_unresolved = self.explainer.is_unresolved
         is_concluded = self.explainer.start_attempt(as_of_us)
+        if is_concluded and was_unresolved and not self.explainer.is_unresolved:
+            self.explainer.load_start()
+            self._is_flat = False
         was_discordant = self._is_discordant
         self._is_discordant = facts.find_discordant_gateways(frame.excluded, self._gateway_sensor_start)
         is_needed |= is_surprising
@@ -180,6 +181,8 @@ class Area:
             self._relaxation.relax_returning_gateways(as_of_us, frame.gateway_age_us)
         if is_needed or is_concluded or self._needs_screening:
             self._screen_readings()
+        if is_live and self._has_frame and (self.explainer.is_unresolved or is_concluded):
+            self._withhold_unexplained()
         # Screening is repeated unless the attempt completes.
         self._needs_screening = True
 
@@ -191,6 +194,13 @@ class Area:
     @property
     def wants_evidence(self) -> bool:
         return self._has_frame and self._rejects_bad_data and self.explainer.wants_evidence
+
+    @property
+    def needs_evidence(self) -> bool:
+        """Whether a live search should start on this attempt's readings, or may have to once the attempt has ended."""
+        if self.explainer.is_tentative:
+            return self.residual_score > 0
+        return self.wants_evidence or self.residual_score >= URGENT_SIGMAS
 
     def collect_evidence(self) -> Evidence:
         return self.explainer.collect_evidence(self._frame.gateway_age_us, self._is_discordant)
@@ -230,30 +240,32 @@ class Area:
         self._is_flat &= self._has_failed
         if self._rejects_bad_data and (self._has_failed or self._screening.score > 0):
             is_urgent = self._has_failed or self._screening.score > URGENT_SIGMAS
-            self.explainer.request_search(Urgency.URGENT if is_urgent else Urgency.DEFERRABLE)
-
-    def start_search(self, area_evidence: Mapping[int, Evidence]) -> None:
-        self.explainer.start_search(area_evidence, self._may_defer_search)
+            self.explainer.report_conflict(Urgency.URGENT if is_urgent else Urgency.DEFERRABLE)
 
     def advance_search(self, budget: Budget) -> None:
         """Adopt a search's conclusion if it ends within the budget. Whatever stays unexplained becomes a pocket."""
         if not self._has_frame:
             return
-        tables = self.tables
         if self.explainer.advance_search(budget):
             if self._has_failed or self._screening.score > URGENT_SIGMAS:
                 self.explainer.load_start()
                 self._is_flat = False
             self._apply_conclusion()
             self._screen_readings()
-        elif self.explainer.is_unresolved:
-            is_dead = (tables.buses["dead_sensor_count"] > 0) & (tables.buses["energization"] != layout.DEAD)
-            tables.buses["is_unexplained"] |= is_dead
-            self._has_pocket = True
-            self._apply_conclusion(keeps_pocket=True)
-            self._screen_readings()
-        else:
+        elif not self.explainer.is_unresolved:
             return
+        self._withhold_unexplained()
+
+    def _withhold_unexplained(self) -> None:
+        """Make a pocket of the buses that an urgent search has yet to decide, and of those at large residuals."""
+        tables = self.tables
+        if self.explainer.is_unresolved:
+            is_dead = (tables.buses["dead_sensor_count"] > 0) & (tables.buses["energization"] != layout.DEAD)
+            if is_dead.any():
+                tables.buses["is_unexplained"] |= is_dead
+                self._has_pocket = True
+                self._apply_conclusion(keeps_pocket=True)
+                self._screen_readings()
         for _ in range(MAX_POCKET_PASS_COUNT):
             if self._screening.score <= URGENT_SIGMAS:
                 break
@@ -412,11 +424,13 @@ class Area:
             return Change.WITHDRAWAL
         if (
             self.residual_score > 0
-            and current.remaining_count > 1 - current.is_live
+            and current.remaining_count > 1
             and current.can_search
             and not self.explainer.is_searching
         ):
             return Change.SEARCH
+        if current.is_live and error < max(convergence.SETTLED_SIGMAS, 0.2 * self.residual_score):
+            return Change.NONE  # Only a search can remove the residual.
         if current.remaining_count == 1 and is_troubled if current.is_live else current.remaining_count in (1, 3, 5):
             convergence.drop_diverging_rows(tables, DISTORTION_SIGMAS if current.is_live else TOLERANCE_SIGMAS)
         return Change.LINEARIZATION if error > DISTORTION_SIGMAS else Change.MODEL

@@ -1,10 +1,9 @@
 """One worker's part of the distributed estimate."""
 
 import asyncio
-import time
+import struct
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
-from functools import cache
 
 import numpy as np
 
@@ -14,15 +13,14 @@ from gridtwin.estimation.area import Area
 from gridtwin.estimation.boundary.blocks import Attempt, Boundary, BoundarySolver
 from gridtwin.estimation.boundary.exchange import Exchange, create_tag, gather_all
 from gridtwin.estimation.boundary.merge_tree import MergeTreeSolver
-from gridtwin.estimation.explanations.evidence import decode_evidence, encode_evidence
 from gridtwin.estimation.explanations.explainer import Budget
 from gridtwin.estimation.explanations.region import RegionBuilder
 from gridtwin.estimation.network.islands import resolve_islands
 from gridtwin.estimation.network.layout import COMPONENT_DTYPE, ISLAND_DTYPE, TIE_END_DTYPE
 from gridtwin.estimation.network.tables import TableBuilder
 from gridtwin.estimation.network.ties import decide_ties
-from gridtwin.estimation.parameters import LIVE_SOLVE_COUNT, MAX_NEW_SEARCH_COUNT
 from gridtwin.estimation.rounds import Change, Round
+from gridtwin.estimation.searches import SearchScheduler
 from gridtwin.model.frame import Frame
 from gridtwin.model.state import State
 from gridtwin.model.system import System
@@ -32,7 +30,7 @@ COLD_ROUND_LIMIT = 5
 OFFLINE_ROUND_LIMIT = 26
 LEADING_SCORE_RATIO = 0.7
 """An area whose largest residual is below this share of a neighbour's leaves the explanation to that neighbour."""
-_EVIDENCE_ROUND_OFFSET = 1 << 10
+_REQUEST_SIZE = struct.Struct("<I")
 SUMMARY_DTYPE = np.dtype([("residual_score", "<f4"), ("component_count", "<i4"), ("change", "<i2"), ("is_cold", "<i2")])
 _SUMMARY_BYTES = np.dtype((np.void, SUMMARY_DTYPE.itemsize))
 _TIE_END_BYTES = np.dtype((np.void, TIE_END_DTYPE.itemsize))
@@ -70,11 +68,8 @@ class Estimator:
 
         Without `is_exact`, an offline flat start stops at the live tolerance and omits currents close to zero.
         """
-        self.max_search_duration_s = np.inf
-        """For one live attempt. A finite value makes results depend on the machine's speed."""
         self.max_offline_solve_count = np.inf
         """For the searches of one attempt that is not live. Only for a single worker."""
-        self._search_duration_s = 0.0
         self._is_exact = is_exact
         self._rejects_bad_data = rejects_bad_data
         self.system = system
@@ -85,7 +80,8 @@ class Estimator:
         self._regions = RegionBuilder(system, boundary, self._builder.is_source)
         self._solver = create_solver(boundary)
         self._areas: dict[int, Area] = {}
-        self._deferred: list[Area] = []
+        self._searches: SearchScheduler | None = None
+        """Of the latest attempt, if that is live."""
         self.unexplained_areas: list[int] = []
         """The areas whose search had not ended when the latest attempt did."""
         self._assignment = _Assignment((b"", -1), {}, {}, {}, {})
@@ -109,6 +105,7 @@ class Estimator:
 
     def reset(self) -> None:
         """Forget every estimate and verdict, so that the next result equals that of a new estimator."""
+        self._searches = None
         for area in self._areas.values():
             area.reset()
 
@@ -133,23 +130,26 @@ class Estimator:
         """Return the state of each area a with `area_worker[a] == worker_index`. A missing frame counts as None.
 
         Every worker that has an area must make the same call. It may be cancelled at any time.
-        A live attempt does a bounded amount of work; what it cannot settle is unknown, and the next one continues.
+        A live attempt does a bounded amount of work, and leaves all searches to `advance_deferred_search`. What it
+        cannot settle is unknown, and the next one continues.
         """
         attempt = Attempt(area_worker, worker_index, exchange)
-        has_moved = self._assignment.key[0] not in (b"", area_worker.tobytes())
+        self._searches = None
         self._update_assignment(area_worker, worker_index)
         if worker_index not in self._assignment.worker_areas:
             return {}
         areas = [self.get_area(index) for index in self._assignment.worker_areas[worker_index].tolist()]
         blocks = {area.index: area.block for area in areas}
-        # The first version after a worker's failure is already late, so it leaves the searches to the next one.
-        budget = Budget((0 if has_moved else LIVE_SOLVE_COUNT) if is_live else self.max_offline_solve_count)
-        self._search_duration_s = 0.0 if is_live else -np.inf
+        budget = Budget(0 if is_live else self.max_offline_solve_count)
         for area in areas:
             area.load_frame(frames.get(area.index), int(as_of_us), self._tie_table, is_live)
             if area.is_cold:
                 await asyncio.sleep(0)
-        await self._run_searches(attempt, areas, budget, 0)
+        searches, workers = SearchScheduler(self._regions, attempt, areas), list(self._assignment.worker_areas)
+        if is_live:
+            self._searches = searches
+        else:
+            await searches.complete_searches(workers, budget, 0)
         apply_topology = await self._exchange_topology(attempt, areas, 0)
         is_exact = self._is_exact and not is_live and bool(self._summaries["is_cold"].mean() > 0.5)
         round_limit = COLD_ROUND_LIMIT if self._summaries["is_cold"].any() else WARM_ROUND_LIMIT
@@ -191,23 +191,22 @@ class Estimator:
                 self._explain_residuals(areas)
                 for area in areas:
                     area.restart_from_estimate()
-                await self._run_searches(attempt, areas, budget, 2 * round_index + 2)
+                if not is_live:
+                    await searches.complete_searches(workers, budget, 2 * round_index + 2)
                 apply_topology = await self._exchange_topology(attempt, areas, 2 * round_index + 2)
                 is_changed[:] = True
         states = {area.index: area.create_state(int(as_of_us), self._tie_table, is_live) for area in areas}
         self.unexplained_areas = [a.index for a in areas if a.wants_evidence or a.explainer.is_searching]
         self._explain_residuals(areas)
-        self._deferred = sorted(areas, key=lambda area: area.explainer.get_priority(), reverse=True)
+        searches.sort_searches()
         return states
 
     def advance_deferred_search(self) -> bool:
-        """Do one solve of a search that the latest attempt left unfinished. Return False if none is left.
+        """Do one short step of the live searches. Return False if none is left until a message or an attempt arrives.
 
-        Call this only between attempts. The next attempt adopts the conclusions, and continues what is left.
+        It may be called at any time, also while an attempt waits. The next attempt adopts the conclusions.
         """
-        while self._deferred and not self._deferred[-1].explainer.advance_deferred_search():
-            self._deferred.pop()
-        return bool(self._deferred)
+        return self._searches is not None and self._searches.advance_search()
 
     def record_earlier_frames(self, as_of_us: int, frames: Mapping[int, Frame]) -> None:
         """Give an estimate without a previous attempt the facts that a live one would have: steps and repeats."""
@@ -222,44 +221,6 @@ class Estimator:
             for area in areas:
                 if scores[area.index] > LEADING_SCORE_RATIO * nearby_scores[area.index]:
                     area.explain_residuals()
-
-    async def _run_searches(self, attempt: Attempt, areas: list[Area], budget: Budget, round_index: int) -> None:
-        """Send each area that starts a search the evidence of its region, and advance all searches."""
-        worker_areas, worker, exchange = self._assignment.worker_areas, attempt.worker_index, attempt.exchange
-        candidates = sorted((a for a in areas if a.wants_evidence), key=lambda a: a.explainer.get_priority())
-        starting = (
-            candidates[: MAX_NEW_SEARCH_COUNT * (budget.solve_count > 0)] if budget.solve_count < np.inf else candidates
-        )
-        needed = {
-            item for area in starting for item in self._regions.get_source_areas(area.index, area.explainer.extent)
-        }
-        requests = np.array(sorted(needed), "<i4").tobytes()
-        round_index += _EVIDENCE_ROUND_OFFSET
-        payloads, _ = await gather_all(exchange, list(worker_areas), worker, create_tag(round_index, 0), requests, {})
-        own = {area.index: area for area in areas}
-        get_evidence = cache(lambda index: own[index].collect_evidence())
-        for peer, payload in payloads.items():
-            for source in np.frombuffer(payload, "<i4").tolist() if peer != worker else ():
-                if source in own:
-                    exchange.send(peer, create_tag(round_index, 1 + source), encode_evidence(get_evidence(source)))
-        evidence = {}
-        for source in sorted(needed):
-            if source in own:
-                evidence[source] = get_evidence(source)
-            else:
-                payload = await exchange.receive(int(attempt.area_worker[source]), create_tag(round_index, 1 + source))
-                evidence[source] = decode_evidence(payload)
-        busy = [a for a in areas if a in starting or a.explainer.is_searching or a.explainer.is_unresolved]
-        for area in sorted(busy, key=lambda area: area.explainer.get_priority()):
-            started_at_s = time.monotonic()
-            # A search that waited for the budget would have an old snapshot by then, so it waits as a request.
-            if area in starting and budget.solve_count > 0:
-                area.start_search(evidence)
-            if area.explainer.is_searching or area.explainer.is_unresolved:
-                area.advance_search(budget)
-            self._search_duration_s += time.monotonic() - started_at_s
-            if self._search_duration_s > self.max_search_duration_s:
-                budget.solve_count = 0
 
     def _update_assignment(self, area_worker: IndexArray, worker_index: int) -> None:
         if len(area_worker) != self._boundary.area_count:
@@ -287,14 +248,16 @@ class Estimator:
     ) -> dict[int, memoryview]:
         """Complete the tables of summaries and tie ends, and return every worker's `suffix`.
 
-        Without a suffix, which only the topology has, a worker gets just the far ends of its own ties.
+        Without a suffix, which only the topology has, a worker gets just the far ends of its own ties. The
+        requests for the evidence of live searches travel along.
         """
         assignment, worker = self._assignment, attempt.worker_index
         tie_table = self._tie_table.view(_TIE_END_BYTES)
         rows = [
             (a.residual_score, len(a.components), change, a.is_cold) for a, change in zip(areas, changes, strict=True)
         ]
-        shared = np.array(rows, SUMMARY_DTYPE).tobytes()
+        request = b"" if self._searches is None else self._searches.create_request()
+        shared = _REQUEST_SIZE.pack(len(request)) + request + np.array(rows, SUMMARY_DTYPE).tobytes()
         private: dict[int, bytes] = {}
         if suffix:
             shared += tie_table[assignment.worker_slots[worker]].tobytes() + suffix
@@ -305,13 +268,20 @@ class Estimator:
         for peer, ends in far_ends.items():
             tie_table[assignment.far_slots[peer]] = np.frombuffer(ends, _TIE_END_BYTES)
         summaries, suffixes = self._summaries.view(_SUMMARY_BYTES), {}
-        for peer, payload in payloads.items():
+        for peer, message in payloads.items():
+            request_stop = _REQUEST_SIZE.size + _REQUEST_SIZE.unpack_from(message)[0]
+            request_view, payload = (
+                memoryview(message)[_REQUEST_SIZE.size : request_stop],
+                memoryview(message)[request_stop:],
+            )
+            if request_view and self._searches is not None:
+                self._searches.accept_request(peer, request_view)
             peer_areas, slots = assignment.worker_areas[peer], assignment.worker_slots[peer]
             summaries[peer_areas] = np.frombuffer(payload, _SUMMARY_BYTES, len(peer_areas))
             if suffix:
                 offset = len(peer_areas) * SUMMARY_DTYPE.itemsize
                 tie_table[slots] = np.frombuffer(payload, _TIE_END_BYTES, len(slots), offset)
-                suffixes[peer] = memoryview(payload)[offset + len(slots) * TIE_END_DTYPE.itemsize :]
+                suffixes[peer] = payload[offset + len(slots) * TIE_END_DTYPE.itemsize :]
         return suffixes
 
     async def _exchange_topology(self, attempt: Attempt, areas: list[Area], round_index: int) -> Callable[[Area], None]:

@@ -187,19 +187,13 @@ MAX_SNAPSHOT_AGE_US = 1_000_000
 PARAMETER_TRIAL_US = 2_000_000
 TRIAL_REFRESH_US = 250_000
 """Fitted: a newly suspected parameter is challenged this often, until its sensors have probably reported again."""
-MAX_SEARCH_DEFERRAL_US = 500_000
-"""Fitted: at a longer interval between attempts, no search is left to the next one."""
-MAX_IDLE_SEARCH_US = 250_000
-"""Fitted: a deferred search that the time between attempts has not completed by then continues inside them."""
 MAX_CONFLICT_US = 750_000
 """Derived: the values around a residual that no search explains for this long are withheld. The rest of the 1 s that a
 false value may last is for the variation of the attempts' durations."""
 MISFIT_RETRY_US = 3_000_000
 """Fitted: between searches for a misfit that no single reading shows."""
-LIVE_SOLVE_COUNT = 120
-"""Fitted: the solves and analyses, of about 1 ms each, after which a worker suspends its searches for an attempt."""
 MAX_NEW_SEARCH_COUNT = 12
-"""Fitted: about as many short searches end within LIVE_SOLVE_COUNT."""
+"""Fitted: about as many short searches end in a worker's idle time between two versions."""
 
 # Observability. See journal/observability.md.
 

@@ -79,3 +79,7 @@ class SocketExchange:
         finally:
             self._router.awaited_worker = None
         return payloads.popleft()
+
+    def poll(self, worker_index: int, tag: int) -> memoryview | None:
+        payloads = self._mailbox.payloads[worker_index, tag]
+        return payloads.popleft() if payloads else None

@@ -28,6 +28,7 @@ from gridtwin.telemetry.queries import TelemetryQueries
 from gridtwin.versions.exchange import MessageRouter, SocketExchange
 from gridtwin.versions.frames import FrameFetcher
 from gridtwin.versions.heartbeat import start_heartbeat_thread
+from gridtwin.versions.idle import IdleRunner
 from gridtwin.versions.lateness import LatenessMeter
 from gridtwin.versions.links import check_links, find_standby_shards, keep_frame_links
 from gridtwin.versions.manifest import Manifest, PartRef
@@ -51,10 +52,6 @@ STORE_WAIT_S = 0.015
 PREPARATION_PAUSE_S = 0.02
 PREPARATION_SHARE = 0.1
 MAX_PREPARATION_SLICE_S = 0.03
-MAX_SEARCH_DURATION_S = 0.07
-"""Twice what an attempt's solves usually take. On a slower machine they would make the next attempt slow too."""
-IDLE_PASS_COUNT = 6
-"""The passes of the event loop between two solves of a deferred search. One reply passes through about as many."""
 
 
 @dataclass
@@ -109,9 +106,9 @@ class Worker:
         self._api_clients = [context.peers.get(node.rpc_address) for node in context.config.get_nodes("api")]
         self._solve_lock = asyncio.Lock()
         self._generation: _Generation | None = None
-        self._searching: asyncio.Task[None] | None = None
+        self._searches = IdleRunner(self._advance_search)
         context.server.register(RunAttempt, self._start_attempt)
-        context.server.register(BoundaryMessage, self._router.deliver_message)
+        context.server.register(BoundaryMessage, self._deliver_message)
         context.server.register(CheckLinks, self._check_links)
 
     def create_heartbeat(self) -> WorkerHeartbeat:
@@ -120,7 +117,6 @@ class Worker:
 
     def _create_model(self, system: System, estimator: Estimator) -> WorkerModel:
         fetcher = FrameFetcher(self._frame_client, self._context.config.shard_count, system.content_hash)
-        estimator.max_search_duration_s = MAX_SEARCH_DURATION_S
         return WorkerModel(system, estimator, fetcher)
 
     async def _prepare_model(self, system: System) -> WorkerModel:
@@ -152,6 +148,14 @@ class Worker:
                     estimator.get_area(areas.popleft()).prepare_structures()
                     if time.monotonic() >= deadline_s:
                         break
+
+    def _deliver_message(self, message: BoundaryMessage) -> None:
+        self._router.deliver_message(message)
+        self._searches.wake()
+
+    def _advance_search(self) -> bool:
+        """Runs while this worker waits for another worker, for its part to be stored, or for the next frames."""
+        return self._generation is not None and self._generation.model.estimator.advance_deferred_search()
 
     def _check_links(self, request: CheckLinks) -> asyncio.Task[bool]:
         log_nodes = self._context.config.get_nodes("log") if request.resets_log_links else []
@@ -203,8 +207,6 @@ class Worker:
                         (frames, cuts), _ = await asyncio.gather(fetch, self._adopt_base(generation))
                     generation.cuts = cuts
                 async with self._solve_lock:
-                    if self._searching is not None:
-                        self._searching.cancel()
                     # Kernels hold the event loop, and would delay the previous attempt's result by a whole solve.
                     if generation.storing is not None:
                         await asyncio.wait([generation.storing], timeout=STORE_WAIT_S)
@@ -216,7 +218,7 @@ class Worker:
                         request.as_of_us, frames, generation.area_worker, index, exchange
                     )
                     generation.storing, generation.model.states = asyncio.current_task(), states
-                    self._searching = asyncio.create_task(_run_deferred_searches(generation.model.estimator))
+                    self._searches.wake()
                 solved_at_s = time.monotonic()
                 sequencer.notify(AttemptSolved(request.attempt))
                 part = await generation.writer.store_part(states, frames, cuts)
@@ -254,13 +256,6 @@ class Worker:
         for area, state in states.items():
             moved = state if source is model else move_state(state, area, source.system, model.system)
             model.estimator.adopt(area, moved)
-
-
-async def _run_deferred_searches(estimator: Estimator) -> None:
-    """Use the time in which this worker waits for its part to be stored, and for the next frames."""
-    while estimator.advance_deferred_search():
-        for _ in range(IDLE_PASS_COUNT):
-            await asyncio.sleep(0)
 
 
 async def run_node(context: NodeContext) -> None:

@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from typing import Protocol, TypeAlias
 
 Payload: TypeAlias = bytes | bytearray | memoryview
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 """Of all payloads. It is part of each tag, so a worker never receives a payload of another format."""
 
 MAX_RADIX = 16
@@ -25,6 +25,9 @@ class Exchange(Protocol):
     async def receive(self, worker_index: int, tag: int) -> Payload:
         """Return the payload that `worker_index` sent with `tag`."""
 
+    def poll(self, worker_index: int, tag: int) -> Payload | None:
+        """Like `receive`, but return None instead of waiting. It works until the next attempt starts."""
+
 
 class MemoryExchange:
     """An exchange between workers that share an event loop."""
@@ -38,6 +41,10 @@ class MemoryExchange:
 
     async def receive(self, worker_index: int, tag: int) -> Payload:
         return await self._mailboxes[worker_index, self._worker_index, tag].get()
+
+    def poll(self, worker_index: int, tag: int) -> Payload | None:
+        mailbox = self._mailboxes[worker_index, self._worker_index, tag]
+        return None if mailbox.empty() else mailbox.get_nowait()
 
 
 def create_memory_exchanges(worker_count: int) -> list[MemoryExchange]:

@@ -31,15 +31,14 @@ class Budget:
 
 
 class Urgency(IntEnum):
-    """How soon a search must end. One inside an attempt delays the version of the whole grid."""
+    """The order in which a worker runs its searches."""
 
     NONE = 0
     TENTATIVE = 1
     """As DEFERRABLE, if the next solve still has a large residual. A noisy reading is usually replaced by then."""
     DEFERRABLE = 2
-    """Between attempts, for up to MAX_IDLE_SEARCH_US."""
     PROMPT = 3
-    """Before the solve of this attempt, if the budget lasts."""
+    """It restarts a search of lower urgency."""
     URGENT = 4
     """As PROMPT, and the values are withheld until then."""
 
@@ -104,8 +103,16 @@ class Explainer:
         return self.conclusion is not None and len(self.conclusion.distrusted_gateways) > 0
 
     @property
+    def is_running(self) -> bool:
+        return self._running is not None
+
+    @property
+    def is_tentative(self) -> bool:
+        return self._running is None and self._request == Urgency.TENTATIVE
+
+    @property
     def is_searching(self) -> bool:
-        """Whether a search is running that the attempt waits for."""
+        """Whether a search is running that an attempt waits for, unless it is live."""
         return self._running is not None and self._running.urgency >= Urgency.PROMPT
 
     @property
@@ -128,16 +135,11 @@ class Explainer:
         interval_us, self._as_of_us = max(as_of_us - self._as_of_us, 0), as_of_us
         self._idle_at_us = self._idle_at_us if self._request else as_of_us
         self._attempts_since_conclusion += 1
+        is_concluded = self.advance_search(Budget(0))
         if self._running is not None and not 0 <= as_of_us - self._running.as_of_us <= parameters.MAX_SNAPSHOT_AGE_US:
             # The next search continues from the best explanation so far.
             self._request = max(self._request, self._running.urgency, Urgency.PROMPT)
             self._carried, self._running = (self.extent, self._running.search.best), None
-        previous = self.conclusion
-        if self._running is not None:
-            is_late = as_of_us - self._running.as_of_us > parameters.MAX_IDLE_SEARCH_US
-            self._running.urgency = max(self._running.urgency, Urgency.PROMPT if is_late else Urgency.DEFERRABLE)
-            if not self.is_unresolved:
-                self.advance_search(Budget(0))
         # A deferred search takes effect one attempt later, so it starts one attempt earlier.
         is_due = not self._concluded_as_of_us <= as_of_us < self._refresh_at_us - interval_us
         if self.conclusion is not None and self._running is None and is_due:
@@ -145,7 +147,7 @@ class Explainer:
         if self._awaits_reports and as_of_us - self._concluded_as_of_us >= parameters.TRANSIENT_REFRESH_US:
             # A sensor that has not reported the change by now has not seen it, which may refute the change.
             self._tables.doubts["obsolete_variance"], self._awaits_reports = 0.0, False
-        return self.conclusion is not previous
+        return is_concluded
 
     def apply_verdicts(self) -> bool:
         """Return whether a reading is impossible under the conclusion."""
@@ -159,6 +161,11 @@ class Explainer:
             self._running.urgency = max(self._running.urgency, min(urgency, Urgency.PROMPT))
         elif not is_searched:
             self._request = max(self._request, urgency)
+
+    def report_conflict(self, urgency: Urgency) -> None:
+        """Like `request_search`, for a cause that is found again if a running search's conclusion leaves it."""
+        if self._running is None or self._running.urgency < urgency:
+            self.request_search(urgency)
 
     def request_challenge(self) -> None:
         """Have the conclusion's hypotheses tested even if they still fit: they may have become unnecessary."""
@@ -189,8 +196,8 @@ class Explainer:
 
     def drop_tentative_search(self) -> None:
         """Call this after a solve without a large residual."""
-        if self._running is not None and self._running.urgency == Urgency.TENTATIVE:
-            self._running = None
+        if self._request == Urgency.TENTATIVE:
+            self._request = Urgency.NONE
 
     def collect_evidence(self, gateway_age_us: RecordArray, is_discordant: BoolArray) -> Evidence:
         """The result is overwritten by the next call."""
@@ -200,7 +207,7 @@ class Explainer:
         )
         return self._evidence
 
-    def start_search(self, area_evidence: Mapping[int, Evidence], may_defer: bool) -> None:
+    def start_search(self, area_evidence: Mapping[int, Evidence], is_live: bool) -> None:
         region = self._regions.get_region(self._area, self.extent)
         scorer = Scorer(region, region.gather_evidence(area_evidence), self._tables.typical_sigma)
         extent, carried = self._carried
@@ -210,7 +217,7 @@ class Explainer:
         is_recent = 0 <= self._as_of_us - self._challenged_as_of_us < parameters.CHALLENGE_PERIOD_US
         rivals = self.conclusion.rivals if self.conclusion is not None and is_recent and extent == self.extent else None
         steps = self._run_search(search, carried, rivals, area_evidence[self._area])
-        urgency = self._request if may_defer else max(self._request, Urgency.PROMPT)
+        urgency = self._request if is_live else max(self._request, Urgency.PROMPT)
         self._running, self._request = _RunningSearch(steps, search, self._as_of_us, urgency), Urgency.NONE
 
     @staticmethod

@@ -1,0 +1,113 @@
+"""Gets a worker's searches their evidence, and runs them: offline inside the attempt, live in idle time."""
+
+from collections import deque
+from collections.abc import Iterable
+
+import numpy as np
+
+from gridtwin.estimation.area import Area
+from gridtwin.estimation.boundary.blocks import Attempt
+from gridtwin.estimation.boundary.exchange import Payload, create_tag, gather_all
+from gridtwin.estimation.explanations.evidence import Evidence, decode_evidence, encode_evidence
+from gridtwin.estimation.explanations.explainer import Budget
+from gridtwin.estimation.explanations.region import RegionBuilder
+from gridtwin.estimation.parameters import MAX_NEW_SEARCH_COUNT
+
+_EVIDENCE_ROUND_OFFSET = 1 << 10
+
+
+class SearchScheduler:
+    """Serves one attempt, and the time until the next. A search that has started outlives it."""
+
+    def __init__(self, regions: RegionBuilder, attempt: Attempt, areas: Iterable[Area]) -> None:
+        self._regions, self._attempt = regions, attempt
+        self._areas = {area.index: area for area in areas}
+        self._queue: list[Area] = []
+        self._starting: set[int] = set()
+        """The areas whose evidence has been requested."""
+        self._requested: set[int] = set()
+        self._evidence: dict[int, Evidence] = {}
+        self._outgoing: deque[tuple[int, int]] = deque()
+        """Pairs of a worker and an area whose evidence it awaits."""
+
+    def sort_searches(self) -> None:
+        busy = (area for area in self._areas.values() if area.needs_evidence or area.explainer.is_running)
+        self._queue = sorted(busy, key=lambda area: area.explainer.get_priority())
+
+    def create_request(self) -> bytes:
+        """Return the areas of other workers whose evidence the most urgent searches lack, for `accept_request`."""
+        self.sort_searches()
+        starting = [area for area in self._queue[:MAX_NEW_SEARCH_COUNT] if area.needs_evidence]
+        self._starting.update(area.index for area in starting)
+        sources = self._list_sources(starting) - self._areas.keys() - self._requested
+        self._requested |= sources
+        return _encode_areas(sources)
+
+    def accept_request(self, worker_index: int, request: Payload) -> None:
+        sources = np.frombuffer(request, "<i4").tolist()
+        self._outgoing.extend((worker_index, source) for source in sources if source in self._areas)
+
+    def advance_search(self) -> bool:
+        """Do one short step, which changes no estimate. Return False if there is none until another message arrives."""
+        if self._outgoing:
+            self._send_evidence(0)
+            return True
+        for area in self._queue:
+            if not area.wants_evidence:
+                if area.explainer.advance_deferred_search():
+                    return True
+            elif area.index in self._starting and all(map(self._load_evidence, sorted(self._list_sources([area])))):
+                self._starting.remove(area.index)
+                area.explainer.start_search(self._evidence, is_live=True)
+                return True
+        return False
+
+    async def complete_searches(self, workers: list[int], budget: Budget, round_index: int) -> None:
+        """Run the searches of an attempt that is not live, on the present evidence. All `workers` make this call."""
+        exchange, worker = self._attempt.exchange, self._attempt.worker_index
+        areas = sorted(self._areas.values(), key=lambda area: area.explainer.get_priority())
+        starting = [area for area in areas if area.wants_evidence and budget.solve_count > 0]
+        sources = self._list_sources(starting)
+        request = _encode_areas(sources - self._areas.keys())
+        requests, _ = await gather_all(exchange, workers, worker, _create_tag(round_index, None), request, {})
+        for peer, payload in requests.items():
+            self.accept_request(peer, payload)
+        self._evidence = {source: self._areas[source].collect_evidence() for source in sources & self._areas.keys()}
+        while self._outgoing:
+            self._send_evidence(round_index)
+        for source in sorted(sources - self._areas.keys()):
+            payload = await exchange.receive(int(self._attempt.area_worker[source]), _create_tag(round_index, source))
+            self._evidence[source] = decode_evidence(payload)
+        for area in areas:
+            if area in starting and budget.solve_count > 0:
+                area.explainer.start_search(self._evidence, is_live=False)
+            area.advance_search(budget)
+
+    def _list_sources(self, areas: Iterable[Area]) -> set[int]:
+        return {item for area in areas for item in self._regions.get_source_areas(area.index, area.explainer.extent)}
+
+    def _load_evidence(self, source: int) -> bool:
+        """Return whether the evidence of area `source` is here."""
+        if source not in self._evidence:
+            sender = int(self._attempt.area_worker[source])
+            if source in self._areas:
+                self._evidence[source] = self._areas[source].collect_evidence()
+            elif (payload := self._attempt.exchange.poll(sender, _create_tag(0, source))) is not None:
+                self._evidence[source] = decode_evidence(payload)
+        return source in self._evidence
+
+    def _send_evidence(self, round_index: int) -> None:
+        worker_index, source = self._outgoing.popleft()
+        self._load_evidence(source)
+        self._attempt.exchange.send(
+            worker_index, _create_tag(round_index, source), encode_evidence(self._evidence[source])
+        )
+
+
+def _create_tag(round_index: int, source: int | None) -> int:
+    """Return the tag of area `source`'s evidence, or for None that of the requests."""
+    return create_tag(_EVIDENCE_ROUND_OFFSET + round_index, 0 if source is None else 1 + source)
+
+
+def _encode_areas(areas: set[int]) -> bytes:
+    return np.array(sorted(areas), "<i4").tobytes()
