@@ -97,6 +97,11 @@ class Case:
     def estimate(self, estimator=None, is_live=False):
         return estimate_frames(self.system, self.get_frames(), self.as_of_us, estimator, is_live=is_live)
 
+    def estimate_after_search(self, estimator):
+        """Return the live state that has the conclusions of the searches that these readings start."""
+        self.estimate(estimator, is_live=True)
+        return self.estimate(estimator, is_live=True)
+
     def split_state(self, state):
         partition = self.system.partition
         sensor_start = self.system.gateway_sensor_start[partition.gateway_start]
@@ -196,6 +201,8 @@ async def estimate_distributed(case, area_worker, estimators=None, frames=None, 
     worker_count = int(area_worker.max()) + 1
     estimators = estimators or [Estimator(case.system) for _ in range(worker_count)]
     frames, exchanges = dict(enumerate(frames or case.get_frames())), create_memory_exchanges(worker_count)
+    while sum(estimator.advance_deferred_search() for estimator in estimators):
+        pass
     calls = [
         estimators[index].estimate(case.as_of_us, frames, area_worker, index, exchanges[index], is_live)
         for index in range(worker_count)

@@ -10,6 +10,8 @@ from gridtwin.errors import InvalidInputError
 from gridtwin.estimation.area import Area
 from gridtwin.estimation.boundary.placement import assign_areas
 from gridtwin.estimation.estimator import WARM_ROUND_LIMIT, Estimator
+from gridtwin.estimation.explanations import explainer
+from gridtwin.estimation.explanations.score import Scorer
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.estimation.measurements.lag import update_lag_variances
 from gridtwin.model.sensors import SensorKind
@@ -208,39 +210,49 @@ def test_a_value_that_has_not_moved_gets_a_lag_term_from_the_movement_of_its_are
     assert tables.trends["lag_variance"][flows[0]] > 0.1 * tables.rows["variance"][flows[0]]
 
 
-async def test_the_attempt_after_areas_moved_starts_no_search_and_publishes_no_false_value(system, monkeypatch):
-    estimators, started_areas, start_search = [Estimator(system) for _ in range(4)], [], Area.start_search
-    monkeypatch.setattr(
-        Area, "start_search", lambda area, *rest: (started_areas.append(area), start_search(area, *rest))
-    )
+async def test_a_live_attempt_runs_no_search_and_publishes_no_false_value_while_areas_move(system, monkeypatch):
+    estimators, advance_search = [Estimator(system) for _ in range(4)], Estimator.advance_deferred_search
+
+    def advance_with_scorer(estimator):
+        with monkeypatch.context() as patch:
+            patch.setattr(explainer, "Scorer", Scorer)
+            return advance_search(estimator)
+
+    monkeypatch.setattr(explainer, "Scorer", None)
+    monkeypatch.setattr(Estimator, "advance_deferred_search", advance_with_scorer)
     for step, worker_count in enumerate([4, 4, 3, 3, 3]):
         case = create_case(system, step, time_s=0.1 * step)
         sensors = case.find_sensors(SensorKind.P_FLOW_MW, find_meshed_branches(system, False, 4), 0)
         case.value[sensors] += 80
-        started_areas.clear()
         state = await estimate_distributed(
             case, assign_areas(system.partition, worker_count), estimators[-worker_count:]
         )
-        assert step != 2 or not started_areas
         assert get_errors(case, state).max() < 6
     assert set(sensors.tolist()) <= set(state.rejections["sensor_index"].tolist())
     assert get_coverage(state) > 0.99
 
 
-def test_searches_past_the_time_limit_wait_for_later_attempts_and_publish_no_false_value(system, monkeypatch):
-    estimator, started_areas, start_search = Estimator(system), [], Area.start_search
-    monkeypatch.setattr(
-        Area, "start_search", lambda area, *rest: (started_areas.append(area), start_search(area, *rest))
-    )
-    create_case(system).estimate(estimator, is_live=True)
-    estimator.max_search_duration_s = 0.0
-    for step in range(1, 20):
+async def test_searches_that_advance_inside_attempts_reach_the_same_conclusions(system):
+    area_worker, estimators = assign_areas(system.partition, 4), [Estimator(system) for _ in range(4)]
+    step_count = 0
+
+    async def advance_searches():
+        nonlocal step_count
+        while True:
+            step_count += sum(estimator.advance_deferred_search() for estimator in estimators)
+            await asyncio.sleep(0)
+
+    task, expected_estimators = asyncio.create_task(advance_searches()), [Estimator(system) for _ in range(4)]
+    for step in range(5):
         case = create_case(system, step, time_s=0.1 * step)
-        sensors = case.find_sensors(SensorKind.P_FLOW_MW, find_meshed_branches(system, False, 4), 0)
-        case.value[sensors] += 80
-        started_areas.clear()
-        state = case.estimate(estimator, is_live=True)
-        assert len(started_areas) <= 1
-        assert get_errors(case, state).max() < 6
-    assert set(sensors.tolist()) <= set(state.rejections["sensor_index"].tolist())
-    assert get_coverage(state) > 0.99
+        case.value[case.find_sensors(SensorKind.P_FLOW_MW, find_meshed_branches(system, True, 4), 0)] += 80
+        state = await estimate_distributed(case, area_worker, estimators)
+    task.cancel()
+    for step in range(5):
+        case = create_case(system, step, time_s=0.1 * step)
+        case.value[case.find_sensors(SensorKind.P_FLOW_MW, find_meshed_branches(system, True, 4), 0)] += 80
+        expected = await estimate_distributed(case, area_worker, expected_estimators)
+    assert step_count > 10
+    assert len(expected.rejections) >= 4
+    assert state.rejections["sensor_index"].tolist() == expected.rejections["sensor_index"].tolist()
+    assert_close(state, expected)

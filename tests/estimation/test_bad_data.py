@@ -83,7 +83,8 @@ def test_a_rejected_sensor_keeps_its_time_moves_with_its_area_and_returns_when_r
             estimator = Estimator(system)
             for area, area_state in enumerate(case.split_state(state)):
                 estimator.adopt(area, area_state)
-        state = case.estimate(estimator, is_live=True)
+        state = case.estimate(estimator, is_live=True) if step else case.estimate_after_search(estimator)
+        assert get_coverage(state) == 1
         assert state.rejections["sensor_index"].tolist() == sensors.tolist()
         assert (state.rejections["since_us"] == case.as_of_us - 100_000 * step).all()
         assert step == 0 or estimator.round_count == 1
@@ -192,9 +193,10 @@ def test_two_faulty_sensors_after_a_switching_event_do_not_discount_all_earlier_
     frames = case.get_frames()
     area, row = case.find_breaker_row(branches[0], 0)
     frames[area].breakers["change_age_us"][row] = 20_000
-    state = estimate_frames(system, frames, case.as_of_us, estimator, is_live=True)
-    assert get_coverage(state) == 1
-    assert get_errors(case, state).max() < 5
+    for min_coverage in (0.99, 0.99, 1):  # The pockets are unknown until they have been searched and solved.
+        state = estimate_frames(system, frames, case.as_of_us, estimator, is_live=True)
+        assert get_coverage(state) >= min_coverage
+        assert get_errors(case, state).max() < 5
 
 
 def test_a_gateway_whose_redundant_sensors_disagree_is_rejected_although_nothing_else_checks_it():

@@ -248,7 +248,7 @@ def test_a_small_measured_flow_refutes_an_open_report_although_the_readings_are_
         case.time_us[system.sensors.kind != SensorKind.BREAKER] -= 1_500_000
         case.is_present[case.find_sensors(range(SensorKind.P_FLOW_MW, SensorKind.BREAKER), branch, 1)] = False
         case.value[case.find_sensors(SensorKind.BREAKER, branch, open_side)] = Position.OPEN
-        assert_no_wrong_position(case, case.estimate(is_live=True))
+        assert_no_wrong_position(case, case.estimate_after_search(Estimator(system)))
 
 
 def test_a_branch_that_leaves_its_test_does_not_start_from_a_misaligned_angle(system):

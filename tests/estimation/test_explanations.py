@@ -138,14 +138,17 @@ async def test_a_search_gives_the_same_values_wherever_its_evidence_is():
 
 
 def test_a_search_that_spans_versions_publishes_no_false_value_meanwhile(monkeypatch):
-    monkeypatch.setattr("gridtwin.estimation.estimator.LIVE_SOLVE_COUNT", 8)
     system = create_system(1000, 8)
     estimator, (branch,), coverages = Estimator(system), find_meshed_branches(system, False, 1), []
     create_case(system).estimate(estimator)
     for step in range(1, 16):
         case = create_case(system, step, time_s=0.05 * step)
         case.value[case.find_sensors(SensorKind.P_FLOW_MW, branch, 0)] += 80
-        state = case.estimate(estimator, is_live=True)
+        step_results = [estimator.advance_deferred_search() for _ in range(2)]
+        with monkeypatch.context() as patch:
+            patch.setattr(Estimator, "advance_deferred_search", lambda _: False)
+            state = case.estimate(estimator, is_live=True)
+        assert step not in (2, 3) or all(step_results)
         assert get_errors(case, state).max() < 6
         coverages.append(get_coverage(state))
     assert 0.95 < coverages[0] < coverages[-1] == 1
@@ -187,7 +190,7 @@ def test_a_small_residual_in_a_single_attempt_costs_no_solve():
 
 
 def test_the_values_around_a_small_residual_are_withheld_while_its_search_is_overdue(monkeypatch):
-    monkeypatch.setattr("gridtwin.estimation.estimator.LIVE_SOLVE_COUNT", 0)
+    monkeypatch.setattr(Estimator, "advance_deferred_search", lambda _: False)
     coverages = [get_coverage(state) for _, state in estimate_with_small_error(range(1, 11), 12)]
     assert coverages[:7] == [1] * 7
     assert all(0.95 < coverage < 1 for coverage in coverages[7:10])

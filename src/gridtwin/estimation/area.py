@@ -137,6 +137,10 @@ class Area:
         self._is_cold = self._is_flat
         self._states.adopt_state(state)
         self._settings.adopt_reports(state.settings)
+        if self._rejects_bad_data and len(rows := self._states.find_rejected_rows()):
+            # The conclusion of the next search replaces these doubts.
+            self.tables.doubts["added_variance"][rows], self.tables.doubts["is_rejected"][rows] = np.inf, True
+            self.explainer.request_handover()
 
     def load_frame(self, frame: Frame | None, as_of_us: int, tie_table: RecordArray, is_live: bool) -> None:
         """Start an attempt: apply the conclusion, and screen the readings if anything changed."""

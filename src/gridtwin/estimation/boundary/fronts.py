@@ -18,6 +18,8 @@ from gridtwin.estimation.solver.sparse import ROUNDING_RATIO, compute_probe
 
 COVARIANCE_TOLERANCE = 0.08
 """A subtree keeps its covariance while none of its boundary variances changes by this fraction."""
+DIFFERENCE_TOLERANCE = 0.25
+"""The same for the variance of the difference of two angles or two magnitudes, on which the flows' variances depend."""
 BLOCK_SIZE = 16
 
 
@@ -131,21 +133,37 @@ def eliminate_front(
 
 
 @compile_helper
+def _has_covariance_changed(covariance: FloatArray, positions: IndexArray, packed: FloatArray) -> bool:
+    """Compare the child's part of `covariance` with its previous one, the upper triangle `packed`."""
+    count, cursor = len(positions), 0
+    for row in range(count):
+        line, previous = covariance[positions[row]], packed[cursor]
+        variance = line[positions[row]]
+        if abs(variance - previous) > COVARIANCE_TOLERANCE * previous:
+            return True
+        diagonal = cursor
+        for column in range(row + 2, count, 2):
+            diagonal += 2 * (count - column) + 3
+            position = positions[column]
+            old = previous + packed[diagonal] - 2 * packed[cursor + column - row]
+            new = variance + covariance[position, position] - 2 * line[position]
+            if abs(new - old) > DIFFERENCE_TOLERANCE * old + 1e-6 * previous:
+                return True
+        cursor += count - row
+    return False
+
+
+@compile_helper
 def _extract_child(
     solution: FloatArray, covariance: FloatArray, positions: IndexArray, mode: int, result: FloatArray
 ) -> bool:
     """Write a child's result. Its covariance is kept for `mode` 0, updated if it differs for 1, and updated for 2."""
     count = len(positions)
-    is_updated = mode == 2
     cursor = SIDE_COUNT * count
     for row in range(count):
         for side in range(SIDE_COUNT):
             result[side * count + row] = solution[side, positions[row]]
-        if mode == 1:
-            change = abs(covariance[positions[row], positions[row]] - result[cursor])
-            is_updated |= change > COVARIANCE_TOLERANCE * result[cursor]
-        cursor += count - row
-    cursor = SIDE_COUNT * count
+    is_updated = mode == 2 or (mode == 1 and _has_covariance_changed(covariance, positions, result[cursor:]))
     for row in range(count if is_updated else 0):
         source, target, columns = covariance[positions[row]], result[cursor : cursor + count - row], positions[row:]
         for offset in range(len(target)):

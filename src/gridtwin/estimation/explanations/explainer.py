@@ -172,6 +172,10 @@ class Explainer:
         self._challenged_as_of_us = 0
         self.request_search(Urgency.DEFERRABLE)
 
+    def request_handover(self) -> None:
+        """Have the doubts searched that the area has taken over from another worker."""
+        self._request, self._running = max(self._request, Urgency.PROMPT), None
+
     def report_misfit(self) -> None:
         """The residuals are too large on the whole, although none is by itself."""
         if self._running is None and abs(self._as_of_us - self._concluded_as_of_us) > parameters.MISFIT_RETRY_US:

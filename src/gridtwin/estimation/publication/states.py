@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from gridtwin.arrays import RecordArray
+from gridtwin.arrays import IndexArray, RecordArray
 from gridtwin.estimation.measurements import lag
 from gridtwin.estimation.network.corrections import list_corrected_ties
 from gridtwin.estimation.network.layout import Tables
@@ -62,6 +62,13 @@ class StateBuilder:
         lag.adopt_sigmas(tables, state, self._base_mva)
         self._history_s, self._published_at_us = lag.VOLATILITY_TIME_S, 0
         self._rejections = np.array(state.rejections, REJECTION_DTYPE)
+
+    def find_rejected_rows(self) -> IndexArray:
+        """Return the rows all of whose sensors are in the list of rejections."""
+        index = self._sensor_index
+        quantities = index.sensor_quantity[self._rejections["sensor_index"] - index.first_sensor]
+        counts = np.bincount(quantities[quantities >= 0], minlength=len(self._quantity_map))
+        return np.asarray(self._quantity_map["row"][(counts > 0) & (counts == np.diff(index.quantity_start))], np.int32)
 
     def describe_sensors(self, frame: Frame, tie_table: RecordArray, as_of_us: int) -> RecordArray:
         """Update the list of rejected sensors, and return the labelled breakers."""
