@@ -36,6 +36,8 @@ def measure_protection_variances(search: Search, analysis: Analysis, is_near: Bo
         loose_analysis = scorer.analyze(loose, scorer.solve(loose, analysis.fit.point, 1))
         yield
         variances = np.maximum(loose_analysis.variances - analysis.variances, 0.0)[: len(variances)]
+        # A region's angles refer to their mean, which each error moves too.
+        variances[:bus_count, 0] = np.maximum(variances[:bus_count, 0] - np.median(variances[:bus_count, 0]), 0.0)
     # An injection is the sum of the flows and the shunt, so only its own reading can tell it from the shunt.
     injections = slice(bus_count, 2 * bus_count)
     shunt_errors[scorer.region.layout.constrained_buses] = 0.0
