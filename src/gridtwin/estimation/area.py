@@ -11,6 +11,7 @@ from gridtwin.estimation.explanations.explainer import Budget, Explainer, Urgenc
 from gridtwin.estimation.explanations.region import RegionBuilder
 from gridtwin.estimation.explanations.screening import MAX_TRUSTED_SIGMAS, Screening
 from gridtwin.estimation.measurements import facts, readings, steps
+from gridtwin.estimation.measurements.bursts import BurstFilter
 from gridtwin.estimation.measurements.expiry import expire_silent_gateways
 from gridtwin.estimation.measurements.frames import normalize_frame
 from gridtwin.estimation.measurements.settings import ReportedSettings
@@ -103,6 +104,7 @@ class Area:
         self._was_unsettled = self._is_relaxation_pending = self._is_next_attempt_near = False
         self._conflicts = ConflictTimer(len(self.tables.rows))
         self._loaded_at_us = self._elapsed_us = 0
+        self._bursts = BurstFilter(self.tables, self._quantity_map, self._gateway_count)
         self._relaxation = relaxation.Relaxation(self.tables, self._gateway_count)
         self._variances = Variances(self.tables, self.block, self.index)
 
@@ -156,7 +158,9 @@ class Area:
         self._is_next_attempt_near = is_live and 0 <= elapsed_us < MAX_DEFERRAL_US
         self._variances.start_attempt(as_of_us, self._loaded_at_us)
         self._loaded_at_us, self._elapsed_us = as_of_us, max(elapsed_us, 0)
+        frame, has_revoked_step = self._bursts.filter_frame(frame, as_of_us)
         step_age_us, has_returned = facts.record_facts(tables, self._quantity_map, frame.quantities, as_of_us)
+        has_returned |= has_revoked_step and self.explainer.conclusion is not None
         times_us = as_of_us, min(switching_age_us, step_age_us), elapsed_us
         is_surprising = readings.load_quantities(
             tables, self._quantity_map, frame.quantities, frame.gateway_age_us, times_us
@@ -192,8 +196,8 @@ class Area:
 
     def record_earlier_frame(self, frame: Frame, as_of_us: int) -> None:
         """Note the readings of an earlier time, so that those of the next attempt show their steps and repeats."""
-        quantities = normalize_frame(frame, self.index, self._frame_counts).quantities
-        facts.record_facts(self.tables, self._quantity_map, quantities, as_of_us)
+        frame = self._bursts.filter_frame(normalize_frame(frame, self.index, self._frame_counts), as_of_us)[0]
+        facts.record_facts(self.tables, self._quantity_map, frame.quantities, as_of_us)
 
     @property
     def wants_evidence(self) -> bool:

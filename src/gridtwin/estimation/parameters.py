@@ -141,6 +141,44 @@ STEP_MEMORY_US = 13_000_000
 EARLIER_FRAME_AGE_US = 4_500_000
 """Derived: a past state compares its readings with those of this much earlier, which precede most that it uses."""
 
+# Bursts of noise. A rate is for a period of 0.26 s. See journal/noise-bursts.md.
+
+BURST_VARIANCE_FACTORS = (9.0, 36.0, 144.0)
+"""Derived: these span the field conditions' bursts of 3 to 12 times the noise."""
+LARGE_CHANGE_VARIANCE_FACTOR = 10_000.0
+"""Derived: a trip moves a flow by its whole value, which is about 100 sigmas."""
+BURST_NOISY_SHARE = 0.7
+"""Fitted: of the readings in a burst. A change moves as many flows, so that flows alone favour neither."""
+CHANGED_LOAD_SHARES = (0.5, 0.04)
+"""Fitted: the probability that a change moves the gateway's load with the largest step, and each other one."""
+CHANGED_VOLTAGE_SHARES = (0.5, 0.1)
+"""Fitted: the same for a voltage, if all of the gateway's voltage steps have one sign, and if not."""
+SENSOR_FAULT_LIKELIHOOD = 5e-4
+"""Fitted: the tail that single faults add to every state, so that one step proves no burst."""
+CHANGE_RATE = 0.01
+"""Derived: in the storm, a change moves a gateway's readings about once in 25 s."""
+CHANGE_END_RATES = (0.8, 0.1)
+"""Derived: prompt sensors report a change within EVENT_SPREAD_US, and the others over a few seconds."""
+BURST_END_RATE = 0.15
+"""Fitted: a mean duration of 1.7 s."""
+PRIOR_STEP_COUNTS = (1.0, 5.0)
+MAX_SHARED_STEP_COUNT = 2.0
+MAX_BURST_ODDS = 3.0
+STEP_COUNT_TIME_S = 20.0
+"""Fitted. The prior odds of a burst against a change are those of reverted against confirmed steps. The counts start at
+PRIOR_STEP_COUNTS, each other gateway of the area adds at most MAX_SHARED_STEP_COUNT, and they decay over this time."""
+CORROBORATION_ODDS = 5.0
+"""Fitted: against a burst, for each step that the other readings predict."""
+BURST_PROBABILITIES = (0.1, 0.6, 0.97)
+"""Fitted: to keep a burst whose steps are corroborated; to accept one; to accept one that a solve is about to test."""
+MIN_CHECKED_REDUNDANCY = 0.3
+"""Derived: a reading that passes a test of 3 sigma with this redundancy is not off by over 6 sigma."""
+NOISY_VARIANCE_RATIO = 4.0
+"""Derived: a frame's variance that has grown by more contains a burst. The loss of a redundant sensor adds less."""
+MIN_HOLD_VARIANCE_RATIO = 20.0
+"""Fitted: the last clean reading supplements one with this much more variance. A weaker burst costs less accuracy than
+a hidden step would."""
+
 # The problem that a search solves.
 
 HALO_BUS_COUNTS = (60, 400)
