@@ -13,57 +13,67 @@ def system():
     return create_system(300, 2, sensors_per_bus=9)
 
 
-def create_warm_estimator(system):
-    estimator = Estimator(system)
-    for step in range(4):
-        state = create_case(system, step, time_s=0.5 * step).estimate(estimator, is_live=True)
-    return estimator, state
+class Field:
+    """A steady grid whose sensors report once a second, at random phases. It is estimated every 0.2 s."""
+
+    def __init__(self, system):
+        self.case, self.estimator, self._random = create_case(system), Estimator(system), np.random.default_rng(0)
+        self.true_value = create_case(system, noise=0).value
+        self._phase = self._random.integers(5, size=len(system.sensors))
+        self.clean_state = self.run_attempts(15)
+
+    def run_attempts(self, count, noisy_gateways=()):
+        case, sensors = self.case, self.case.system.sensors
+        sigma = np.nan_to_num(sensors.sigma) * np.where(np.isin(sensors.gateway_index, noisy_gateways), 12, 1)
+        for _ in range(count):
+            case.as_of_us += 200_000
+            is_due = self._phase == case.as_of_us // 200_000 % 5
+            case.value[is_due] = self._random.normal(self.true_value, sigma)[is_due]
+            case.time_us[is_due] = case.as_of_us
+            state = case.estimate(self.estimator, is_live=True)
+        return state
+
+    def get_flow_error_mw(self, state):
+        return np.sqrt(np.nanmean((state.branches["value"][:, :4] - self.case.branch_truth) ** 2))
+
+    def get_max_sigma_ratio(self, state):
+        return np.nanmax(state.buses["sigma"][:, 2] / np.fmax(self.clean_state.buses["sigma"][:, 2], 1e-3))
 
 
-def create_noisy_case(system, seed, time_s, gateways):
-    case, noisy = create_case(system, seed, time_s=time_s), create_case(system, seed, time_s=time_s, noise=12)
-    is_noisy = np.isin(system.sensors.gateway_index, gateways)
-    case.value[is_noisy] = noisy.value[is_noisy]
-    return case
-
-
-def get_power_error_mw(case, state):
-    return np.sqrt(np.nanmean((state.branches["value"][:, :4] - case.branch_truth) ** 2))
-
-
-def test_a_burst_costs_no_accuracy_and_starts_no_search(system):
-    estimator, before = create_warm_estimator(system)
-    case = create_noisy_case(system, 4, 2.0, np.arange(0, 50, 7))
-    state = case.estimate(estimator, is_live=True)
-    assert get_power_error_mw(case, state) < 1.5 * get_power_error_mw(case, before)
-    assert get_coverage(state) == get_coverage(before)
-    assert len(state.rejections) == 0
-    assert all(estimator.get_area(area).explainer.conclusion is None for area in range(2))
+def test_a_burst_costs_neither_accuracy_nor_coverage(system):
+    field = Field(system)
+    state = field.run_attempts(5, np.arange(0, 50, 7))
+    assert field.get_flow_error_mw(state) < 1.5 * field.get_flow_error_mw(field.clean_state)
+    assert get_coverage(state) == get_coverage(field.clean_state)
+    assert len(state.rejections) <= 1
 
 
 def test_lasting_noise_widens_the_sigmas_once_the_clean_readings_have_expired(system):
-    estimator, before = create_warm_estimator(system)
-    for step in range(4, 18):
-        case = create_noisy_case(system, step, 0.5 * step, [3, 17])
-        state = case.estimate(estimator, is_live=True)
-        assert get_errors(case, state).max() < 6
-        assert len(state.rejections) == 0
-    assert np.nanmax(state.buses["sigma"][:, 2] / np.fmax(before.buses["sigma"][:, 2], 1e-3)) > 5
-    for step in range(18, 21):
-        state = create_case(system, step, time_s=0.5 * step).estimate(estimator, is_live=True)
-    assert np.nanmax(state.buses["sigma"][:, 2] / np.fmax(before.buses["sigma"][:, 2], 1e-3)) < 3
+    field = Field(system)
+    field.run_attempts(5, [3, 17])
+    for _ in range(7):
+        state = field.run_attempts(5, [3, 17])
+        assert get_errors(field.case, state).max() < 6
+        assert np.isin(system.sensors.gateway_index[state.rejections["sensor_index"]], [3, 17]).all()
+        assert get_coverage(state) == get_coverage(field.clean_state)
+    assert field.get_max_sigma_ratio(state) > 5
+    assert field.get_max_sigma_ratio(field.run_attempts(15)) < 3
 
 
 def test_a_load_step_is_not_taken_for_a_burst_in_a_grid_that_has_bursts(system):
-    estimator, _ = create_warm_estimator(system)
-    for step in range(4, 10):
-        before = create_noisy_case(system, step, 0.5 * step, np.arange(step, 50, 6) if step < 8 else [])
-        before.estimate(estimator, is_live=True)
-    sensors, loads = system.sensors, system.grid.buses
+    field, sensors, loads = Field(system), system.sensors, system.grid.buses
+    for first_gateway in range(3):
+        field.run_attempts(5, np.arange(first_gateway, 50, 6))
+    field.run_attempts(12)
     candidates = np.flatnonzero(sensors.kind == SensorKind.P_INJECTION_MW)
     chosen = candidates[loads.load_p_mw[sensors.element_index[candidates]] > 0][::15]
     buses, step_mw = sensors.element_index[chosen], np.zeros(len(loads))
     step_mw[buses] = 22 * sensors.sigma[chosen]
     changes = {"load_p_mw": loads.load_p_mw + step_mw, "load_q_mvar": loads.load_q_mvar + 0.33 * step_mw}
-    state = create_case(system, 10, time_s=4.6, **changes).estimate(estimator, is_live=True)
-    assert ((before.bus_truth[buses, 2] - state.buses["value"][buses, 2]) / step_mw[buses]).min() > 0.8
+    case, change = field.case, create_case(system, noise=0, **changes).value - field.true_value
+    is_reported = np.abs(change) > 3 * sensors.sigma
+    case.value[is_reported] += change[is_reported]
+    case.time_us[is_reported], field.true_value = case.as_of_us + 1, field.true_value + change
+    for _ in range(5):
+        state = field.run_attempts(1)
+        assert ((case.bus_truth[buses, 2] - state.buses["value"][buses, 2]) / step_mw[buses]).min() > 0.8

@@ -72,7 +72,7 @@ TRACK_DTYPE = np.dtype(
         ("kind", "u1"),
         ("is_slow", "?"),  # A change may have happened long before the time of `current`.
         ("is_disputed", "?"),
-        ("is_corroborated", "?"),  # The other readings have made the same step as `current`.
+        ("support", "i1"),  # The result of `_test_step`.
         ("has_stepped", "?"),  # Since `clean`, and not in a burst.
     ],
     align=True,
@@ -80,8 +80,8 @@ TRACK_DTYPE = np.dtype(
 
 
 @compile_inline
-def _get_aged_variance(reading: RecordArray, time_us: int) -> float:
-    return float(reading["variance"] * (1 + DRIFT_VARIANCE_PER_S * 1e-6 * max(time_us - reading["time_us"], 0)))
+def _get_aged_variance(reading: RecordArray, time_us: int | RecordArray) -> float:
+    return float(reading["variance"] * (1 + DRIFT_VARIANCE_PER_S * 1e-6 * max(int(time_us - reading["time_us"]), 0)))
 
 
 @compile_inline
@@ -148,19 +148,20 @@ def _measure_innovation(track: RecordArray) -> None:
 
 
 @compile_inline
-def _is_corroborated(track: RecordArray, row: RecordArray, estimate: float, scale: float) -> bool:
-    """Return whether the other readings of the latest solve predict the value after the track's step."""
+def _test_step(track: RecordArray, row: RecordArray, estimate: float, scale: float) -> int:
+    """Return 1 if the other readings of the latest solve predict the track's step, -1 if not, and 0 if they cannot."""
     redundancy = 1 - row["weight"] * row["variance"]
     if redundancy < 0.01:
-        return False
+        return 0
     prediction = row["measured"] - row["residual"] / redundancy if row["weight"] > 0 else estimate
     variance = (row["variance"] + row["excess"]) / redundancy / scale**2 + track["nominal_variance"]
-    square = (track["current"]["value"] - prediction / scale) ** 2
-    return bool(square < 4 * variance and track["innovation"] ** 2 > STEP_SIGMAS**2 * variance)
+    if track["innovation"] ** 2 < STEP_SIGMAS**2 * variance:
+        return 0
+    return 1 if (track["current"]["value"] - prediction / scale) ** 2 < 4 * variance else -1
 
 
 @compile_helper
-def _add_likelihoods(track: RecordArray, changed_share: float, likelihoods: FloatArray) -> None:
+def _add_likelihoods(track: RecordArray, changed_share: float, is_corroborated: bool, likelihoods: FloatArray) -> None:
     """Multiply each state's likelihood by that of the track's innovation, and normalize them."""
     square, variance = float(track["innovation"]) ** 2, float(track["innovation_variance"])
     clean = math.exp(-0.5 * square / variance)
@@ -171,7 +172,7 @@ def _add_likelihoods(track: RecordArray, changed_share: float, likelihoods: Floa
         moved = math.exp(-0.5 * square / spread) * math.sqrt(variance / spread)
         likelihoods[_FIRST_CHANGE + level] *= changed_share * moved + (1 - changed_share) * clean + fault
         if level + 1 < _FIRST_CHANGE:
-            moved /= CORROBORATION_ODDS if track["is_corroborated"] else 1.0
+            moved /= CORROBORATION_ODDS if is_corroborated and track["support"] > 0 else 1.0
             likelihoods[1 + level] *= BURST_NOISY_SHARE * moved + (1 - BURST_NOISY_SHARE) * clean + fault
     total = 0.0
     for state in range(STATE_COUNT):
@@ -224,7 +225,7 @@ def _estimate_factors(
     """Set the factor of the current reading of each of one gateway's quantities."""
     likelihoods, posteriors, rates = workspace[0], workspace[1], workspace[2]
     first_period, step_count, slow_count, has_risen, has_fallen = PERIOD_COUNT - 1, 0, 0, False, False
-    changed_bus, largest_square, is_corroborated = -2, 0.0, False
+    changed_bus, largest_square, support, is_lasting = -2, 0.0, 0, False
     for index in members:
         track = tracks[index]
         if track.kind == LOAD and track.bus >= 0 and track.innovation**2 > largest_square * track.innovation_variance:
@@ -233,7 +234,8 @@ def _estimate_factors(
             first_period = min(first_period, _get_period(track, as_of_us))
         if _is_step(track):
             step_count, slow_count = step_count + 1, slow_count + track.is_slow
-            is_corroborated |= track.is_corroborated
+            support += track.support + (track.support > 0)  # Obsolete readings can refute a real step.
+            is_lasting |= EVENT_SPREAD_US <= as_of_us - track.current.time_us < 3 * EVENT_SPREAD_US
             has_risen |= track.kind == VOLTAGE and track.innovation > 0
             has_fallen |= track.kind == VOLTAGE and track.innovation < 0
     for period in range(first_period, PERIOD_COUNT):
@@ -244,7 +246,7 @@ def _estimate_factors(
         if not math.isnan(tracks[index].innovation):
             track = tracks[index]
             share = CHANGED_LOAD_SHARES[0] if track.kind == LOAD and track.bus == changed_bus else shares[track.kind]
-            _add_likelihoods(track, share, likelihoods[_get_period(track, as_of_us)])
+            _add_likelihoods(track, share, support > 0, likelihoods[_get_period(track, as_of_us)])
     rates[0, 0], rates[1, 0] = 1.0, 1 - CHANGE_RATE * (1 + burst_odds)
     for state in range(1, STATE_COUNT):
         is_burst = state < _FIRST_CHANGE
@@ -257,10 +259,10 @@ def _estimate_factors(
         for state in range(1, _FIRST_CHANGE):
             probability, factor = probability + posterior[state], factor + posterior[state] * _FACTORS[state - 1]
         # The solves can soon corroborate a prompt step, but only if they see it.
-        is_pending = not track.is_slow and as_of_us - track.current.time_us < EVENT_SPREAD_US
+        is_pending = not (track.is_slow or is_lasting) and as_of_us - track.current.time_us < EVENT_SPREAD_US
         if probability > BURST_PROBABILITIES[1 + is_pending]:
             track.current.factor = max(track.current.factor, factor / probability)
-        elif is_corroborated and probability < BURST_PROBABILITIES[0]:
+        elif support > 0 and probability < BURST_PROBABILITIES[0]:
             # Only that revokes a burst, whose evidence disappears as the gateway's other sensors report again.
             track.current.factor = 1.0
 
@@ -325,11 +327,11 @@ def track_readings(
             oldest_time_us = as_of_us - (age_us if is_disputed else quantity.oldest_age_us)
             current.factor = current.factor if oldest_time_us <= current.time_us else 1.0
             current.time_us, current.oldest_time_us = as_of_us - age_us, oldest_time_us
-            track.is_corroborated = False
+            track.support = 0
             track.is_slow = quantity.flags & _SCANNED != 0 or max(age_us, elapsed_us) > 2 * EVENT_SPREAD_US
         elif _is_step(track):
             row, estimate = tables.rows[target.row], tables.estimates[target.row]
-            track.is_corroborated = _is_corroborated(track, row, estimate, target.scale)
+            track.support = _test_step(track, row, estimate, target.scale)
         track.fingerprint, track.is_disputed = quantity.fingerprint, is_disputed
         if is_disputed or track.kind == ANGLE:
             track.innovation = math.nan
