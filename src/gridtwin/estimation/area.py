@@ -13,9 +13,10 @@ from gridtwin.estimation.explanations.screening import MAX_TRUSTED_SIGMAS, Scree
 from gridtwin.estimation.measurements import facts, readings, steps
 from gridtwin.estimation.measurements.bursts import BurstFilter
 from gridtwin.estimation.measurements.expiry import expire_silent_gateways
+from gridtwin.estimation.measurements.failures import FailureDetector
 from gridtwin.estimation.measurements.frames import normalize_frame
 from gridtwin.estimation.measurements.settings import ReportedSettings
-from gridtwin.estimation.network import breakers, islands, layout, physics, ties
+from gridtwin.estimation.network import breakers, islands, layout, physics, reports, ties
 from gridtwin.estimation.network.layout import Structure
 from gridtwin.estimation.network.snapshot import TableSnapshot
 from gridtwin.estimation.network.tables import TableBuilder, set_branch_parameters
@@ -97,7 +98,8 @@ class Area:
         self._is_cold = self._is_flat = self._needs_screening = True
         self.explainer.clear()
         self._is_late = np.ones(self._gateway_count, np.bool_)
-        self._is_discordant = np.zeros(self._gateway_count, np.bool_)
+        self._failures = FailureDetector(self.tables, self._quantity_map, self._gateway_sensor_start)
+        self._is_live = False
         self._previous_error, self._step_fraction, self._failure_count = np.inf, 1.0, 0
         self._has_frame = self._has_failed = self._is_estimated = self._has_pocket = self._is_top_row_global = False
         self._is_unsettled = self._has_suspicious_rows = self._needs_retest = False
@@ -167,21 +169,22 @@ class Area:
         )
         if is_live:
             expire_silent_gateways(tables, frame.gateway_age_us)
+        self._is_live = is_live
+        reports.void_doubted_reports(tables, as_of_us, self._is_cold)
         steps.discount_hidden_steps(tables, tie_table, max(elapsed_us, 0))
         was_unresolved = self.explainer.is_unresolved
         is_concluded = self.explainer.start_attempt(as_of_us)
         if is_concluded and was_unresolved and not self.explainer.is_unresolved:
             self.explainer.load_start()
             self._is_flat = False
-        was_discordant = self._is_discordant
-        self._is_discordant = facts.find_discordant_gateways(frame.excluded, self._gateway_sensor_start)
+        has_returned |= self._failures.update_failures(frame.excluded, as_of_us)
         is_needed |= is_surprising
         if self.explainer.has_open_positions:
             was_late, self._is_late = self._is_late, frame.gateway_age_us > LATE_GATEWAY_AGE_US
             has_returned |= bool((was_late & ~self._is_late).any()) and self.explainer.has_distrusted_gateways
             if is_needed:
                 self.explainer.request_challenge()
-        if has_returned or (self._is_discordant != was_discordant).any():
+        if has_returned:
             self.explainer.request_challenge()
         is_needed |= self._apply_conclusion()
         is_needed |= self._relaxation.restore_branches(as_of_us, tie_table, is_live)
@@ -198,6 +201,7 @@ class Area:
         """Note the readings of an earlier time, so that those of the next attempt show their steps and repeats."""
         frame = self._bursts.filter_frame(normalize_frame(frame, self.index, self._frame_counts), as_of_us)[0]
         facts.record_facts(self.tables, self._quantity_map, frame.quantities, as_of_us)
+        self._failures.update_failures(frame.excluded, as_of_us)
 
     @property
     def wants_evidence(self) -> bool:
@@ -211,7 +215,7 @@ class Area:
         return self.wants_evidence or self.residual_score >= URGENT_SIGMAS
 
     def collect_evidence(self) -> Evidence:
-        return self.explainer.collect_evidence(self._frame.gateway_age_us, self._is_discordant)
+        return self.explainer.collect_evidence(self._frame.gateway_age_us, self._failures.has_failed)
 
     def _apply_conclusion(self, keeps_pocket: bool = False) -> bool:
         """Derive verdicts, energization and positions. Return whether the area's topology has changed."""
@@ -224,6 +228,7 @@ class Area:
         is_impossible = self.explainer.apply_verdicts()
         is_changed, has_exact_zero = readings.classify_buses(tables)
         is_undecided = breakers.choose_positions(tables)
+        reports.mark_unconfirmed_openings(tables, self._is_live)
         if self._rejects_bad_data and (is_impossible or is_changed or is_undecided):
             self.explainer.request_search(Urgency.URGENT if has_exact_zero else Urgency.PROMPT)
         return breakers.assign_modes(tables, True) or is_changed or self._has_pocket
@@ -507,6 +512,8 @@ class Area:
         )
         if self._has_failed:
             tables.buses["is_unsettled"] = True
+        else:
+            reports.check_doubted_reports(tables, self._structure, as_of_us)
         breaker_states = self._states.describe_sensors(frame, tie_table, as_of_us)
         if self._has_failed:
             state = self._states.create_failed_state(frame, breaker_states, is_live)

@@ -87,6 +87,13 @@ FULL_SCALE_SIGMAS = 500.0
 """Derived: a power sensor's sigma is about 1% of its range, so a larger reading is suspect."""
 MIN_ZERO_COUNT = 4
 """Derived: noisy sensors do not read exactly 0, and one meter that clamps small values has up to three readings."""
+MIN_ZERO_STEP_COUNT = 2
+"""Fitted: after a real opening, the other readings of the gateway step too, and are not exactly 0."""
+MIN_REPEAT_COUNT = 6
+MIN_REPEAT_SHARE = 0.25
+"""Fitted: a gateway is frozen if this many periodic readings have repeated exactly, and none has varied, since."""
+MAX_CHANCE_REPEAT_SHARE = 0.1
+"""Fitted: of the other gateways' readings. With noise, only a collision of their 16-bit hashes looks like a repeat."""
 MIN_DISCORDANT_COUNT = 12
 MIN_DISCORDANT_SHARE = 0.2
 """Fitted: a gateway in which the vote excludes this many of the sensors has failed."""
@@ -194,6 +201,14 @@ REFUTATION_SIGMAS = 5.0
 POSITION_PARAMETER_SIGMA = 0.05
 LOOP_SIGMA = 3e-4
 """Fitted: the errors of a branch's own parameters, and of the others in its loop, that refute no position."""
+MIN_DROP_SIGMAS = 20.0
+"""Fitted: a flow that steps by less ends within the noise of zero too often by chance."""
+CONFIRMATION_SIGMAS = 5.0
+"""Fitted: in typical sensor sigmas. A less precise estimate of zero flow does not confirm an opening."""
+MAX_CONFIRMATION_DELAY_US = 2_350_000
+"""Derived: the slowest flush takes 2 s, and its link and clock 350 ms more."""
+UNREPORTED_OPENING_RATIO = 0.2
+"""Derived: as HIDDEN_SHUNT_RATIO, for what the opening of a branch without a report would change."""
 UNEXPLAINED_SIGMAS = 6.5
 """Derived: above the 5 sigma that any explanation may leave, by the effect of granting other freedoms."""
 

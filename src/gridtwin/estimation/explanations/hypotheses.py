@@ -116,7 +116,10 @@ class Hypotheses:
         has_failed = (zero_counts >= np.where(has_zero_voltage, 0.3, 1.0) * counts) & (
             zero_counts >= parameters.MIN_ZERO_COUNT
         )
-        has_failed |= np.bincount(gateways, readings["is_discordant"]) > 0
+        # Where most readings repeat, the feed has no noise, and a gateway that repeats its readings is not frozen.
+        is_static = 2 * np.count_nonzero(readings["is_repeated"]) > len(readings)
+        has_repeats = np.bincount(gateways, readings["is_repeated"] & ~readings["is_zero"]) > 0
+        has_failed |= (np.bincount(gateways, readings["is_discordant"]) > 0) & ~(is_static & has_repeats)
         is_marked = (2 * np.bincount(gateways, readings["is_zero"] | readings["is_repeated"]) > counts) & (counts > 1)
         is_marked |= has_zero_voltage & (zero_counts > 1)
         return np.flatnonzero(has_failed).tolist(), np.flatnonzero(is_marked).tolist()

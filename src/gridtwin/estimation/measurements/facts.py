@@ -5,9 +5,7 @@ These facts outlive an attempt. Unlike a verdict, they say nothing about who is 
 
 import math
 
-import numpy as np
-
-from gridtwin.arrays import BoolArray, IndexArray, RecordArray
+from gridtwin.arrays import RecordArray
 from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline
 from gridtwin.estimation.measurements.readings import MAX_DRIFT_AGE_S
 from gridtwin.estimation.network.layout import DISCOUNTED, REJECTED, Tables
@@ -17,13 +15,11 @@ from gridtwin.estimation.parameters import (
     EARLIER_FRAME_AGE_US,
     FULL_SCALE_SIGMAS,
     MIN_ACTIVITY,
-    MIN_DISCORDANT_COUNT,
-    MIN_DISCORDANT_SHARE,
     STEP_MEMORY_US,
     STEP_SIGMAS,
     TRANSFORMATION_SIGMAS,
 )
-from gridtwin.model.frame import NO_AGE_US, QuantityFlag, RejectionReason
+from gridtwin.model.frame import NO_AGE_US, QuantityFlag
 
 _ON_CHANGE = int(QuantityFlag.ON_CHANGE)
 
@@ -96,13 +92,3 @@ def get_drift_variance(tables: Tables, index: int) -> float:
     activity = max(tables.activity[0] * older_share, MIN_ACTIVITY)
     age_s = max(min(own_age_s, MAX_DRIFT_AGE_S), mean_age_s)
     return float(DRIFT_VARIANCE_PER_S * activity * age_s * past.sensor_sigma**2)
-
-
-def find_discordant_gateways(excluded: RecordArray, gateway_sensor_start: IndexArray) -> BoolArray:
-    """Return the gateways in which the vote among redundant sensors has excluded many."""
-    sensor_counts = np.diff(gateway_sensor_start)
-    if len(excluded) < MIN_DISCORDANT_COUNT:
-        return np.zeros(len(sensor_counts), np.bool_)
-    is_loser = (excluded["reason"] == RejectionReason.OUTVOTED) | (excluded["reason"] == RejectionReason.DISPUTED)
-    counts = np.diff(np.searchsorted(excluded["sensor_index"][is_loser], gateway_sensor_start))
-    return np.asarray(counts >= np.maximum(MIN_DISCORDANT_COUNT, MIN_DISCORDANT_SHARE * sensor_counts))

@@ -14,6 +14,7 @@ from gridtwin.estimation.compilation import (
 )
 from gridtwin.estimation.network.layout import (
     ACCEPTED,
+    BOTH_CLOSED,
     CLOSED,
     DEAD,
     LIVE,
@@ -55,6 +56,8 @@ MIN_VOLTAGE_PU = 0.3
 MAX_READING_PU = 1e7
 MAX_WEIGHT = 1e14
 REFERENCE_WEIGHT = 1e12
+CHARGING_RATIO = 0.5
+"""Derived: the largest standard deviation of a quantity that is either 0 or 1."""
 _FRESH, _OVERRIDE = int(Evidence.FRESH), int(Evidence.OVERRIDE)
 
 
@@ -252,6 +255,21 @@ def is_current_large(tables: Tables, end: RecordArray) -> bool:
     return bool(has_flow and is_usable(row) and row.measured > MIN_CURRENT_SIGMAS * math.sqrt(variance))
 
 
+@compile_helper
+def _bound_open_flow(tables: Tables, index: int) -> None:
+    """Weight the rows without a reading at end `index` of an open branch, whose flow is 0 or the line's charging."""
+    end = tables.ends[index]
+    expected = (
+        end.open_term * tables.point[end.bus, 1] ** 2 * (end.is_doubted and tables.ends[index ^ 1].report == OPEN)
+    )
+    for part in range(2):
+        row = tables.rows[2 * (tables.flow_start + index) + part]
+        if row.reading_weight == 0:
+            sigma = CHARGING_RATIO * abs(end.open_term.imag if part else end.open_term.real)
+            row.measured = expected.imag if part else expected.real
+            row.weight = 1 / (sigma**2 + (0.1 * tables.typical_sigma) ** 2)
+
+
 @compile_entry
 def set_weights(tables: Tables, structure: Structure, is_isolated: bool, is_exact: bool) -> None:
     """Set every row's weight. An isolated solve uses neither angles nor currents.
@@ -281,6 +299,8 @@ def set_weights(tables: Tables, structure: Structure, is_isolated: bool, is_exac
         for row_index in (first_row, first_row + 1):
             row = rows[row_index]
             row.weight = row.reading_weight if is_solved and row.verdict == ACCEPTED else 0.0
+        if is_solved and end.mode == MODE_FREE and 0 < tables.branches[index // 2].modelled < BOTH_CLOSED:
+            _bound_open_flow(tables, index)
         if end.current_element < 0:
             continue
         row = rows[2 * end.current_element]

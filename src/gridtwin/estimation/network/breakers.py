@@ -27,14 +27,12 @@ from gridtwin.estimation.network.layout import (
     MODE_SHORT,
     MODE_SHUNT,
     MODE_ZERO,
-    OPEN,
     TO_CLOSED,
     UNDETERMINED,
     UNREPORTED,
     Tables,
 )
 from gridtwin.estimation.parameters import REFUTATION_SIGMAS
-from gridtwin.model.frame import NO_AGE_US
 
 VOLTAGE_TOLERANCE = 0.25
 """The tests allow |V|^2 to differ from 1 per unit by this much, so that they need no voltage estimate."""
@@ -143,6 +141,26 @@ def get_estimated_flow(tables: Tables, index: int) -> Flow:
     )
 
 
+@compile_helper
+def get_evidence_age(tables: Tables, index: int) -> int:
+    """Return the age of the oldest reading of end `index`'s flow or, without one, of any flow at its bus; else -1."""
+    rows, bus_index = tables.rows, tables.ends[index].bus
+    age_us = -1
+    for row_index in (2 * (tables.flow_start + index), 2 * (tables.flow_start + index) + 1):
+        if is_usable(rows[row_index]):
+            age_us = max(age_us, rows[row_index].age_us)
+    if age_us < 0 and bus_index < tables.own_count:
+        bus = tables.buses[bus_index]
+        for position in range(bus.incident_start - 1, bus.incident_stop):
+            is_flow = position >= bus.incident_start
+            element = (
+                tables.flow_start + tables.incident_ends[position] if is_flow else tables.injection_start + bus_index
+            )
+            if is_usable(rows[2 * element]):
+                age_us = max(age_us, rows[2 * element].age_us)
+    return age_us
+
+
 @compile_entry
 def assign_modes(tables: Tables, is_isolated: bool) -> bool:
     """Set each end's mode and flow source. In an isolated solve, every tie has a free flow.
@@ -179,22 +197,6 @@ def is_connection_undecided(hypotheses: int) -> bool:
     return hypotheses & BOTH_CLOSED != 0 and hypotheses != BOTH_CLOSED
 
 
-@compile_helper
-def _is_opening_unconfirmed(tables: Tables, index: int) -> bool:
-    """Return whether branch `index` has just opened, and its readings of P are all older and one of them large."""
-    first, second = tables.ends[2 * index], tables.ends[2 * index + 1]
-    change_age_us, is_loaded = min(first.change_age_us, second.change_age_us), False
-    if change_age_us == NO_AGE_US or OPEN not in (first.report, second.report):
-        return False
-    for end_index in (2 * index, 2 * index + 1):
-        row_index = 2 * (tables.flow_start + end_index)
-        row = tables.rows[row_index]
-        if row.reading_weight > 0 and row.age_us <= change_age_us:
-            return False
-        is_loaded |= row.reading_weight > 0 and is_refuted(row.measured, tables.history[row_index].variance, 0.0)
-    return bool(is_loaded)
-
-
 @compile_entry
 def choose_positions(tables: Tables) -> bool:
     """Set `accepted` for the branches inside the area. Return whether only a search can decide one of them."""
@@ -204,7 +206,6 @@ def choose_positions(tables: Tables) -> bool:
         for end in (first, second):  # The far report of a tie is not current yet.
             if branch.plausible and end.is_own and end.report != end.assumed_report:
                 branch.plausible, needs_search = 0, True
-        branch.is_unconfirmed = _is_opening_unconfirmed(tables, index)
         if branch.is_tie:
             continue
         if buses[first.bus].is_unexplained or buses[second.bus].is_unexplained:

@@ -107,6 +107,7 @@ END_DTYPE = np.dtype(
         ("report", "u1"),  # Without a breaker sensor, the model's status, which readings can refute too.
         ("assumed_report", "u1"),  # The report to which the branch's `plausible` applies.
         ("is_override", "?"),  # The report is a crew's.
+        ("is_doubted", "?"),  # Its sensor says closed but may be stuck, so `report` is UNREPORTED.
         ("is_own", "?"),
         # Closed at both ends: S = self_term * |V|^2 + mutual_term * V * conj(V_far).
         ("self_term", "c16"),
@@ -119,6 +120,8 @@ END_DTYPE = np.dtype(
         ("gateway", "i4"),  # Of the breaker's sensor, within the area.
         ("change_age_us", "i4"),  # Since the breaker last operated.
         ("switched_flow", "f4"),  # The estimated flow before that.
+        ("opened_at_us", "i8"),  # 0 while it is closed.
+        ("confirmed_at_us", "i8"),  # When readings last showed it closed after a doubt.
         ("silence_us", "i4"),  # The age of its report if its gateway is silent; otherwise 0.
         ("step_size", "f4"),  # Of the latest step in an injection nearby; 0 without one.
         ("step_age_us", "i4"),
@@ -150,6 +153,8 @@ BRANCH_DTYPE = np.dtype(
         ("modelled", "u1"),  # The same; 0 for a tie in an isolated solve.
         ("is_relaxed", "?"),  # Closed, but with free flows, because the readings determine them too weakly.
         ("is_unconfirmed", "?"),  # Reported open, but with free flows until a reading shows that its flow has ended.
+        ("is_overdue", "?"),  # Unconfirmed for so long that its positions are withheld too.
+        ("is_bounded", "?"),  # Modelled as closed, with sigmas that cover the other `accepted` hypotheses.
         ("needs_search", "?"),  # A tie with NEEDS_SEARCH.
     ],
     align=True,

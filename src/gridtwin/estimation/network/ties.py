@@ -12,11 +12,12 @@ from gridtwin.estimation.compilation import (
     compile_helper,
     widen_integer,
 )
-from gridtwin.estimation.measurements.readings import is_determined, is_observed, is_outdated, is_rejected, is_usable
+from gridtwin.estimation.measurements.readings import is_determined, is_observed, is_outdated, is_rejected
 from gridtwin.estimation.network.breakers import (
     Flow,
     check_flows,
     get_estimated_flow,
+    get_evidence_age,
     get_measured_flow,
     is_connection_undecided,
     is_unreported,
@@ -40,26 +41,6 @@ from gridtwin.estimation.network.layout import (
     Tables,
 )
 from gridtwin.estimation.network.physics import MAX_MAGNITUDE_PU, MIN_MAGNITUDE_PU, compute_voltage_ratio, wrap_angle
-
-
-@compile_helper
-def get_evidence_age(tables: Tables, index: int) -> int:
-    """Return the age of the oldest reading of end `index`'s flow or, without one, of any flow at its bus; else -1."""
-    rows, bus_index = tables.rows, tables.ends[index].bus
-    age_us = -1
-    for row_index in (2 * (tables.flow_start + index), 2 * (tables.flow_start + index) + 1):
-        if is_usable(rows[row_index]):
-            age_us = max(age_us, rows[row_index].age_us)
-    if age_us < 0 and bus_index < tables.own_count:
-        bus = tables.buses[bus_index]
-        for position in range(bus.incident_start - 1, bus.incident_stop):
-            is_flow = position >= bus.incident_start
-            element = (
-                tables.flow_start + tables.incident_ends[position] if is_flow else tables.injection_start + bus_index
-            )
-            if is_usable(rows[2 * element]):
-                age_us = max(age_us, rows[2 * element].age_us)
-    return age_us
 
 
 @compile_entry

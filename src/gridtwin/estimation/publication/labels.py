@@ -18,7 +18,7 @@ from gridtwin.estimation.measurements.readings import (
     is_significant,
 )
 from gridtwin.estimation.network import layout
-from gridtwin.estimation.network.breakers import select_hypotheses
+from gridtwin.estimation.network.breakers import get_evidence_age, select_hypotheses
 from gridtwin.estimation.network.layout import (
     ALL_HYPOTHESES,
     CLOSED,
@@ -35,7 +35,6 @@ from gridtwin.estimation.network.layout import (
     Tables,
 )
 from gridtwin.estimation.network.physics import wrap_angle
-from gridtwin.estimation.network.ties import get_evidence_age
 from gridtwin.estimation.parameters import PROTECTION_NOISE_SIGMAS, PROTECTION_SIGMAS
 from gridtwin.model.frame import NO_AGE_US, Evidence
 from gridtwin.model.state import Label, Reason, ValueFlag
@@ -290,9 +289,11 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
         target.evidence, target.evidence_age_us = report.evidence, NO_AGE_US
         closed_here = TO_CLOSED if index % 2 else FROM_CLOSED
         may_be_closed, may_be_open = published & closed_here != 0, published & ~closed_here != 0
-        is_inferred = (CLOSED if may_be_closed else OPEN) != end.report
+        reported = CLOSED if end.is_doubted else end.report
+        is_inferred = (CLOSED if may_be_closed else OPEN) != reported
         if (
             may_be_closed == may_be_open
+            or (branch.is_overdue and end.report == OPEN and not may_be_closed)
             or _is_opening_disputed(tables, index)
             or (
                 tables.buses[end.bus].is_conflicted
@@ -302,20 +303,21 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
             or (is_inferred and tables.buses[end.bus].is_unsettled)
         ):
             is_refuted = published & select_hypotheses(ends, index // 2, ALL_HYPOTHESES) == 0
-            target.reason = _NO_EVIDENCE if end.report == UNREPORTED else _CONTRADICTED
+            is_refuted |= end.is_doubted and far_end.report != OPEN  # Its flow has ended for no reported reason.
+            target.reason = _NO_EVIDENCE if reported == UNREPORTED else _CONTRADICTED
             target.flags = _CONFLICT * (
-                end.report != UNREPORTED and end.silence_us == 0 and (is_refuted or _is_opening_disputed(tables, index))
+                reported != UNREPORTED and end.silence_us == 0 and (is_refuted or _is_opening_disputed(tables, index))
             )
             continue
         target.position = CLOSED if may_be_closed else OPEN
-        if target.position != end.report:
+        if target.position != reported:
             far_age_us = get_evidence_age(tables, index ^ 1) if far_end.is_own else tie_table[far_end.tie_slot].age_us
             age_us = max(get_evidence_age(tables, index), far_age_us)
             for row_index in range(2 * tables.link_start if age_us < 0 else 0):
                 age_us = max(age_us, tables.rows[row_index].age_us if is_observed(tables.rows[row_index]) else 0)
             target.label, target.reason, target.evidence_age_us = _INFERRED, _FROM_FLOWS, age_us
             is_distrusted = report.evidence == _FRESH and end.silence_us == 0 and target.position != report.position
-            target.flags = _CONFLICT if end.report != UNREPORTED or is_distrusted else 0
+            target.flags = _CONFLICT if reported != UNREPORTED or is_distrusted else 0
         elif report.evidence == _OVERRIDE_EVIDENCE:
             target.label, target.reason, target.flags = _INFERRED, _OVERRIDE, _OVERRIDE_FLAG
             target.evidence_age_us = report.evidence_age_us

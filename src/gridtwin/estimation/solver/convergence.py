@@ -24,7 +24,7 @@ MAX_VOLTAGE_SPREAD_PU = 0.25
 def _get_step_weight(tables: Tables, index: int) -> float:
     """A zero injection counts with the sigma of the sensors around it, and a current only refines other readings."""
     row = tables.rows[index]
-    if row.reading_weight == 0 and row.weight > 0:
+    if row.reading_weight == 0 and row.weight > 0 and index < 2 * tables.flow_start:
         return float(max(row.weight * CONSTRAINT_WEIGHT_RATIO, MIN_CONSTRAINT_WEIGHT))
     return float(row.weight * (CURRENT_WEIGHT_RATIO if index >= 2 * tables.current_start else 1.0))
 

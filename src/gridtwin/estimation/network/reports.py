@@ -1,0 +1,242 @@
+"""Which status reports need the flows' confirmation, although no residual contradicts them.
+
+A stuck contact leaves no residual unless other readings check the branch's equations, and a false opening makes the
+readings that contradict it look obsolete. Both show in the order of events. See journal/topology-doubts.md.
+"""
+
+import math
+
+import numpy as np
+
+from gridtwin.arrays import RecordArray
+from gridtwin.estimation.compilation import (
+    compile_allocating,
+    compile_allocating_helper,
+    compile_entry,
+    compile_helper,
+    widen_integer,
+)
+from gridtwin.estimation.measurements.readings import is_determined, is_usable
+from gridtwin.estimation.network.breakers import (
+    Flow,
+    check_flows,
+    get_estimated_flow,
+    get_evidence_age,
+    get_measured_flow,
+    is_refuted,
+)
+from gridtwin.estimation.network.layout import (
+    ALL_HYPOTHESES,
+    BOTH_CLOSED,
+    CLOSED,
+    DEAD,
+    FROM_CLOSED,
+    OPEN,
+    TO_CLOSED,
+    UNREPORTED,
+    Structure,
+    Tables,
+)
+from gridtwin.estimation.parameters import (
+    CONFIRMATION_SIGMAS,
+    EVENT_SPREAD_US,
+    LOOP_SIGMA,
+    MAX_CONFIRMATION_DELAY_US,
+    MIN_DROP_SIGMAS,
+    RIVAL_SIGMAS,
+    STEP_MEMORY_US,
+)
+from gridtwin.model.frame import NO_AGE_US, QuantityFlag
+
+_SCANNED = int(QuantityFlag.SCANNED)
+
+
+@compile_helper
+def _may_be_open(tables: Tables, index: int) -> bool:
+    """Return whether the readings of its branch permit an open breaker at end `index`."""
+    sent, received = get_measured_flow(tables, index & ~1), get_measured_flow(tables, index | 1)
+    possible = check_flows(tables.ends, tables.branches[index // 2], index // 2, sent, received)
+    return bool(possible & ~(TO_CLOSED if index % 2 else FROM_CLOSED))
+
+
+@compile_helper
+def _has_dropped(tables: Tables, index: int, since_us: int) -> bool:
+    """Return whether the P reading of end `index` has stepped to zero after `since_us`."""
+    fact = tables.facts[2 * (tables.flow_start + index)]
+    if fact.step_time_us <= since_us or not fact.is_present:
+        return False
+    is_large = fact.step_size**2 > MIN_DROP_SIGMAS**2 * fact.variance
+    return bool(is_large and fact.value**2 < RIVAL_SIGMAS**2 * fact.variance)
+
+
+@compile_helper
+def _is_idle(tables: Tables, index: int) -> bool:
+    """Return whether no reading of branch `index` shows active power."""
+    for end_index in (2 * index, 2 * index + 1):
+        flow = get_measured_flow(tables, end_index)
+        if is_refuted(flow[0], flow[2], 0.0):
+            return False
+    return True
+
+
+@compile_allocating_helper
+def _is_drop_explained(tables: Tables, index: int, bus_index: int, as_of_us: int) -> bool:
+    """Return whether the idle branches beyond `bus_index` explain why the flow at end `index` has ended.
+
+    They do if they lead to a simultaneous opening, which may be beyond a tie, or only to buses that have a generator
+    or are still live: then an injection has ended.
+    """
+    ends, fact = tables.ends, tables.facts[2 * (tables.flow_start + index)]
+    since_us = (fact.step_start_us if fact.flags & _SCANNED else fact.step_time_us) - EVENT_SPREAD_US
+    is_reached, is_growing, is_dead_end, is_live = np.zeros(len(tables.buses), np.bool_), True, True, False
+    is_reached[bus_index] = True
+    while is_growing:
+        is_growing = False
+        for other in range(len(ends)):
+            end, far_end, voltage = ends[other], ends[other ^ 1], tables.rows[2 * ends[other].bus + 1]
+            if not is_reached[end.bus]:
+                continue
+            is_newer = as_of_us - voltage.age_us > fact.step_time_us + EVENT_SPREAD_US
+            is_live |= tables.buses[end.bus].is_source or (is_usable(voltage) and is_newer)
+            if other // 2 == index // 2:
+                continue
+            if max(end.opened_at_us, far_end.opened_at_us) > since_us:
+                return True
+            if end.tie_slot >= 0 and _has_dropped(tables, other, since_us):
+                return True
+            if OPEN not in (end.report, far_end.report):
+                is_idle = _is_idle(tables, other // 2)
+                is_dead_end &= is_idle and end.tie_slot < 0
+                is_growing |= is_idle and not is_reached[far_end.bus]
+                is_reached[far_end.bus] |= is_idle
+    return is_dead_end and is_live
+
+
+@compile_helper
+def _has_operated(tables: Tables, index: int) -> bool:
+    """Return whether end `index` has reported anything new, or the far end has reclosed."""
+    end, far_end = tables.ends[index], tables.ends[index ^ 1]
+    has_reclosed = far_end.report == CLOSED and far_end.change_age_us < NO_AGE_US
+    return bool(end.report == OPEN or end.is_override or end.change_age_us < NO_AGE_US or has_reclosed)
+
+
+@compile_allocating
+def void_doubted_reports(tables: Tables, as_of_us: int, is_first: bool) -> None:
+    """Make UNREPORTED each report of a closed breaker that may have stuck while its branch opened.
+
+    That is suspected when the far end opens, or when the flow ends for no reported reason, and until the readings show
+    the breaker closed or the branch operates again. `is_first` is set for a frame without a predecessor.
+    """
+    ends, buses = tables.ends, tables.buses
+    for end in ends:
+        if end.report == CLOSED:
+            end.opened_at_us = 0
+        elif end.report == OPEN and end.opened_at_us == 0:
+            end.opened_at_us = as_of_us - (end.change_age_us if end.change_age_us < NO_AGE_US or is_first else 0)
+    for index in range(len(ends)):
+        end, far_end, branch = ends[index], ends[index ^ 1], tables.branches[index // 2]
+        if end.breaker < 0:
+            continue
+        if end.is_doubted and branch.accepted & ~(TO_CLOSED if index % 2 else FROM_CLOSED) == 0:
+            end.is_doubted, end.confirmed_at_us = False, as_of_us
+        if not (end.is_doubted or end.report == CLOSED):
+            continue
+        since_us = max(as_of_us - STEP_MEMORY_US, end.confirmed_at_us)
+        near = index if _has_dropped(tables, index, since_us) else index ^ 1
+        is_suspected = end.is_doubted
+        if far_end.report == OPEN:
+            is_suspected &= as_of_us - far_end.opened_at_us > MAX_CONFIRMATION_DELAY_US
+            is_suspected |= far_end.change_age_us < min(end.change_age_us, as_of_us - end.confirmed_at_us)
+        elif buses[end.bus].energization == buses[end.far_bus].energization == DEAD:
+            is_suspected = False
+        elif _has_dropped(tables, near, since_us):  # What explains a drop may be reported after it.
+            is_suspected = not _is_drop_explained(tables, near, widen_integer(end.bus), as_of_us)
+            is_suspected &= not _is_drop_explained(tables, near, widen_integer(end.far_bus), as_of_us)
+        end.is_doubted = is_suspected and not _has_operated(tables, index) and _may_be_open(tables, index)
+    for end in ends:
+        if end.is_doubted:
+            end.report, end.change_age_us = UNREPORTED, NO_AGE_US
+
+
+@compile_entry
+def check_doubted_reports(tables: Tables, structure: Structure, as_of_us: int) -> None:
+    """After the last solve, compare the angles at the ends of each doubted branch whose flow has ended.
+
+    An opening leaves at least the angle difference that the flow caused, and a closed branch without flow has none.
+    """
+    for element in range(tables.link_start, structure.element_count):
+        index = structure.variable_slot[element - tables.link_start] - len(tables.buses)
+        end, branch, link = tables.ends[index], tables.branches[index // 2], tables.rows[2 * element]
+        if not (end.is_doubted and branch.accepted > BOTH_CLOSED and is_determined(link)):
+            continue
+        variance = link.variance + link.excess + LOOP_SIGMA**2 + tables.doubts[2 * end.bus].parameter_variance
+        first_row = 2 * (tables.flow_start + (index & ~1))
+        drop = abs(branch.impedance) * max(tables.facts[first_row].step_size, tables.facts[first_row + 2].step_size)
+        if is_refuted(tables.estimates[2 * element], variance, 0.0):
+            branch.accepted &= ALL_HYPOTHESES - BOTH_CLOSED
+        elif is_refuted(drop - abs(tables.estimates[2 * element]), link.variance + link.excess, 0.0):
+            end.is_doubted, end.confirmed_at_us = False, as_of_us
+
+
+@compile_helper
+def _has_two_sources(first: RecordArray, second: RecordArray) -> bool:
+    """Return whether two gateways report the same position for the ends of a branch."""
+    has_two_gateways = first["is_own"] != second["is_own"] or first["gateway"] != second["gateway"]
+    return bool(has_two_gateways and first["report"] == second["report"])
+
+
+@compile_helper
+def _shows_opening(tables: Tables, flow: Flow) -> bool:
+    return flow[2] < (CONFIRMATION_SIGMAS * tables.typical_sigma) ** 2 and not is_refuted(flow[0], flow[2], 0.0)
+
+
+@compile_helper
+def _test_opening(tables: Tables, index: int) -> tuple[bool, bool]:
+    """Return whether branch `index` has just reported open and no reading confirms that, and whether any could."""
+    first, second = tables.ends[2 * index], tables.ends[2 * index + 1]
+    change_age_us, is_loaded, is_measured = min(first.change_age_us, second.change_age_us), False, False
+    is_refuted_by_search = tables.branches[index].plausible == BOTH_CLOSED
+    is_disputed = first.is_doubted or second.is_doubted  # The far end has not followed, and either may be wrong.
+    if (
+        (change_age_us == NO_AGE_US and not is_disputed)
+        or OPEN not in (first.report, second.report)
+        or is_refuted_by_search
+    ):
+        return False, False
+    for end_index in (2 * index, 2 * index + 1):
+        row_index = 2 * (tables.flow_start + end_index)
+        row, past = tables.rows[row_index], tables.history[row_index]
+        if row.reading_weight == 0:
+            continue
+        is_large = is_refuted(row.measured, past.variance, 0.0)
+        # A newer reading that shows a flow must leave a residual, so that a search decides.
+        if (past.oldest_age_us + EVENT_SPREAD_US if is_large else row.age_us) <= change_age_us:
+            return False, False
+        is_measured, is_loaded = True, is_loaded or is_large
+    if is_measured or _has_two_sources(first, second):
+        return is_loaded, is_loaded
+    sent, received = get_estimated_flow(tables, 2 * index), get_estimated_flow(tables, 2 * index + 1)
+    if DEAD in (sent[4], received[4]):
+        return False, False
+    if _shows_opening(tables, sent) or _shows_opening(tables, received):
+        return False, False
+    for side, flow in enumerate((sent, received)):
+        is_newer = 0 <= get_evidence_age(tables, widen_integer(2 * index + side)) <= change_age_us
+        if is_newer and is_refuted(flow[0], flow[2], 0.0) and tables.branches[index].is_unconfirmed:
+            return False, False
+    return True, is_disputed or min(sent[2], received[2]) < math.inf
+
+
+@compile_entry
+def mark_unconfirmed_openings(tables: Tables, is_live: bool) -> None:
+    """Free the flows of each branch whose opening no reading confirms.
+
+    A live version shows the position meanwhile, for as long as a confirmation may be on its way.
+    """
+    for index in range(len(tables.branches)):
+        branch = tables.branches[index]
+        branch.is_unconfirmed, is_checkable = _test_opening(tables, index)
+        change_age_us = min(tables.ends[2 * index].change_age_us, tables.ends[2 * index + 1].change_age_us)
+        first, second = tables.ends[2 * index], tables.ends[2 * index + 1]
+        is_late = is_checkable and change_age_us > MAX_CONFIRMATION_DELAY_US
+        branch.is_overdue = branch.is_unconfirmed and (is_late or not is_live) and not _has_two_sources(first, second)
