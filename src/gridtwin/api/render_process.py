@@ -33,6 +33,7 @@ from gridtwin.model.system import System
 from gridtwin.protocol.alarms import Condition
 from gridtwin.protocol.operator import ErrorDetail
 from gridtwin.runtime.pipes import open_reply_stream, read_message
+from gridtwin.runtime.process import release_freed_memory
 from gridtwin.versions.codec import decode_keyframe, decode_state
 
 NICENESS = 10
@@ -72,9 +73,15 @@ class JobRunner:
     def __init__(self) -> None:
         self._get_renderer = lru_cache(MAX_MODEL_COUNT)(lambda model: _ModelRenderer(ModelLocation.load_system(model)))
         self._tracker: ConditionTracker | None = None
+        self._model: ModelLocation | None = None
+        self.has_freed_tables = False
+        """Whether the last job replaced the tables of a model."""
 
     def run_job(self, job: RenderJob) -> bytes:
-        renderer = self._get_renderer(job.model if isinstance(job, RenderModel) else job.source.model)
+        model = job.model if isinstance(job, RenderModel) else job.source.model
+        is_new_tracker = isinstance(job, EvaluateAlarms) and job.active is not None
+        self.has_freed_tables, self._model = model != self._model or is_new_tracker, model
+        renderer = self._get_renderer(model)
         if isinstance(job, EvaluateAlarms):
             return msgspec.msgpack.encode(self._evaluate_alarms(renderer.system, decode_version(job.source), job))
         return renderer.render(job)
@@ -100,6 +107,8 @@ def serve_jobs(runner: JobRunner, requests: IO[bytes], replies: IO[bytes]) -> No
         replies.writelines((REPLY_HEADER.pack(is_success, len(output)), output))
         replies.flush()
         del request, output
+        if runner.has_freed_tables:
+            release_freed_memory()
 
 
 def main() -> None:

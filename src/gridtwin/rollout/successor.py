@@ -117,10 +117,7 @@ def _assign_gateway_keys(
 
 def _assign_points(points: Points, known: Points, gateway_count: int) -> Points:
     """Write the sensor keys and wire indices of `points`, and return the rest of `known`."""
-    dtype = np.dtype(
-        [(name, np.result_type(getattr(points, name), getattr(known, name))) for name in _IDENTITY_COLUMNS]
-    )
-    rows = _find_identities(_encode_identities(points, dtype), _encode_identities(known, dtype))
+    rows = _match_points(points, known, gateway_count)
     points.sensor_key[:], points.wire_index[:] = known.sensor_key[rows], known.wire_index[rows]
     added = np.flatnonzero(rows < 0)
     added = added[np.argsort(points.gateway_key[added], kind="stable")]
@@ -132,6 +129,25 @@ def _assign_points(points: Points, known: Points, gateway_count: int) -> Points:
     is_retired[rows[rows >= 0]] = False
     retired_rows = np.flatnonzero(is_retired)
     return select_rows(known, retired_rows[np.argsort(known.sensor_key[retired_rows])])
+
+
+def _match_points(points: Points, known: Points, gateway_count: int) -> IndexArray:
+    """Return each point's row in `known`, or -1. Most keep their position in their gateway, and need no search."""
+    order, known_order = (np.argsort(item.gateway_key, kind="stable") for item in (points, known))
+    start, known_start = (compute_group_starts(item.gateway_key, gateway_count) for item in (points, known))
+    positions = np.arange(len(points)) + np.repeat((known_start - start)[:-1], np.diff(start))
+    rows = np.empty(len(points), np.int32)
+    rows[order] = known_order[np.minimum(positions, len(known) - 1)]
+    is_same = np.logical_and.reduce([getattr(known, name)[rows] == getattr(points, name) for name in _IDENTITY_COLUMNS])
+    others = np.flatnonzero(~is_same)
+    candidates = np.flatnonzero(np.bincount(rows[is_same], minlength=len(known)) == 0)
+    rows[others] = -1
+    if len(others) and len(candidates):
+        dtype = np.dtype([(n, np.result_type(getattr(points, n), getattr(known, n))) for n in _IDENTITY_COLUMNS])
+        queries, targets = select_rows(points, others), select_rows(known, candidates)
+        found = _find_identities(_encode_identities(queries, dtype), _encode_identities(targets, dtype))
+        rows[others] = np.where(found >= 0, candidates[found], -1)
+    return rows
 
 
 def _encode_identities(points: Points, dtype: np.dtype[Any]) -> NDArray[np.uint64]:

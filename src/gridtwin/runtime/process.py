@@ -23,6 +23,7 @@ HISTORY_NICENESS = 6
 MAX_OPEN_FILE_COUNT = 1 << 20
 M_TRIM_THRESHOLD = -1
 M_MMAP_THRESHOLD = -3
+M_ARENA_MAX = -8
 CLOCK_OFFSET_VARIABLE = "GRIDTWIN_FAULT_CLOCK_OFFSET_S"
 """For fault tests: seconds that a node adds to its wall clock."""
 
@@ -53,6 +54,7 @@ def retain_freed_memory() -> None:
         set_option = ctypes.CDLL(None).mallopt
         set_option(M_TRIM_THRESHOLD, 32 << 20)
         set_option(M_MMAP_THRESHOLD, 4 << 20)
+        set_option(M_ARENA_MAX, 1)  # Each thread's arena would keep as much, which `malloc_trim` cannot return.
 
 
 @functools.cache

@@ -43,10 +43,13 @@ async def copy_table(
     for area in areas:
         rows = np.arange(*layout.sensor_start[area : area + 2])
         rows = rows[source_rows[rows] >= 0]
-        table.arrays.slots[rows] = old.slots[source_rows[rows]]
+        # Pages that are never written take no memory.
+        reported = rows[old.slots["stamp"][source_rows[rows]] != 0]
+        table.arrays.slots[reported] = old.slots[source_rows[reported]]
         if source.area_has_future[area]:
             table.area_has_future[area], table.arrays.marks[rows] = True, old.marks[source_rows[rows]]
         breakers = rows[layout.is_breaker[rows]]
+        breakers = breakers[old.seen_positions[old.status_index[source_rows[breakers]]] != 0]
         status, old_status = layout.status_index[breakers], old.status_index[source_rows[breakers]]
         table.arrays.buckets[status] = old.buckets[old_status]
         table.arrays.seen_positions[status] = old.seen_positions[old_status]
