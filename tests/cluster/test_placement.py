@@ -1,4 +1,5 @@
 from collections import Counter, defaultdict
+from itertools import combinations
 
 import pytest
 
@@ -76,3 +77,9 @@ def test_spellings_of_one_failure_domain_count_once(spelling):
     with pytest.raises(InvalidInputError, match="at least 3 domains"):
         place_nodes(Layout(shard_count=1), ["a@rack1", f"b@{spelling}", "c@rack2"])
     assert NodeConfig("b", "log", 1, failure_domain=spelling).domain == "rack1"
+
+
+def test_the_shards_of_a_failed_host_have_their_other_replicas_on_different_hosts():
+    nodes = place_nodes(Layout(shard_count=6, metadata="etcd"), [f"host-{index}" for index in range(9)])
+    shard_hosts = [{node.host for node in nodes if node.shard == shard} for shard in range(6)]
+    assert all(len(first & second) <= 1 for first, second in combinations(shard_hosts, 2))

@@ -88,11 +88,14 @@ def place_nodes(layout: Layout, hosts: Sequence[str] = (), base_port: int | None
     node_counts: Counter[Host] = Counter()
     log_hosts: set[Host] = set()
     metadata_hosts: set[Host] = set()
+    pair_counts: Counter[tuple[Host, Host]] = Counter()
+    """How many shards two hosts share. The fewer, the more hosts divide the load of one that fails."""
     nodes = []
     for role, names, shard in groups:
         domain_counts = dict.fromkeys((host.domain for host in parsed_hosts), 0)
         is_metadata = role in ("etcd", "metadata")
         avoided_hosts = log_hosts if is_metadata else metadata_hosts if role == "log" else set()
+        replica_hosts: list[Host] = []
         for name in names:
             # Workers hold no data, so balance matters more for them than spreading over domains.
             spread = 0 if role == "worker" else 1
@@ -101,6 +104,7 @@ def place_nodes(layout: Layout, hosts: Sequence[str] = (), base_port: int | None
                 key=lambda host: (
                     spread * domain_counts[host.domain],
                     load[host] + _SHARED_DISK_PENALTY * (host in avoided_hosts),
+                    sum(pair_counts[host, other] for other in replica_hosts),
                 ),
             )
             port = base_port + PORTS_PER_NODE * node_counts[host]
@@ -110,6 +114,8 @@ def place_nodes(layout: Layout, hosts: Sequence[str] = (), base_port: int | None
             domain_counts[host.domain] += 1
             if role == "log":
                 log_hosts.add(host)
+                pair_counts.update(pair for other in replica_hosts for pair in ((host, other), (other, host)))
+                replica_hosts += [host] * (shard is not None)
             elif is_metadata:
                 metadata_hosts.add(host)
     return tuple(nodes)
