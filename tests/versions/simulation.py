@@ -98,6 +98,9 @@ class Process:
     async def compare_and_swap(self, key, expected_revision, value):
         return await self.call_stores(lambda: self.world.swap_head(self.name, expected_revision, value))
 
+    def avoid_hosts(self, hosts):
+        self.world.avoided_hosts.update(hosts)
+
     async def fetch_frames(self, shard, areas, as_of_us, previous_cuts, timeout_s, model_hash):
         def create_frames():
             if shard in self.world.lost_shards:
@@ -109,7 +112,9 @@ class Process:
             offset = max((int(cut) for cut in previous_cuts), default=0) + self.world.generator.randrange(2)
             age_us = np.full(10, self.world.get_gateway_age_us(as_of_us), np.int32)
             frame = SimpleNamespace(as_of_us=as_of_us, gateway_age_us=age_us)
-            return SimpleNamespace(frames=[frame] * len(areas), cut=b"%d" % offset)
+            return SimpleNamespace(
+                frames=[frame] * len(areas), cut=b"%d" % offset, arrival_delay_us=self.world.arrival_delay_us
+            )
 
         await asyncio.sleep(min(self.world.frame_delay_s, timeout_s))
         return await self.call_stores(create_frames, max(0, timeout_s - self.world.frame_delay_s))
@@ -198,7 +203,7 @@ class World:
         self.blocked_links, self.lost_shards, self.solve_duration_s = set(), set(), {}
         self.delivery_time_s = defaultdict(float)
         self.blobs, self.head, self.frame_delay_s = {}, None, 0.0
-        self.read_delay_s = 0.0
+        self.read_delay_s, self.arrival_delay_us, self.avoided_hosts = 0.0, 0, set()
         self.replica_lag_us = self.declined_count = 0
         """The requests for frames that a real replica would have declined as too old."""
         self.commits, self.failures, self.leader = [], [], SEQUENCERS[0]

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from gridtwin.telemetry.arrivals import ArrivalMeter
 from gridtwin.versions.lateness import MAX_EXTRA_LAG_US, LagController, LatenessMeter
 
 INTERVAL_US = 50_000
@@ -75,3 +76,29 @@ def test_the_as_of_time_does_not_wait_for_slow_flushes(max_interval_us):
     phase_us = generator.integers(0, interval_us)
     lags_us, _ = simulate_attempts(30, lambda now_us: now_us + 110_000 - (now_us + phase_us) % interval_us)
     assert lags_us[200:].max() == 0
+
+
+def test_a_lasting_delay_discards_no_attempt_after_the_first_ones_and_leaves_no_lag_behind():
+    phase_us = np.random.default_rng(0).integers(0, 100_000, GATEWAY_COUNT)
+    meter, arrivals, controller = LatenessMeter(), ArrivalMeter(), LagController()
+    as_of_us, discard_times_s, lags_us = 0, [], {}
+    for now_us in range(10**6, 100 * 10**6, INTERVAL_US):
+        sent_us = now_us - (900_000 if 5e6 < now_us < 8e6 else 200_000 if now_us < 70e6 else 10_000)
+        until_us = sent_us - (sent_us + phase_us) % 100_000
+        arrivals.record_sample(now_us, until_us)
+        as_of_us = max(now_us - 120_000 - controller.extra_lag_us, as_of_us + 1)
+        counts = meter.count_gateways(as_of_us, {0: SimpleNamespace(gateway_age_us=np.maximum(as_of_us - until_us, 0))})
+        if not controller.record_attempt(now_us / 1e6, now_us - 120_000 - as_of_us, [counts], arrivals.delay_us):
+            discard_times_s.append(now_us / 1e6)
+        lags_us[now_us / 1e6] = controller.extra_lag_us
+    assert max(discard_times_s) < 8
+    assert lags_us[7.5] > 800_000 > 250_000 > lags_us[65] > 100_000
+    assert lags_us[99] == 0
+
+
+def test_silent_and_slowly_flushing_gateways_have_no_arrival_delay():
+    arrivals = ArrivalMeter()
+    for now_us in range(10**6, 5 * 10**6, INTERVAL_US):
+        slow_us, silent_us = (now_us - 300_000) // 10**6 * 10**6, min(now_us, 3 * 10**6) - 300_000
+        arrivals.record_sample(now_us, np.where(select_gateways(100), slow_us, silent_us))
+    assert arrivals.delay_us == 0

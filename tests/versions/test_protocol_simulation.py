@@ -9,7 +9,8 @@ import structlog
 
 from gridtwin.errors import NotFoundError
 from gridtwin.versions.codec import decode_keyframe, decode_state
-from gridtwin.versions.manifest import Part, decode_record
+from gridtwin.versions.manifest import Head, Part, decode_record
+from gridtwin.versions.membership import SUSPICION_TIMEOUT_S, WorkerMonitor
 from gridtwin.versions.reader import VersionReader
 from tests.versions.simulation import AREA_COUNT, SEQUENCERS, STORES, WORKERS, run_simulation
 
@@ -300,3 +301,58 @@ def test_lag_grows_no_faster_than_the_replicas_follow_even_if_attempts_are_slow(
     check_safety(world)
     assert max(time_s + 1 - manifest.as_of_us / 1e6 for time_s, manifest in world.commits) > 2.2
     assert world.declined_count == 0
+
+
+def test_a_leader_that_returns_from_a_partition_does_not_take_the_term_back():
+    """Its connections from the workers recover before the one from the new leader, and attempts are slow."""
+
+    async def run_scenario(world):
+        world.solve_duration_s = dict.fromkeys(WORKERS, 0.45)
+        await asyncio.sleep(3 + world.generator.random())
+        old_leader = world.leader
+        end_fault = world.inject_fault("isolate", old_leader)
+        await asyncio.sleep(3)
+        end_fault()
+        world.blocked_links.add((world.leader, old_leader))
+        world.term = decode_record(world.head.value, Head).term
+        await asyncio.sleep(4)
+
+    for seed in range(5):
+        world = run_simulation(run_scenario, seed)
+        check_safety(world)
+        assert decode_record(world.head.value, Head).term == world.term, f"seed={seed}"
+
+
+def test_a_standby_that_cannot_hear_the_leader_still_replaces_it():
+    async def run_scenario(world):
+        await asyncio.sleep(2)
+        world.blocked_links.update((world.leader, name) for name in SEQUENCERS)
+        await asyncio.sleep(2)
+        world.inject_fault("crash", world.leader)
+        await asyncio.sleep(4)
+
+    assert get_max_gap_s(run_simulation(run_scenario, 0), 2) < 2.5
+
+
+@pytest.mark.parametrize("role", ["worker", "sequencer"])
+def test_punctual_heartbeats_shorten_a_failover(role):
+    async def run_scenario(world):
+        world.solve_duration_s = dict.fromkeys(WORKERS, 0.35)
+        await asyncio.sleep(12 + world.generator.random())
+        world.inject_fault("isolate", WORKERS[1] if role == "worker" else world.leader)
+        await asyncio.sleep(2)
+
+    for seed in range(8):
+        world = run_simulation(run_scenario, seed)
+        check_safety(world)
+        assert get_max_gap_s(world, 11) < 0.93, f"seed={seed}"
+
+
+def test_late_heartbeats_lengthen_the_suspicion_timeout_but_a_failure_does_not():
+    monitor = WorkerMonitor(["a"])
+    for index in range(500):
+        monitor.record_heartbeat("a", None, index / 20)
+    monitor.record_heartbeat("a", None, 27.0)
+    assert monitor.suspicion_timeout_s == pytest.approx(0.15)
+    monitor.record_heartbeat("a", None, 27.25)
+    assert monitor.suspicion_timeout_s == SUSPICION_TIMEOUT_S

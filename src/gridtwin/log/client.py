@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import time
+from collections.abc import Collection
 from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
@@ -106,6 +107,12 @@ class ShardClient:
 
     def prefer_member(self, shard: int, channel: str, member: NodeConfig) -> None:
         self._preferred_names[shard, channel] = member.name
+
+    def avoid_hosts(self, hosts: Collection[str]) -> None:
+        """Prefer replicas on other hosts on every channel, which saves a hedge delay if `hosts` have failed."""
+        for shard, channel in list(self._ping_due_s):
+            if members := [member for member in self.order_members(shard, channel) if member.host not in hosts]:
+                self.prefer_member(shard, channel, members[0])
 
     async def _refresh_memberships(self) -> None:
         with contextlib.suppress(UnavailableError):

@@ -2,7 +2,7 @@
 
 import time
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from gridtwin.log.client import ShardClient
@@ -21,6 +21,7 @@ class FrameSet(NamedTuple):
     frames: list[Frame]
     cut: bytes
     newest_event_time_us: int
+    arrival_delay_us: int
 
 
 class FrameClient:
@@ -58,7 +59,10 @@ class FrameClient:
         )
         self._latency_s[shard] += 0.1 * (time.monotonic() - start_s - self._latency_s[shard])
         frames = split_frames(areas, decode_columns(response.columns))
-        return FrameSet(frames, response.cut, response.newest_event_time_us)
+        return FrameSet(frames, response.cut, response.newest_event_time_us, response.arrival_delay_us)
+
+    def avoid_hosts(self, hosts: Collection[str]) -> None:
+        self._shard_client.avoid_hosts(hosts)
 
     async def get_watermark(self, shard: int, timeout_s: float = 1.0) -> int:
         """Return the newest acknowledged event time that is not marked FUTURE, or 0 if there is no recent one."""

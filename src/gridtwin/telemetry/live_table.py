@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 
+import numpy as np
+
 from gridtwin.arrays import Int64Array
 from gridtwin.log.entries import Entry
 from gridtwin.protocol.batch import MAX_EVENT_TIME_US
@@ -25,6 +27,8 @@ class LiveTable:
         self.layout = layout
         self.table: TelemetryTable | None = None
         """None until a rebuild has finished."""
+        self.gateways = np.flatnonzero(np.isin(layout.gateway_area, areas))
+        """The rows of the gateways of `areas`."""
         self._areas = areas
         self._backlog: list[Entry] = []
 

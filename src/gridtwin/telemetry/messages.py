@@ -36,6 +36,8 @@ class FramesResponse(msgspec.Struct, frozen=True, array_like=True):
     """The fields of FrameColumns."""
     cut: bytes
     newest_event_time_us: int
+    arrival_delay_us: int = 0
+    """From `ArrivalMeter`."""
 
 
 class WatermarkRequest(msgspec.Struct, frozen=True):

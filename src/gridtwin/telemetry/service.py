@@ -19,6 +19,7 @@ from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US
 from gridtwin.rollout.per_model import PerModel
 from gridtwin.runtime.context import NodeContext
 from gridtwin.telemetry import messages
+from gridtwin.telemetry.arrivals import ArrivalMeter
 from gridtwin.telemetry.columns import encode_columns, get_array_bytes
 from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.live_table import LiveTable
@@ -87,6 +88,7 @@ class FrameService:
         self._scan_count = 0
         self._scan_pacer = ScanPacer(lambda: time.monotonic() - self._entry_time_s < LIVE_TRAFFIC_TIMEOUT_S)
         self._entry_time_s = -math.inf
+        self._arrivals = ArrivalMeter()
         warm_up_kernels()
 
     async def run(self) -> None:
@@ -184,6 +186,8 @@ class FrameService:
             np.maximum(self._lag_us - LAG_DECAY_US, MIN_LAG_US, out=self._lag_us)
             if not all(_advance_table(live.table, now_us, self._lag_us) for live in self._tables if live.table):
                 return
+            if (active := self.models.active).table is not None:
+                self._arrivals.record_sample(now_us, active.table.intervals[active.gateways, 0, 1])
             await asyncio.sleep(ADVANCE_INTERVAL_S)
 
     def _get_complete_table(self, max_age_s: float = MAX_INCOMPLETE_S, model_hash: str = "") -> TelemetryTable:
@@ -246,7 +250,9 @@ class FrameService:
             DECLINED_FRAME_REQUESTS.labels(cause).inc()
             raise
         FRAME_SECONDS.observe(time.perf_counter() - start_s)
-        return messages.FramesResponse(encode_columns(columns), self._replica.get_cut(), table.newest_event_time_us)
+        return messages.FramesResponse(
+            encode_columns(columns), self._replica.get_cut(), table.newest_event_time_us, self._arrivals.delay_us
+        )
 
     def _list_intervals(self, _: messages.IntervalsRequest) -> list[messages.ReportedIntervals]:
         table = self._get_complete_table()

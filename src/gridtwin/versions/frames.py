@@ -25,6 +25,8 @@ class FrameFetcher:
         self._client = client
         self._shard_count = shard_count
         self._failed_shards: set[int] = set()
+        self.arrival_delay_us = 0
+        """The largest that a shard reported during the last call."""
         self._probes: dict[int, asyncio.Task[tuple[list[Frame], bytes] | None]] = {}
 
     async def fetch_frames(
@@ -37,7 +39,7 @@ class FrameFetcher:
         shard_areas: dict[int, list[int]] = defaultdict(list)
         for area in previous_cuts:
             shard_areas[area % self._shard_count].append(area)
-        requests = {}
+        requests, self.arrival_delay_us = {}, 0
         for shard, areas in shard_areas.items():
             if shard in self._failed_shards and not is_first and not self._probes[shard].done():
                 continue
@@ -83,4 +85,5 @@ class FrameFetcher:
                 self._failed_shards.add(shard)
                 return None
             self._failed_shards.discard(shard)
+            self.arrival_delay_us = max(self.arrival_delay_us, reply.arrival_delay_us)
             return reply.frames, reply.cut

@@ -29,6 +29,8 @@ MAX_LAG_STEP_US = 350_000
 WINDOW_S = 2.0
 """Lateness is ignored unless it affects half of the attempts of this period, or has just been found to persist."""
 MIN_WINDOW_ATTEMPT_COUNT = 4
+ARRIVAL_ALLOWANCE_US = 40_000
+"""The delay of a flush that needs no extra lag: what `as_of_lag_ms` leaves for it, and the first bin."""
 MIN_HOLD_S = 3.0
 MAX_HOLD_S = 24.0
 MAX_PUBLISHED_LATE_SHARE = 0.2
@@ -65,27 +67,34 @@ class LatenessMeter:
 class LagController:
     """Chooses the time by which the as-of time trails the clock beyond `as_of_lag_ms`.
 
-    Frames do not show how early punctual gateways are. So the extra lag ends after a hold time without lateness, and
-    the hold time doubles if lateness then returns.
+    Frames do not show how early punctual gateways are. So a raised lag ends after a hold time without lateness, and the
+    hold time doubles if lateness then returns. It falls only to what the arrival delay of most gateways requires,
+    because the attempts that tried less would be discarded.
     """
 
     def __init__(self) -> None:
         self._attempts: deque[tuple[float, bool]] = deque()
         self.extra_lag_us, self._hold_s, self._held_until_s = 0, MIN_HOLD_S, -math.inf
+        self._is_raised = False
         self._discard_count = 0
 
     def adopt_lag(self, now_s: float, extra_lag_us: int) -> None:
         """Continue with the leading sequencer's `extra_lag_us`, so that a takeover meets no late gateways."""
         self._attempts.clear()
         self.extra_lag_us, self._held_until_s = extra_lag_us, now_s + MIN_HOLD_S if extra_lag_us else -math.inf
+        self._is_raised = extra_lag_us > 0
 
-    def record_attempt(self, now_s: float, extra_lag_us: int, histograms: Iterable[list[int]]) -> bool:
+    def record_attempt(
+        self, now_s: float, extra_lag_us: int, histograms: Iterable[list[int]], arrival_delay_us: int = 0
+    ) -> bool:
         """Update `extra_lag_us`, and return whether the attempt's frames were complete enough to be published.
 
         `extra_lag_us` is what the attempt used, and `histograms` are its workers' from `count_gateways`.
         """
         counts = [sum(column) for column in zip(*filter(None, histograms), strict=True)]
         self._update_lag(now_s, extra_lag_us, counts)
+        if self.extra_lag_us and not self._is_raised:
+            self.extra_lag_us = min(max(arrival_delay_us - ARRIVAL_ALLOWANCE_US, 0), MAX_EXTRA_LAG_US)
         is_mixed = sum(counts[1:]) > max(MAX_PUBLISHED_LATE_SHARE * sum(counts), TOLERATED_LATE_COUNT)
         is_discarded = is_mixed and extra_lag_us < MAX_EXTRA_LAG_US and self._discard_count < MAX_DISCARD_COUNT
         self._discard_count = self._discard_count + 1 if is_mixed else 0
@@ -98,13 +107,14 @@ class LagController:
         attempts.append((now_s, last_bin > 0))
         while len(attempts) > MIN_WINDOW_ATTEMPT_COUNT and attempts[0][0] < now_s - WINDOW_S:
             attempts.popleft()
-        if self.extra_lag_us and now_s >= self._held_until_s and not any(is_late for _, is_late in attempts):
-            self.extra_lag_us, self._held_until_s = 0, now_s
-        has_returned = self.extra_lag_us > 0 or now_s < self._held_until_s + WINDOW_S
+        if self._is_raised and now_s >= self._held_until_s and not any(is_late for _, is_late in attempts):
+            self._is_raised, self._held_until_s = False, now_s
+        has_returned = self._is_raised or now_s < self._held_until_s + WINDOW_S
         is_persistent = 2 * sum(is_late for _, is_late in attempts) >= max(len(attempts), MIN_WINDOW_ATTEMPT_COUNT)
         if last_bin == 0 or not (has_returned or is_persistent):
             return
-        if self.extra_lag_us == 0:
+        if not self._is_raised:
             self._hold_s = min(2 * self._hold_s, MAX_HOLD_S) if has_returned else MIN_HOLD_S
+            self._is_raised = True
         required_us = min(extra_lag_us + LATENESS_BOUNDS_US[last_bin], MAX_EXTRA_LAG_US)
         self.extra_lag_us, self._held_until_s = max(self.extra_lag_us, required_us), now_s + self._hold_s

@@ -9,6 +9,9 @@ MAX_HEARTBEATS_PER_S = 800
 """From all workers to one sequencer. Each costs a one-core machine about 0.3 ms, with its reply."""
 SUSPICION_TIMEOUT_S = 0.3
 """A worker or sequencer that has been silent for this long is replaced. It grows with the heartbeat interval."""
+SUSPICION_MARGIN_S = 0.1
+"""The timeout is shorter while every recent heartbeat has come earlier than that by this margin."""
+SILENCE_MEMORY_S = 10.0
 PROBATION_S = 1.0
 """A worker must have been live for this long before it gets areas, so that a flapping one gets none."""
 MIN_QUARANTINE_S = 2.0
@@ -32,15 +35,27 @@ class _Worker:
 class WorkerMonitor:
     def __init__(self, names: Sequence[str]) -> None:
         self._workers = {name: _Worker() for name in names}
-        self.suspicion_timeout_s = SUSPICION_TIMEOUT_S + 4 * (
-            get_heartbeat_interval_s(len(names)) - HEARTBEAT_INTERVAL_S
-        )
+        self.max_timeout_s = SUSPICION_TIMEOUT_S + 4 * (get_heartbeat_interval_s(len(names)) - HEARTBEAT_INTERVAL_S)
+        self.suspicion_timeout_s = self.max_timeout_s
+        self._longest_silences_s = [self.max_timeout_s, self.max_timeout_s]
+        """Of the previous and the present period of SILENCE_MEMORY_S."""
+        self._period_end_s = 0.0
+
+    def record_silence(self, silence_s: float, now_s: float) -> None:
+        """Adapt `suspicion_timeout_s` to the time between two heartbeats of one node, unless that was a failure."""
+        if silence_s >= self.max_timeout_s:
+            return
+        if now_s >= self._period_end_s:
+            self._longest_silences_s, self._period_end_s = [self._longest_silences_s[1], 0.0], now_s + SILENCE_MEMORY_S
+        self._longest_silences_s[1] = max(self._longest_silences_s[1], silence_s)
+        self.suspicion_timeout_s = min(max(self._longest_silences_s) + SUSPICION_MARGIN_S, self.max_timeout_s)
 
     def record_heartbeat(self, name: str, waiting_for: str | None, now_s: float) -> None:
         worker = self._workers[name]
         if not self.is_live(name, now_s):
             worker.live_since_s = now_s
             worker.needs_link_check = worker.heard_at_s >= 0
+        self.record_silence(now_s - worker.heard_at_s, now_s)
         worker.heard_at_s, worker.waiting_for = now_s, waiting_for
 
     def is_live(self, name: str, now_s: float) -> bool:

@@ -61,6 +61,8 @@ class AttemptResult(msgspec.Struct):
     stage_durations_s: dict[str, float]
     lateness_counts: list[int] = []
     """From `LatenessMeter.count_gateways`."""
+    arrival_delay_us: int = 0
+    """The largest of its shards, from `ArrivalMeter`."""
 
 
 class AttemptSolved(msgspec.Struct):
@@ -105,6 +107,10 @@ class SequencerHeartbeat(msgspec.Struct):
     extra_lag_us: int = 0
     attempt_duration_s: float | None = None
     """The median. A standby starts its term with this and with `extra_lag_us`."""
+
+
+class SequencerStalled(msgspec.Struct):
+    """Replaces the heartbeat of a leader that hears no worker, or whose commit is late."""
 
 
 class PartStored(msgspec.Struct):

@@ -34,6 +34,7 @@ from gridtwin.versions.messages import (
     FramesDelayed,
     RunAttempt,
     SequencerHeartbeat,
+    SequencerStalled,
     VersionCommitted,
     WorkerHeartbeat,
     create_generations,
@@ -51,6 +52,9 @@ FAILURE_BACKOFF_S = 0.25
 LINK_CHECK_INTERVAL_S = 0.25
 STALL_TIMEOUT_S = 0.2
 """A leader that hears no worker, or cannot commit, for this long stops its heartbeats and so yields to a standby."""
+UNHEARD_LEADER_TIMEOUT_S = 2.0
+"""Replaces the suspicion timeout on a standby whose link from the leader may be down. It has only the head to go by,
+which a healthy leader leaves unchanged for a whole attempt."""
 
 logger = structlog.get_logger()
 
@@ -98,6 +102,9 @@ class Sequencer:
         self._leader_heard_at_s = 0.0
         self._leader_position: tuple[int, int] | None = None
         """The term and version of the leader's last heartbeat."""
+        self._leader_stalled_at_s = -math.inf
+        self._is_leader_link_suspect = False
+        self._led_term = 0
         self._commit_started_at_s = math.inf
         self._worker_heard_at_s = 0.0
         self._attempts: deque[_Attempt] = deque()
@@ -113,6 +120,7 @@ class Sequencer:
         server = self._context.server
         server.register(WorkerHeartbeat, self._handle_worker_heartbeat)
         server.register(SequencerHeartbeat, self._handle_sequencer_heartbeat)
+        server.register(SequencerStalled, self._handle_sequencer_stalled)
         server.register(AttemptSolved, self._handle_attempt_solved)
         server.register(FramesDelayed, self._handle_frames_delayed)
         server.register(ActivateModel, lambda request: self.changes.request_change(request.change, self._running_s))
@@ -128,6 +136,8 @@ class Sequencer:
                 except (TermLostError, UnavailableError) as error:
                     if self._is_leader:
                         logger.warning("sequencer_term_ended", term=self._writer.head.term, error=str(error))
+                    if isinstance(error, TermLostError):
+                        self._leader_heard_at_s = self._running_s
                     await asyncio.sleep(TICK_S)
                 finally:
                     self._is_leader = False
@@ -141,7 +151,7 @@ class Sequencer:
             self._running_s += min(self._get_time_s() - before_s, 2 * TICK_S)
             self._changed.set()
             is_stalled = self._running_s - min(self._commit_started_at_s, self._worker_heard_at_s) > STALL_TIMEOUT_S
-            if self._is_leader and not is_stalled and self._running_s - heartbeat_at_s >= HEARTBEAT_INTERVAL_S:
+            if self._is_leader and self._running_s - heartbeat_at_s >= HEARTBEAT_INTERVAL_S:
                 heartbeat_at_s = self._running_s
                 lag_us, duration_s = (
                     min(self._used_lag_us, self._lag_controller.extra_lag_us),
@@ -149,7 +159,7 @@ class Sequencer:
                 )
                 heartbeat = SequencerHeartbeat(self._writer.head.term, self._witness.version, lag_us, duration_s)
                 for address in peers:
-                    self._context.peers.get(address).notify(heartbeat)
+                    self._context.peers.get(address).notify(SequencerStalled() if is_stalled else heartbeat)
 
     async def _check_returning_workers(self) -> None:
         """A standby checks too, so that it starts its term with the same workers."""
@@ -164,18 +174,29 @@ class Sequencer:
 
     async def _wait_for_takeover(self) -> None:
         """Return as the leader of a new term, once the last one has neither sent heartbeats nor committed."""
-        timeout_s = self._monitor.suspicion_timeout_s + self._generator.uniform(0, HEARTBEAT_INTERVAL_S)
-        revision = self._writer.revision
+        jitter_s = self._generator.uniform(0, TICK_S)
+        revision, unannounced_count, excused_position = self._writer.revision, 0, None
         while True:
             await asyncio.sleep(TICK_S)
             if self._running_s - self._leader_heard_at_s < 2 * HEARTBEAT_INTERVAL_S:
-                revision = -1
+                revision, unannounced_count = -1, 0
                 continue
+            read_at_s = self._running_s
             await self._writer.read_head()
             if (self._writer.head.term, self._writer.head.get_newest_version()) == self._leader_position:
                 revision = self._writer.revision  # No second read is needed to show that it has not committed.
-            if revision not in (-1, self._writer.revision):
-                self._leader_heard_at_s = self._running_s - 2 * HEARTBEAT_INTERVAL_S
+            has_committed = revision not in (-1, self._writer.revision)
+            unannounced_count += has_committed
+            self._is_leader_link_suspect |= unannounced_count > 2
+            # A leader that waited for the metadata store, as this read did, can commit now.
+            was_store_down = excused_position != self._leader_position and (
+                self._leader_stalled_at_s > read_at_s + 2 * HEARTBEAT_INTERVAL_S
+            )
+            excused_position = self._leader_position if was_store_down else excused_position
+            is_unheard = self._is_leader_link_suspect and self._writer.head.term != self._led_term
+            timeout_s = UNHEARD_LEADER_TIMEOUT_S if is_unheard else self._monitor.suspicion_timeout_s + jitter_s
+            if has_committed or was_store_down:
+                self._leader_heard_at_s = self._running_s - 2 * HEARTBEAT_INTERVAL_S * has_committed
             elif revision != -1 and self._running_s - self._leader_heard_at_s >= timeout_s and self._select_workers():
                 await self._writer.start_term()
                 return
@@ -183,7 +204,7 @@ class Sequencer:
 
     async def _lead(self) -> None:
         logger.info("sequencer_term_started", term=self._writer.head.term)
-        self._is_leader = True
+        self._is_leader, self._led_term = True, self._writer.head.term
         # The machine of the last leader may have had a worker too, whose areas now start cold.
         self._abandoned_count = 1
         generation = failure_count = 0
@@ -300,11 +321,14 @@ class Sequencer:
         self._changed.set()
         finished_at_s = self._get_time_s()
         histograms = (result.lateness_counts for result in attempt.results.values())
-        is_usable = self._lag_controller.record_attempt(finished_at_s, attempt.extra_lag_us, histograms)
+        delay_us = max(result.arrival_delay_us for result in attempt.results.values())
+        is_usable = self._lag_controller.record_attempt(finished_at_s, attempt.extra_lag_us, histograms, delay_us)
         logger.debug(
             "attempt_finished",
             duration_s=finished_at_s - attempt.started_at_s,
             extra_lag_us=attempt.extra_lag_us,
+            arrival_delay_us=delay_us,
+            suspicion_timeout_s=self._monitor.suspicion_timeout_s,
             is_discarded=not is_usable,
             stage_durations_s={name: result.stage_durations_s for name, result in attempt.results.items()},
         )
@@ -369,17 +393,24 @@ class Sequencer:
         if message.name not in self._addresses:
             raise InvalidInputError(f"worker {message.name} is not configured")
         self.changes.record_worker_models(message.name, [message.model_hash, *message.prepared_hashes])
+        # After a partition of this node, the workers' connections can recover seconds before the leader's.
+        self._is_leader_link_suspect |= 0 < self._worker_heard_at_s < self._running_s - self._monitor.max_timeout_s
         self._worker_heard_at_s = self._running_s
         self._monitor.record_heartbeat(message.name, message.waiting_for, self._running_s)
 
     def _handle_sequencer_heartbeat(self, message: SequencerHeartbeat) -> None:
         self._witness.record_version(message.version)
         if message.term >= self._writer.head.term:
+            self._monitor.record_silence(self._running_s - self._leader_heard_at_s, self._running_s)
             self._leader_heard_at_s, self._leader_position = self._running_s, (message.term, message.version)
+            self._is_leader_link_suspect = False
             if not self._is_leader and message.attempt_duration_s is not None:
                 self._attempt_durations_s.append(message.attempt_duration_s)
                 self._lag_controller.adopt_lag(self._get_time_s(), message.extra_lag_us)
                 self._used_lag_us = message.extra_lag_us
+
+    def _handle_sequencer_stalled(self, _: SequencerStalled) -> None:
+        self._leader_stalled_at_s, self._is_leader_link_suspect = self._running_s, False
 
     def _get_status(self) -> dict[str, object]:
         status: dict[str, object] = {"is_leader": self._is_leader, "term": self._writer.head.term}
