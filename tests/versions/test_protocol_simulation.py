@@ -356,3 +356,17 @@ def test_late_heartbeats_lengthen_the_suspicion_timeout_but_a_failure_does_not()
     assert monitor.suspicion_timeout_s == pytest.approx(0.15)
     monitor.record_heartbeat("a", None, 27.25)
     assert monitor.suspicion_timeout_s == SUSPICION_TIMEOUT_S
+
+
+def test_a_lost_worker_costs_the_others_no_keyframe_and_no_request_to_its_host():
+    async def run_scenario(world):
+        await asyncio.sleep(2)
+        world.before = world.commits[-1][1]
+        world.inject_fault("crash", WORKERS[0])
+        await asyncio.sleep(0.6)
+
+    world = run_simulation(run_scenario, 0)
+    check_safety(world)
+    parts = world.commits[-1][1].parts
+    assert (len(parts), parts[-1].keyframe_blob) == (2, world.before.parts[-1].keyframe_blob)
+    assert world.avoided_hosts == {WORKERS[0]}

@@ -39,6 +39,7 @@ from gridtwin.runtime.process import (
     freeze_heap,
     lower_priority,
     raise_open_file_limit,
+    use_one_heap,
 )
 from gridtwin.runtime.security import Security
 from gridtwin.runtime.status import GetNodeStatus, PrepareRestart, ProcessStatus, RestartNode, get_release
@@ -212,6 +213,7 @@ async def _serve_and_exit(config: ClusterConfig, node: NodeConfig) -> NoReturn:
 
 def run_node_process(config_path: Path, name: str) -> None:
     """Run the node `name` in this process, which then exits. The caller must have run `configure_environment`."""
+    use_one_heap()
     config = load_config(config_path)
     node = config.get_node(name)
     configure_logging(name)

@@ -54,7 +54,12 @@ def retain_freed_memory() -> None:
         set_option = ctypes.CDLL(None).mallopt
         set_option(M_TRIM_THRESHOLD, 32 << 20)
         set_option(M_MMAP_THRESHOLD, 4 << 20)
-        set_option(M_ARENA_MAX, 1)  # Each thread's arena would keep as much, which `malloc_trim` cannot return.
+
+
+def use_one_heap() -> None:
+    """Call this before any thread starts. glibc gives each its own heap, whose free end `malloc_trim` keeps."""
+    with contextlib.suppress(AttributeError, OSError):
+        ctypes.CDLL(None).mallopt(M_ARENA_MAX, 1)
 
 
 @functools.cache

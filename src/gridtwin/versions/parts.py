@@ -33,7 +33,7 @@ def create_part_area(delta: bytes, state: State, frame: Frame | None) -> PartAre
 
 
 class PartWriter:
-    """Serves one generation, whose areas are fixed. `phase` staggers the keyframes of different workers."""
+    """Serves one set of areas of one model. `phase` staggers the keyframes of different workers."""
 
     def __init__(self, blob_store: BlobStore, readers: Sequence[RpcClient], base_mva: float, phase: float) -> None:
         self._readers = readers

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -121,23 +121,23 @@ class Worker:
 
     async def _prepare_model(self, system: System) -> WorkerModel:
         estimator = await asyncio.to_thread(Estimator, system)
-        await self._prepare_areas(estimator, 0)
+        present_areas = self._generation.cuts if self._generation else ()
+        await self._prepare_areas(estimator, {*_find_home_areas(self._context, system, 0), *present_areas})
         return self._create_model(system, estimator)
 
     def _prepare_adjacent_areas(self, model: WorkerModel) -> None:
         """Only a neighbour's failure needs these areas, so no change of the model waits for them."""
         if self._preparing is not None:
             self._preparing.cancel()
-        self._preparing = asyncio.create_task(self._prepare_areas(model.estimator, 1))
+        areas = _find_home_areas(self._context, model.system, 1)
+        self._preparing = asyncio.create_task(self._prepare_areas(model.estimator, areas))
 
-    async def _prepare_areas(self, estimator: Estimator, worker_distance: int) -> None:
-        """Build the tables of the home areas of the workers at `worker_distance`, between attempts.
+    async def _prepare_areas(self, estimator: Estimator, area_indices: Iterable[int]) -> None:
+        """Build the tables of the areas between attempts.
 
         All workers wait for each slice, so it is a fixed share of the time since the last one.
         """
-        workers = self._context.config.get_nodes("worker")
-        distance = np.abs(assign_areas(estimator.system.partition, len(workers)) - workers.index(self._context.node))
-        areas = deque(np.flatnonzero(distance == worker_distance).tolist())
+        areas = deque(area_indices)
         while areas:
             paused_at_s = time.monotonic()
             await asyncio.sleep(PREPARATION_PAUSE_S)
@@ -180,6 +180,11 @@ class Worker:
             }
             cuts = {area: known_cuts.get(area, b"") for area in np.flatnonzero(area_worker == index).tolist()}
             writer = PartWriter(self._blob_store, self._api_clients, model.system.grid.base_mva, index / len(workers))
+            is_published = base is not None and any(part.blob in model.recent_blobs for part in base.parts)
+            if is_published and previous and previous.model is model and previous.cuts.keys() == cuts.keys():
+                writer = previous.writer  # New keyframes from every worker would delay an already late version.
+            if previous is not None and (lost := set(previous.workers) - set(workers)):
+                self._frame_client.avoid_hosts({self._addresses[name].host for name in lost})
             self._generation = _Generation(model, key, workers, index, area_worker, base, cuts, writer)
         generation = self._generation
         if generation is None or generation.key != key:
@@ -205,7 +210,7 @@ class Worker:
                         frames, cuts = await fetch
                     else:  # After the loss of a machine, each of the two can wait for a hedge.
                         (frames, cuts), _ = await asyncio.gather(fetch, self._adopt_base(generation))
-                    generation.cuts = cuts
+                    generation.cuts, arrival_delay_us = cuts, generation.model.fetcher.arrival_delay_us
                 async with self._solve_lock:
                     # Kernels hold the event loop, and would delay the previous attempt's result by a whole solve.
                     if generation.storing is not None:
@@ -231,9 +236,8 @@ class Worker:
             "solve": solved_at_s - fetched_at_s,
             "store": time.monotonic() - solved_at_s,
         }
-        return AttemptResult(
-            part, durations_s, generation.model.lateness_meter.count_gateways(request.as_of_us, frames)
-        )
+        lateness_counts = generation.model.lateness_meter.count_gateways(request.as_of_us, frames)
+        return AttemptResult(part, durations_s, lateness_counts, arrival_delay_us)
 
     async def _adopt_base(self, generation: _Generation) -> None:
         """Load the warm starts and verdicts of the areas that another worker published last."""
@@ -258,6 +262,13 @@ class Worker:
             model.estimator.adopt(area, moved)
 
 
+def _find_home_areas(context: NodeContext, system: System, worker_distance: int) -> list[int]:
+    """Return the areas of this worker or, with `worker_distance` 1, of those whose failure gives it more."""
+    workers = context.config.get_nodes("worker")
+    distance = np.abs(assign_areas(system.partition, len(workers)) - workers.index(context.node))
+    return list(np.flatnonzero(distance == worker_distance).tolist())
+
+
 async def run_node(context: NodeContext) -> None:
     retain_freed_memory()
     system = context.system
@@ -265,7 +276,7 @@ async def run_node(context: NodeContext) -> None:
     estimation_warmup.warm_up_kernels()
     freeze_heap()
     estimator = Estimator(system)
-    estimator.prepare(range(system.partition.area_count))
+    estimator.prepare([*_find_home_areas(context, system, 0), *_find_home_areas(context, system, 1)])
     shard_client = ShardClient(context)
     overruler = Overruler(partial(TelemetryQueries, shard_client=shard_client))
     worker = Worker(context, estimator, FrameClient(shard_client), BlobStore(shard_client), overruler)
