@@ -1,5 +1,6 @@
 """The path from flushes to live versions and past states, with the cluster's code and without its processes."""
 
+import math
 import time
 from bisect import bisect_right
 from dataclasses import dataclass
@@ -9,8 +10,7 @@ import numpy as np
 from benchmarks.replay.fleet import GatewayFleet
 from benchmarks.replay.workers import WorkerGroup
 from gridtwin.estimation.parameters import EARLIER_FRAME_AGE_US
-from gridtwin.history.hindsight import COMPARISON_OFFSETS_US, is_surrounded
-from gridtwin.history.states import PastEstimator
+from gridtwin.history.estimator import VERSION_OFFSETS_US, PastEstimate, Version, encode_areas
 from gridtwin.model.state import concatenate_states
 from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.table import TelemetryTable
@@ -47,7 +47,7 @@ class Pipeline:
         self._layout, self._areas = TableLayout(self._system), range(self._system.partition.area_count)
         self.table = TelemetryTable(self._layout, self._areas, 1)
         self.workers = WorkerGroup(self._system, min(options.worker_count, len(self._areas)), self._random)
-        self._entries, self._versions, self._past_estimator = [], [], None
+        self._entries, self._versions = [], []
         self.attempt_cpu_s = self.deferred_cpu_s = 0.0
 
     async def generate_versions(self, start_us, end_us):
@@ -92,18 +92,16 @@ class Pipeline:
             table.add_entry(entry)
         return dict(enumerate(table.build_frames(self._areas, time_us)))
 
-    def _find_version_at(self, time_us):
-        count = bisect_right(self._versions, time_us, key=lambda version: version.received_at_us)
-        return self._versions[max(count - 1, 0)]
+    def _find_version_as_of(self, time_us):
+        count = bisect_right(self._versions, time_us, key=lambda version: version.as_of_us)
+        return Version(self._versions[count - 1].as_of_us, self._versions[count - 1].state) if count else None
 
     def compute_past_state(self, time_us):
         """Return the state at `time_us` as known now, as a history node computes it."""
-        self._past_estimator = self._past_estimator or PastEstimator(self._system)
-        frames, earlier_frames = map(self._build_past_frames, (time_us, time_us - EARLIER_FRAME_AGE_US))
-        published = [self._find_version_at(time_us).state, self._versions[-1].state]
-        surrounding = [self._find_version_at(time_us + offset_us) for offset_us in COMPARISON_OFFSETS_US]
-        is_usable = is_surrounded(time_us, [version.as_of_us for version in surrounding])
-        surrounding = [version.state for version in surrounding] if is_usable else []
-        answer = self._past_estimator.estimate_state(frames, time_us, published, earlier_frames, surrounding)
+        versions = [self._find_version_as_of(time_us + offset_us) for offset_us in VERSION_OFFSETS_US]
+        estimate = PastEstimate(self._system, time_us, self._build_past_frames(time_us), versions)
+        latest = self._find_version_as_of(math.inf) if estimate.needs_lag_variances else None
+        state = estimate.compute_state(self._build_past_frames(time_us - EARLIER_FRAME_AGE_US), latest)
+        answer = encode_areas(self._system, state)
         pairs = zip(answer.keyframes, answer.deltas, strict=True)
         return concatenate_states([decode_state(decode_keyframe(keyframe), delta) for keyframe, delta in pairs])

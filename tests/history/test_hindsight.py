@@ -1,61 +1,94 @@
-"""A past estimate claims no more than the versions around it confirm, unless it has new evidence."""
+"""A past state covers what the versions on one side of it held."""
 
 import copy
 
 import numpy as np
 import pytest
 
-from gridtwin.history.hindsight import is_surrounded, widen_unconfirmed_values
+from gridtwin.history.hindsight import UNKNOWN_CELL, Surroundings, widen_unconfirmed_values
 from gridtwin.model.sensors import Position
 from gridtwin.model.state import Label, Reason
 from tests.estimation.support import create_case
+
+
+def check_state(system, past, versions, is_exempt=False, is_obsolete=False, is_later_settled=True):
+    """The first two of `versions` are earlier than `past`, and the others later."""
+    masks = (np.full(len(past.buses), value) for value in (is_exempt, is_obsolete))
+    widen_unconfirmed_values(system, past, Surroundings(versions[:2], versions[2:], is_later_settled), *masks)
 
 
 @pytest.fixture
 def states(small_system):
     past = create_case(small_system).estimate()
     bus = np.flatnonzero(past.buses["label"][:, 2] == Label.OBSERVED)[0]
-    return past, [copy.deepcopy(past) for _ in range(3)], bus
-
-
-@pytest.mark.parametrize("confirming_index", [0, 1, 2, None])
-def test_a_sigma_covers_the_nearest_version(small_system, states, confirming_index):
-    past, versions, bus = states
-    expected = past.buses["sigma"].copy()
-    for index, version in enumerate(versions):
-        version.buses["value"][bus, 2] += 0.0 if index == confirming_index else 100.0 * (index + 1)
-    if confirming_index is None:
-        expected[bus, 2] = 100.0 / np.sqrt(12)
-    widen_unconfirmed_values(small_system, past, versions)
-    np.testing.assert_allclose(past.buses["sigma"], expected, rtol=1e-5)
+    return past, [copy.deepcopy(past) for _ in range(4)], bus
 
 
 @pytest.mark.parametrize(
-    ("reason", "label"), [(Reason.SENSOR_REJECTED, Label.UNKNOWN), (Reason.UNOBSERVABLE, Label.OBSERVED)]
+    ("offsets_mw", "options", "covered_mw"),
+    [
+        ((0, 0, 100, 200), {}, 0),
+        ((100, 200, 0, 0), {}, 0),
+        ((0, 100, 0, 200), {}, 100),
+        ((100, np.nan, 0, np.nan), {}, 100),
+        ((100, 100, 0, 0), {"is_later_settled": False}, 100),
+        ((0, 0, 100, 200), {"is_obsolete": True}, 200),
+        ((100, 100, 100, 100), {"is_exempt": True}, 0),
+    ],
 )
-def test_a_value_that_no_version_knew_needs_a_late_reading(small_system, states, reason, label):
+def test_a_sigma_covers_all_versions_of_the_nearer_side(small_system, states, offsets_mw, options, covered_mw):
+    past, versions, bus = states
+    expected = past.buses["sigma"].copy()
+    for version, offset_mw in zip(versions, offsets_mw, strict=True):
+        version.buses["value"][bus, 2] += offset_mw
+    expected[bus, 2] = max(expected[bus, 2], covered_mw / np.sqrt(12))
+    check_state(small_system, past, versions, **options)
+    np.testing.assert_allclose(past.buses["sigma"], expected, rtol=1e-3)
+
+
+@pytest.mark.parametrize(("is_exempt", "label"), [(False, Label.UNKNOWN), (True, Label.OBSERVED)])
+def test_a_value_that_no_version_knew_needs_a_late_reading(small_system, states, is_exempt, label):
     past, versions, bus = states
     for version in versions:
-        version.buses[bus, 2] = (np.nan, np.nan, Label.UNKNOWN, reason, 0)
-    widen_unconfirmed_values(small_system, past, versions)
+        version.buses[bus, 2] = UNKNOWN_CELL
+    check_state(small_system, past, versions, is_exempt)
     assert past.buses["label"][bus, 2] == label
     assert np.isnan(past.buses["value"][bus, 2]) == (label == Label.UNKNOWN)
 
 
-@pytest.mark.parametrize("is_reported", [False, True])
-def test_a_position_that_no_version_showed_needs_a_report_of_its_own(small_system, states, is_reported):
-    past, versions, _ = states
-    breaker = np.flatnonzero(past.breakers["position"] == Position.CLOSED)[0]
-    past.breakers["position"][breaker] = Position.OPEN
-    if is_reported:
-        past.breakers["last_report_position"][breaker] = Position.OPEN
-    widen_unconfirmed_values(small_system, past, versions)
-    assert past.breakers["position"][breaker] == (Position.OPEN if is_reported else 0)
-    assert (past.breakers["label"] != versions[0].breakers["label"]).sum() == (not is_reported)
-
-
 @pytest.mark.parametrize(
-    ("before_s", "after_s", "expected"), [(-1.4, 1.0, True), (-60, 1.0, False), (-1.4, 0.1, False)]
+    ("flow_label", "later_report", "is_kept"),
+    [
+        (Label.OBSERVED, Position.CLOSED, True),
+        (Label.INFERRED, Position.CLOSED, False),
+        (Label.OBSERVED, Position.OPEN, False),
+    ],
+    ids=["reclosed", "without a flow reading", "report refuted later"],
 )
-def test_versions_must_lie_close_on_both_sides(before_s, after_s, expected):
-    assert is_surrounded(0, [round(1e6 * time_s) for time_s in (before_s, after_s, after_s)]) == expected
+def test_a_brief_opening_needs_a_measured_flow_and_an_undisputed_report(
+    small_system, states, flow_label, later_report, is_kept
+):
+    past, versions, _ = states
+    branch = small_system.breakers.branch_index[0]
+    past.breakers["position"][0] = past.breakers["last_report_position"][0] = Position.OPEN
+    past.branches[branch] = (0.0, 0.0, flow_label, Reason.BREAKER_OPEN, 0)
+    versions[3].breakers["last_report_position"][0] = later_report
+    check_state(small_system, past, versions)
+    assert past.breakers["position"][0] == (Position.OPEN if is_kept else 0)
+    assert past.branches["label"][branch, 0] == (flow_label if is_kept else Label.UNKNOWN)
+    assert (past.breakers["label"] != versions[0].breakers["label"]).sum() == (not is_kept)
+
+
+@pytest.mark.parametrize("is_contradicted", [False, True])
+def test_a_bus_is_not_de_energized_if_a_later_version_contradicts_it(small_system, states, is_contradicted):
+    past, versions, bus = states
+    past.energized[bus] = (0, Label.OBSERVED, Reason.DE_ENERGIZED)
+    past.buses[bus] = (0.0, 0.0, Label.OBSERVED, Reason.DE_ENERGIZED, 0)
+    if is_contradicted:
+        versions[3].energized[bus] = (0, Label.UNKNOWN, Reason.CONTRADICTED)
+    check_state(small_system, past, versions)
+    assert (
+        past.energized["label"][bus]
+        == past.buses["label"][bus, 0]
+        == (Label.UNKNOWN if is_contradicted else Label.OBSERVED)
+    )

@@ -1,107 +1,137 @@
-"""Tests a past estimate against the versions that were published around its time.
+"""Tests a past state against the versions that were published before and after its time.
 
-A live estimate rests on a series of frames, and corrects a wrong explanation within a second. A past estimate has one
-frame and is stored for ever. So without new evidence it claims no more than one of those versions confirms.
+A live version may be wrong for a moment, and so may one estimate; a past state is stored for ever. A value that the
+versions held for seconds is no such error, so each sigma must cover the versions on one side.
 See journal/past-states.md.
 """
 
-import math
 from collections.abc import Sequence
+from dataclasses import dataclass
 
 import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, RecordArray
 from gridtwin.estimation.parameters import MARGIN
 from gridtwin.model.grid import get_end_buses
-from gridtwin.model.sensors import MAX_READING_AGE_US
+from gridtwin.model.sensors import Position
 from gridtwin.model.state import BUS_COLUMNS, Label, Reason, State
 from gridtwin.model.system import System
 
-COMPARISON_OFFSETS_US = (-1_200_000, 1_200_000, 5_500_000)
-"""Derived: an error at the past time is in neither of the first two, because it lasts under 1 s. By the last, a reading
-that was late has arrived, or its predecessor has expired."""
-AGREEMENT_SIGMAS = 4.0
-"""Derived: noise exceeds this for one of 16,000 values."""
-MIN_SIGMA_SHARE = 0.5
-"""Fitted: a version confirms a value to this share of its own sigma, which also holds noise that has averaged out."""
+SIGMA_SHARE = 0.5
+"""Derived: a version's sigma includes noise that differs from the past state's. With a share of 1, the larger of two
+equally good sigmas would always replace the other."""
+FLOW_SIGMAS = 6.0
+"""Derived: noise does not explain a larger flow."""
 ANGLE_COLUMN = BUS_COLUMNS.index("angle_deg")
 """Angles are not compared, because those of an island turn."""
-REASONS_WITHOUT_READING = (Reason.NO_FRAME, Reason.DETERMINED, Reason.UNOBSERVABLE, Reason.NO_EVIDENCE)
-_LACKS_READING = np.isin(np.arange(256), REASONS_WITHOUT_READING)
+UNKNOWN_CELL = (np.nan, np.nan, Label.UNKNOWN, Reason.CONTRADICTED, 0)
 
 
-def is_surrounded(time_us: int, as_of_times_us: Sequence[int]) -> bool:
-    """Return whether the versions that were current at COMPARISON_OFFSETS_US are near `time_us`, on both its sides."""
-    before_us, after_us, _ = as_of_times_us
-    return time_us - MAX_READING_AGE_US <= before_us < time_us and after_us > time_us + COMPARISON_OFFSETS_US[1] // 2
+@dataclass(frozen=True)
+class Surroundings:
+    """Whole versions, each list starting with the one that is nearest to the past time."""
+
+    earlier: Sequence[State]
+    later: Sequence[State]
+    is_later_settled: bool
+    """The later versions extend beyond the time for which a live error may last."""
 
 
-def widen_unconfirmed_values(system: System, past: State, versions: Sequence[State]) -> None:
-    """Change `past` in place. `versions` are whole states, in the order of COMPARISON_OFFSETS_US."""
-    partition, is_comparable = system.partition, _find_comparable_areas(system, past, versions)
-    is_bus, is_branch, is_breaker = (
-        is_comparable.repeat(np.diff(start))
-        for start in (partition.bus_start, partition.branch_start, partition.breaker_start)
+def withhold_rows(table: RecordArray, rows: BoolArray | slice, reason: Reason = Reason.CONTRADICTED) -> None:
+    """Make rows of a state's `breakers` or `energized` unknown."""
+    name = "position" if "position" in (table.dtype.names or ()) else "value"
+    table[name][rows], table["label"][rows], table["reason"][rows] = 0, Label.UNKNOWN, reason
+
+
+def widen_unconfirmed_values(
+    system: System, past: State, versions: Surroundings, is_exempt: BoolArray, is_obsolete: BoolArray
+) -> None:
+    """Change `past` in place.
+
+    Args:
+        is_exempt: The buses whose values rest on readings that the versions lacked. They are not tested.
+        is_obsolete: The buses whose values precede a change. They must cover the versions on both sides.
+    """
+    end_buses = get_end_buses(system.grid)
+    is_branch_exempt, is_branch_obsolete = (
+        mask[end_buses[:, 0]] | mask[end_buses[:, 1]] for mask in (is_exempt, is_obsolete)
     )
-    is_bus_cell = is_bus[:, None] & (np.arange(len(BUS_COLUMNS)) != ANGLE_COLUMN)
-    _widen_sigmas(past.buses, [version.buses for version in versions], is_bus_cell)
-    _widen_sigmas(past.branches, [version.branches for version in versions], is_branch[:, None])
-    _withhold_states(past.energized, [version.energized for version in versions], "value", is_bus)
-    _withhold_states(past.breakers, [version.breakers for version in versions], "position", is_breaker)
+    _withhold_positions(system, past, versions, is_branch_exempt)
+    _withhold_energization(end_buses, past, versions, is_exempt)
+    is_bus_cell = ~is_exempt[:, None] & (np.arange(len(BUS_COLUMNS)) != ANGLE_COLUMN)
+    _widen_sigmas(past, versions, "buses", is_bus_cell, is_obsolete)
+    _widen_sigmas(past, versions, "branches", ~is_branch_exempt[:, None], is_branch_obsolete)
 
 
-def withhold_state(state: State) -> None:
-    """Make every value, energization and position of `state` unknown, in place."""
-    for table in (state.buses, state.branches):
-        table[:] = (np.nan, np.nan, Label.UNKNOWN, Reason.CONTRADICTED, 0)
-    for table, name in ((state.energized, "value"), (state.breakers, "position")):
-        table[name], table["label"], table["reason"] = 0, Label.UNKNOWN, Reason.CONTRADICTED
+def _withhold_positions(system: System, past: State, versions: Surroundings, is_exempt: BoolArray) -> None:
+    """A new position needs a measured flow or the next version for it, and no later one that doubts its report."""
+    breakers, branch_index = past.breakers, system.breakers.branch_index
+    is_new = (breakers["label"] != Label.UNKNOWN) & ~is_exempt[branch_index]
+    if versions.earlier:
+        is_new &= np.any([item.breakers["position"] != breakers["position"] for item in versions.earlier], axis=0)
+    rows = np.flatnonzero(is_new)
+    new, flows = breakers[rows], past.branches[branch_index[rows], :4]
+    is_supporting = np.where(
+        new["position"][:, None] == Position.OPEN,
+        flows["reason"] == Reason.BREAKER_OPEN,
+        np.abs(flows["value"]) > FLOW_SIGMAS * flows["sigma"],
+    )
+    is_confirmed = (is_supporting & (flows["label"] == Label.OBSERVED)).any(axis=1) & (new["label"] == Label.OBSERVED)
+    for index, version in enumerate(versions.later):
+        other = version.breakers[rows]
+        is_same = other["position"] == new["position"]
+        is_confirmed |= is_same & (index == 0)
+        is_confirmed &= (
+            is_same
+            | (other["reason"] == Reason.NO_EVIDENCE)
+            | (other["last_report_position"] != new["last_report_position"])
+        )
+    is_new[rows[is_confirmed]] = False
+    withhold_rows(breakers, is_new)
+    branches = np.setdiff1d(branch_index[is_new], branch_index[breakers["position"] == Position.OPEN])
+    past.branches[branches[(past.branches["reason"][branches] == Reason.BREAKER_OPEN).any(axis=1)]] = UNKNOWN_CELL
 
 
-def _find_comparable_areas(system: System, past: State, versions: Sequence[State]) -> BoolArray:
-    """Leave out the areas in which `past` has evidence that no version had, and their neighbours."""
-    partition = system.partition
-    bus_area = np.arange(partition.area_count).repeat(np.diff(partition.bus_start))
-    end_area = bus_area[get_end_buses(system.grid)]
-    has_evidence = np.zeros(partition.area_count, bool)
-    for name, row_area in (("buses", bus_area), ("branches", end_area[:, 0])):
-        is_new = getattr(past, name)["label"] == Label.OBSERVED
-        for version in versions:
-            is_new &= _LACKS_READING[getattr(version, name)["reason"]]
-        has_evidence[row_area[is_new.any(axis=1)]] = True
-    # A position may have been reported too briefly to be in any of the versions.
-    name = "last_report_position"
-    is_brief = np.all([past.breakers[name] != version.breakers[name] for version in versions], axis=0)
-    has_evidence[end_area[system.breakers.branch_index[is_brief]]] = True
-    has_evidence[end_area[has_evidence[end_area].any(axis=1)]] = True
-    return ~has_evidence
+def _withhold_energization(end_buses: RecordArray, past: State, versions: Surroundings, is_exempt: BoolArray) -> None:
+    def is_same(version: State) -> BoolArray:
+        return np.asarray(
+            (version.energized["label"] != Label.UNKNOWN) & (version.energized["value"] == past.energized["value"])
+        )
+
+    is_confirmed = past.energized["label"] == Label.OBSERVED
+    for index, version in enumerate(versions.later):
+        is_confirmed |= is_same(version) & (index == 0)
+        is_confirmed &= version.energized["reason"] != Reason.CONTRADICTED
+    if versions.earlier:
+        is_confirmed |= np.all([is_same(version) for version in versions.earlier], axis=0)
+    is_withheld = ~(is_confirmed | is_exempt) & (past.energized["label"] != Label.UNKNOWN)
+    withhold_rows(past.energized, is_withheld)
+    is_branch_withheld = is_withheld[end_buses[:, 0]] | is_withheld[end_buses[:, 1]]
+    for table, rows in ((past.buses, np.flatnonzero(is_withheld)), (past.branches, np.flatnonzero(is_branch_withheld))):
+        table[rows[(table["reason"][rows] == Reason.DE_ENERGIZED).any(axis=1)]] = UNKNOWN_CELL
 
 
-def _widen_sigmas(past: RecordArray, versions: Sequence[RecordArray], is_comparable: BoolArray) -> None:
-    """Each version is a rival explanation, and a sigma must cover the nearest, as in the estimator."""
-    # Nearly every value is confirmed by the first version, so the others are compared only with the rest.
-    cells = np.nonzero(is_comparable & ~(_compute_covering_sigmas(past, versions[0]) <= past["sigma"]))
-    selected, rivals = past[cells], [version[cells] for version in versions]
-    covering_sigma = np.fmin.reduce([_compute_covering_sigmas(selected, rival) for rival in rivals], initial=np.inf)
-    is_exact = np.isin(selected["reason"], (Reason.DE_ENERGIZED, Reason.BREAKER_OPEN))
-    is_unconfirmed = covering_sigma > selected["sigma"]
-    is_unconfirmed &= ~is_exact | np.all([rival["value"] != selected["value"] for rival in rivals], axis=0)
-    selected["sigma"][is_unconfirmed] = covering_sigma[is_unconfirmed]
-    is_withheld = is_unconfirmed & (is_exact | np.isinf(covering_sigma))
-    selected[is_withheld] = (np.nan, np.nan, Label.UNKNOWN, Reason.CONTRADICTED, 0)
-    past[cells] = selected
+def _widen_sigmas(past: State, versions: Surroundings, name: str, is_tested: BoolArray, is_obsolete: BoolArray) -> None:
+    table = getattr(past, name)
+    # Nearly every value is confirmed by the earlier versions, so the later ones are compared only with the rest.
+    earlier = [_compute_covering_variances(table, getattr(version, name)) for version in versions.earlier]
+    is_confirmed = np.logical_and.reduce([item <= table["sigma"] ** 2 for item in earlier]) & bool(earlier)
+    cells = np.nonzero(is_tested & (table["label"] != Label.UNKNOWN) & (~is_confirmed | is_obsolete[:, None]))
+    selected, earlier = table[cells], [item[cells] for item in earlier]
+    later = [_compute_covering_variances(selected, getattr(version, name)[cells]) for version in versions.later]
+    sides = [np.maximum.reduce(side) for side in (earlier, later if versions.is_later_settled else []) if side]
+    # Where no side is known throughout, every known value counts.
+    variances = np.fmax.reduce([*earlier, *later], initial=np.nan)
+    if sides:
+        nearest = np.fmin.reduce(sides)
+        variances = np.where(np.isnan(nearest) | is_obsolete[cells[0]], variances, nearest)
+    # An exact zero stands or falls with its position or energization.
+    is_estimated = (selected["reason"] != Reason.DE_ENERGIZED) & (selected["reason"] != Reason.BREAKER_OPEN)
+    selected["sigma"] = np.fmax(selected["sigma"], np.sqrt(variances) * is_estimated)
+    selected[is_estimated & np.isnan(variances) & versions.is_later_settled] = UNKNOWN_CELL
+    table[cells] = selected
 
 
-def _compute_covering_sigmas(past: RecordArray, version: RecordArray) -> FloatArray:
-    """Return the least sigma with which `version` confirms each value, or NaN where either is unknown."""
-    distance, sigma = np.abs(past["value"] - version["value"]), version["sigma"]
-    distance *= distance**2 > AGREEMENT_SIGMAS**2 * (past["sigma"] ** 2 + sigma**2)
-    return np.asarray(np.maximum(distance / math.sqrt(MARGIN), MIN_SIGMA_SHARE * sigma))
-
-
-def _withhold_states(past: RecordArray, versions: Sequence[RecordArray], name: str, is_comparable: BoolArray) -> None:
-    is_unconfirmed = is_comparable & (past["label"] != Label.UNKNOWN)
-    for version in versions:
-        is_unconfirmed &= (version["label"] == Label.UNKNOWN) | (version[name] != past[name])
-    past[name][is_unconfirmed], past["label"][is_unconfirmed] = 0, Label.UNKNOWN
-    past["reason"][is_unconfirmed] = Reason.CONTRADICTED
+def _compute_covering_variances(past: RecordArray, version: RecordArray) -> FloatArray:
+    """Return the least variance with which each value covers that of `version`, or NaN where either is unknown."""
+    return np.asarray((past["value"] - version["value"]) ** 2 / MARGIN + (SIGMA_SHARE * version["sigma"]) ** 2)

@@ -1,0 +1,191 @@
+"""Computes a past state from the frames of its time and the versions around it. See journal/past-states.md."""
+
+import gc
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, fields
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray
+from gridtwin.estimation.estimator import Estimator
+from gridtwin.estimation.local import estimate_frames
+from gridtwin.estimation.parameters import EARLIER_FRAME_AGE_US
+from gridtwin.history.excerpts import Excerpt
+from gridtwin.history.hindsight import UNKNOWN_CELL, Surroundings, widen_unconfirmed_values, withhold_rows
+from gridtwin.history.innovations import Innovations, dilate_maxima
+from gridtwin.history.lag_variance import add_lag_variances
+from gridtwin.history.messages import EncodedAreas
+from gridtwin.history.revision import align_angles, merge_states
+from gridtwin.model.frame import Frame
+from gridtwin.model.grid import get_end_buses
+from gridtwin.model.sensors import MAX_READING_AGE_US
+from gridtwin.model.settings import find_setting_starts
+from gridtwin.model.state import State
+from gridtwin.model.system import System
+from gridtwin.runtime.process import release_freed_memory
+from gridtwin.versions.codec import encode_delta, encode_keyframe
+
+VERSION_OFFSETS_US = (0, -1_200_000, -3_600_000, 1_200_000, 3_600_000)
+"""A past state uses the newest versions whose as-of times are at most these offsets from its time. The first is its
+base. Derived: a live error at that time is in no other, because it lasts under 1 s. Fitted: the outer two guard against
+a longer one."""
+MAX_BASE_AGE_US = 2_000_000
+"""Derived: the longest report interval. Later, most readings are newer than the version."""
+SETTLING_US = 1_800_000
+"""Fitted: versions up to this long after the past time may all share its error."""
+INFLUENCE_HOP_COUNT = 3
+"""Fitted: a reading determines no value that is further away."""
+SOLVE_COUNT = 600
+"""Fitted: the solves of one past state's searches. An area whose search has not ended by then has no estimate."""
+
+
+@dataclass(frozen=True)
+class Version:
+    as_of_us: int
+    state: State
+    """Of the whole grid."""
+
+
+class EstimatorCache:
+    """Keeps the last estimator of a whole grid, which takes as long to build as to run. For one thread."""
+
+    def __init__(self) -> None:
+        self._estimator: Estimator | None = None
+
+    def get_estimator(self, system: System) -> Estimator:
+        """The result has no estimate or verdict, so no earlier query can affect the next."""
+        if self._estimator is None or self._estimator.system.content_hash != system.content_hash:
+            self.clear()
+            self._estimator = Estimator(system, is_exact=False)
+        self._estimator.reset()
+        return self._estimator
+
+    def clear(self) -> None:
+        if self._estimator is not None:
+            self._estimator = None
+            gc.collect()
+            release_freed_memory()
+
+
+class PastEstimate:
+    """The last version before `time_us`, estimated again around the readings that it does not reflect.
+
+    Without such a version, the whole grid is estimated. The result depends only on the arguments.
+    """
+
+    def __init__(
+        self,
+        system: System,
+        time_us: int,
+        frames: Mapping[int, Frame],
+        versions: Sequence[Version | None],
+        cache: EstimatorCache | None = None,
+    ) -> None:
+        """`frames` are those of all areas, and `versions` those of the same model at VERSION_OFFSETS_US."""
+        self._system, self._time_us, self._frames = system, time_us, frames
+        self._cache = cache or EstimatorCache()
+        base = versions[0]
+        self._base = base if base is not None and time_us - base.as_of_us <= MAX_BASE_AGE_US else None
+        states = {item.as_of_us - time_us: item.state for item in versions[1:] if item is not None}
+        self._surroundings = surroundings = Surroundings(
+            [state for offset_us, state in states.items() if -MAX_READING_AGE_US <= offset_us < 0],
+            [state for offset_us, state in states.items() if offset_us > 0],
+            max(states, default=0) >= SETTLING_US,
+        )
+        is_selected = np.ones(len(system.grid.buses), np.bool_)
+        if self._base is not None:
+            self._innovations = innovations = Innovations(system, frames, self._base.state)
+            self._is_unseen = innovations.find_unseen_buses(surroundings)
+            self._is_changed = innovations.find_changed_buses(surroundings.later)
+            is_selected = innovations.select_buses(self._is_unseen, self._is_changed)
+        self._excerpt = Excerpt(system, is_selected)
+
+    @property
+    def areas(self) -> list[int]:
+        """The areas whose earlier frames `compute_state` needs."""
+        return self._excerpt.areas
+
+    @property
+    def needs_lag_variances(self) -> bool:
+        """Whether the base knew too little of the grid to supply them, as during an outage."""
+        return self._base is None or bool(np.isfinite(self._base.state.buses["sigma"][:, 0]).mean() < 0.5)
+
+    def compute_state(self, earlier_frames: Mapping[int, Frame], latest: Version | None = None) -> State:
+        """Return the whole grid's state.
+
+        Args:
+            earlier_frames: From EARLIER_FRAME_AGE_US before. They show which sensors have stepped or are frozen.
+            latest: Another version, if `needs_lag_variances`.
+        """
+        excerpt = self._excerpt
+        if self._base is None:
+            return self._estimate_excerpt(earlier_frames, None, latest)[0]
+        state = self._innovations.advance_base(self._time_us - self._base.as_of_us)
+        is_revised = np.zeros(len(state.buses), np.bool_)
+        if excerpt.areas:
+            base = excerpt.select_state(state)
+            estimate, has_failed = self._estimate_excerpt(earlier_frames, base, latest)
+            state.buses[excerpt.buses], state.branches[excerpt.branches] = estimate.buses, estimate.branches
+            is_adopted = self._innovations.find_revised_buses(state)[excerpt.buses]
+            masks = merge_states(excerpt.system, estimate, base, is_adopted, excerpt.is_edge | has_failed)
+            state, is_revised[excerpt.buses] = excerpt.insert_state(state, estimate, *masks), masks[0]
+        end_buses = get_end_buses(self._system.grid)
+        is_exempt, is_obsolete = (
+            dilate_maxima(end_buses, mask, INFLUENCE_HOP_COUNT)
+            for mask in (self._is_unseen, self._is_changed & ~is_revised)
+        )
+        self.is_revised, self.is_exempt = is_revised, is_exempt & is_revised
+        if self._surroundings.earlier or self._surroundings.later:
+            widen_unconfirmed_values(
+                self._system, state, self._surroundings, is_exempt & is_revised, is_obsolete & ~is_revised
+            )
+        return state
+
+    def _estimate_excerpt(
+        self, earlier_frames: Mapping[int, Frame], base: State | None, latest: Version | None
+    ) -> tuple[State, BoolArray]:
+        """Return the estimate, and the buses that it leaves unknown because their search has not ended."""
+        excerpt, system = self._excerpt, self._excerpt.system
+        estimator = self._cache.get_estimator(system) if excerpt.is_whole else Estimator(system, is_exact=False)
+        estimator.max_offline_solve_count = SOLVE_COUNT
+        for area, state in enumerate(() if base is None else split_state(system, base)):
+            estimator.get_area(area).load_start(state)
+        estimator.record_earlier_frames(self._time_us - EARLIER_FRAME_AGE_US, excerpt.select_frames(earlier_frames))
+        frames = excerpt.select_frames(self._frames)
+        estimate = estimate_frames(system, [frames[area] for area in sorted(frames)], self._time_us, estimator)
+        self.round_count, self.unexplained = estimator.round_count, estimator.unexplained_areas
+        has_failed = np.isin(np.arange(len(frames)), estimator.unexplained_areas).repeat(
+            np.diff(system.partition.bus_start)
+        )
+        is_branch_failed = (
+            has_failed[system.grid.branches.from_bus_index] | has_failed[system.grid.branches.to_bus_index]
+        )
+        estimate.buses[has_failed] = estimate.branches[is_branch_failed] = UNKNOWN_CELL
+        withhold_rows(estimate.energized, has_failed)
+        withhold_rows(estimate.breakers, is_branch_failed[system.breakers.branch_index])
+        if (lagging := base if latest is None else excerpt.select_state(latest.state)) is not None:
+            add_lag_variances(estimate, lagging)
+        if base is not None and not excerpt.is_whole:
+            align_angles(system, estimate, base)
+        return estimate, has_failed
+
+
+def encode_areas(system: System, whole: State) -> EncodedAreas:
+    answer = EncodedAreas([], [])
+    for state in split_state(system, whole):
+        keyframe, data = encode_keyframe(state, system.grid.base_mva)
+        answer.keyframes.append(data)
+        answer.deltas.append(encode_delta(keyframe, state))
+    return answer
+
+
+def split_state(system: System, state: State) -> Iterator[State]:
+    """Yield a view of each area."""
+    partition = system.partition
+    sensor_start = system.gateway_sensor_start[partition.gateway_start]
+    rejection_start = np.searchsorted(state.rejections["sensor_index"], sensor_start)
+    row_starts = partition.bus_start, partition.bus_start, partition.branch_start, partition.breaker_start
+    starts = [start.tolist() for start in (*row_starts, rejection_start, find_setting_starts(system, state.settings))]
+    tables = [getattr(state, field.name) for field in fields(State)]
+    for area in range(partition.area_count):
+        yield State(*(table[start[area] : start[area + 1]] for table, start in zip(tables, starts, strict=True)))

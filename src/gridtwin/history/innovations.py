@@ -1,0 +1,216 @@
+"""Finds the readings of a past time that a published version does not reflect, and the buses to estimate again."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, FloatArray, IndexArray, RecordArray
+from gridtwin.estimation.parameters import STEP_SIGMAS
+from gridtwin.history.hindsight import UNKNOWN_CELL, Surroundings, withhold_rows
+from gridtwin.model.frame import NO_AGE_US, Evidence, Frame, QuantityFlag
+from gridtwin.model.gateways import DELIVERY_ALLOWANCE_US
+from gridtwin.model.grid import get_end_buses
+from gridtwin.model.sensors import ELEMENT_TYPES, FIRST_BRANCH_KIND, SETTING_KINDS, SensorKind
+from gridtwin.model.state import (
+    BRANCH_COLUMNS,
+    BUS_COLUMNS,
+    Label,
+    Reason,
+    SettingKind,
+    State,
+    concatenate_records,
+    concatenate_states,
+)
+from gridtwin.model.system import System, list_area_rows
+from gridtwin.model.tables import find_rows, select_rows
+from gridtwin.model.validation import find_element_buses, find_home_buses
+
+HALO_HOP_COUNT = 5
+"""Fitted: an estimate of the buses within this many branches agrees with the whole grid's well inside its edge."""
+MAX_OPTIONAL_COST = 5_000
+AREA_COST = 60
+"""Fitted: in buses. An estimate of that size takes about 0.3 core-seconds."""
+MAX_EXCERPT_SHARE = 0.4
+"""Fitted: a larger excerpt takes longer to build than the whole grid's estimator, which is kept, takes to run."""
+CHANGE_SIGMAS = 6.0
+"""Derived: a reading that is further from a value contradicts it."""
+CONFIRMATION_SIGMAS = 2.0
+"""Fitted: a later version within this of a reading shows the same change."""
+RANK_STEP = 1e9
+"""Exceeds every score, so that operations rank before changes, and changes before possible outliers."""
+
+_LACKS_READING = np.isin(np.arange(256), (Reason.NO_FRAME, Reason.UNOBSERVABLE, Reason.NO_EVIDENCE))
+_IS_USABLE = np.isin(np.arange(256), (Evidence.FRESH, Evidence.OVERRIDE))
+_IS_COMPARED_KIND = np.isin(np.arange(256), np.setdiff1d(range(SensorKind.CURRENT_KA), SensorKind.ANGLE_DEG))
+
+
+def dilate_maxima(end_buses: IndexArray, values: RecordArray, hop_count: int) -> RecordArray:
+    """Return, for each bus, the largest of `values` within `hop_count` branches."""
+    for _ in range(hop_count):
+        ends, values = end_buses[values[end_buses[:, 0]] != values[end_buses[:, 1]]], values.copy()
+        np.maximum.at(values, ends.ravel(), values[ends[:, ::-1]].ravel())
+    return values
+
+
+@dataclass(frozen=True)
+class _Readings:
+    """Fused readings of voltages and powers."""
+
+    cell: IndexArray
+    """An index into a state's bus values, followed by its branch values."""
+    bus: IndexArray
+    value: FloatArray
+    variance: FloatArray
+
+    def get_cells(self, state: State) -> RecordArray:
+        cells, is_on_branch = state.buses.take(self.cell, mode="clip"), self.cell >= state.buses.size
+        cells[is_on_branch] = state.branches.take(self.cell[is_on_branch] - state.buses.size)
+        return cells
+
+    def compute_scores(self, cells: RecordArray) -> FloatArray:
+        """Return each reading's distance from its cell in sigmas, or NaN where that is unknown."""
+        return np.asarray(np.abs(self.value - cells["value"]) / np.sqrt(self.variance + cells["sigma"] ** 2))
+
+
+class Innovations:
+    """Compares the frames of all areas with `base`, the last version before their time."""
+
+    def __init__(self, system: System, frames: Mapping[int, Frame], base: State) -> None:
+        self._system, self._base, self._end_buses = system, base, get_end_buses(system.grid)
+        self._breaker_bus = self._end_buses[system.breakers.branch_index, system.breakers.side]
+        ordered = [frames[area] for area in range(system.partition.area_count)]
+        quantities = concatenate_records([frame.quantities for frame in ordered])
+        self._reports = new = concatenate_records([frame.breakers for frame in ordered])
+        self._is_behind = self._find_lagging_buses(np.concatenate([frame.gateway_age_us for frame in ordered]))
+        # The version withheld these buses although it had the same readings.
+        is_silent = self._is_behind & (base.energized["reason"] == Reason.NO_EVIDENCE)
+        readings = self._list_unfitted_readings(quantities)
+        has_value = np.isfinite(readings.value)
+        self._readings = select_rows(readings, has_value & ~is_silent[readings.bus])
+        self._lost = select_rows(readings, ~has_value)
+        """The readings that `base` has observed, and that have expired or are no longer trusted."""
+
+        old, is_override = base.breakers, new["evidence"] == Evidence.OVERRIDE
+        self._is_operated = new["sensor_position"] != old["last_report_position"]
+        self._is_operated |= is_override != (old["evidence"] == Evidence.OVERRIDE)
+        self._is_operated |= is_override & (new["position"] != old["position"]) & (old["reason"] == Reason.OVERRIDE)
+        self._is_report_lost = ~_IS_USABLE[new["evidence"]] & (old["label"] == Label.OBSERVED)
+        self._is_report_new = (
+            _IS_USABLE[new["evidence"]] & _LACKS_READING[old["reason"]] & ~is_silent[self._breaker_bus]
+        )
+        self._is_certain = self._mark_buses(self._breaker_bus[self._is_operated])
+        """The buses whose evidence has changed in a way that noise cannot cause."""
+        self._is_certain[self._find_moved_settings(quantities)] = True
+
+    def _mark_buses(self, buses: RecordArray) -> BoolArray:
+        return np.bincount(buses, minlength=len(self._base.buses)) > 0
+
+    def _find_lagging_buses(self, gateway_age_us: RecordArray) -> BoolArray:
+        """Return the buses whose gateway has still not reported up to the frames' time."""
+        system, gateways = self._system, np.flatnonzero(gateway_age_us > DELIVERY_ALLOWANCE_US).tolist()
+        if not gateways:
+            return np.zeros(len(system.grid.buses), np.bool_)
+        rows, sensors = list_area_rows(system.gateway_sensor_start, gateways), system.sensors
+        buses = find_home_buses(system.grid, sensors.kind[rows], sensors.element_index[rows], sensors.side[rows])
+        return self._mark_buses(buses)
+
+    def _list_unfitted_readings(self, quantities: RecordArray) -> _Readings:
+        """A reading that `base` has rejected is left out, and so is one that redundant sensors now dispute."""
+        table, base = self._system.quantities, self._base
+        kind, element = table.kind, table.element_index
+        cell = np.where(
+            kind >= FIRST_BRANCH_KIND,
+            base.buses.size + len(BRANCH_COLUMNS) * element + 2 * table.side + (kind & 1),
+            len(BUS_COLUMNS) * element + kind,  # BUS_COLUMNS has the order of the sensor kinds.
+        )
+        cells = concatenate_records([base.buses.ravel(), base.branches.ravel()]).take(cell, mode="clip")
+        readings = _Readings(cell, element, quantities["value"], quantities["variance"])
+        is_lost = (cells["label"] == Label.OBSERVED) & (quantities["flags"] & QuantityFlag.DISPUTED.value == 0)
+        is_unfitted = np.where(np.isnan(readings.value), is_lost, ~(readings.compute_scores(cells) <= STEP_SIGMAS))
+        rows = np.flatnonzero(is_unfitted & _IS_COMPARED_KIND[kind] & (cells["reason"] != Reason.SENSOR_REJECTED))
+        buses = find_home_buses(self._system.grid, kind[rows], element[rows], table.side[rows])
+        return select_rows(readings, rows, bus=buses)
+
+    def _find_moved_settings(self, quantities: RecordArray) -> IndexArray:
+        """Return the buses of the taps, shunts and generators whose reported position is not that of `base`."""
+        table, settings, first_kind = self._system.quantities, self._base.settings, min(SETTING_KINDS)
+        rows = np.flatnonzero((table.kind >= first_kind) & np.isfinite(quantities["value"]))
+        kind, element = table.kind[rows], table.element_index[rows]
+        keys = settings["element_index"] * len(SettingKind) + settings["kind"]
+        source, is_same = find_rows(keys, element * len(SettingKind) + kind - first_kind)
+        is_same[is_same] = settings["reported_value"][source[is_same]] == np.rint(quantities["value"][rows[is_same]])
+        return find_element_buses(self._system.grid, ELEMENT_TYPES[kind[~is_same]], element[~is_same])
+
+    def advance_base(self, elapsed_us: int) -> State:
+        """Return a copy of `base` with the breakers' newest reports, and without the values whose evidence is void."""
+        state, reports = concatenate_states([self._base]), self._reports
+        breakers, is_void = state.breakers, self._is_operated | self._is_report_lost
+        withhold_rows(breakers, is_void, Reason.NO_EVIDENCE)
+        breakers["flags"][is_void], breakers["evidence_age_us"][is_void] = 0, NO_AGE_US
+        age_us = np.minimum(breakers["evidence_age_us"].astype(np.int64) + elapsed_us, NO_AGE_US)
+        breakers["evidence_age_us"] = np.where(breakers["label"] == Label.OBSERVED, reports["evidence_age_us"], age_us)
+        breakers["last_report_time_us"], breakers["evidence"] = reports["last_report_time_us"], reports["evidence"]
+        breakers["last_report_position"] = reports["sensor_position"]
+        state.branches[self._system.breakers.branch_index[self._is_operated]] = UNKNOWN_CELL
+        is_on_bus, lost_cell = (
+            self._lost.cell < state.buses.size,
+            (np.nan, np.nan, Label.UNKNOWN, Reason.NO_EVIDENCE, 0),
+        )
+        rows, columns = np.divmod(self._lost.cell[~is_on_bus] - state.buses.size, len(BRANCH_COLUMNS))
+        state.buses.ravel()[self._lost.cell[is_on_bus]] = state.branches[rows, columns] = lost_cell
+        state.branches[rows, BRANCH_COLUMNS.index("loading_percent")] = lost_cell
+        return state
+
+    def find_unseen_buses(self, versions: Surroundings) -> BoolArray:
+        """Return the buses whose gateway `base` and an adjacent version lacked, or with a position that none had."""
+
+        def find_unheard_buses(version: State) -> BoolArray:
+            is_found = self._mark_buses(self._readings.bus[_LACKS_READING[self._readings.get_cells(version)["reason"]]])
+            is_found[self._breaker_bus[self._is_report_new]] = True
+            is_heard = ~_LACKS_READING[version.breakers["reason"]] | self._is_behind[self._breaker_bus]
+            is_heard &= _IS_USABLE[version.breakers["evidence"]]
+            is_found[self._breaker_bus[is_heard]] = False
+            return is_found
+
+        is_found, is_brief = find_unheard_buses(self._base), self._is_operated & bool(versions.later)
+        if adjacent := [*versions.earlier[:1], *versions.later[:1]]:
+            is_found &= np.any([find_unheard_buses(version) for version in adjacent], axis=0)
+        for version in versions.later:
+            is_brief &= self._reports["sensor_position"] != version.breakers["last_report_position"]
+        return is_found | self._mark_buses(self._breaker_bus[is_brief])
+
+    def find_changed_buses(self, later_versions: Sequence[State]) -> BoolArray:
+        """Return the buses at which `base` is obsolete. `later_versions` tell a change from an outlier."""
+        readings = self._readings
+        scores = [readings.compute_scores(readings.get_cells(version)) for version in later_versions]
+        is_changed = readings.compute_scores(readings.get_cells(self._base)) > CHANGE_SIGMAS
+        is_changed &= np.fmin.reduce(scores, initial=np.inf) < CONFIRMATION_SIGMAS
+        return self._is_certain | self._mark_buses(readings.bus[is_changed])
+
+    def find_revised_buses(self, estimate: State) -> BoolArray:
+        """Return the buses at which `estimate` rests on other evidence than `base`."""
+        cells = self._readings.get_cells(estimate)
+        is_adopted = (cells["label"] == Label.OBSERVED) & (self._readings.compute_scores(cells) <= STEP_SIGMAS)
+        breaker_buses = self._breaker_bus[self._is_report_new | self._is_report_lost]
+        return self._is_certain | self._mark_buses(np.r_[self._readings.bus[is_adopted], self._lost.bus, breaker_buses])
+
+    def select_buses(self, is_unseen: BoolArray, is_changed: BoolArray) -> BoolArray:
+        """Return the surroundings of `is_unseen` and, within MAX_OPTIONAL_COST, of the largest other innovations."""
+        partition, priorities = self._system.partition, np.zeros(len(is_unseen))
+        if len(is_unseen) + AREA_COST * partition.area_count <= MAX_OPTIONAL_COST:
+            return np.ones(len(is_unseen), np.bool_)
+        cells = self._readings.get_cells(self._base)
+        scores = np.nan_to_num(self._readings.compute_scores(cells)) + _LACKS_READING[cells["reason"]] * CHANGE_SIGMAS
+        priorities[np.r_[self._lost.bus, self._breaker_bus[self._is_report_new | self._is_report_lost]]] = CHANGE_SIGMAS
+        np.maximum.at(priorities, self._readings.bus, np.minimum(scores, RANK_STEP / 2) * (scores >= CHANGE_SIGMAS))
+        priorities += RANK_STEP * is_changed + RANK_STEP * self._is_certain
+        ranks, candidates = np.zeros(len(priorities), np.int32), np.flatnonzero(priorities)
+        ranks[candidates[np.argsort(priorities[candidates], kind="stable")]] = 1 + np.arange(len(candidates))
+        ranks[is_unseen] = top_rank = len(candidates) + 1
+        ranks = dilate_maxima(self._end_buses, ranks, HALO_HOP_COUNT)
+        costs = np.bincount(ranks, minlength=top_rank + 1)
+        costs += AREA_COST * np.bincount(np.maximum.reduceat(ranks, partition.bus_start[:-1]), minlength=top_rank + 1)
+        affordable_count = np.count_nonzero(np.cumsum(costs[top_rank - 1 : 0 : -1]) <= MAX_OPTIONAL_COST)
+        is_selected: BoolArray = ranks >= top_rank - affordable_count
+        return is_selected | bool(is_selected.mean() > MAX_EXCERPT_SHARE)

@@ -1,0 +1,106 @@
+"""Joins a published version and a new estimate of a part of it into one state whose buses balance and ties agree.
+
+The version rests on a series of frames and on finished searches, so it prevails wherever the two differ, unless the
+estimate has adopted a newer reading there. They are joined only across branches on which they agree.
+"""
+
+import numpy as np
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components
+
+from gridtwin.arrays import BoolArray, IndexArray, RecordArray
+from gridtwin.history.hindsight import ANGLE_COLUMN, UNKNOWN_CELL
+from gridtwin.model.grid import get_end_buses
+from gridtwin.model.state import Label, Reason, State
+from gridtwin.model.system import System
+
+DIFFERENCE_SIGMAS = 3.0
+"""Derived: two estimates from mostly the same readings differ by less than their sigmas."""
+MAX_SIGMA_RATIO = 2.0
+"""Fitted: a sigma that is this much wider than the version's has lost the support of some readings."""
+
+
+def _label_components(end_buses: IndexArray, is_joining: BoolArray, bus_count: int) -> IndexArray:
+    pairs = end_buses[is_joining].T
+    graph = coo_array((np.ones(pairs.shape[1], np.bool_), tuple(pairs)), shape=(bus_count, bus_count))
+    return np.asarray(connected_components(graph, directed=False)[1])
+
+
+def align_angles(system: System, estimate: State, base: State) -> None:
+    """Rotate each connected part of `estimate`, in place, to the angles of `base`."""
+    angles, old = estimate.buses[:, ANGLE_COLUMN], base.buses[:, ANGLE_COLUMN]
+    end_buses, is_known = get_end_buses(system.grid), angles["label"] != Label.UNKNOWN
+    is_joining = is_known[end_buses].all(axis=1) & (estimate.branches["reason"][:, :4] != Reason.BREAKER_OPEN).all(
+        axis=1
+    )
+    components = _label_components(end_buses, is_joining, len(angles))
+    phasors = np.exp(1j * np.radians(old["value"] - angles["value"]))
+    is_shared = np.isfinite(phasors)
+
+    def compute_means(values: RecordArray) -> RecordArray:
+        sums, counts = (np.bincount(components, np.where(is_shared, item, 0)) for item in (values, 1))
+        return np.asarray((sums / np.where(counts > 0, counts, np.nan))[components])
+
+    rotation = np.angle(compute_means(phasors.real) + 1j * compute_means(phasors.imag))
+    scatter_deg = np.degrees(np.angle(phasors * np.exp(-1j * rotation)))
+    angles["value"] = (angles["value"] + np.degrees(rotation) + 180) % 360 - 180
+    angles["sigma"] = np.sqrt(
+        np.fmax(old["sigma"] ** 2, angles["sigma"] ** 2 + compute_means(old["sigma"] ** 2))
+        + compute_means(scatter_deg**2)
+    )
+    angles[is_known & np.isnan(rotation)] = (np.nan, np.nan, Label.UNKNOWN, Reason.NO_ANGLE_REFERENCE, 0)
+
+
+def _find_differences(new: RecordArray, old: RecordArray) -> BoolArray:
+    distance = np.abs(new["value"] - old["value"])
+    is_close = distance <= DIFFERENCE_SIGMAS * np.minimum(new["sigma"], old["sigma"])
+    is_close &= new["sigma"] <= MAX_SIGMA_RATIO * old["sigma"]
+    return np.asarray((~is_close & ((new["label"] != Label.UNKNOWN) | (old["label"] != Label.UNKNOWN))).any(axis=1))
+
+
+def merge_states(
+    system: System, estimate: State, base: State, is_revised: BoolArray, is_fixed: BoolArray
+) -> tuple[BoolArray, BoolArray]:
+    """Put the rows of `base` into `estimate` where it prevails. Return the buses and branches that keep their estimate.
+
+    Args:
+        is_revised: The buses at which the estimate has newer evidence.
+        is_fixed: The buses at which `base` prevails in any case.
+    """
+    end_buses, is_zero_injection = get_end_buses(system.grid), system.grid.buses.is_zero_injection
+    is_different = _find_differences(estimate.branches[:, :4], base.branches[:, :4])
+    is_different[system.breakers.branch_index[estimate.breakers["position"] != base.breakers["position"]]] = True
+    is_bus_different = _find_differences(*(np.delete(s.buses, ANGLE_COLUMN, axis=1) for s in (estimate, base)))
+    is_bus_different |= estimate.energized["value"] != base.energized["value"]
+    is_bus_different[end_buses[is_different]] = True
+    end_areas = np.searchsorted(system.partition.bus_start, end_buses, side="right")
+    # A tie must fit the voltages at both ends, and a bus without injection cannot absorb a difference.
+    is_rigid = (end_areas[:, 0] != end_areas[:, 1]) | is_zero_injection[end_buses].all(axis=1) | is_different
+    is_joining = is_rigid | is_bus_different[end_buses].all(axis=1)
+    components = _label_components(end_buses, is_joining & ~is_fixed[end_buses].any(axis=1), len(is_revised))
+    is_bus_different[end_buses[is_rigid & is_fixed[end_buses].any(axis=1)]] = True
+    is_kept = (np.bincount(components, is_revised) > 0) | (np.bincount(components, is_bus_different) == 0)
+    is_bus_kept = is_kept[components] & ~is_fixed
+    is_end_kept = is_bus_kept[end_buses]
+    is_branch_kept = np.where(is_zero_injection[end_buses[:, 1]], is_end_kept[:, 1], is_end_kept[:, 0])
+    is_seam = is_end_kept[:, 0] != is_end_kept[:, 1]
+    is_branch_kept |= is_seam & is_rigid
+
+    changes = (estimate.branches["value"] - base.branches["value"])[:, :4].reshape(-1, 2, 2)
+    changes *= (is_branch_kept[:, None].astype(np.int8) - is_end_kept)[..., None]
+    changes[is_rigid | ~is_seam] = 0.0
+    is_breaker_kept = is_branch_kept[system.breakers.branch_index]
+    for name, mask in (
+        ("buses", is_bus_kept),
+        ("energized", is_bus_kept),
+        ("branches", is_branch_kept),
+        ("breakers", is_breaker_kept),
+    ):
+        getattr(estimate, name)[~mask] = getattr(base, name)[~mask]
+    estimate.branches[is_seam & is_rigid] = UNKNOWN_CELL
+    injections = estimate.buses[:, 2:]
+    for part in range(2):
+        change = np.bincount(end_buses.ravel(), np.nan_to_num(changes[..., part]).ravel(), len(injections))
+        injections["value"][:, part] += change
+        injections["sigma"][:, part] = np.hypot(injections["sigma"][:, part], change / 2)
+    return is_bus_kept, is_branch_kept

@@ -1,0 +1,174 @@
+"""A past state is its base version, revised around the readings that the version does not reflect."""
+
+import copy
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from gridtwin.errors import InvalidInputError
+from gridtwin.history.estimator import VERSION_OFFSETS_US, EstimatorCache, PastEstimate, Version, encode_areas
+from gridtwin.history.lag_variance import add_lag_variances
+from gridtwin.model.grid import get_end_buses
+from gridtwin.model.sensors import Position, SensorKind
+from gridtwin.model.state import Label, Reason, create_unknown_state
+from gridtwin.verification.check_state import Observable, StateChecker
+from gridtwin.verification.summary import Findings
+from tests.estimation.support import create_case
+
+BRANCH = 3
+
+
+def create_versions(case, base, earlier=None, later=None):
+    """The base is 50 ms old. The versions on each side equal it, unless that side is given."""
+    states = [
+        base if offset_us == 0 else (earlier if offset_us < 0 else later) or base for offset_us in VERSION_OFFSETS_US
+    ]
+    times_us = [case.as_of_us + offset_us - 50_000 for offset_us in VERSION_OFFSETS_US]
+    return list(map(Version, times_us, states))
+
+
+def create_estimate(case, versions=None, cache=None):
+    frames = dict(enumerate(case.get_frames()))
+    return PastEstimate(case.system, case.as_of_us, frames, versions or [None] * len(VERSION_OFFSETS_US), cache)
+
+
+def check_state(case, state):
+    """No flow is false, every label is valid, buses balance and ties agree."""
+    findings, system = Findings(), case.system
+    StateChecker(system, findings).check(state, Observable(system, np.ones(len(system.sensors), bool)), "")
+    assert not findings.examples
+    flows = state.branches[:, :4]
+    errors_mw = np.abs(flows["value"] - case.branch_truth[:, :4])
+    assert errors_mw[errors_mw > 6 * flows["sigma"] + 0.01].tolist() == []
+
+
+@pytest.fixture
+def small_budget(monkeypatch):
+    """The grid no longer fits into the budget, so that only excerpts are estimated."""
+    monkeypatch.setattr("gridtwin.history.innovations.MAX_OPTIONAL_COST", 45)
+    monkeypatch.setattr("gridtwin.history.innovations.AREA_COST", 0)
+    monkeypatch.setattr("gridtwin.history.innovations.HALO_HOP_COUNT", 2)
+    monkeypatch.setattr("gridtwin.history.innovations.MAX_EXCERPT_SHARE", 1.0)
+
+
+def test_an_earlier_query_and_a_failed_one_leave_no_trace(small_system):
+    cache, case = EstimatorCache(), create_case(small_system)
+
+    def encode_case(item):
+        return encode_areas(small_system, create_estimate(item, cache=cache).compute_state({}))
+
+    first = encode_case(case)
+    other = create_case(small_system, seed=1, time_s=1.0)
+    other.value[other.find_sensors([SensorKind.P_FLOW_MW], [3, 40])] += 200.0
+    assert encode_case(other) != first
+    frames = dict(enumerate(case.get_frames()))
+    frames[3] = replace(frames[3], quantities=frames[3].quantities[1:])
+    with pytest.raises(InvalidInputError, match="area=3"):
+        PastEstimate(small_system, case.as_of_us, frames, [None], cache).compute_state({})
+    assert encode_case(case) == first
+
+
+def test_without_a_version_the_whole_grid_is_estimated(small_system):
+    case = create_case(small_system)
+    state, exact = create_estimate(case).compute_state({}).branches, case.estimate().branches
+    assert (np.abs(state["value"] - exact["value"]) <= state["sigma"] + 0.02).all()
+    assert np.array_equal(state["label"], exact["label"])
+
+
+def test_an_area_whose_search_exceeds_the_budget_is_unknown_or_keeps_its_version(small_system, monkeypatch):
+    case = create_case(small_system)
+    case.value[case.find_sensors([SensorKind.P_FLOW_MW], [BRANCH])] += 200.0
+    base = create_estimate(case).compute_state({})
+    assert np.isfinite(base.buses["value"][:, 0]).all()
+    monkeypatch.setattr("gridtwin.history.estimator.SOLVE_COUNT", 1)
+    state = create_estimate(case).compute_state({})
+    assert state.branches["label"][BRANCH, 0] == Label.UNKNOWN
+    assert state.branches["label"].any()
+    check_state(case, state)
+    state = create_estimate(case, create_versions(case, base)).compute_state({})
+    assert state.branches["value"][BRANCH, 0] == base.branches["value"][BRANCH, 0]
+    assert np.array_equal(state.rejections["sensor_index"], base.rejections["sensor_index"])
+    check_state(case, state)
+
+
+def test_a_version_that_fits_the_readings_needs_no_estimate(small_system, small_budget):
+    case = create_case(small_system)
+    base = case.estimate()
+    estimate = create_estimate(case, create_versions(case, base))
+    assert estimate.areas == []
+    state = estimate.compute_state({})
+    for name in ("value", "sigma", "label"):
+        np.testing.assert_array_equal(state.branches[name], base.branches[name])
+
+
+def test_a_trip_after_the_base_is_estimated_in_an_excerpt(small_system, small_budget):
+    base, case = create_case(small_system).estimate(), create_case(small_system, open_ends=[(BRANCH, 0), (BRANCH, 1)])
+    versions = create_versions(case, base, later=case.estimate())
+    original = copy.deepcopy(versions)
+    state = create_estimate(case, versions).compute_state({})
+    assert state.branches[["value", "reason"]][BRANCH, 0].tolist() == (0, Reason.BREAKER_OPEN)
+    assert (state.breakers["position"][small_system.breakers.branch_index == BRANCH] == Position.OPEN).all()
+    assert (state.branches["value"][:, 0] == base.branches["value"][:, 0]).mean() > 0.5
+    assert (state.branches["label"] != Label.UNKNOWN).mean() > 0.9
+    buses = get_end_buses(small_system.grid)[BRANCH]
+    assert (np.abs(state.buses["value"] - case.bus_truth) < 4 * state.buses["sigma"] + 1e-3)[buses].all()
+    check_state(case, state)
+    np.testing.assert_array_equal(versions[0].state.branches["value"], original[0].state.branches["value"])
+
+
+def test_a_trip_beyond_the_budget_is_not_shown_as_closed(small_system, small_budget, monkeypatch):
+    monkeypatch.setattr("gridtwin.history.innovations.MAX_OPTIONAL_COST", 0)
+    base, case = create_case(small_system).estimate(), create_case(small_system, open_ends=[(BRANCH, 0), (BRANCH, 1)])
+    estimate = create_estimate(case, create_versions(case, base, later=case.estimate()))
+    state = estimate.compute_state({})
+    assert estimate.areas == []
+    assert not state.breakers["label"][small_system.breakers.branch_index == BRANCH].any()
+    check_state(case, state)
+
+
+def test_a_brief_trip_that_no_version_saw_is_estimated_beyond_the_budget(small_system, monkeypatch):
+    monkeypatch.setattr("gridtwin.history.innovations.MAX_OPTIONAL_COST", 0)
+    base, case = create_case(small_system).estimate(), create_case(small_system, open_ends=[(BRANCH, 0), (BRANCH, 1)])
+    state = create_estimate(case, create_versions(case, base)).compute_state({})
+    assert state.branches[["value", "reason"]][BRANCH, 0].tolist() == (0, Reason.BREAKER_OPEN)
+    assert (state.breakers["position"][small_system.breakers.branch_index == BRANCH] == Position.OPEN).all()
+
+
+def test_replayed_readings_fill_an_outage_and_take_the_lag_of_another_version(small_system, small_budget):
+    case = create_case(small_system)
+    latest = case.estimate()
+    outage = create_unknown_state(len(latest.buses), len(latest.branches), len(latest.breakers))
+    estimate = create_estimate(case, create_versions(case, outage))
+    assert estimate.needs_lag_variances
+    plain = estimate.compute_state({})
+    assert np.array_equal(plain.branches["label"], latest.branches["label"])
+    check_state(case, plain)
+    latest.buses["sigma"] *= 4
+    lagging = estimate.compute_state({}, Version(2 * case.as_of_us, latest))
+    assert np.median(lagging.buses["sigma"][:, 0] / plain.buses["sigma"][:, 0]) == pytest.approx(4.0, rel=0.1)
+
+
+def test_a_value_is_not_observed_once_its_reading_is_unusable(small_system, small_budget, monkeypatch):
+    monkeypatch.setattr("gridtwin.history.innovations.MAX_OPTIONAL_COST", 0)
+    case = create_case(small_system)
+    base, frames = case.estimate(), dict(enumerate(case.get_frames()))
+    frames[0].quantities["value"] = np.nan
+    frames[0].breakers["evidence"] = 0
+    state = PastEstimate(small_system, case.as_of_us, frames, create_versions(case, base)).compute_state({})
+    voltages = state.buses[: small_system.partition.bus_start[1], 0]
+    assert not (voltages["label"] == Label.OBSERVED).any()
+    assert (voltages["reason"] == Reason.NO_EVIDENCE).any()
+    assert not state.breakers["label"][: small_system.partition.breaker_start[1]].any()
+
+
+def test_lag_variances_are_adopted_but_not_the_uncertainty_that_late_readings_removed(small_system):
+    past = create_case(small_system).estimate()
+    past.buses["sigma"][:, 2], past.buses["sigma"][0, 2] = 0.3, 0.0
+    published = copy.deepcopy(past)
+    published.buses["sigma"][:, 2] = 0.5
+    published.buses["sigma"][1:4, 2] = 50.0, np.nan, 0.1
+    branch_sigmas = past.branches["sigma"].copy()
+    add_lag_variances(past, published)
+    np.testing.assert_allclose(past.buses["sigma"][:5, 2], [0.0, 0.5, 0.5, 0.3, 0.5], rtol=1e-6)
+    np.testing.assert_allclose(past.branches["sigma"], branch_sigmas, rtol=1e-6)
