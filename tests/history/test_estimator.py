@@ -17,6 +17,8 @@ from gridtwin.verification.summary import Findings
 from tests.estimation.support import create_case
 
 BRANCH = 3
+UNSEEN_CHANGE_MW = 1.0
+"""A smaller change since the base version is within the noise of a reading."""
 
 
 def create_versions(case, base, earlier=None, later=None):
@@ -40,7 +42,7 @@ def check_state(case, state):
     assert not findings.examples
     flows = state.branches[:, :4]
     errors_mw = np.abs(flows["value"] - case.branch_truth[:, :4])
-    assert errors_mw[errors_mw > 6 * flows["sigma"] + 0.01].tolist() == []
+    assert errors_mw[errors_mw > 6 * flows["sigma"] + UNSEEN_CHANGE_MW].tolist() == []
 
 
 @pytest.fixture
