@@ -88,8 +88,7 @@ def test_a_rejected_sensor_keeps_its_time_moves_with_its_area_and_returns_when_r
         assert state.rejections["sensor_index"].tolist() == sensors.tolist()
         assert (state.rejections["since_us"] == case.as_of_us - 100_000 * step).all()
         assert step == 0 or estimator.round_count == 1
-    for time_s in (0.4, 0.5):  # The search that readmits a sensor is deferred by one attempt.
-        state = create_case(system, time_s=time_s).estimate(estimator, is_live=True)
+    state = create_case(system, time_s=0.4).estimate(estimator, is_live=True)
     assert len(state.rejections) == 0
     assert (state.branches["label"][system.sensors.element_index[sensors], 0] == Label.OBSERVED).all()
 

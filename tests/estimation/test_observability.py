@@ -267,3 +267,11 @@ def test_screening_blames_a_bus_without_a_solution_and_not_its_area(monkeypatch)
     assert worst_rows[0] == 2 * bus + 1
     assert state.buses["label"][bus, 0] == Label.UNKNOWN
     assert get_coverage(state) > 0.95
+
+
+def test_a_flat_start_converges_with_injections_only_in_many_areas_of_the_largest_grid():
+    case = create_plan_case("case_ACTIVSg70k", "injections", 546)
+    state = case.estimate()
+    assert (flatten_state(state, "label") != Label.UNKNOWN).all()
+    assert len(state.rejections) == 0
+    assert get_errors(case, state).max() < 6

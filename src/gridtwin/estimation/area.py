@@ -9,7 +9,7 @@ from gridtwin.estimation.explanations.conflicts import ConflictTimer
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.explainer import Budget, Explainer, Urgency
 from gridtwin.estimation.explanations.region import RegionBuilder
-from gridtwin.estimation.explanations.screening import MAX_TRUSTED_SIGMAS, Screening
+from gridtwin.estimation.explanations.screening import Screening
 from gridtwin.estimation.measurements import facts, readings, steps
 from gridtwin.estimation.measurements.bursts import BurstFilter
 from gridtwin.estimation.measurements.expiry import expire_silent_gateways
@@ -20,7 +20,7 @@ from gridtwin.estimation.network import breakers, islands, layout, physics, repo
 from gridtwin.estimation.network.layout import Structure
 from gridtwin.estimation.network.snapshot import TableSnapshot
 from gridtwin.estimation.network.tables import TableBuilder, set_branch_parameters
-from gridtwin.estimation.parameters import LATE_GATEWAY_AGE_US, MISFIT_SIGMAS, URGENT_SIGMAS
+from gridtwin.estimation.parameters import LATE_GATEWAY_AGE_US, MAX_TRUSTED_SIGMAS, MISFIT_SIGMAS, URGENT_SIGMAS
 from gridtwin.estimation.publication import relaxation
 from gridtwin.estimation.publication.settings import SettingLabeller
 from gridtwin.estimation.publication.states import StateBuilder
@@ -185,6 +185,7 @@ class Area:
             if is_needed:
                 self.explainer.request_challenge()
         if has_returned:
+            residuals.readmit_returned_readings(tables, as_of_us - self._elapsed_us)
             self.explainer.request_challenge()
         is_needed |= self._apply_conclusion()
         is_needed |= self._relaxation.restore_branches(as_of_us, tie_table, is_live)
@@ -413,8 +414,9 @@ class Area:
             may_search = current.can_search and current.remaining_count > UNSETTLED_ROUND_COUNT
             if self.wants_evidence and not current.is_live and may_search:
                 change = Change.SEARCH
-        # Half a step ends between two points that full steps alternate between.
-        is_stalled = current.index > 1 and not is_converged and error > 0.5 * self._previous_error
+        # Half a step ends between two points that full steps alternate between. While a flat start approaches, it
+        # would leave the two ends of a tie with different linearizations.
+        is_stalled = is_near and current.index > 1 and not is_converged and error > 0.5 * self._previous_error
         self._previous_error = error
         self._step_fraction = 0.5 if is_stalled else 1.0
         return change if current.remaining_count > 0 else Change.NONE
@@ -478,6 +480,7 @@ class Area:
         residuals.score_rows(tables, self._scores)
         residuals.mark_outliers(tables, structure, False)
         residuals.retest_outliers(tables, 0)
+        residuals.readmit_returned_readings(tables, 0)
         residuals.corroborate_currents(tables, structure, False)
         relaxation.count_evidence(tables, tie_table)
         relaxation.count_undetermined_rows(tables)

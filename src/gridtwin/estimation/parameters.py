@@ -248,6 +248,73 @@ MISFIT_RETRY_US = 3_000_000
 MAX_NEW_SEARCH_COUNT = 12
 """Fitted: about as many short searches end in a worker's idle time between two versions."""
 
+# Residuals of the whole grid's solve, and an area's screening.
+
+READMISSION_SIGMAS = 4.0
+"""Derived: below the 5 sigma of SENSOR_COST, so that a reading at the limit does not alternate."""
+MAX_CHECK_VARIANCE_RATIO = 3.0
+"""Derived: an estimate with more than this multiple of a reading's variance would readmit an error of 8 sigma."""
+CRITICAL_REDUNDANCY = 1e-3
+"""Derived: with less, an error of 180 sigma, which is more than a typical value, starts no search."""
+MIN_CONSTRAINT_REDUNDANCY = 1e-5
+"""Derived: the same for a zero injection, whose sigma is a tenth of a sensor's or less."""
+MAX_OUTLIERS_PER_PASS = 24
+"""Fitted: bounds the rank-one updates of one factorization."""
+MIN_OUTLIER_SCORE_RATIO = 1e-2
+"""Fitted: a score below this share of the largest may be an error of the linearization."""
+RIVAL_SHARE = 0.3
+GROSS_MARGIN_RATIO = 0.1
+"""Fitted: a gross error distorts the point, so that its gains are this inexact: for an unused and a used reading."""
+CURRENT_ROOT_SIGMAS = 4.0
+"""Fitted: the other readings must contradict a current's second solution by this many sigmas."""
+SCREENING_DAMPING = 0.3
+"""Fitted: in units of the pivot threshold. A damped step is the shortest one where the readings leave a choice."""
+MAX_SCREENING_ITERATION_COUNT = 10
+"""Fitted: a flat start takes about half as many."""
+SCREENING_TOLERANCE_SIGMAS = 0.5
+"""Fitted: the whole grid's solve takes at least one more step."""
+QUIET_RESIDUAL_SIGMAS = 4.0
+"""Derived: a smaller residual reaches SEARCH_SIGMAS only at a redundancy below one half, as the next solve shows."""
+MAX_TRUSTED_SIGMAS = 50.0
+"""Fitted: a larger residual or linearization error would distort the neighbours."""
+MAX_VOLTAGE_DEVIATION_PU = 0.65
+"""Derived: no energized bus is further from 1 per unit, and a false solution often is."""
+
+# The lag term of the sigmas. journal/sigma-calibration.md has the fits.
+
+NOISE_MARGINS = (0.4, 0.4, 0.2)
+VOLATILITY_GAINS_PER_S = (0.9, 2.1, 2.7)
+DEVIATION_GAINS_PER_S = (0.6, 1.35, 2.3)
+AREA_GAINS_PER_S = (0.55, 0.45, 0.45)
+MAX_AREA_RATIOS = (1e4, 20.0, 20.0)
+"""Fitted: each for angles, for most values, and for active flows, whose errors have long tails. The last is the most
+that one row's squared deviation, in its variance, adds to the mean of its area."""
+AREA_NOISE_MARGIN = 0.1
+VOLATILITY_TIME_S = 5.0
+INTERVAL_GAIN = 1.2
+"""Fitted, with the gains above."""
+PROMPT_AGE_S = 1.2
+"""Derived: the mean age of readings that are reported every 2 s and flushed promptly, with a margin of 0.2 s."""
+SLOW_LIMIT_GAIN_PER_S = 30.0
+SLOW_VARIANCE_GAIN_PER_S = 2.5
+"""Fitted. Older readings come from slow scans or flushes, which delay larger changes too. Those count as volatility,
+and add to the tails of angles and active flows."""
+MAX_ANGLE_CHANGE_RAD = 0.01
+"""Fitted: a larger change between two estimates comes from a new reference or a switching event."""
+FAULT_VARIANCE_RATIO = 0.7
+SATURATING_REJECTED_SHARE = 0.0015
+"""Fitted: where many sensors are rejected, others have faults that are still too small to detect, so variances grow."""
+MAX_LAG_SIGMAS = 4.0
+"""Fitted, in sensor sigmas. Larger movements come from a changing explanation, which has its own sigmas."""
+TYPICAL_VOLTAGE_SIGMA = 0.002
+"""Derived: the field conditions' noise."""
+MISFIT_MARGIN_SIGMAS = 2.5
+MISFIT_TIME_S = 1.3
+MISFIT_GAINS = (20.0, 6.0, 25.0)
+MAX_MISFIT_FACTOR = 5.0
+"""Fitted, for voltages, injections and flows. An area's residuals show only a small part of what wrong parameters and
+readings of different ages do to its estimate, so its variances grow faster than the ratio of squares to freedom."""
+
 # Observability. See journal/observability.md.
 
 RANK_PIVOT_RATIO = 0.01
@@ -269,5 +336,18 @@ MIN_CORRELATION = 0.95
 """Fitted: flows that are correlated this much, as in series, share one test."""
 MAX_TEST_COUNT = 32
 """Bounds the work of one area in one round. The flows are tested in descending order of weakness."""
+RETRY_INTERVAL_US = 1_000_000
+STEADY_RETRY_INTERVAL_US = 10_000_000
+"""Fitted: relaxed branches regain their equations this often, for RETURN_DURATION_US after a change and later. The
+cause may have been transient, but a retry can withhold nearby values for a version."""
+MIN_RESTORATION_INTERVAL_US = 250_000
+"""Fitted: a returning gateway adds evidence in every live attempt, for as long as its sensors' period."""
+RETURN_DURATION_US = 2_000_000
+"""Derived: periodic sensors have all reported this long after an outage."""
+MIN_RETURNED_SHARE = 0.8
+"""Fitted: of a returning gateway's power readings. With fewer, its unmeasured branches are relaxed in advance."""
+WEAK_VOLTAGE_SIGMA = 0.003
+COARSE_FLOW_SIGMAS = 5.0
+"""Fitted: in per unit or radians, and in the area's typical sensor sigmas. Less certain values may rest on losses."""
 MIN_MEASURED_SHARE = 0.25
 """Fitted: of an area's branches. With fewer flow readings, an isolated solve sends arbitrary power through the ties."""

@@ -19,19 +19,21 @@ from gridtwin.estimation.compilation import (
 from gridtwin.estimation.measurements.facts import get_drift_variance
 from gridtwin.estimation.measurements.readings import is_current_large, is_determined, is_usable
 from gridtwin.estimation.network.layout import DISCOUNTED, REJECTED, Structure, Tables
-from gridtwin.estimation.parameters import MARGIN, REFRESH_US, SEARCH_SIGMAS
+from gridtwin.estimation.parameters import (
+    CRITICAL_REDUNDANCY,
+    CURRENT_ROOT_SIGMAS,
+    GROSS_MARGIN_RATIO,
+    MARGIN,
+    MAX_CHECK_VARIANCE_RATIO,
+    MAX_OUTLIERS_PER_PASS,
+    MIN_CONSTRAINT_REDUNDANCY,
+    MIN_OUTLIER_SCORE_RATIO,
+    READMISSION_SIGMAS,
+    REFRESH_US,
+    RIVAL_SHARE,
+    SEARCH_SIGMAS,
+)
 from gridtwin.estimation.solver.sparse import multiply_covariance
-
-READMISSION_SIGMAS = 4.0
-MIN_REDUNDANCY = 1e-3
-"""A reading is critical if its residual shows less than this fraction of its error."""
-MAX_OUTLIERS_PER_PASS = 24
-MIN_SCORE_RATIO = 1e-2
-"""A score below this share of the largest may be an error of the linearization."""
-RIVAL_SHARE = 0.3
-GROSS_MARGIN_RATIO = 0.1
-"""A gross error distorts the point, so that its gains are this inexact: for an unused and for a used reading."""
-MIN_ROOT_SIGMAS = 4.0
 
 
 @compile_helper
@@ -41,7 +43,7 @@ def _compute_score(tables: Tables, index: int) -> float:
     redundancy = 1 - row.weight * row.variance
     if row.residual**2 * row.weight < SEARCH_SIGMAS**2 * redundancy:
         return 0.0
-    if redundancy < (MIN_REDUNDANCY if row.reading_weight > 0 else 1e-5):
+    if redundancy < (CRITICAL_REDUNDANCY if row.reading_weight > 0 else MIN_CONSTRAINT_REDUNDANCY):
         return 0.0
     redundancy += tables.variance_error[0] * (1 - redundancy) + row.weight * tables.doubts[index].parameter_variance
     score = row.residual**2 * row.weight / (redundancy * (1 + row.reading_weight * get_drift_variance(tables, index)))
@@ -103,7 +105,7 @@ def mark_outliers(tables: Tables, structure: Structure, is_global_only: bool) ->
         is_global = best < 2 * tables.injection_start and best % 2 == 0
         if scores[best] <= min_score or (is_global_only and not is_global):
             break
-        min_score = max(min_score, MIN_SCORE_RATIO * scores[best])
+        min_score = max(min_score, MIN_OUTLIER_SCORE_RATIO * scores[best])
         worst, column = rows[best], columns[step]
         selector[best] = 1.0
         multiply_covariance(structure, selector, column)
@@ -118,7 +120,7 @@ def mark_outliers(tables: Tables, structure: Structure, is_global_only: bool) ->
         _mark_outlier(tables, best, abs(normalized * scale / worst.weight))
         for index in range(row_count):
             row = rows[index]
-            gross_error = abs(row.residual) / max(1 - row.weight * row.variance, MIN_REDUNDANCY)
+            gross_error = abs(row.residual) / max(1 - row.weight * row.variance, CRITICAL_REDUNDANCY)
             column[index] *= scale
             row.residual += column[index] * normalized
             row.variance += column[index] ** 2
@@ -142,12 +144,34 @@ def retest_outliers(tables: Tables, elapsed_us: int) -> bool:
             is_consistent = row.residual**2 < READMISSION_SIGMAS**2 * (
                 1 / row.reading_weight + spread + doubt.parameter_variance
             )
-            is_checked = spread < max(3 / row.reading_weight, (doubt.gross_error / 8) ** 2) or not is_consistent
+            is_checked = (
+                spread
+                < max(
+                    MAX_CHECK_VARIANCE_RATIO / row.reading_weight, (doubt.gross_error / (2 * READMISSION_SIGMAS)) ** 2
+                )
+                or not is_consistent
+            )
             doubt.is_excused &= row.is_stale
         doubt.unchecked_us = 0 if is_checked else min(doubt.unchecked_us + elapsed_us, REFRESH_US)
         if (is_checked and is_consistent) or doubt.unchecked_us == REFRESH_US:
             doubt.is_outlier, is_changed = False, True
     return is_changed
+
+
+@compile_entry
+def readmit_returned_readings(tables: Tables, since_us: int) -> None:
+    """Lift the conclusion's rejection of each reading that has stepped to an estimate which can check it.
+
+    Only steps that are newer than `since_us` count.
+    """
+    for index in range(2 * tables.link_start):
+        doubt, row, fact = tables.doubts[index], tables.rows[index], tables.facts[index]
+        if doubt.is_rejected and row.weight == 0 and fact.is_present and fact.step_time_us > since_us:
+            spread = row.variance + row.excess + doubt.parameter_variance
+            is_checked = spread < MAX_CHECK_VARIANCE_RATIO * max(fact.variance, tables.history[index].sensor_sigma ** 2)
+            square = (fact.value - tables.estimates[index]) ** 2
+            if is_checked and square < READMISSION_SIGMAS**2 * (fact.variance + spread):
+                doubt.added_variance, doubt.is_rejected = 0.0, False
 
 
 @compile_helper
@@ -156,13 +180,13 @@ def _is_current_unambiguous(tables: Tables, index: int) -> bool:
     flow_row, current_row = 2 * (tables.flow_start + index), 2 * tables.ends[index].current_element
     row, p, q = tables.rows[current_row], tables.rows[flow_row], tables.rows[flow_row + 1]
     # These variances exclude the current's own information.
-    radial_variance = row.variance / max(1 - row.weight * row.variance, MIN_REDUNDANCY)
+    radial_variance = row.variance / max(1 - row.weight * row.variance, CRITICAL_REDUNDANCY)
     variance = p.variance + q.variance + radial_variance - row.variance
     diameter = 2 * tables.estimates[current_row]
     is_linear = variance * math.sqrt(row.reading_weight) < diameter
     # The long axis of the flow's error ellipse meets the circle of constant current again at this distance.
     root_sigmas = diameter * math.sqrt(radial_variance) / variance
-    return bool(is_linear or root_sigmas > MIN_ROOT_SIGMAS)
+    return bool(is_linear or root_sigmas > CURRENT_ROOT_SIGMAS)
 
 
 @compile_allocating_helper
@@ -197,7 +221,7 @@ def corroborate_currents(tables: Tables, structure: Structure, is_exact: bool) -
             continue
         row, past = rows[2 * end.current_element], tables.history[2 * end.current_element]
         p, q = rows[2 * (tables.flow_start + index)], rows[2 * (tables.flow_start + index) + 1]
-        is_checked = is_determined(p) and is_determined(q) and row.weight * row.variance < 1 - MIN_REDUNDANCY
+        is_checked = is_determined(p) and is_determined(q) and row.weight * row.variance < 1 - CRITICAL_REDUNDANCY
         error = abs(row.measured - tables.estimates[2 * end.current_element])
         if row.weight == 0 and is_checked and tables.buses[end.bus].is_solved:
             spread = math.sqrt(

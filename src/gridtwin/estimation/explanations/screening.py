@@ -8,16 +8,16 @@ from gridtwin.estimation.explanations import residuals
 from gridtwin.estimation.measurements import readings
 from gridtwin.estimation.network import breakers, islands, physics
 from gridtwin.estimation.network.layout import COMPONENT_DTYPE, MODE_SERIES, Structure, Tables
-from gridtwin.estimation.parameters import URGENT_SIGMAS
+from gridtwin.estimation.parameters import (
+    MAX_SCREENING_ITERATION_COUNT,
+    MAX_TRUSTED_SIGMAS,
+    MAX_VOLTAGE_DEVIATION_PU,
+    QUIET_RESIDUAL_SIGMAS,
+    SCREENING_DAMPING,
+    SCREENING_TOLERANCE_SIGMAS,
+    URGENT_SIGMAS,
+)
 from gridtwin.estimation.solver import convergence, sparse, starts
-
-DAMPING = 0.3
-"""In units of the pivot threshold. A damped step is the shortest one where the readings leave a choice."""
-MAX_ITERATION_COUNT = 10
-LINEARIZATION_SIGMAS = 0.5
-QUIET_RESIDUAL_SIGMAS = 4.0
-MAX_TRUSTED_SIGMAS = 50.0
-MAX_DEVIATION_PU = 0.65
 
 
 class Screening:
@@ -52,7 +52,7 @@ class Screening:
         buses = tables.buses[: tables.own_count]
         # In a component without a live reading, zero power through a shunt correctly draws the voltage to zero.
         is_live = buses["is_solved"] & (self._components["live_count"][buses["component"]] > 0)
-        is_implausible = is_live & ~(np.abs(tables.point[: len(buses), 1] - 1) < MAX_DEVIATION_PU)
+        is_implausible = is_live & ~(np.abs(tables.point[: len(buses), 1] - 1) < MAX_VOLTAGE_DEVIATION_PU)
         self.is_trusted = not is_implausible.any() and max(self.score, self._error, residual) < MAX_TRUSTED_SIGMAS
         if not self.is_trusted and self.score <= URGENT_SIGMAS:
             # No normalized residual locates the failure, and without a location the whole area would be unknown.
@@ -96,8 +96,8 @@ class Screening:
             starts.spread_phase_shifts(tables)
         readings.set_weights(tables, structure, True, False)
         residual = np.inf
-        for _ in range(MAX_ITERATION_COUNT):
-            self._solve(DAMPING)
+        for _ in range(MAX_SCREENING_ITERATION_COUNT):
+            self._solve(SCREENING_DAMPING)
             fraction = physics.take_step(tables, structure, True)
             physics.evaluate_rows(tables, structure, False)
             error, _, residual = convergence.measure_step(tables)
@@ -107,6 +107,6 @@ class Screening:
                 tables.estimate_point[:] = tables.point
                 break
             tables.point[:] = tables.estimate_point
-            if fraction == 1 and error < max(LINEARIZATION_SIGMAS, 0.02 * residual):
+            if fraction == 1 and error < max(SCREENING_TOLERANCE_SIGMAS, 0.02 * residual):
                 break
         return residual

@@ -14,36 +14,28 @@ from gridtwin.estimation.compilation import compile_allocating, compile_entry, c
 from gridtwin.estimation.measurements.readings import AVERAGE_TIME_S, REPORTED_CHANGE_SIGMAS, is_determined
 from gridtwin.estimation.network.layout import Tables
 from gridtwin.estimation.network.physics import wrap_angle
+from gridtwin.estimation.parameters import (
+    AREA_GAINS_PER_S,
+    AREA_NOISE_MARGIN,
+    DEVIATION_GAINS_PER_S,
+    FAULT_VARIANCE_RATIO,
+    INTERVAL_GAIN,
+    MAX_ANGLE_CHANGE_RAD,
+    MAX_AREA_RATIOS,
+    MAX_LAG_SIGMAS,
+    MAX_MISFIT_FACTOR,
+    MISFIT_GAINS,
+    MISFIT_MARGIN_SIGMAS,
+    NOISE_MARGINS,
+    PROMPT_AGE_S,
+    SATURATING_REJECTED_SHARE,
+    SLOW_LIMIT_GAIN_PER_S,
+    SLOW_VARIANCE_GAIN_PER_S,
+    TYPICAL_VOLTAGE_SIGMA,
+    VOLATILITY_GAINS_PER_S,
+    VOLATILITY_TIME_S,
+)
 from gridtwin.model.state import State
-
-NOISE_MARGINS = (0.4, 0.4, 0.2)
-VOLATILITY_GAINS_PER_S = (0.9, 2.1, 2.7)
-DEVIATION_GAINS_PER_S = (0.6, 1.35, 2.3)
-AREA_GAINS_PER_S = (0.55, 0.45, 0.45)
-"""Each for angles, for most values, and for active flows, whose errors have long tails."""
-MAX_AREA_RATIOS = (1e4, 20.0, 20.0)
-"""The most that one row's squared deviation, in its variance, adds to the mean of its area."""
-AREA_NOISE_MARGIN = 0.1
-VOLATILITY_TIME_S = 5.0
-INTERVAL_GAIN = 1.2
-PROMPT_AGE_S = 1.2
-SLOW_LIMIT_GAIN_PER_S = 30.0
-"""Fitted. Older readings come from slow scans or flushes, which delay larger changes too, so those count as well."""
-MAX_ANGLE_CHANGE_RAD = 0.01
-FAULT_VARIANCE_RATIO = 0.7
-SATURATING_REJECTED_SHARE = 0.0015
-"""Where many sensors are rejected, others have faults that are still too small to detect, so variances grow."""
-SLOW_VARIANCE_GAIN_PER_S = 2.5
-"""Fitted, for angles and active flows: with slow scans and flushes, unreported steps add to the tails."""
-MAX_LAG_SIGMAS = 4.0
-TYPICAL_VOLTAGE_SIGMA = 0.002
-"""Fitted, in sensor sigmas. Larger movements come from a changing explanation, which has its own sigmas."""
-MISFIT_MARGIN_SIGMAS = 2.5
-MISFIT_TIME_S = 1.3
-MISFIT_GAINS = (20.0, 6.0, 25.0)
-MAX_MISFIT_FACTOR = 5.0
-"""Fitted, for voltages, injections and flows. An area's residuals show only a small part of what wrong parameters and
-readings of different ages do to its estimate, so its variances grow faster than the ratio of squares to freedom."""
 
 
 def adopt_sigmas(tables: Tables, state: State, base_mva: float) -> None:

@@ -7,10 +7,10 @@ import numpy as np
 
 from gridtwin.arrays import IndexArray, RecordArray
 from gridtwin.estimation.compilation import compile_allocating, compile_helper, widen_integer
-from gridtwin.estimation.explanations.residuals import READMISSION_SIGMAS
 from gridtwin.estimation.measurements.readings import is_determined, is_rejected
 from gridtwin.estimation.network.layout import DEAD, DISPUTED, Tables
 from gridtwin.estimation.network.physics import wrap_angle
+from gridtwin.estimation.parameters import READMISSION_SIGMAS
 from gridtwin.model.frame import RejectionReason
 from gridtwin.model.state import REJECTION_DTYPE, ValueFlag
 

@@ -12,36 +12,30 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray, RecordArray
 from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper
-from gridtwin.estimation.explanations.residuals import MIN_REDUNDANCY
 from gridtwin.estimation.measurements.readings import is_determined, is_observed, is_usable
 from gridtwin.estimation.network.breakers import is_decided
 from gridtwin.estimation.network.layout import LIVE, MODE_SERIES, MODE_SHORT, UNREPORTED, Structure, Tables
 from gridtwin.estimation.parameters import (
+    COARSE_FLOW_SIGMAS,
+    CRITICAL_REDUNDANCY,
     MAX_DROP_SIGMA,
     MAX_LOSS_SHARE,
     MAX_TEST_COUNT,
     MAX_VISIBLE_LOSS_SHARE,
     MIN_ANISOTROPY,
     MIN_CORRELATION,
+    MIN_RESTORATION_INTERVAL_US,
+    MIN_RETURNED_SHARE,
     MIN_WEAKNESS,
+    RETRY_INTERVAL_US,
+    RETURN_DURATION_US,
     ROOT_SIGMAS,
     SHARE_TOLERANCE,
+    STEADY_RETRY_INTERVAL_US,
+    WEAK_VOLTAGE_SIGMA,
 )
 from gridtwin.estimation.solver.sparse import multiply_covariance
 from gridtwin.model.sensors import MAX_READING_AGE_US
-
-RETRY_INTERVAL_US = 1_000_000
-"""For RETURN_DURATION_US after a change, all equations are restored this often: the cause may have been transient."""
-STEADY_RETRY_INTERVAL_US = 10_000_000
-"""Later they are restored this often, by all areas together: a retry can withhold nearby values for a version."""
-MIN_RESTORATION_INTERVAL_US = 250_000
-"""A returning gateway adds evidence in every live attempt, for as long as its sensors' period."""
-RETURN_DURATION_US = 2_000_000
-MIN_RETURNED_SHARE = 0.8
-WEAK_VOLTAGE_SIGMA = 0.003
-"""In per unit or radians."""
-COARSE_FLOW_SIGMAS = 5.0
-"""In the area's typical sensor sigmas."""
 
 
 @compile_helper
@@ -123,7 +117,7 @@ def _mark_weak_branches(tables: Tables, structure: Structure, are_variances_new:
         is_found |= is_weak
     # P, Q and a critical current determine a voltage. A reused variance can give a leverage above 1.
     for element in range(tables.current_start, tables.link_start):
-        if abs(rows[2 * element].weight * rows[2 * element].variance - 1) < MIN_REDUNDANCY:
+        if abs(rows[2 * element].weight * rows[2 * element].variance - 1) < CRITICAL_REDUNDANCY:
             for index in range(len(ends)):
                 if ends[index].current_element == element:
                     tables.branches[index // 2].is_relaxed = is_found = True

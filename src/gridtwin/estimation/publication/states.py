@@ -10,6 +10,7 @@ from gridtwin.estimation.measurements import lag
 from gridtwin.estimation.network.corrections import list_corrected_ties
 from gridtwin.estimation.network.layout import Tables
 from gridtwin.estimation.network.tables import TableBuilder
+from gridtwin.estimation.parameters import MISFIT_TIME_S, VOLATILITY_TIME_S
 from gridtwin.estimation.publication import agreement, labels, silence
 from gridtwin.estimation.publication.rejections import SensorIndex, list_rejections
 from gridtwin.estimation.publication.settings import NO_PARAMETERS
@@ -60,7 +61,7 @@ class StateBuilder:
         """Continue the sigmas and the list of rejections of a state that another worker published."""
         tables = self._tables
         lag.adopt_sigmas(tables, state, self._base_mva)
-        self._history_s, self._published_at_us = lag.VOLATILITY_TIME_S, 0
+        self._history_s, self._published_at_us = VOLATILITY_TIME_S, 0
         self._rejections = np.array(state.rejections, REJECTION_DTYPE)
 
     def find_rejected_rows(self) -> IndexArray:
@@ -127,11 +128,11 @@ class StateBuilder:
 
     def update_lag_variances(self, as_of_us: int, is_live: bool) -> None:
         interval_s = (as_of_us - self._published_at_us) / 1e6
-        is_continued = 0 <= interval_s < lag.VOLATILITY_TIME_S
+        is_continued = 0 <= interval_s < VOLATILITY_TIME_S
         self._published_at_us, self._history_s = as_of_us, self._history_s + interval_s * is_continued
         rejected_share = len(self._rejections) / max(len(self._sensor_index.sensor_quantity), 1) if is_live else 0.0
         interval_s = interval_s if is_continued else 0.0
-        self._misfit -= math.expm1(-interval_s / lag.MISFIT_TIME_S) * (lag.measure_misfit(self._tables) - self._misfit)
+        self._misfit -= math.expm1(-interval_s / MISFIT_TIME_S) * (lag.measure_misfit(self._tables) - self._misfit)
         lag.update_lag_variances(self._tables, interval_s, self._history_s, rejected_share, self._misfit * is_live)
 
     def create_state(self, frame: Frame, breaker_states: RecordArray, tie_table: RecordArray, is_live: bool) -> State:

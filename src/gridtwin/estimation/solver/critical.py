@@ -10,8 +10,8 @@ import numpy as np
 
 from gridtwin.arrays import FloatArray
 from gridtwin.estimation.compilation import compile_allocating, compile_entry
-from gridtwin.estimation.explanations.residuals import MIN_REDUNDANCY
 from gridtwin.estimation.network.layout import CRITICAL_SIDE, Structure, Tables
+from gridtwin.estimation.parameters import CRITICAL_REDUNDANCY
 from gridtwin.estimation.solver.sparse import compute_probe, is_effect_significant, multiply_covariance
 
 
@@ -22,7 +22,7 @@ def draw_critical_errors(tables: Tables, errors: FloatArray) -> tuple[bool, bool
     for index in range(2 * tables.link_start):
         row = tables.rows[index]
         is_critical = (
-            row.weight * row.variance > 1 - MIN_REDUNDANCY and row.reading_weight > 0 and row.sensor_count <= 1
+            row.weight * row.variance > 1 - CRITICAL_REDUNDANCY and row.reading_weight > 0 and row.sensor_count <= 1
         )
         has_critical, has_new = has_critical or is_critical, has_new or (is_critical and errors[index] == 0)
         errors[index] = math.sqrt(row.weight) * compute_probe(1.0, 0.0, index, 1) if is_critical else 0.0
