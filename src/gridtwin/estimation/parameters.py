@@ -231,8 +231,10 @@ URGENT_SIGMAS = 12.0
 TRANSIENT_REFRESH_US = 400_000
 REFRESH_US = 900_000
 """Derived: an explanation is scored again within the 1 s that a false value may last; a transient one sooner."""
-CHALLENGE_PERIOD_US = 1_700_000
-"""Fitted: an explanation that still fits keeps its rivals for this long, which spares nine in ten solves."""
+CHALLENGE_INTERVALS_US = (200_000, 3_000_000)
+"""Fitted: a hypothesis whose significance stays the same keeps its rivals this long, when it is new and at most."""
+MAX_SIGNIFICANCE_RATIO = 2.0
+"""Fitted: a significance changes by less as loads drift and the weights of readings vary with their ages."""
 MIN_PROGRESS = 0.25
 """Fitted: a descent ends at a step that closes less than this share of its distance from the best cost."""
 MAX_SNAPSHOT_AGE_US = 1_000_000

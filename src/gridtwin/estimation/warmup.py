@@ -12,6 +12,7 @@ from gridtwin.estimation.boundary.blocks import Boundary
 from gridtwin.estimation.compilation import record_signatures
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.explanations.changes import TARGET_DTYPE, compute_reaches
+from gridtwin.estimation.explanations.proposals import Priors, rank_local_hypotheses
 from gridtwin.estimation.explanations.region import RegionBuilder
 from gridtwin.estimation.explanations.score import Assumptions, Scorer
 from gridtwin.estimation.local import estimate_frames
@@ -57,7 +58,11 @@ def _call_search_kernels(estimator: Estimator) -> None:
     evidence.ends["impedance"] = evidence.ends["tap"] = evidence.readings["variance"] = 1
     scorer = Scorer(region, evidence, 1.0)
     assumptions = Assumptions(scorer.measured, scorer.measured, np.zeros(1, np.uint8), np.zeros(1))
-    scorer.analyze(assumptions, scorer.solve(assumptions, scorer.create_start(assumptions), 1))
+    analysis = scorer.analyze(assumptions, scorer.solve(assumptions, scorer.create_start(assumptions), 1))
+    priors = Priors(scorer.measured, *[np.ones(2)] * 3, np.ones(2), np.ones(2), *[1.0] * 5)._replace(
+        tap_costs=np.ones(1)
+    )
+    rank_local_hypotheses(region.layout, priors, analysis)
     scorer.compute_occam_term()
     compute_reaches(np.zeros(0, TARGET_DTYPE), region.hop_counts, np.zeros(0, np.int64), np.zeros((3, 2)), np.zeros(0))
     scorer.compute_covariance(0, 0)

@@ -43,8 +43,6 @@ class Conclusion:
     """Arrays of readings, ends and buses have the shapes of the area's `Evidence`."""
 
     explanation: Explanation
-    rivals: dict[Explanation, float]
-    """The plausible explanations, with their costs above the best."""
     needs_refresh: bool
     """Whether a known change has made the conclusion grant more than the variances of obsolete readings."""
     shared: Explanation
@@ -146,7 +144,6 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     )
     return Conclusion(
         explanation=search.best | {item for item in search.carried & shared if item.kind in LASTING_KINDS},
-        rivals={item: search.costs[item] - search.costs[search.best] for item in plausible},
         needs_refresh=KNOWN_CHANGE in disturbances,
         shared=shared,
         added_variances=select(lasting, *elements),

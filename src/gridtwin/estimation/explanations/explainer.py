@@ -1,7 +1,7 @@
 """Decides when an area searches, runs the search within a budget, and keeps its conclusion in the area's tables."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import IntEnum
 
 import numpy as np
@@ -9,6 +9,7 @@ import numpy as np
 from gridtwin.arrays import BoolArray, FloatArray, RecordArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations import verdicts
+from gridtwin.estimation.explanations.challenges import ChallengeLog
 from gridtwin.estimation.explanations.conclusion import FINDING_DTYPE, Conclusion, conclude_search
 from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
 from gridtwin.estimation.explanations.hypotheses import KNOWN_CHANGE, Explanation, Hypothesis, Kind
@@ -74,10 +75,11 @@ class Explainer:
         self._suspected_at_us: dict[Hypothesis, int] = {}
         self._running: _RunningSearch | None = None
         self._carried: tuple[int, Explanation] = 0, EMPTY
+        self._log, self._is_challenged = ChallengeLog(), False
         self._request, self._idle_at_us, self._is_closed_off = Urgency.NONE, 0, False
         self._awaits_reports = False
         """Whether readings are discounted for a known change, by a conclusion that is not scored again."""
-        self._as_of_us = self._concluded_as_of_us = self._challenged_as_of_us = self._refresh_at_us = 0
+        self._as_of_us = self._concluded_as_of_us = self._refresh_at_us = 0
         self._attempts_since_conclusion = NO_AGE_US
 
     @property
@@ -140,6 +142,7 @@ class Explainer:
             # The next search continues from the best explanation so far.
             self._request = max(self._request, self._running.urgency, Urgency.PROMPT)
             self._carried, self._running = (self.extent, self._running.search.best), None
+            self._log = replace(self._log, best=None)
         # A deferred search takes effect one attempt later, so it starts one attempt earlier.
         is_due = not self._concluded_as_of_us <= as_of_us < self._refresh_at_us - interval_us
         if self.conclusion is not None and self._running is None and is_due:
@@ -169,7 +172,6 @@ class Explainer:
 
     def request_challenge(self) -> None:
         """Have the conclusion's hypotheses tested even if they still fit: they may have become unnecessary."""
-        self._challenged_as_of_us = 0
         self.request_search(Urgency.DEFERRABLE)
 
     def request_handover(self) -> None:
@@ -190,12 +192,14 @@ class Explainer:
         if self._request:
             self._request = max(self._request, urgency)
             return True
-        if self._attempts_since_conclusion <= 1 and self._challenged_as_of_us == self._concluded_as_of_us:
+        if self._attempts_since_conclusion <= 1 and not self._is_challenged:
+            self._log = ChallengeLog()
+        elif self._attempts_since_conclusion <= 1:
             is_widest = self._is_closed_off or self.extent + 1 == len(parameters.HALO_BUS_COUNTS)
             if is_widest or score < parameters.EXTENSION_SIGMAS:
                 return False
             self.extent += 1
-        self._request, self._challenged_as_of_us = urgency, 0
+        self._request = urgency
         return True
 
     def drop_tentative_search(self) -> None:
@@ -217,18 +221,14 @@ class Explainer:
         extent, carried = self._carried
         if extent != self.extent:  # Only these hypotheses mean the same in another region.
             carried = frozenset(item for item in carried if item.kind >= Kind.FAILED_GATEWAY)
+            self._log = ChallengeLog()
         search = Search(scorer)
-        is_recent = 0 <= self._as_of_us - self._challenged_as_of_us < parameters.CHALLENGE_PERIOD_US
-        rivals = self.conclusion.rivals if self.conclusion is not None and is_recent and extent == self.extent else None
-        steps = self._run_search(search, carried, rivals, area_evidence[self._area])
+        steps = self._run_search(search, carried, area_evidence[self._area])
         urgency = self._request if is_live else max(self._request, Urgency.PROMPT)
         self._running, self._request = _RunningSearch(steps, search, self._as_of_us, urgency), Urgency.NONE
 
-    @staticmethod
-    def _run_search(
-        search: Search, carried: Explanation, rivals: Mapping[Explanation, float] | None, own: Evidence
-    ) -> Steps[Conclusion]:
-        yield from search.run(carried, rivals)
+    def _run_search(self, search: Search, carried: Explanation, own: Evidence) -> Steps[Conclusion]:
+        yield from search.run(carried, self._log, self._as_of_us)
         return (yield from conclude_search(search, own))
 
     def advance_search(self, budget: Budget) -> bool:
@@ -242,8 +242,7 @@ class Explainer:
         if running.conclusion is None:
             return False
         self._running = None
-        if running.search.is_challenged:
-            self._challenged_as_of_us = running.as_of_us
+        self._log, self._is_challenged = running.search.log, running.search.is_challenged
         self._adopt_conclusion(running.conclusion, running.search.scorer.region, running.as_of_us)
         return True
 
@@ -267,7 +266,7 @@ class Explainer:
         self._suspected_at_us = {item: self._suspected_at_us.get(item, as_of_us) for item in suspected}
         if any(as_of_us - time_us < parameters.PARAMETER_TRIAL_US for time_us in self._suspected_at_us.values()):
             # One noisy reading can look like a parameter, which then fits the sensor's next readings too.
-            self._refresh_at_us, self._challenged_as_of_us = as_of_us + parameters.TRIAL_REFRESH_US, 0
+            self._refresh_at_us = as_of_us + parameters.TRIAL_REFRESH_US
         self._concluded_as_of_us, self._attempts_since_conclusion = as_of_us, 0
         self._carried, self._is_closed_off = (self.extent, conclusion.explanation), region.is_closed_off
         is_relevant = (

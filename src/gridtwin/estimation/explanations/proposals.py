@@ -1,12 +1,16 @@
 """Ranks the hypotheses that could improve an explanation, from the residuals of its solve."""
 
+from typing import NamedTuple
+
 import numpy as np
 
-from gridtwin.arrays import FloatArray
+from gridtwin.arrays import FloatArray, RecordArray
 from gridtwin.estimation import parameters
+from gridtwin.estimation.compilation import compile_entry, compile_inline
 from gridtwin.estimation.explanations.equations import ANY_END_OPEN, ANY_POSITION, CLOSED_BRANCH
 from gridtwin.estimation.explanations.hypotheses import Explanation, Hypotheses, Hypothesis, Kind
-from gridtwin.estimation.explanations.score import Analysis, Scorer
+from gridtwin.estimation.explanations.region import RegionLayout
+from gridtwin.estimation.explanations.score import MIN_REDUNDANCY, Analysis, Scorer
 
 MIN_GAIN_RATIO = 0.6
 """A hypothesis is proposed only if it may gain this share of its cost."""
@@ -16,53 +20,112 @@ MAX_LOCAL_COUNT = 60
 MAX_GATEWAY_COUNT = 3
 MAX_POSITION_COUNT = 4
 MAX_UNMEASURED_BRANCH_COUNT = 12
+RANKED_DTYPE = np.dtype([("change", "f8"), ("kind", "i8"), ("subject", "i8")])
+_KINDS = {int(kind): kind for kind in Kind}
+_SENSOR, _METER, _SHUNT, _LOAD = map(int, (Kind.SENSOR, Kind.METER, Kind.SHUNT, Kind.LOAD))
+_TAP, _SHIFT, _IMPEDANCE = map(int, (Kind.TAP, Kind.SHIFT, Kind.IMPEDANCE))
 
 
-def rank_local_hypotheses(hypotheses: Hypotheses, analysis: Analysis) -> list[tuple[float, Hypothesis]]:
-    """Return hypotheses about one sensor or parameter, with the change in cost that a low-rank update predicts."""
-    region, gains = hypotheses.region, analysis.gains
-    layout, bus_count, costs = region.layout, region.bus_count, parameters.FIXED_COSTS
-    links, balances = slice(layout.link_start, layout.balance_start), slice(layout.balance_start, None)
-    constraints, readings = slice(layout.constraint_start, layout.prior_start), gains[: layout.constraint_start]
-    shunt_variances = hypotheses.shunt_variances[:, None]
-    shunt_gains = analysis.compute_gains(slice(bus_count, 2 * bus_count), shunt_variances)[:, 1]
-    constrained = layout.constrained_buses
-    constraint_elements = np.arange(layout.constraint_start, layout.prior_start)
-    shunt_gains[constrained] = analysis.compute_joint_gains(
-        bus_count + constrained.astype(np.int64), constraint_elements, shunt_variances[constrained]
-    )[:, 1]
-    impedance_gains = sum(
-        analysis.compute_gains(block, parameters.IMPEDANCE_SIGMA**2 * analysis.sensitivities[block]).max(axis=1)
-        for block in (links, balances)
+class Priors(NamedTuple):
+    """The costs of the local hypotheses, infinite where there is none, and the variances that they add."""
+
+    sensor_costs: FloatArray
+    shunt_costs: FloatArray
+    load_costs: FloatArray
+    tap_costs: FloatArray
+    shift_costs: FloatArray
+    shunt_variances: FloatArray
+    second_reading_cost: float
+    impedance_cost: float
+    tap_variance: float
+    shift_variance: float
+    impedance_variance: float
+
+
+def create_priors(hypotheses: Hypotheses) -> Priors:
+    region, costs = hypotheses.region, parameters.FIXED_COSTS
+    return Priors(
+        *(hypotheses.sensor_costs, hypotheses.shunt_costs, hypotheses.load_costs),
+        np.where(region.is_transformer, costs["TAP"], np.inf),
+        np.where(region.is_phase_shifter, costs["SHIFT"], np.inf),
+        *(hypotheses.shunt_variances, parameters.SECOND_READING_COST, costs["IMPEDANCE"]),
+        *(parameters.TAP_SIGMA**2, parameters.SHIFT_SIGMA_RAD**2, parameters.IMPEDANCE_SIGMA**2),
     )
-    meter_costs = hypotheses.sensor_costs.max(axis=1) + parameters.SECOND_READING_COST
-    tap_gains = analysis.compute_gains(links, np.array([parameters.SHIFT_SIGMA_RAD, parameters.TAP_SIGMA]) ** 2)
-    table: list[tuple[Kind, FloatArray, FloatArray | float]] = [
-        (Kind.SENSOR, readings.ravel(), hypotheses.sensor_costs.ravel()),
-        (Kind.METER, readings.sum(axis=1) * (readings.min(axis=1) > parameters.SECOND_READING_COST), meter_costs),
-        (Kind.SHUNT, shunt_gains, hypotheses.shunt_costs),
-        (Kind.LOAD, gains[constraints].sum(axis=1), hypotheses.load_costs),
-        (Kind.TAP, tap_gains[:, 1] * region.is_transformer, costs["TAP"]),
-        (Kind.SHIFT, tap_gains[:, 0] * region.is_phase_shifter, costs["SHIFT"]),
-        (Kind.IMPEDANCE, np.asarray(impedance_gains), costs["IMPEDANCE"]),
-    ]
-    ranked = []
-    for kind, kind_gains, kind_costs in table:
-        subjects = np.flatnonzero(kind_gains > MIN_GAIN_RATIO * kind_costs)
-        changes = (kind_costs - kind_gains)[subjects]
-        order = np.argsort(changes, kind="stable")[:MAX_LOCAL_COUNT]
-        ranked += [
-            (change, Hypothesis(kind, subject))
-            for change, subject in zip(changes[order].tolist(), subjects[order].tolist(), strict=True)
-        ]
-    return sorted(ranked)[:MAX_LOCAL_COUNT]
+
+
+@compile_inline
+def _compute_gain(gain: float, information: float, added_variance: float) -> float:
+    """Return what adding a variance to a row takes off the squares, if discarding it takes `gain`."""
+    return gain * information * added_variance / (information * added_variance + 1)
+
+
+@compile_inline
+def _append_move(ranked: RecordArray, count: int, kind: int, subject: int, gain: float, cost: float) -> int:
+    if not gain > MIN_GAIN_RATIO * cost:
+        return count
+    ranked[count].change, ranked[count].kind, ranked[count].subject = cost - gain, kind, subject
+    return count + 1
+
+
+@compile_entry
+def list_local_moves(layout: RegionLayout, priors: Priors, columns: tuple[FloatArray, ...], ranked: RecordArray) -> int:
+    """Fill `ranked` with the hypotheses that may gain much of their cost, and return their number."""
+    weights, residuals, variances, redundancies, gains, sensitivities = columns
+    count, bus_count, constraint = 0, len(priors.shunt_costs), 0
+    for element in range(layout.constraint_start):
+        first, second, costs = gains[element, 0], gains[element, 1], priors.sensor_costs[element]
+        count = _append_move(ranked, count, _SENSOR, 2 * element, first, costs[0])
+        count = _append_move(ranked, count, _SENSOR, 2 * element + 1, second, costs[1])
+        if min(first, second) > priors.second_reading_cost:
+            cost = max(costs[0], costs[1]) + priors.second_reading_cost
+            count = _append_move(ranked, count, _METER, element, first + second, cost)
+    for bus in range(bus_count):
+        element = bus_count + bus
+        weight, gradient = weights[element, 1], weights[element, 1] * residuals[element, 1]
+        if constraint < len(layout.constrained_buses) and layout.constrained_buses[constraint] == bus:
+            # A reading and a zero injection have the same equation, and each hides the other's residual.
+            other = layout.constraint_start + constraint
+            weight += weights[other, 1]
+            gradient += weights[other, 1] * residuals[other, 1]
+            gain = gains[other, 0] + gains[other, 1]
+            count = _append_move(ranked, count, _LOAD, constraint, gain, priors.load_costs[constraint])
+            constraint += 1
+        redundancy = 1 - weight * variances[element, 1]
+        if redundancy > MIN_REDUNDANCY:
+            gain = gradient**2 / (weight * redundancy + 1 / priors.shunt_variances[bus])
+            count = _append_move(ranked, count, _SHUNT, bus, gain, priors.shunt_costs[bus])
+    for branch in range(len(priors.tap_costs)):
+        link, impedance_gain = layout.link_start + branch, 0.0
+        for element in (link, layout.balance_start + branch):
+            largest = 0.0
+            for part in range(2):
+                information = weights[element, part] * redundancies[element, part]
+                variance = priors.impedance_variance * sensitivities[element, part]
+                largest = max(largest, _compute_gain(gains[element, part], information, variance))
+            impedance_gain += largest
+        count = _append_move(ranked, count, _IMPEDANCE, branch, impedance_gain, priors.impedance_cost)
+        gain = _compute_gain(gains[link, 1], weights[link, 1] * redundancies[link, 1], priors.tap_variance)
+        count = _append_move(ranked, count, _TAP, branch, gain, priors.tap_costs[branch])
+        gain = _compute_gain(gains[link, 0], weights[link, 0] * redundancies[link, 0], priors.shift_variance)
+        count = _append_move(ranked, count, _SHIFT, branch, gain, priors.shift_costs[branch])
+    return count
+
+
+def rank_local_hypotheses(layout: RegionLayout, priors: Priors, analysis: Analysis) -> list[tuple[float, Hypothesis]]:
+    """Return hypotheses about one sensor or parameter, with the change in cost that a low-rank update predicts."""
+    ranked = np.empty(3 * len(analysis.gains), RANKED_DTYPE)
+    columns = analysis.weights, analysis.residuals, analysis.variances, analysis.redundancies, analysis.gains
+    ranked = ranked[: list_local_moves(layout, priors, (*columns, analysis.sensitivities), ranked)]
+    best = ranked[np.argsort(ranked["change"], kind="stable")[:MAX_LOCAL_COUNT]]
+    return [(change, Hypothesis(_KINDS[kind], subject)) for change, kind, subject in best.tolist()]
 
 
 def _get_branch_gains(hypotheses: Hypotheses, analysis: Analysis) -> FloatArray:
     """Return an estimate of what giving up each branch's model would gain."""
-    layout, branch_count, gains = hypotheses.region.layout, hypotheses.region.branch_count, analysis.gains.sum(axis=1)
-    zero_gains = gains[layout.zero_start : layout.zero_start + 2 * branch_count].reshape(-1, 2).sum(axis=1)
-    return np.asarray(zero_gains + gains[layout.link_start : layout.balance_start] + gains[layout.balance_start :])
+    layout, count, gains = hypotheses.region.layout, hypotheses.region.branch_count, analysis.gains
+    equation_gains = gains[layout.link_start : layout.balance_start] + gains[layout.balance_start :]
+    zero_gains = gains[layout.zero_start : layout.zero_start + 2 * count].reshape(-1, 4) @ np.ones(4)
+    return np.asarray(zero_gains + equation_gains[:, 0] + equation_gains[:, 1])
 
 
 def _predict_opening_cost(scorer: Scorer, analysis: Analysis, branch: int) -> float:
@@ -85,6 +148,8 @@ def propose_positions(hypotheses: Hypotheses, scorer: Scorer, analysis: Analysis
     gains, models = _get_branch_gains(hypotheses, analysis), analysis.assumptions.models
     min_gain = max(MIN_GAIN_RATIO * parameters.STATUS_COST, MIN_POSITION_GAIN_SHARE * analysis.gains.max())
     branches = np.flatnonzero((gains > min_gain) & (models != ANY_POSITION))
+    if len(branches) == 0:
+        return []
     elements = 2 * (hypotheses.region.bus_count + branches[:, None]) + np.arange(2)
     flow_costs = (scorer.measured[elements, 0] ** 2 * analysis.weights[elements, 0]).sum(axis=1)
     is_measured = analysis.weights[elements, 0].any(axis=1)
@@ -111,7 +176,7 @@ def _list_marked_gateways(hypotheses: Hypotheses, analysis: Analysis) -> list[in
     region = hypotheses.region
     if not hypotheses.marked_gateways:
         return []
-    bus = region.element_bus[analysis.gains[: len(region.element_bus)].max(axis=1).argmax()]
+    bus = region.element_bus[analysis.gains[: len(region.element_bus)].argmax() // 2]
     nearby = hypotheses.gateways[region.hop_counts[bus, region.element_bus] <= parameters.CLUSTER_HOP_COUNT]
     return list(np.intersect1d(nearby, hypotheses.marked_gateways).tolist())[:MAX_GATEWAY_COUNT]
 
@@ -122,8 +187,8 @@ def _list_unranked_sensors(hypotheses: Hypotheses, analysis: Analysis) -> list[H
     squares = (
         analysis.assumptions.measured[:stop] ** 2 * analysis.weights[:stop] * (analysis.redundancies[:stop] < 1e-3)
     )
-    rows = np.argsort(-squares.ravel(), kind="stable")[:2].tolist()
-    return [Hypothesis(Kind.SENSOR, row) for row in rows if squares.flat[row] > parameters.FULL_SCALE_SIGMAS**2]
+    rows = np.flatnonzero(squares > parameters.FULL_SCALE_SIGMAS**2)
+    return [Hypothesis(Kind.SENSOR, row) for row in rows[np.argsort(-squares.flat[rows], kind="stable")[:2]].tolist()]
 
 
 def propose_groups(hypotheses: Hypotheses, analysis: Analysis, explanation: Explanation) -> list[Hypothesis]:

@@ -6,7 +6,7 @@ from functools import cached_property
 
 import numpy as np
 
-from gridtwin.arrays import ByteArray, FloatArray, Int64Array
+from gridtwin.arrays import ByteArray, FloatArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.compilation import compile_entry
 from gridtwin.estimation.explanations import equations
@@ -55,21 +55,6 @@ class Analysis:
     gains: FloatArray
     """The squared normalized residuals: what discarding each row would take off the sum of squares."""
     priors: slice
-
-    def compute_gains(self, elements: slice, added_variance: FloatArray | float) -> FloatArray:
-        """Return what adding a variance to each row would take off the sum of squares: a rank-one update."""
-        weights, redundancies = self.weights[elements], self.redundancies[elements]
-        information = weights * redundancies + 1 / np.maximum(added_variance, 1e-30)
-        gradients = weights * self.residuals[elements] * (redundancies > 0)
-        return np.asarray(gradients**2 / np.maximum(information, 1e-30))
-
-    def compute_joint_gains(self, first: Int64Array, second: Int64Array, added_variance: FloatArray) -> FloatArray:
-        """Like `compute_gains`, for pairs of elements with the same equation. Each hides the other's residual."""
-        weights = self.weights[first] + self.weights[second]
-        redundancies = 1 - weights * self.variances[second]
-        gradients = self.weights[first] * self.residuals[first] + self.weights[second] * self.residuals[second]
-        information = weights * np.maximum(redundancies, 0) + 1 / added_variance
-        return np.asarray(gradients**2 / information * (redundancies > MIN_REDUNDANCY))
 
     @cached_property
     def freedom(self) -> float:

@@ -4,8 +4,8 @@ Each explanation is scored against all raw readings. The search is a generator t
 live attempt can suspend it.
 """
 
-from collections.abc import Generator, Iterable, Mapping
-from functools import reduce
+from collections.abc import Generator, Iterable
+from functools import cached_property, reduce
 from typing import TypeAlias, TypeVar
 
 import numpy as np
@@ -13,6 +13,7 @@ import numpy as np
 from gridtwin.arrays import FloatArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations import proposals
+from gridtwin.estimation.explanations.challenges import ChallengeLog
 from gridtwin.estimation.explanations.hypotheses import (
     GATEWAY_KINDS,
     KNOWN_CHANGE,
@@ -50,70 +51,100 @@ class Search:
     def __init__(self, scorer: Scorer) -> None:
         self.scorer, self.hypotheses = scorer, Hypotheses(scorer)
         self.best = self.carried = EMPTY
-        self.is_challenged = False
-        """Whether the search has looked for rivals itself."""
+        self.is_challenged = True
+        """Whether the search has challenged all hypotheses of the best explanation itself."""
+        self.log = ChallengeLog()
+        """For the next search."""
         self.costs: dict[Explanation, float] = {}
         """Of the solved explanations, and as predicted for their neighbours."""
         self._fits: dict[Explanation, Fit] = {}
         self._analyses: dict[Explanation, tuple[Analysis, list[Hypothesis]]] = {}
         self._occam_terms: dict[Explanation, float] = {}
-        self._redundancy_shares: dict[int, FloatArray] = {}
+        self._lost_redundancies: dict[int, float] = {}
         """By the identity of an effect's rows, which `hypotheses` keeps."""
+        self._gains: dict[Hypothesis, float] = {}
+        """What each hypothesis takes off the squares of the best explanation."""
         self._occam_point: FloatArray | None = None
         self._latest: Explanation | None = None
         self._start: FloatArray | None = None
-        self._redundancies, self._freedom = np.zeros(scorer.measured.size), 0.0
+        self._base, self._freedom = EMPTY, 0.0
         self._consistent_cost = np.inf
         """The least net cost of an explanation that fits."""
 
-    def run(self, carried: Explanation, rivals: Mapping[Explanation, float] | None = None) -> Steps[None]:
-        """`carried`, the previous search's result, is only where this one starts.
-
-        If it still fits, its recent `rivals` keep their excess costs, and the search ends.
-        """
-        complete, failures = self.hypotheses.complete, self.hypotheses.evident_failures
-        self.carried = carried = frozenset(
-            item for item in carried if np.isfinite(self.hypotheses.get_prior_cost(item))
-        )
-        base, carried = complete(frozenset(item for item in carried if item.kind == Kind.MODEL)), complete(carried)
-        if carried != base:
-            assumptions, start = self._prepare(carried)
-            fit = self.scorer.solve(assumptions, start)
-            self._start = fit.point if fit.squares < MAX_PLAUSIBLE_START_SQUARES else None
-            is_lasting = all(item.kind < Kind.FAILED_GATEWAY or item in base for item in carried)
-            if rivals is not None and is_lasting and failures <= self.carried:
-                analysis = self.scorer.analyze(assumptions, fit)
-                yield
-                if analysis.is_consistent:
-                    self.best, self._fits[carried], self._analyses[carried] = carried, fit, (analysis, [])
-                    self.costs = {complete(rival): excess for rival, excess in rivals.items()} | {carried: 0.0}
-                    return
-        self.is_challenged = True
-        analysis, _ = yield from self._analyze(base, 1 if self._start is not None else MAX_ITERATION_COUNT)
-        self._redundancies, self._freedom = analysis.redundancies.ravel(), analysis.freedom
-        yield from self._solve(carried)
+    def run(self, carried: Explanation, log: ChallengeLog, as_of_us: int) -> Steps[None]:
+        """`carried` and `log`, the previous search's results, only choose where this one looks."""
+        complete = self.hypotheses.complete
+        self.carried = frozenset(filter(self._is_possible, carried))
+        carried = self.carried if log.best is None else self.carried & log.best
+        self._base = complete(frozenset(item for item in carried if item.kind == Kind.MODEL))
+        yield from self._start_from(complete(carried))
         yield from self._explore(self.best, EMPTY)
         yield from self._prune()
+        for rival in log.list_rivals(self.best):
+            if all(map(self._is_possible, rival)):
+                self._start = self._fits[self.best].point
+                yield from self._solve(complete(rival), is_trial=True)
         challenged: set[Explanation] = set()
         while self.scorer.solve_count < MAX_SOLVE_COUNT:
             best = self.best
-            removed = next((group for group in self._list_challenges(best) if group not in challenged), None)
-            if removed is None:
+            yield from self._measure_gains()
+            due = frozenset(item for item, gain in self._gains.items() if log.is_due(item, gain, as_of_us))
+            for removed in self._list_challenges(due):
+                if removed not in challenged and self.best == best and self.scorer.solve_count < MAX_SOLVE_COUNT:
+                    challenged.add(removed)
+                    yield from self._challenge(removed)
+            if self.best == best:
                 break
-            challenged.add(removed)
-            # The point of the best explanation is a better linearization than a compromise with a gross error.
-            self._start, reduced = self._fits[best].point, complete(best - removed)
-            if len(removed) > 1:
-                yield from self._descend(reduced, removed, 1, True)
-            elif self._estimate_net_cost(removed) <= parameters.SENSOR_COST + parameters.SECOND_READING_COST:
-                yield from self._swap(reduced, removed)
-            else:
-                yield from self._explore(reduced, removed, 1)
-            if self.best != best:
-                yield from self._explore(self.best, EMPTY)
-                yield from self._prune()
+            yield from self._explore(self.best, EMPTY)
+            yield from self._prune()
         if self.scorer.solve_count >= MAX_SOLVE_COUNT:
             yield from self._prune()
+        singles = EMPTY.union(*(item for item in challenged if len(item) == 1))
+        gains = {item: gain for item, gain in self._gains.items() if item in self.best}
+        self.is_challenged = singles >= gains.keys() or self.scorer.solve_count >= MAX_SOLVE_COUNT
+        self.log = log.create_successor(gains, singles, self.list_plausible(), as_of_us)
+
+    def _is_possible(self, hypothesis: Hypothesis) -> bool:
+        return self.hypotheses.get_prior_cost(hypothesis) < np.inf
+
+    def _start_from(self, carried: Explanation) -> Steps[None]:
+        """Solve `carried` and, unless it still fits, the explanation without any fault."""
+        if carried != self._base:
+            assumptions, start = self._prepare(carried)
+            fit = self.scorer.solve(assumptions, start)
+            yield
+            if fit.squares < MAX_PLAUSIBLE_START_SQUARES:
+                self._start = fit.point
+                self.best, self._fits[carried], self._latest, self.costs[carried] = carried, fit, carried, 0.0
+                analysis, _ = yield from self._analyze(carried, MAX_ITERATION_COUNT)
+                self._freedom, self.costs[carried] = analysis.freedom, fit.squares + self._get_total_cost(carried)
+                if analysis.is_consistent:
+                    return
+        analysis, _ = yield from self._analyze(self._base, 1 if self._start is not None else MAX_ITERATION_COUNT)
+        self._freedom = analysis.freedom
+        yield from self._solve(carried)
+
+    def _measure_gains(self) -> Steps[None]:
+        """Solve the best explanation without each of its hypotheses, until one proves unnecessary."""
+        best, self._gains = self.best, {}
+        for hypothesis in sorted(best - self.hypotheses.evident_failures - {KNOWN_CHANGE}):
+            # The point of the best explanation is a better linearization than a compromise with a gross error.
+            self._start, reduced = self._fits[best].point, self.hypotheses.complete(best - {hypothesis})
+            yield from self._solve(reduced, 1, is_trial=True)
+            if self.best != best:
+                return
+            self._gains[hypothesis] = self._fits[reduced].squares - self._fits[best].squares
+
+    def _challenge(self, removed: Explanation) -> Steps[None]:
+        self._start, reduced = self._fits[self.best].point, self.hypotheses.complete(self.best - removed)
+        if len(removed) > 1 and len(self.list_clusters(removed)) > 1:
+            yield from self._try_common_causes(reduced, removed)
+        elif len(removed) > 1:
+            yield from self._descend(reduced, removed, 1, True)
+        elif self._estimate_net_cost(removed) <= parameters.SENSOR_COST + parameters.SECOND_READING_COST:
+            yield from self._swap(reduced, removed)
+        else:
+            yield from self._explore(reduced, removed, 1)
 
     def _prune(self) -> Steps[None]:
         """Drop the hypotheses that one about many rows has made superfluous, or that only helped it converge."""
@@ -163,16 +194,13 @@ class Search:
             clusters.append((members, hop_counts))
         return [frozenset(members) for members, _ in clusters]
 
-    def _list_challenges(self, explanation: Explanation) -> list[Explanation]:
+    def _list_challenges(self, due: Explanation) -> list[Explanation]:
         """Return the sets of hypotheses to do without: clusters first, since one cause may replace a whole cluster."""
-        explanation -= self.hypotheses.evident_failures | {KNOWN_CHANGE}
-        clusters = self.list_clusters(explanation) if len(explanation) > 1 else []
-        local = frozenset(item for item in explanation if item.kind < Kind.FAILED_GATEWAY)
+        clusters = self.list_clusters(frozenset(self._gains)) if due and len(self._gains) > 1 else []
+        local = frozenset(item for item in due if item.kind < Kind.FAILED_GATEWAY)
         has_common_cause = len(local) > 1 and (self.hypotheses.changes.has_steps or len(local) > 2)
-        groups = [local] * has_common_cause + [cluster for cluster in clusters if len(cluster) > 1]
-        return groups + [
-            frozenset([h]) for h in sorted(explanation, key=lambda item: (item.kind not in GATEWAY_KINDS, item))
-        ]
+        groups = [local] * has_common_cause + [cluster for cluster in clusters if len(cluster) > 1 and cluster & due]
+        return groups + [frozenset([h]) for h in sorted(due, key=lambda item: (item.kind not in GATEWAY_KINDS, item))]
 
     def _prepare(self, explanation: Explanation) -> tuple[Assumptions, FloatArray]:
         assumptions = self.hypotheses.create_assumptions(explanation)
@@ -182,7 +210,7 @@ class Search:
         """Return the cost of the freedom of a hypothesis about many rows; that of any other is in its prior cost."""
         if hypothesis.kind in (Kind.MODEL, Kind.NOISY_GATEWAY):
             return max(self._measure_occam_term(frozenset([hypothesis])) - self._measure_occam_term(EMPTY), 0.0)
-        if hypothesis.kind not in (Kind.FAILED_GATEWAY, Kind.CHANGE):
+        if hypothesis.kind not in (Kind.FAILED_GATEWAY, Kind.CHANGE) or hypothesis == KNOWN_CHANGE:
             return 0.0
         # Frozen or obsolete readings agree with each other, so their marginal likelihood under independent errors
         # would be far too low. They pay for the redundancy that they remove instead, as in the AIC.
@@ -196,22 +224,36 @@ class Search:
         priors = parameters.UNRESPONSIVE_GATEWAY_COST, parameters.FIXED_COSTS["FAILED_GATEWAY"]
         return float(np.interp(self.hypotheses.get_prior_cost(hypothesis), priors, parameters.GATEWAY_REDUNDANCY_COSTS))
 
+    @cached_property
+    def _priors(self) -> proposals.Priors:
+        return proposals.create_priors(self.hypotheses)
+
+    @cached_property
+    def _redundancies(self) -> FloatArray:
+        """Of the rows, without any hypothesis about a fault."""
+        if self._base in self._analyses:
+            return self._analyses[self._base][0].redundancies.ravel()
+        (assumptions, start), self._latest = self._prepare(self._base), None
+        return self.scorer.analyze(assumptions, self.scorer.solve(assumptions, start, 1)).redundancies.ravel()
+
     def _measure_lost_redundancy(self, hypothesis: Hypothesis, explanation: Explanation) -> float:
         rows, added = self.hypotheses.get_effect(hypothesis, explanation)
-        if id(rows) not in self._redundancy_shares:
+        if id(rows) not in self._lost_redundancies:
             variances = self.scorer.variances.ravel()[rows]
             with np.errstate(invalid="ignore"):
                 shares = np.fmax(1 / (1 + variances / added), 0.0)
             if hypothesis.kind == Kind.CHANGE:  # The rows that every explanation doubts have lost theirs already.
                 shares *= self.hypotheses.changes.get_variances(0).ravel()[rows] < variances
-            self._redundancy_shares[id(rows)] = shares
-        return float(self._redundancies[rows] @ self._redundancy_shares[id(rows)])
+            self._lost_redundancies[id(rows)] = float(self._redundancies[rows] @ shares)
+        return self._lost_redundancies[id(rows)]
 
     def _estimate_net_cost(self, explanation: Explanation) -> float:
         """Return what `explanation` adds to the cost of readings that need none of it, without a solve."""
         cost = self._get_prior_cost(explanation)
         for hypothesis in explanation:
-            if hypothesis.kind in (Kind.FAILED_GATEWAY, Kind.NOISY_GATEWAY, Kind.CHANGE):
+            if hypothesis.kind == Kind.CHANGE and hypothesis.level:  # Relative to what every explanation contains.
+                cost += parameters.NOISE_GAIN * self._measure_lost_redundancy(KNOWN_CHANGE, explanation)
+            if hypothesis != KNOWN_CHANGE and hypothesis.kind in (Kind.FAILED_GATEWAY, Kind.NOISY_GATEWAY, Kind.CHANGE):
                 unit_cost = self._get_redundancy_cost(hypothesis) - parameters.NOISE_GAIN
                 cost += unit_cost * self._measure_lost_redundancy(hypothesis, explanation)
             elif hypothesis.kind == Kind.MODEL:
@@ -230,11 +272,14 @@ class Search:
     def _get_prior_cost(self, explanation: Explanation) -> float:
         return sum(map(self.hypotheses.get_prior_cost, explanation))
 
+    def _get_total_cost(self, explanation: Explanation) -> float:
+        return sum(self.get_cost(hypothesis, explanation) for hypothesis in explanation)
+
     def _solve(
         self, explanation: Explanation, iteration_count: int = MAX_ITERATION_COUNT, is_trial: bool = False
     ) -> Steps[float]:
         if explanation not in self._fits:
-            cost = self._get_prior_cost(explanation) + sum(self._get_occam_cost(h, explanation) for h in explanation)
+            cost = self._get_total_cost(explanation)
             assumptions, start = self._prepare(explanation)
             cutoff = linear_cutoff = np.inf
             if is_trial and self._start is not None:
@@ -297,9 +342,11 @@ class Search:
         self, explanation: Explanation, analysis: Analysis, excluded: Explanation, is_exact: bool
     ) -> list[tuple[float, Hypothesis]]:
         """Rank the local hypotheses, and record their predicted costs if the linearization `is_exact`."""
-        ranked = proposals.rank_local_hypotheses(self.hypotheses, analysis)
+        ranked = proposals.rank_local_hypotheses(self.scorer.region.layout, self._priors, analysis)
         ranked = [(change, item) for change, item in ranked if _is_allowed(item, explanation, excluded)]
         for change, hypothesis in ranked if is_exact or analysis.is_consistent else ():
+            if self.costs[explanation] + change > self.costs[self.best] + parameters.MARGIN:
+                break
             extended = self._extend(explanation, hypothesis)
             if len(extended) > len(explanation) and change > -MAX_PREDICTED_GAIN:
                 self.costs.setdefault(extended, self.costs[explanation] + change)
@@ -345,6 +392,14 @@ class Search:
         yield from self._try_moves(
             explanation, (frozenset([h]) for h in moves if _is_allowed(h, explanation, excluded))
         )
+
+    def _try_common_causes(self, explanation: Explanation, excluded: Explanation) -> Steps[None]:
+        """Only a hypothesis about many rows can replace faults that are far apart. Some of them may remain."""
+        analysis, _ = yield from self._analyze(explanation, 1)
+        groups = proposals.propose_groups(self.hypotheses, analysis, explanation)
+        moves = [frozenset([item]) for item in groups if _is_allowed(item, explanation, excluded)]
+        if (chosen := (yield from self._try_moves(explanation, moves))) != explanation:
+            yield from self._descend(chosen, EMPTY, MAX_ITERATION_COUNT, False)
 
     def _explore(
         self, explanation: Explanation, excluded: Explanation, iteration_count: int = MAX_ITERATION_COUNT
