@@ -69,8 +69,6 @@ class Conclusion:
     distrusted_gateways: list[int]
     findings: RecordArray
     affected_areas: frozenset[int]
-    has_local_fault: bool
-    """Whether a hypothesis about a sensor, a parameter or a position concerns the area."""
     voltages: FloatArray
     flows: FloatArray
     """With `voltages`, the region's estimate: a start where the area's own solve has diverged."""
@@ -158,9 +156,6 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         has_missing_load=select(has_missing_load, *buses),
         is_unexplained=select(is_unexplained, *buses),
         distrusted_gateways=[item.subject for item in shared if item.kind in GATEWAY_KINDS - {Kind.WRONG_STATUSES}],
-        has_local_fault=bool(
-            _count_hops(search, (h for h in shared if h.kind < Kind.FAILED_GATEWAY))[source.buses].min() == 0
-        ),
         voltages=select(analysis.fit.point, *buses),
         flows=select(analysis.fit.point[region.bus_count :], source.ends, source.source_ends, len(own.ends)),
         findings=np.array(findings, FINDING_DTYPE),

@@ -22,6 +22,7 @@ from gridtwin.estimation.network.layout import Tables
 from gridtwin.model.frame import NO_AGE_US
 
 CHANGED_ANGLE_SIGMA_RAD = 0.02
+STEP_SOLVE_COUNT = 2
 
 
 @dataclass
@@ -53,10 +54,23 @@ class _RunningSearch:
     conclusion: Conclusion | None = None
 
     def advance(self) -> None:
+        """Do one step, of about a millisecond."""
+        scorer = self.search.scorer
+        solve_limit = scorer.solve_count + STEP_SOLVE_COUNT
         try:
-            next(self.steps)
+            while scorer.solve_count < solve_limit:
+                next(self.steps)
         except StopIteration as stop:
             self.conclusion = stop.value
+
+
+def _list_doubts(conclusion: Conclusion) -> frozenset[int]:
+    """Return indices of the area's readings, branches and buses that `conclusion` doubts, the same for any region."""
+    tables = conclusion.added_variances, conclusion.positions, conclusion.has_missing_load, conclusion.shunt_corrections
+    doubts = np.flatnonzero(np.concatenate([table.ravel() != 0 for table in tables]))
+    return frozenset(
+        [*doubts.tolist(), *(-1 - 8 * conclusion.findings["index"] - conclusion.findings["kind"]).tolist()]
+    )
 
 
 class Explainer:
@@ -75,12 +89,16 @@ class Explainer:
         self._suspected_at_us: dict[Hypothesis, int] = {}
         self._running: _RunningSearch | None = None
         self._carried: tuple[int, Explanation] = 0, EMPTY
-        self._log, self._is_challenged = ChallengeLog(), False
+        self._log, self._is_challenged, self._concluded_extent = ChallengeLog(), False, 0
+        self._local_doubts = self._extra_doubts = frozenset[int]()
+        """Those of the smallest region's latest conclusion, and those that a larger one has added and kept."""
         self._request, self._idle_at_us, self._is_closed_off = Urgency.NONE, 0, False
         self._awaits_reports = False
         """Whether readings are discounted for a known change, by a conclusion that is not scored again."""
         self._as_of_us = self._concluded_as_of_us = self._refresh_at_us = 0
-        self._attempts_since_conclusion = NO_AGE_US
+        self._attempts_since_conclusion = self._attempts_since_conflict = NO_AGE_US
+        self._conflict_at_us = 0
+        """Every attempt since this as-of time has had a large residual."""
 
     @property
     def findings(self) -> RecordArray:
@@ -137,6 +155,7 @@ class Explainer:
         interval_us, self._as_of_us = max(as_of_us - self._as_of_us, 0), as_of_us
         self._idle_at_us = self._idle_at_us if self._request else as_of_us
         self._attempts_since_conclusion += 1
+        self._attempts_since_conflict += 1
         is_concluded = self.advance_search(Budget(0))
         if self._running is not None and not 0 <= as_of_us - self._running.as_of_us <= parameters.MAX_SNAPSHOT_AGE_US:
             # The next search continues from the best explanation so far.
@@ -185,6 +204,9 @@ class Explainer:
 
     def escalate(self, score: float) -> bool:
         """Respond to large residuals in the whole grid's solve. Return False if no search can explain them."""
+        if self._attempts_since_conflict > 1:
+            self._conflict_at_us = self._as_of_us
+        self._attempts_since_conflict = 0
         urgency = Urgency.TENTATIVE if score < parameters.URGENT_SIGMAS else Urgency.PROMPT
         if self._running is not None:
             self._running.urgency = max(self._running.urgency, urgency)
@@ -192,9 +214,11 @@ class Explainer:
         if self._request:
             self._request = max(self._request, urgency)
             return True
-        if self._attempts_since_conclusion <= 1 and not self._is_challenged:
+        # A residual that has appeared since the snapshot of the latest search says nothing against its conclusion.
+        is_searched = self._attempts_since_conclusion <= 1 and self._conflict_at_us <= self._concluded_as_of_us
+        if is_searched and not self._is_challenged:
             self._log = ChallengeLog()
-        elif self._attempts_since_conclusion <= 1:
+        elif is_searched:
             is_widest = self._is_closed_off or self.extent + 1 == len(parameters.HALO_BUS_COUNTS)
             if is_widest or score < parameters.EXTENSION_SIGMAS:
                 return False
@@ -268,6 +292,7 @@ class Explainer:
             # One noisy reading can look like a parameter, which then fits the sensor's next readings too.
             self._refresh_at_us = as_of_us + parameters.TRIAL_REFRESH_US
         self._concluded_as_of_us, self._attempts_since_conclusion = as_of_us, 0
+        is_extended, self._concluded_extent = self.extent > self._concluded_extent, self.extent
         self._carried, self._is_closed_off = (self.extent, conclusion.explanation), region.is_closed_off
         is_relevant = (
             is_brief
@@ -277,6 +302,9 @@ class Explainer:
         )
         self.conclusion = conclusion if is_relevant else None
         self._awaits_reports = has_change and not is_relevant
+        doubts = _list_doubts(conclusion)
+        self._local_doubts = self._local_doubts if self.extent else doubts
+        self._extra_doubts = doubts - self._local_doubts if is_extended else self._extra_doubts & doubts
         self._write_doubts(conclusion, has_change)
         self._start = conclusion.voltages, conclusion.flows
         corrections.set_own_corrections(self._tables, conclusion.corrections, conclusion.shunt_corrections)
@@ -295,9 +323,9 @@ class Explainer:
         tables.estimate_point[:] = tables.point
 
     def relax_extent(self) -> None:
-        """Return to the smallest region once no local fault needs the larger one."""
+        """Return to the smallest region unless the larger one doubts something in the area that the smallest did not."""
         if self.extent and self._running is None and not self._request and self._attempts_since_conclusion > 1:
-            self.extent *= self.conclusion is not None and self.conclusion.has_local_fault
+            self.extent *= bool(self._extra_doubts)
 
     def _write_doubts(self, conclusion: Conclusion, has_change: bool) -> None:
         tables = self._tables
