@@ -323,7 +323,7 @@ class Explainer:
         tables.estimate_point[:] = tables.point
 
     def relax_extent(self) -> None:
-        """Return to the smallest region unless the larger one doubts something in the area that the smallest did not."""
+        """Return to the smallest region unless the larger one has added a doubt about the area."""
         if self.extent and self._running is None and not self._request and self._attempts_since_conclusion > 1:
             self.extent *= bool(self._extra_doubts)
 
