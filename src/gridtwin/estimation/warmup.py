@@ -59,9 +59,7 @@ def _call_search_kernels(estimator: Estimator) -> None:
     scorer = Scorer(region, evidence, 1.0)
     assumptions = Assumptions(scorer.measured, scorer.measured, np.zeros(1, np.uint8), np.zeros(1))
     analysis = scorer.analyze(assumptions, scorer.solve(assumptions, scorer.create_start(assumptions), 1))
-    priors = Priors(scorer.measured, *[np.ones(2)] * 3, np.ones(2), np.ones(2), *[1.0] * 5)._replace(
-        tap_costs=np.ones(1)
-    )
+    priors = Priors._make([scorer.measured, *[np.ones(2)] * 2, *[np.ones(1)] * 2, np.ones(2), *[1.0] * 5])
     rank_local_hypotheses(region.layout, priors, analysis)
     scorer.compute_occam_term()
     compute_reaches(np.zeros(0, TARGET_DTYPE), region.hop_counts, np.zeros(0, np.int64), np.zeros((3, 2)), np.zeros(0))

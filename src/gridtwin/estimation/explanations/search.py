@@ -77,13 +77,13 @@ class Search:
         self.carried = frozenset(filter(self._is_possible, carried))
         carried = self.carried if log.best is None else self.carried & log.best
         self._base = complete(frozenset(item for item in carried if item.kind == Kind.MODEL))
-        yield from self._start_from(complete(carried))
+        yield from self._start_from(complete(carried - {KNOWN_CHANGE}))
         yield from self._explore(self.best, EMPTY)
         yield from self._prune()
         for rival in log.list_rivals(self.best):
             if all(map(self._is_possible, rival)):
                 self._start = self._fits[self.best].point
-                yield from self._solve(complete(rival), is_trial=True)
+                yield from self._solve(complete(rival - {KNOWN_CHANGE}), is_trial=True)
         challenged: set[Explanation] = set()
         while self.scorer.solve_count < MAX_SOLVE_COUNT:
             best = self.best
@@ -343,7 +343,9 @@ class Search:
     ) -> list[tuple[float, Hypothesis]]:
         """Rank the local hypotheses, and record their predicted costs if the linearization `is_exact`."""
         ranked = proposals.rank_local_hypotheses(self.scorer.region.layout, self._priors, analysis)
-        ranked = [(change, item) for change, item in ranked if _is_allowed(item, explanation, excluded)]
+        # The analysis may be linearized elsewhere than the fit, and a gain is relative to its own squares.
+        offset = analysis.fit.squares - self._fits[explanation].squares
+        ranked = [(change + offset, item) for change, item in ranked if _is_allowed(item, explanation, excluded)]
         for change, hypothesis in ranked if is_exact or analysis.is_consistent else ():
             if self.costs[explanation] + change > self.costs[self.best] + parameters.MARGIN:
                 break
