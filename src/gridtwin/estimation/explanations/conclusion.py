@@ -357,7 +357,10 @@ def _estimate_corrections(
         if hypothesis.kind == Kind.SHUNT:
             rows = search.hypotheses.get_effect(hypothesis)[0]
             row = rows[-1] if analysis.weights.flat[rows[-1]] > 0 else rows[0]
-            if analysis.weights.flat[row] > 0:
+            # A rival may doubt the reading. The sigma then covers the shunt around the likelier value.
+            if analysis.weights.flat[row] > 0 or (
+                hypothesis in search.best and search.hypotheses.has_reading.flat[row]
+            ):
                 voltage = max(point[hypothesis.subject, 1], 0.5)
                 shunt_corrections[hypothesis.subject] = 1j * analysis.residuals.flat[row] / voltage**2
     return np.asarray(is_soft & ~is_in_range & (assumptions.impedance_sigmas == parameters.IMPEDANCE_SIGMA))
