@@ -127,7 +127,14 @@ class PastEstimate:
             estimate, has_failed = self._estimate_excerpt(earlier_frames, base, latest)
             state.buses[excerpt.buses], state.branches[excerpt.branches] = estimate.buses, estimate.branches
             is_adopted = self._innovations.find_revised_buses(state)[excerpt.buses]
-            masks = merge_states(excerpt.system, estimate, base, is_adopted, excerpt.is_edge | has_failed)
+            masks = merge_states(
+                excerpt.system,
+                estimate,
+                base,
+                (self._is_changed | self._is_unseen)[excerpt.buses],
+                is_adopted,
+                excerpt.is_edge | has_failed,
+            )
             state, is_revised[excerpt.buses] = excerpt.insert_state(state, estimate, *masks), masks[0]
         end_buses = get_end_buses(self._system.grid)
         is_exempt, is_obsolete = (

@@ -102,6 +102,7 @@ def _withhold_energization(end_buses: RecordArray, past: State, versions: Surrou
     for index, version in enumerate(versions.later):
         is_confirmed |= is_same(version) & (index == 0)
         is_confirmed &= version.energized["reason"] != Reason.CONTRADICTED
+        is_confirmed &= is_same(version) | (version.buses["reason"][:, 0] != Reason.SENSOR_REJECTED)
     if versions.earlier:
         is_confirmed |= np.all([is_same(version) for version in versions.earlier], axis=0)
     is_withheld = ~(is_confirmed | is_exempt) & (past.energized["label"] != Label.UNKNOWN)

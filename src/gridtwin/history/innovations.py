@@ -102,6 +102,7 @@ class Innovations:
         self._is_certain = self._mark_buses(self._breaker_bus[self._is_operated])
         """The buses whose evidence has changed in a way that noise cannot cause."""
         self._is_certain[self._find_moved_settings(quantities)] = True
+        self._is_certain[self._lost.bus[~self._is_behind[self._lost.bus]]] = True
 
     def _mark_buses(self, buses: RecordArray) -> BoolArray:
         return np.bincount(buses, minlength=len(self._base.buses)) > 0
@@ -193,7 +194,7 @@ class Innovations:
         cells = self._readings.get_cells(estimate)
         is_adopted = (cells["label"] == Label.OBSERVED) & (self._readings.compute_scores(cells) <= STEP_SIGMAS)
         breaker_buses = self._breaker_bus[self._is_report_new | self._is_report_lost]
-        return self._is_certain | self._mark_buses(np.r_[self._readings.bus[is_adopted], self._lost.bus, breaker_buses])
+        return self._mark_buses(np.r_[self._readings.bus[is_adopted], self._lost.bus, breaker_buses])
 
     def select_buses(self, is_unseen: BoolArray, is_changed: BoolArray) -> BoolArray:
         """Return the surroundings of `is_unseen` and, within MAX_OPTIONAL_COST, of the largest other innovations."""

@@ -51,35 +51,46 @@ def align_angles(system: System, estimate: State, base: State) -> None:
     angles[is_known & np.isnan(rotation)] = (np.nan, np.nan, Label.UNKNOWN, Reason.NO_ANGLE_REFERENCE, 0)
 
 
-def _find_differences(new: RecordArray, old: RecordArray) -> BoolArray:
-    distance = np.abs(new["value"] - old["value"])
-    is_close = distance <= DIFFERENCE_SIGMAS * np.minimum(new["sigma"], old["sigma"])
-    is_close &= new["sigma"] <= MAX_SIGMA_RATIO * old["sigma"]
-    return np.asarray((~is_close & ((new["label"] != Label.UNKNOWN) | (old["label"] != Label.UNKNOWN))).any(axis=1))
+def _compare_cells(new: RecordArray, old: RecordArray) -> tuple[BoolArray, RecordArray]:
+    """Return, for each row, whether a value differs, and how many more values `new` than `old` knows well."""
+    new_sigma, old_sigma = (np.nan_to_num(table["sigma"], nan=np.inf, posinf=np.inf) for table in (new, old))
+    is_better, is_worse = MAX_SIGMA_RATIO * new_sigma < old_sigma, new_sigma > MAX_SIGMA_RATIO * old_sigma
+    is_different = np.abs(new["value"] - old["value"]) > DIFFERENCE_SIGMAS * np.minimum(new_sigma, old_sigma)
+    is_different |= is_worse | (np.isinf(old_sigma) & is_better)
+    return np.asarray(is_different.any(axis=1)), is_better.sum(axis=1) - is_worse.sum(axis=1)
 
 
 def merge_states(
-    system: System, estimate: State, base: State, is_revised: BoolArray, is_fixed: BoolArray
+    system: System, estimate: State, base: State, is_obsolete: BoolArray, is_newer: BoolArray, is_fixed: BoolArray
 ) -> tuple[BoolArray, BoolArray]:
     """Put the rows of `base` into `estimate` where it prevails. Return the buses and branches that keep their estimate.
 
     Args:
-        is_revised: The buses at which the estimate has newer evidence.
+        is_obsolete: The buses around which `base` is known to be out of date.
+        is_newer: The buses at which the estimate uses a reading that `base` did not. It prevails unless it knows less.
         is_fixed: The buses at which `base` prevails in any case.
     """
     end_buses, is_zero_injection = get_end_buses(system.grid), system.grid.buses.is_zero_injection
-    is_different = _find_differences(estimate.branches[:, :4], base.branches[:, :4])
+    is_different, branch_gains = _compare_cells(estimate.branches[:, :4], base.branches[:, :4])
     is_different[system.breakers.branch_index[estimate.breakers["position"] != base.breakers["position"]]] = True
-    is_bus_different = _find_differences(*(np.delete(s.buses, ANGLE_COLUMN, axis=1) for s in (estimate, base)))
+    breaker_gains = np.sign(estimate.breakers["position"]).astype(np.int8) - np.sign(base.breakers["position"])
+    branch_gains = branch_gains + np.bincount(system.breakers.branch_index, breaker_gains, len(branch_gains))
+    is_bus_different, gains = _compare_cells(*(np.delete(s.buses, ANGLE_COLUMN, axis=1) for s in (estimate, base)))
     is_bus_different |= estimate.energized["value"] != base.energized["value"]
     is_bus_different[end_buses[is_different]] = True
     end_areas = np.searchsorted(system.partition.bus_start, end_buses, side="right")
     # A tie must fit the voltages at both ends, and a bus without injection cannot absorb a difference.
     is_rigid = (end_areas[:, 0] != end_areas[:, 1]) | is_zero_injection[end_buses].all(axis=1) | is_different
-    is_joining = is_rigid | is_bus_different[end_buses].all(axis=1)
-    components = _label_components(end_buses, is_joining & ~is_fixed[end_buses].any(axis=1), len(is_revised))
-    is_bus_different[end_buses[is_rigid & is_fixed[end_buses].any(axis=1)]] = True
-    is_kept = (np.bincount(components, is_revised) > 0) | (np.bincount(components, is_bus_different) == 0)
+    is_at_fixed = is_fixed[end_buses].any(axis=1)
+    is_joining = (is_rigid | is_bus_different[end_buses].all(axis=1)) & ~is_at_fixed
+    components = _label_components(end_buses, is_joining, len(is_fixed))
+    is_bus_different[end_buses[is_rigid & is_at_fixed]] = True
+    branch_gains[is_rigid & is_at_fixed] = -2 * np.isfinite(base.branches["value"][is_rigid & is_at_fixed, :4]).sum(
+        axis=1
+    )
+    gains = gains + np.bincount(end_buses.ravel(), branch_gains.repeat(2) / 2, len(gains))
+    is_kept = (np.bincount(components, is_newer) > 0) & (np.bincount(components, gains) >= 0)
+    is_kept |= (np.bincount(components, is_obsolete) > 0) | (np.bincount(components, is_bus_different) == 0)
     is_bus_kept = is_kept[components] & ~is_fixed
     is_end_kept = is_bus_kept[end_buses]
     is_branch_kept = np.where(is_zero_injection[end_buses[:, 1]], is_end_kept[:, 1], is_end_kept[:, 0])
