@@ -161,7 +161,9 @@ class Area:
         self._variances.start_attempt(as_of_us, self._loaded_at_us)
         self._loaded_at_us, self._elapsed_us = as_of_us, max(elapsed_us, 0)
         frame, has_revoked_step = self._bursts.filter_frame(frame, as_of_us)
-        step_age_us, has_returned = facts.record_facts(tables, self._quantity_map, frame.quantities, as_of_us)
+        step_age_us, has_returned, is_unpredicted = facts.record_facts(
+            tables, self._quantity_map, frame.quantities, frame.gateway_age_us, as_of_us
+        )
         has_returned |= has_revoked_step and self.explainer.conclusion is not None
         times_us = as_of_us, min(switching_age_us, step_age_us), elapsed_us
         is_surprising = readings.load_quantities(
@@ -179,6 +181,9 @@ class Area:
             self._is_flat = False
         has_returned |= self._failures.update_failures(frame.excluded, as_of_us)
         is_needed |= is_surprising
+        if is_unpredicted and self.explainer.has_slow_sensors and self._rejects_bad_data:
+            # Without redundancy, an old reading beside a new one leaves no residual.
+            self.explainer.request_search(Urgency.DEFERRABLE)
         if self.explainer.has_open_positions:
             was_late, self._is_late = self._is_late, frame.gateway_age_us > LATE_GATEWAY_AGE_US
             has_returned |= bool((was_late & ~self._is_late).any()) and self.explainer.has_distrusted_gateways
@@ -201,7 +206,7 @@ class Area:
     def record_earlier_frame(self, frame: Frame, as_of_us: int) -> None:
         """Note the readings of an earlier time, so that those of the next attempt show their steps and repeats."""
         frame = self._bursts.filter_frame(normalize_frame(frame, self.index, self._frame_counts), as_of_us)[0]
-        facts.record_facts(self.tables, self._quantity_map, frame.quantities, as_of_us)
+        facts.record_facts(self.tables, self._quantity_map, frame.quantities, frame.gateway_age_us, as_of_us)
         self._failures.update_failures(frame.excluded, as_of_us)
 
     @property

@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+from gridtwin.estimation.alignment.warmup import load_alignment_kernels
 from gridtwin.estimation.boundary.blocks import Boundary
 from gridtwin.estimation.compilation import record_signatures
 from gridtwin.estimation.estimator import Estimator
@@ -64,6 +65,7 @@ def _call_search_kernels(estimator: Estimator) -> None:
     scorer.compute_occam_term()
     compute_reaches(np.zeros(0, TARGET_DTYPE), region.hop_counts, np.zeros(0, np.int64), np.zeros((3, 2)), np.zeros(0))
     scorer.compute_covariance(0, 0)
+    load_alignment_kernels()
     set_own_corrections(areas[0].tables, np.zeros(2, CORRECTION_DTYPE), np.zeros(1, np.complex128))
 
 

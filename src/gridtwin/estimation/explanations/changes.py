@@ -17,7 +17,10 @@ MAX_STEP_COUNT = 96
 VOLTAGE = 2
 """A step's quantity is 0 for active power and currents, 1 for reactive power, or this."""
 TARGET_DTYPE = np.dtype(
-    [("reach", "f8"), *((name, "i8") for name in ("bus", "far_bus", "quantity", "age_us", "max_hop_count"))]
+    [
+        ("reach", "f8"),
+        *((name, "i8") for name in ("bus", "far_bus", "quantity", "age_us", "max_hop_count", "first_column")),
+    ]
 )
 """A reading that steps may have made obsolete, and the largest change that any of them may have caused in it."""
 
@@ -29,7 +32,11 @@ def compute_reaches(
     """Set each target's `reach`. `hop_counts` has shape (bus_count, step_count), and `sizes` (3, step_count)."""
     for index in range(len(targets)):
         target, reach = targets[index], 0.0
-        near, far, quantity_sizes = hop_counts[target.bus], hop_counts[target.far_bus], sizes[target.quantity]
+        near, far, quantity_sizes = (
+            hop_counts[target.bus],
+            hop_counts[target.far_bus],
+            sizes[target.first_column + target.quantity],
+        )
         for step in range(len(ages_us)):
             hop_count = min(near[step], far[step])  # A flow can carry a step from either of its ends.
             is_reached = (target.age_us > ages_us[step]) & (hop_count <= target.max_hop_count)
@@ -44,6 +51,8 @@ class Steps(NamedTuple):
     windows_us: Int64Array
     """The ages of the readings before the steps."""
     quantities: Int64Array
+    is_explained: BoolArray
+    is_switched: BoolArray
     is_confirmed: BoolArray
     """Whether another meter nearby has stepped too, or this is an operation. A lone step is more probably a fault."""
 
@@ -103,11 +112,14 @@ class Changes:
             (stepped["step_window_us"], change_ages_us),
             (np.where(elements < region.bus_count, VOLTAGE, parts), np.zeros_like(switched)),
             (elements, -1 - switched),
+            (stepped["is_step_explained"], np.zeros(len(switched), np.bool_)),
+            (stepped["is_switched"], ends["is_aligned"][switched]),
         )
-        buses, sizes, ages_us, windows_us, quantities, meters = map(np.concatenate, columns)
+        table = tuple(map(np.concatenate, columns))
+        _, sizes, ages_us, _, quantities, *_ = table
         order = np.argsort(-sizes * np.where(quantities == VOLTAGE, 10, 1) / (1e6 + ages_us), kind="stable")
-        buses, sizes, ages_us, windows_us, quantities, meters = (
-            column[order[:MAX_STEP_COUNT]] for column in (buses, sizes, ages_us, windows_us, quantities, meters)
+        buses, sizes, ages_us, windows_us, quantities, meters, is_explained, is_switched = (
+            column[order[:MAX_STEP_COUNT]] for column in table
         )
         is_confirmed = meters < 0
         is_plausible = ~self.has_fault_signature[elements, parts]
@@ -119,10 +131,20 @@ class Changes:
             is_related &= region.hop_counts[buses][:, buses] <= parameters.CLUSTER_HOP_COUNT
             is_voltage = quantities == VOLTAGE
             is_related &= (sizes > parameters.COMPARABLE_RATIO * sizes[:, None]) | is_voltage | is_voltage[:, None]
-            is_confirmed |= (is_related & is_plausible).any(axis=1) & is_plausible
+            is_confirmed |= (is_related & is_plausible & ~is_explained).any(axis=1) & is_plausible
         is_relevant = ages_us < oldest_us
         return Steps._make(
-            column[is_relevant] for column in (buses, sizes, ages_us, windows_us, quantities, is_confirmed)
+            column[is_relevant]
+            for column in (
+                buses,
+                sizes,
+                ages_us,
+                windows_us,
+                quantities,
+                is_explained,
+                is_switched,
+                is_confirmed | is_explained,
+            )
         )
 
     @property
@@ -136,7 +158,7 @@ class Changes:
     @cached_property
     def _event_ages_us(self) -> Int64Array:
         """The age of the earliest step since each sensor's previous reading whose cause could have reached it."""
-        buses, sizes, ages_us, windows_us, quantities, is_confirmed = self._steps
+        buses, sizes, ages_us, windows_us, quantities, _, _, is_confirmed = self._steps
         reach = sizes * parameters.CHANGE_PROFILES[1].decay ** self._region.hop_counts[buses][:, buses]
         is_cause = (reach > parameters.COMPARABLE_RATIO * sizes[:, None]) | (quantities[:, None] == VOLTAGE)
         is_cause &= (ages_us < windows_us[:, None]) & is_confirmed
@@ -145,16 +167,20 @@ class Changes:
     def get_variances(self, level: int) -> FloatArray:
         """Return what CHANGE_PROFILES[level] adds to the variance of each reading."""
         if level not in self._variances:
-            self._variances[level] = self._compute_variances(parameters.CHANGE_PROFILES[level])
+            variances = self._compute_variances(parameters.CHANGE_PROFILES[level], level == 0)
+            variances = np.maximum(variances, self._readings["change_variance"])
+            self._variances[level] = np.where(variances > 0.25 * self._readings["variance"], variances, 0.0)
         return self._variances[level]
 
-    def _compute_variances(self, profile: parameters.ChangeProfile) -> FloatArray:
+    def _compute_variances(self, profile: parameters.ChangeProfile, trusts_events: bool) -> FloatArray:
         region, bus_count, readings = self._region, self._region.bus_count, self._readings
         sigmas = np.zeros(readings.shape)
-        is_used = self._steps.is_confirmed | profile.has_lone_steps
+        is_used = (self._steps.is_confirmed | profile.has_lone_steps) & ~(self._steps.is_explained & trusts_events)
         if not is_used.any():
             return sigmas
-        step_buses, sizes, step_ages_us, _, quantities, _ = Steps._make(column[is_used] for column in self._steps)
+        step_buses, sizes, step_ages_us, _, quantities, _, is_switched, _ = Steps._make(
+            column[is_used] for column in self._steps
+        )
         step_ages_us = (self._event_ages_us[is_used] if profile.is_one_event else step_ages_us) - profile.spread_us
         ages_us = np.where(self._has_reading, readings["confirmed_age_us" if profile.trusts_silence else "age_us"], -1)
         elements, parts = np.nonzero(ages_us > step_ages_us.min())
@@ -174,15 +200,17 @@ class Changes:
         targets["age_us"] = np.minimum(targets["age_us"], own_step_ages_us - 2 * profile.spread_us)
         is_load = (elements >= bus_count) & (elements < 2 * bus_count) & ~region.is_source[targets["bus"]]
         targets["max_hop_count"] = np.where(is_load & profile.is_one_event, 1, MAX_HOP_COUNT)
+        targets["first_column"] = 3 * readings["is_switched"][elements, parts]
+        sizes = np.vstack([couplings, voltage_couplings]) * sizes.astype(np.float64)
         compute_reaches(
             targets,
             np.ascontiguousarray(region.hop_counts[step_buses].T),
             step_ages_us.astype(np.int64),
-            np.vstack([couplings, voltage_couplings]) * sizes.astype(np.float64),
+            np.vstack([sizes * ~(is_switched & trusts_events), sizes]),
             profile.decay ** np.arange(MAX_HOP_COUNT + 1.0),
         )
         sigmas[elements, parts] = profile.scale * targets["reach"]
-        return np.where(sigmas**2 > 0.25 * readings["variance"], sigmas**2, 0.0)
+        return sigmas**2
 
     def has_missed_change(self, is_selected: BoolArray) -> bool:
         """Return whether none of the selected readings has stepped, although several next to them have."""

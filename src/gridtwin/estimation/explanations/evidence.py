@@ -18,6 +18,9 @@ READING_DTYPE = np.dtype(
         ("sensor_sigma", "<f4"),  # 0 without a sensor.
         ("age_us", "<i4"),  # Of the oldest fused reading.
         ("confirmed_age_us", "<i4"),  # A large change before this would have been reported.
+        ("newest_age_us", "<i4"),
+        ("first_age_us", "<i4"),  # Of the first reading that the area has seen, before which no step is known.
+        ("estimate", "<f4"),  # The previous one, as an operating point for sensitivities; also without a sensor.
         ("step_size", "<f4"),  # Of the sensor's latest step, as a magnitude; 0 without one.
         ("step_age_us", "<i4"),
         ("step_window_us", "<i4"),  # The age of the reading before the step.
@@ -27,9 +30,26 @@ READING_DTYPE = np.dtype(
         ("is_transformed", "?"),  # Its latest step reversed it, or multiplied it by a power of ten.
         ("is_late", "?"),  # Its gateway may be holding back a change.
         ("is_discordant", "?"),  # Many redundant sensors of its gateway disagree with each other.
+        # `alignment` sets these in a region's evidence.
+        ("is_step_explained", "?"),  # By an event.
+        ("is_switched", "?"),  # Its bus is de-energized, or recently was.
+        ("change_variance", "<f4"),  # For an event since the reading whose nature is open.
     ],
     align=True,
 )
+
+STEP_DTYPE = np.dtype(
+    [
+        ("row", "<i4"),
+        ("change", "<f4"),
+        ("variance", "<f4"),
+        ("start_age_us", "<i4"),
+        ("end_age_us", "<i4"),
+        ("is_suspect", "?"),
+    ],
+    align=True,
+)
+"""The area's `layout.STEP_DTYPE`, with ages and with a row of the evidence."""
 
 END_DTYPE = np.dtype(
     [
@@ -42,6 +62,7 @@ END_DTYPE = np.dtype(
         ("gateway", "<i4"),  # Of the status; -1 for the model's status or a crew report.
         ("report", "u1"),
         ("is_late", "?"),
+        ("is_aligned", "?"),  # `alignment` has accounted for what its operation did to the energized buses.
     ],
     align=True,
 )
@@ -54,23 +75,26 @@ class Evidence(NamedTuple):
     """END_DTYPE."""
     shunts: RecordArray
     """Complex: the power that each bus's nominal shunt draws at 1 per unit of voltage."""
+    steps: RecordArray
+    """STEP_DTYPE: those within STEP_MEMORY_US. A region's evidence has none."""
 
 
-def create_evidence(bus_count: int, end_count: int) -> Evidence:
+def create_evidence(bus_count: int, end_count: int, step_count: int = 0) -> Evidence:
     return Evidence(
         np.zeros((2 * (bus_count + end_count), 2), READING_DTYPE),
         np.zeros(end_count, END_DTYPE),
         np.zeros(bus_count, np.complex128),
+        np.zeros(step_count, STEP_DTYPE),
     )
 
 
 def encode_evidence(evidence: Evidence) -> bytes:
-    counts = np.array([len(evidence.shunts), len(evidence.ends)], "<i8")
+    counts = np.array([len(evidence.shunts), len(evidence.ends), len(evidence.steps)], "<i8")
     return b"".join([counts.tobytes(), *(table.view(np.uint8).tobytes() for table in evidence)])
 
 
 def decode_evidence(payload: Payload) -> Evidence:
-    evidence, offset = create_evidence(*np.frombuffer(payload, "<i8", 2).tolist()), 16
+    evidence, offset = create_evidence(*np.frombuffer(payload, "<i8", 3).tolist()), 24
     for table in evidence:
         table.reshape(-1).view(np.uint8)[:] = np.frombuffer(payload, np.uint8, table.nbytes, offset)
         offset += table.nbytes

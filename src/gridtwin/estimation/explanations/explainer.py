@@ -1,6 +1,6 @@
 """Decides when an area searches, runs the search within a budget, and keeps its conclusion in the area's tables."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Generator, Iterator, Mapping
 from dataclasses import dataclass, replace
 from enum import IntEnum
 
@@ -8,6 +8,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, RecordArray
 from gridtwin.estimation import parameters
+from gridtwin.estimation.alignment.aligner import SHIFT_FIELDS, Aligner, Alignment
 from gridtwin.estimation.explanations import verdicts
 from gridtwin.estimation.explanations.challenges import ChallengeLog
 from gridtwin.estimation.explanations.conclusion import FINDING_DTYPE, Conclusion, conclude_search
@@ -52,9 +53,25 @@ class _RunningSearch:
     as_of_us: int
     urgency: Urgency
     conclusion: Conclusion | None = None
+    alignment: Alignment | None = None
+    preparation: Iterator[None] | None = None
+
+    def align_first(
+        self, steps: Generator[None, None, Alignment], restart: Callable[[], tuple[Steps[Conclusion], Search]]
+    ) -> None:
+        """Do `steps` before the search, which `restart` then creates anew from the readings that they have changed."""
+
+        def prepare() -> Iterator[None]:
+            self.alignment = yield from steps
+            (self.steps, self.search), self.preparation = restart(), None
+
+        self.preparation = prepare()
 
     def advance(self) -> None:
         """Do one step, of about a millisecond."""
+        if self.preparation is not None:
+            next(self.preparation, None)
+            return
         scorer = self.search.scorer
         solve_limit = scorer.solve_count + STEP_SOLVE_COUNT
         try:
@@ -77,10 +94,13 @@ class Explainer:
     def __init__(self, tables: Tables, regions: RegionBuilder, area: int, first_gateway: int) -> None:
         self._tables, self._regions, self._area, self._first_gateway = tables, regions, area, first_gateway
         self._evidence: Evidence | None = None
+        self._aligner = Aligner(regions, area)
+        self.has_slow_sensors = self._aligner.has_slow_sensors
         self._start: tuple[FloatArray, FloatArray]
         self.clear()
 
     def clear(self) -> None:
+        self._aligner.forget_events()
         self.conclusion: Conclusion | None = None
         self.extent = 0
         """An index into HALO_BUS_COUNTS."""
@@ -237,19 +257,24 @@ class Explainer:
         verdicts.write_evidence(
             self._tables, gateway_age_us, is_discordant, self._first_gateway, self._as_of_us, self._evidence
         )
-        return self._evidence
+        return self._evidence._replace(steps=verdicts.list_steps(self._tables, self._as_of_us))
 
     def start_search(self, area_evidence: Mapping[int, Evidence], is_live: bool) -> None:
         region = self._regions.get_region(self._area, self.extent)
-        scorer = Scorer(region, region.gather_evidence(area_evidence), self._tables.typical_sigma)
+        evidence, own = region.gather_evidence(area_evidence), area_evidence[self._area]
         extent, carried = self._carried
         if extent != self.extent:  # Only these hypotheses mean the same in another region.
             carried = frozenset(item for item in carried if item.kind >= Kind.FAILED_GATEWAY)
             self._log = ChallengeLog()
-        search = Search(scorer)
-        steps = self._run_search(search, carried, area_evidence[self._area])
+
+        def create_search() -> tuple[Steps[Conclusion], Search]:
+            search = Search(Scorer(region, evidence, self._tables.typical_sigma))
+            return self._run_search(search, carried, own), search
+
         urgency = self._request if is_live else max(self._request, Urgency.PROMPT)
-        self._running, self._request = _RunningSearch(steps, search, self._as_of_us, urgency), Urgency.NONE
+        self._running, self._request = _RunningSearch(*create_search(), self._as_of_us, urgency), Urgency.NONE
+        if (steps := self._aligner.start_alignment(region, evidence, area_evidence, self._as_of_us)) is not None:
+            self._running.align_first(steps, create_search)
 
     def _run_search(self, search: Search, carried: Explanation, own: Evidence) -> Steps[Conclusion]:
         yield from search.run(carried, self._log, self._as_of_us)
@@ -268,6 +293,7 @@ class Explainer:
         self._running = None
         self._log, self._is_challenged = running.search.log, running.search.is_challenged
         self._adopt_conclusion(running.conclusion, running.search.scorer.region, running.as_of_us)
+        self._adopt_alignment(running.alignment)
         return True
 
     def advance_deferred_search(self) -> bool:
@@ -314,6 +340,25 @@ class Explainer:
         ends["assumed_report"].reshape(-1, 2)[own_ends // 2] = conclusion.reports[own_ends]
         buses["has_missing_load"] = conclusion.has_missing_load
 
+    def _adopt_alignment(self, alignment: Alignment | None) -> None:
+        for name in SHIFT_FIELDS:
+            if alignment is None:
+                self._tables.doubts[name] = 0
+            else:
+                self._write_column(name, alignment.shifts[name])
+        if alignment is not None and alignment.has_events:
+            self._tables.doubts["obsolete_variance"][: 2 * self._tables.own_count : 2] = CHANGED_ANGLE_SIGMA_RAD**2
+            self.woken_areas |= alignment.surprised_areas - {self._area}
+
+    def _write_column(self, name: str, values: RecordArray) -> None:
+        """Copy `values`, which have the shape of the evidence's readings, into a field of the doubts."""
+        tables, column = self._tables, self._tables.doubts[name].reshape(-1, 2)
+        own_count, first_current = tables.own_count, len(values) - len(tables.ends)
+        current_ends = tables.history["end"][2 * tables.current_start : 2 * tables.link_start : 2]
+        column[:own_count] = values[:own_count]
+        column[tables.injection_start : tables.current_start] = values[own_count:first_current]
+        column[tables.current_start : tables.link_start] = values[first_current + current_ends]
+
     def load_start(self) -> None:
         """Move the area's point to the estimate of the search that has just ended."""
         tables, (voltages, flows) = self._tables, self._start
@@ -330,10 +375,7 @@ class Explainer:
     def _write_doubts(self, conclusion: Conclusion, has_change: bool) -> None:
         tables = self._tables
         own_count, doubts = tables.own_count, tables.doubts.reshape(-1, 2)
-        end_count, current_ends = (
-            len(tables.ends),
-            tables.history["end"][2 * tables.current_start : 2 * tables.link_start : 2],
-        )
+        current_ends = tables.history["end"][2 * tables.current_start : 2 * tables.link_start : 2]
         columns = {
             "added_variance": conclusion.added_variances,
             "obsolete_variance": conclusion.obsolete_variances,
@@ -342,9 +384,7 @@ class Explainer:
             "is_rejected": conclusion.is_rejected,
         }
         for name, values in columns.items():
-            doubts[name][:own_count] = values[:own_count]
-            doubts[name][tables.injection_start : tables.current_start] = values[own_count : -end_count or None]
-            doubts[name][tables.current_start : tables.link_start] = values[len(values) - end_count + current_ends]
+            self._write_column(name, values)
         flows = doubts["parameter_variance"][tables.flow_start : tables.current_start]
         currents = doubts[tables.current_start : tables.link_start, 0]
         currents["added_variance"] += flows[current_ends].sum(axis=1)

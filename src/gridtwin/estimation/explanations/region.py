@@ -227,14 +227,14 @@ class RegionBuilder:
         self._regions: OrderedDict[tuple[int, int], Region] = OrderedDict()
 
     @cached_property
-    def _graph(self) -> csr_array:
+    def graph(self) -> csr_array:
         pairs, bus_count = np.concatenate([self.end_bus, self.end_bus[:, ::-1]]), len(self.bus_area)
         return csr_array((np.ones(len(pairs)), (pairs[:, 0], pairs[:, 1])), shape=(bus_count, bus_count))
 
     def _get_buses(self, area: int, extent: int) -> Int64Array:
         """Return the area's buses, and then its nearest other buses, all adjacent ones included."""
         if (area, extent) not in self._buses:
-            graph, halo_count = self._graph, parameters.HALO_BUS_COUNTS[extent]
+            graph, halo_count = self.graph, parameters.HALO_BUS_COUNTS[extent]
             buses = frontier = np.arange(*self.system.partition.bus_start[area : area + 2])
             limit = len(buses) + halo_count
             while len(frontier) and len(buses) < limit:

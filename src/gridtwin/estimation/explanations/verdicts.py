@@ -6,10 +6,12 @@ attempt, so no verdict outlives its reason.
 
 import math
 
+import numpy as np
+
 from gridtwin.arrays import BoolArray, RecordArray
 from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline, widen_integer
-from gridtwin.estimation.explanations.evidence import Evidence
-from gridtwin.estimation.measurements.facts import get_drift_variance
+from gridtwin.estimation.explanations.evidence import STEP_DTYPE, Evidence
+from gridtwin.estimation.measurements.facts import get_drift_variance, shift_reading
 from gridtwin.estimation.measurements.readings import (
     DEAD_VOLTAGE_PU,
     MAX_READING_PU,
@@ -28,7 +30,7 @@ from gridtwin.estimation.parameters import (
 )
 from gridtwin.model.frame import NO_AGE_US, QuantityFlag
 
-_ZERO, _SCANNED = int(QuantityFlag.ZERO), int(QuantityFlag.SCANNED)
+_ZERO, _SCANNED, _ON_CHANGE = int(QuantityFlag.ZERO), int(QuantityFlag.SCANNED), int(QuantityFlag.ON_CHANGE)
 
 
 @compile_inline
@@ -63,6 +65,7 @@ def write_evidence(
         for part in range(2):
             target, index = evidence.readings[element, part], 2 * _find_element(tables, element) + part
             target.variance, target.step_size, target.gateway, target.sensor_sigma = math.inf, 0.0, -1, 0.0
+            target.estimate = tables.estimates[index] if index >= 0 else 0.0
             if index < 0 or tables.history[index].gateway < 0 or (element < own_count and part == 0):
                 continue  # Angle readings are tested in the whole grid's solve.
             row, past, fact = tables.rows[index], tables.history[index], tables.facts[index]
@@ -74,7 +77,7 @@ def write_evidence(
             )
             if row.reading_weight > 0 or (is_constrained and fact.is_present):
                 target.value = min(max(fact.value, -MAX_READING_PU), MAX_READING_PU)
-                target.variance = fact.variance if is_constrained else past.variance + past.hidden_variance
+                target.variance = fact.variance + (0.0 if is_constrained else past.hidden_variance)
                 target.variance += get_drift_variance(tables, index)
                 target.age_us, target.is_zero, target.is_repeated = (
                     fact.oldest_age_us,
@@ -82,7 +85,11 @@ def write_evidence(
                     fact.is_repeated,
                 )
                 target.confirmed_age_us, target.is_transformed = fact.oldest_age_us, fact.is_transformed
-                if fact.flags & _SCANNED == 0:
+                target.newest_age_us = _get_age(as_of_us, fact.time_us)
+                target.first_age_us = _get_age(as_of_us, tables.first_times_us[index])
+                if fact.flags & _ON_CHANGE:
+                    target.confirmed_age_us += EVENT_SPREAD_US
+                elif fact.flags & _SCANNED == 0:
                     reported_age_us = min(gateway_age_us[past.gateway], STEP_MEMORY_US) + EVENT_SPREAD_US
                     target.confirmed_age_us = min(fact.oldest_age_us, reported_age_us)
                 if as_of_us - fact.step_time_us <= STEP_MEMORY_US:
@@ -102,6 +109,19 @@ def write_evidence(
                 record.switched_flow = max(record.switched_flow, abs(reading.value))
     for index in range(own_count):
         evidence.shunts[index] = tables.buses[index].nominal_shunt
+
+
+def list_steps(tables: Tables, as_of_us: int) -> RecordArray:
+    """Return the recent steps, for the area's `Evidence`."""
+    recent = tables.steps[tables.steps["end_us"] > max(as_of_us - STEP_MEMORY_US, 0)]
+    steps, rows = np.zeros(len(recent), STEP_DTYPE), recent["row"]
+    for name in ("change", "variance", "is_suspect"):
+        steps[name] = recent[name]
+    for name in ("start", "end"):
+        steps[f"{name}_age_us"] = np.clip(as_of_us - recent[f"{name}_us"], 0, STEP_MEMORY_US)
+    rows = np.where(rows < 2 * tables.current_start, rows, 2 * (tables.current_start + tables.history["end"][rows]))
+    steps["row"] = rows - 2 * (tables.injection_start - tables.own_count) * (rows >= 2 * tables.injection_start)
+    return steps
 
 
 @compile_helper
@@ -140,6 +160,8 @@ def apply_verdicts(tables: Tables, conclusion_age_us: int) -> bool:
         if row.reading_weight == 0:
             continue
         past, doubt, element = tables.history[index], tables.doubts[index], index // 2
+        if doubt.shift_variance > 0:
+            shift_reading(tables, index, conclusion_age_us)
         is_obsolete = past.oldest_age_us >= conclusion_age_us
         past.doubt_variance = max(doubt.added_variance, doubt.obsolete_variance if is_obsolete else 0.0)
         is_magnitude, is_discarded = (

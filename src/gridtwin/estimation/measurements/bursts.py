@@ -15,7 +15,8 @@ from dataclasses import replace
 import numpy as np
 
 from gridtwin.arrays import FloatArray, RecordArray
-from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline
+from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline, widen_integer
+from gridtwin.estimation.measurements.facts import revoke_step
 from gridtwin.estimation.network.layout import ACCEPTED, Tables
 from gridtwin.estimation.parameters import (
     BURST_END_RATE,
@@ -382,8 +383,8 @@ def filter_quantities(
         _filter_quantity(tables, track, target.row, quantity, as_of_us)
         is_noise = 0 < (fact.step_size / target.scale) ** 2 < 2 * STEP_SIGMAS**2 * variance
         if is_noise and fact.step_time_us >= current.oldest_time_us and math.isfinite(quantity.value):
-            fact.step_size, fact.step_time_us, fact.value = 0.0, 0, quantity.value * target.scale
-            has_revoked_step = True
+            revoke_step(tables, widen_integer(target.row))
+            fact.value, has_revoked_step = quantity.value * target.scale, True
     return has_revoked_step
 
 

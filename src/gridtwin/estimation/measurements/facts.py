@@ -5,7 +5,7 @@ These facts outlive an attempt. Unlike a verdict, they say nothing about who is 
 
 import math
 
-from gridtwin.arrays import RecordArray
+from gridtwin.arrays import IndexArray, RecordArray
 from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline
 from gridtwin.estimation.measurements.readings import MAX_DRIFT_AGE_S
 from gridtwin.estimation.network.layout import DISCOUNTED, REJECTED, Tables
@@ -13,6 +13,7 @@ from gridtwin.estimation.parameters import (
     BUSY_STEP_SHARE,
     DRIFT_VARIANCE_PER_S,
     EARLIER_FRAME_AGE_US,
+    EVENT_SPREAD_US,
     FULL_SCALE_SIGMAS,
     MIN_ACTIVITY,
     STEP_MEMORY_US,
@@ -21,7 +22,7 @@ from gridtwin.estimation.parameters import (
 )
 from gridtwin.model.frame import NO_AGE_US, QuantityFlag
 
-_ON_CHANGE = int(QuantityFlag.ON_CHANGE)
+_ON_CHANGE, _SCANNED, _ZERO = int(QuantityFlag.ON_CHANGE), int(QuantityFlag.SCANNED), int(QuantityFlag.ZERO)
 
 
 @compile_helper
@@ -40,13 +41,15 @@ def _is_transformation(old: float, new: float, variance: float, was_transformed:
 
 
 @compile_entry
-def record_facts(tables: Tables, quantity_map: RecordArray, quantities: RecordArray, as_of_us: int) -> tuple[int, bool]:
+def record_facts(
+    tables: Tables, quantity_map: RecordArray, quantities: RecordArray, gateway_age_us: IndexArray, as_of_us: int
+) -> tuple[int, bool, bool]:
     """Add a frame's quantities to `tables.facts`.
 
-    Return the age of the area's latest step, and whether a step calls for a search: it has transformed its reading,
-    or returned a discarded one to its estimate.
+    Return the age of the area's latest step; whether a step has transformed its reading, or returned a discarded one
+    to its estimate; and whether there is a step that the latest alignment has not predicted.
     """
-    step_time_us, has_returned, step_count = 0, False, 0
+    step_time_us, has_returned, is_unpredicted, step_count = 0, False, False, 0
     for index in range(len(quantity_map)):
         quantity, target = quantities[index], quantity_map[index]
         fact = tables.facts[target.row]
@@ -68,6 +71,21 @@ def record_facts(tables: Tables, quantity_map: RecordArray, quantities: RecordAr
             was_transformed = fact.is_transformed
             fact.is_transformed = _is_transformation(fact.value, value, fact.variance, was_transformed)
             has_returned |= fact.is_transformed != was_transformed
+            step = tables.steps[tables.step_count[0] % len(tables.steps)]
+            step.row, step.change, step.variance = target.row, value - fact.value, variance + fact.variance
+            step.is_suspect = fact.is_transformed or was_transformed or (fact.flags | quantity.flags) & _ZERO != 0
+            step.start_us, oldest_time_us = fact.time_us, as_of_us - quantity.oldest_age_us
+            step.end_us = oldest_time_us if oldest_time_us > fact.time_us else time_us
+            if quantity.flags & _SCANNED == 0:
+                reported_us = min(tables.reported_times_us[target.gateway], step.end_us) - EVENT_SPREAD_US
+                step.start_us = reported_us if quantity.flags & _ON_CHANGE else max(step.start_us, reported_us)
+            step.start_us = min(step.start_us, step.end_us)
+            tables.step_count[0] += 1
+            doubt = tables.doubts[target.row]
+            error = value - doubt.aligned_value if doubt.shift_variance > 0 else change
+            is_unpredicted |= error**2 > STEP_SIGMAS**2 * (step.variance + doubt.shift_variance)
+        if fact.time_us == 0:
+            tables.first_times_us[target.row] = time_us
         if is_step and tables.rows[target.row].verdict in (REJECTED, DISCOUNTED):
             spread = variance + tables.rows[target.row].variance
             has_returned |= (value - tables.estimates[target.row]) ** 2 < STEP_SIGMAS**2 * spread
@@ -75,9 +93,33 @@ def record_facts(tables: Tables, quantity_map: RecordArray, quantities: RecordAr
         fact.oldest_age_us, fact.fingerprint, fact.flags = quantity.oldest_age_us, quantity.fingerprint, quantity.flags
         step_time_us = max(step_time_us, fact.step_time_us)
         step_count += as_of_us - fact.step_time_us < EARLIER_FRAME_AGE_US
+    for gateway in range(len(gateway_age_us)):
+        tables.reported_times_us[gateway] = as_of_us - gateway_age_us[gateway]
     tables.activity[0] = min(step_count / (BUSY_STEP_SHARE * len(quantity_map) + 1), 1.0)
     tables.activity[1] = 1e-6 * (as_of_us - step_time_us)
-    return min(as_of_us - step_time_us, NO_AGE_US), has_returned
+    return min(as_of_us - step_time_us, NO_AGE_US), has_returned, is_unpredicted
+
+
+@compile_helper
+def revoke_step(tables: Tables, row_index: int) -> None:
+    """Forget a reading's latest step, which has turned out to be noise."""
+    fact = tables.facts[row_index]
+    for index in range(len(tables.steps)):
+        step = tables.steps[index]
+        if step.row == row_index and step.end_us > fact.step_start_us:
+            step.end_us = 0
+    fact.step_size, fact.step_time_us = 0.0, 0
+
+
+@compile_inline
+def shift_reading(tables: Tables, index: int, conclusion_age_us: int) -> None:
+    """Advance a reading that still precedes its events. A fused one may have made a part of that way by itself."""
+    fact, doubt, past = tables.facts[index], tables.doubts[index], tables.history[index]
+    delay_us = EVENT_SPREAD_US * (fact.flags & _ON_CHANGE != 0)
+    if fact.oldest_age_us + delay_us < doubt.event_age_us + conclusion_age_us:
+        doubt.shift = doubt.shift_variance = 0.0
+    shift = min(max(doubt.aligned_value - fact.value, min(doubt.shift, 0.0)), max(doubt.shift, 0.0))
+    tables.rows[index].measured, past.variance = fact.value + shift, fact.variance + doubt.shift_variance
 
 
 @compile_inline

@@ -182,8 +182,10 @@ def load_quantities(
         row.age_us, row.sensor_count = age_us, quantity.sensor_count
         row.is_stale = gateway_age_us[target.gateway] > CLOCK_TOLERANCE_US or age_us > switching_age_us
         innovation = wrap_angle(value - estimates[target.row]) if is_angle else value - estimates[target.row]
+        shifted = innovation + tables.doubts[target.row].shift
+        innovation = shifted if abs(shifted) < abs(innovation) else innovation
         limit = max((INNOVATION_SIGMAS * past.sensor_sigma) ** 2, NOISY_INNOVATION_SIGMAS**2 * variance)
-        limit += NOISY_INNOVATION_SIGMAS**2 * past.doubt_variance
+        limit += NOISY_INNOVATION_SIGMAS**2 * (past.doubt_variance + tables.doubts[target.row].shift_variance)
         is_comparable = row.verdict == ACCEPTED and not (is_angle or was_unsolved) and element < tables.current_start
         if innovation**2 > limit and is_comparable:
             is_surprising = True

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, RecordArray
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, RecordArray
 
 # How the flow at a branch end is modelled.
 MODE_ZERO = 0
@@ -209,6 +209,12 @@ FACT_DTYPE = np.dtype(
     align=True,
 )
 
+STEP_DTYPE = np.dtype(
+    [("start_us", "i8"), ("end_us", "i8"), ("row", "i4"), ("change", "f4"), ("variance", "f4"), ("is_suspect", "?")],
+    align=True,
+)
+"""A step of a reading, which the grid or a fault caused between the two times. A suspect one looks like a fault."""
+
 DOUBT_DTYPE = np.dtype(
     [
         # These five are the row's part of the area's `Conclusion`.
@@ -217,6 +223,11 @@ DOUBT_DTYPE = np.dtype(
         ("parameter_variance", "f4"),
         ("protection_variance", "f4"),
         ("is_rejected", "?"),
+        # These are its part of the `Alignment`.
+        ("shift", "f4"),
+        ("shift_variance", "f4"),
+        ("aligned_value", "f4"),
+        ("event_age_us", "i4"),  # At the conclusion's as-of time. A newer reading needs no shift.
         # These belong to `explanations.residuals`.
         ("is_outlier", "?"),
         ("is_excused", "?"),  # The outlier may only be old.
@@ -334,6 +345,14 @@ class Tables(NamedTuple):
     rows: RecordArray
     history: RecordArray
     facts: RecordArray
+    steps: RecordArray
+    """A ring buffer of the latest steps."""
+    step_count: Int64Array
+    """Shape (1,): the steps that were ever added."""
+    first_times_us: Int64Array
+    """Of each row's first reading."""
+    reported_times_us: Int64Array
+    """For each gateway, the time up to which it had reported in the previous frame."""
     doubts: RecordArray
     trends: RecordArray
     variance_basis: FloatArray

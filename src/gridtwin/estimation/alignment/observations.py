@@ -1,0 +1,147 @@
+"""What a region's sensors have shown about the time of an event: a step across it, or the absence of one."""
+
+import numpy as np
+
+from gridtwin.arrays import FloatArray, Int64Array, RecordArray
+from gridtwin.estimation.alignment.likelihood import OBSERVATION_DTYPE, compute_gain
+from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_inline
+from gridtwin.estimation.parameters import STEP_SIGMAS
+
+ROW_DTYPE = np.dtype(
+    [
+        ("absence", OBSERVATION_DTYPE),
+        ("noise", "f8"),  # The variance of one reading.
+        ("first_us", "i8"),  # Its steps are known from this time on.
+        ("confirmed_us", "i8"),  # It would have shown an earlier event.
+        ("newest_us", "i8"),  # One of its fused sensors would have.
+        ("has_reading", "?"),
+        ("is_witness", "?"),  # It can show the absence of a step.
+        # The results.
+        ("shift", "f8"),
+        ("variance", "f8"),  # From the events' sizes and the linearization.
+        ("ambiguity", "f8"),  # The variance from what the events were, when, and whether at all.
+        ("event_us", "i8"),  # The time of the latest event that has shifted it.
+    ],
+    align=True,
+)
+STEP_DTYPE = np.dtype(
+    [
+        ("observation", OBSERVATION_DTYPE),
+        ("start_us", "i8"),
+        ("end_us", "i8"),
+        ("is_fitted", "?"),
+        ("is_suspect", "?"),
+        ("is_explained", "?"),
+    ],
+    align=True,
+)
+MIN_VARIANCE_SHARE = 0.1
+"""Of a reading's variance. A smaller effect is ignored."""
+
+
+@compile_inline
+def _contains_time(step: RecordArray, time_us: int) -> bool:
+    return bool(step["start_us"] <= time_us <= step["end_us"])
+
+
+@compile_allocating
+def list_observations(rows: RecordArray, steps: RecordArray, time_us: int, target: RecordArray) -> tuple[int, int]:
+    """Write the fitted steps across `time_us` to `target`, and then the absences. Return both stop indices."""
+    has_stepped, count = np.zeros(len(rows), np.bool_), 0
+    for index in range(len(steps)):
+        step = steps[index]
+        if _contains_time(step, time_us):
+            has_stepped[step.observation.row], target[count] = True, step.observation
+            count += step.is_fitted
+    step_count = count
+    for index in range(len(rows)):
+        row = rows[index]
+        if row.is_witness and not has_stepped[index] and row.first_us < time_us < row.confirmed_us:
+            target[count], count = row.absence, count + 1
+    return step_count, count
+
+
+@compile_inline
+def _add_interval(times_us: Int64Array, start_us: int, end_us: int, gain: float, changes: FloatArray) -> None:
+    if gain != 0 and start_us <= end_us:
+        first, stop = np.searchsorted(times_us, start_us), np.searchsorted(times_us, end_us + 1)
+        if first < len(changes):
+            changes[first] += gain
+        if stop < len(changes):
+            changes[stop] -= gain
+
+
+@compile_entry
+def score_times(
+    rows: RecordArray, steps: RecordArray, effects: FloatArray, times_us: Int64Array, scores: FloatArray
+) -> None:
+    """Set what an event with these `effects` would take off the misfit, at each of the sorted `times_us`."""
+    scores[:] = 0.0
+    for index in range(len(rows)):
+        row = rows[index]
+        if row.is_witness:
+            _add_interval(times_us, row.first_us + 1, row.confirmed_us - 1, compute_gain(row.absence, effects), scores)
+    for index in range(len(steps)):
+        step = steps[index]
+        row = rows[step.observation.row]
+        if step.is_fitted:
+            _add_interval(times_us, step.start_us, step.end_us, compute_gain(step.observation, effects), scores)
+        if row.is_witness:
+            start_us, end_us = max(step.start_us, row.first_us + 1), min(step.end_us, row.confirmed_us - 1)
+            _add_interval(times_us, start_us, end_us, -compute_gain(row.absence, effects), scores)
+    for index in range(1, len(scores)):
+        scores[index] += scores[index - 1]
+
+
+@compile_allocating
+def apply_event(
+    rows: RecordArray,
+    steps: RecordArray,
+    effects: FloatArray,
+    times_us: Int64Array,
+    time_shares: FloatArray,
+    probability: float,
+) -> None:
+    """Take an event off the steps across its most probable time, and add it to the readings from before it.
+
+    `effects` has shape (3, row_count): the mean, its variance, and the variance among the event's locations.
+    """
+    mean, variance, spread = effects[0], effects[1], effects[2]
+    time_us, has_stepped = times_us[np.argmax(time_shares)], np.zeros(len(rows), np.bool_)
+    later_shares = np.zeros(len(times_us) + 1)
+    for index in range(len(times_us) - 1, -1, -1):
+        later_shares[index] = later_shares[index + 1] + time_shares[index]
+    for index in range(len(steps)):
+        has_stepped[steps[index].observation.row] |= _contains_time(steps[index], time_us)
+    is_undecided = False
+    for index in range(len(rows)):
+        row, square = rows[index], mean[index] ** 2
+        if has_stepped[index] or not row.has_reading or row.confirmed_us > times_us[-1]:
+            continue
+        # A fused reading has the part of a small change that its newer sensors have seen.
+        share = later_shares[np.searchsorted(times_us, row.confirmed_us)]
+        share = probability * (share + later_shares[np.searchsorted(times_us, row.newest_us)]) / 2
+        if share * (square + variance[index] + spread[index]) > MIN_VARIANCE_SHARE * row.noise:
+            row.shift += share * mean[index]
+            row.variance += share * variance[index]
+            row.ambiguity += share * (spread[index] + (1 - share) * square)
+            row.event_us = max(row.event_us, time_us)
+            is_undecided |= share * square > row.absence.threshold**2
+    for index in range(len(steps)):
+        step = steps[index]
+        if _contains_time(step, time_us):
+            observation = step.observation
+            square, row_index = observation.change**2, observation.row
+            observation.change -= mean[row_index]
+            observation.variance += variance[row_index] + spread[row_index]
+            if observation.change**2 < STEP_SIGMAS**2 * observation.variance and not step.is_suspect:
+                # Until the old readings are renewed, a step may be a fault of its sensor.
+                rows[row_index].ambiguity += (1 - probability) * square * is_undecided
+                step.is_explained = True
+
+
+def create_observations(rows: RecordArray, steps: RecordArray, time_us: int) -> tuple[RecordArray, int]:
+    """Return what the readings show of an event at `time_us`, and how many of those, the first, are steps."""
+    observations = np.empty(len(rows) + len(steps) + 1, OBSERVATION_DTYPE)
+    step_count, count = list_observations(rows, steps, time_us, observations)
+    return observations[:count], step_count

@@ -1,0 +1,260 @@
+"""How each reading of a region responds to an event: the linearized AC power flow of the region and its surroundings.
+
+Regulating generators hold their voltages, and share an imbalance in proportion to their capacities. Every event is a
+combination of injections. By the compensation theorem, a change of a branch acts on all other elements as injections
+at its two ends, whether or not the network contains that branch.
+"""
+
+from collections.abc import Generator
+
+import numpy as np
+from scipy.sparse import csc_array, csr_array, diags_array
+from scipy.sparse.csgraph import connected_components
+from scipy.sparse.linalg import splu
+
+from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, Int64Array, RecordArray
+from gridtwin.estimation.alignment import likelihood, parameters
+from gridtwin.estimation.explanations.evidence import Evidence
+from gridtwin.estimation.explanations.region import Region, RegionBuilder
+
+MIN_IMPEDANCE_PU = 1e-4
+"""A coupler has this impedance, so that 32 bits resolve the flow that bypasses it."""
+MAX_DROP_PU = 0.4
+"""An estimate that implies a larger drop across a branch is no operating point."""
+REGULATOR_GAIN = 1e7
+GOVERNOR_GAIN = 1e-3
+"""Of all generators together, per radian: so small that an imbalance turns all angles alike."""
+LEAKAGE = 1e-9
+"""Makes the equations of a part without a generator regular."""
+MIN_BYPASS_SHARE = 0.02
+COLUMN_BATCH_SIZE = 48
+PATTERN_COUNT = 3
+PATTERN_DTYPE = np.dtype(
+    [
+        ("columns", "i4", 2),
+        ("factors", "f4", 2),
+        ("own_rows", "i4", 4),  # The rows that the element itself changes; -1 for none.
+        ("own_factors", "f4", 4),
+        ("scale", "f4"),  # The prior sigma of its amplitude, relative to the size of the event; 0 for no pattern.
+    ]
+)
+"""One degree of freedom of an event. Its effect is a sum of two columns of `responses`, and of its own rows."""
+
+
+VOLTAGE, POWER, CURRENT = range(3)
+
+
+class Surroundings:
+    """The network of a region's sensitivities, without its state.
+
+    The nodes are the region's buses, the far ends of its outgoing branches, SURROUNDING_BUS_COUNT more buses, and one
+    node for each connected part of the rest. The branches are the region's, its outgoing ones, and the others.
+    """
+
+    def __init__(self, builder: RegionBuilder, region: Region) -> None:
+        grid, end_bus, graph = builder.system.grid, builder.end_bus, builder.graph
+        paired_count = 2 * region.branch_count
+        outgoing = region.ends[paired_count:]
+        far_buses = end_bus.ravel()[outgoing ^ 1]
+        frontier = np.unique(far_buses)
+        buses = np.concatenate([region.buses, frontier])
+        self.event_bus_count = len(buses)
+        """An injection may change at this many first nodes."""
+        while len(frontier) and len(buses) < self.event_bus_count + parameters.SURROUNDING_BUS_COUNT:
+            frontier = np.setdiff1d(graph[frontier].indices, buses)
+            buses = np.concatenate([buses, frontier])
+        bus_node = np.full(len(grid.buses), -1)
+        bus_node[buses] = np.arange(len(buses))
+        rest = np.flatnonzero(bus_node < 0)
+        bus_node[rest] = len(buses) + connected_components(graph[rest][:, rest], directed=False)[1]
+        self.node_count = int(bus_node.max()) + 1
+
+        branches, nodes = grid.branches, bus_node[end_bus]
+        is_other = (nodes >= region.bus_count).all(axis=1) & (nodes[:, 0] != nodes[:, 1])
+        others = np.flatnonzero(is_other & branches.is_from_closed & branches.is_to_closed)
+        near_buses = region.layout.end_bus
+        self.end_node: Int64Array = np.concatenate(
+            [
+                near_buses[:paired_count].reshape(-1, 2),
+                np.column_stack([near_buses[paired_count:], bus_node[far_buses]]),
+                nodes[others],
+            ]
+        )
+        self.bus_count = region.bus_count
+        self.branch_ends = np.concatenate(
+            [np.arange(paired_count), np.arange(paired_count, region.end_count).repeat(2)]
+        ).reshape(-1, 2)
+        """The region's two ends of each of its branches; twice the same for an outgoing one."""
+        impedances = (branches.resistance_pu + 1j * branches.reactance_pu)[others]
+        is_contracted = (nodes[others] >= len(buses)).any(axis=1)
+        self.other_impedances = impedances * np.where(is_contracted, parameters.CONTRACTED_IMPEDANCE_RATIO, 1.0)
+
+        generators = grid.generators
+        is_regulating = generators.is_in_service & ~np.isnan(generators.voltage_setpoint_pu)
+        capacities_mw = np.clip(np.nan_to_num(generators.max_p_mw), 1e-3, 1e5) * is_regulating
+        capacities_mw = np.bincount(bus_node[generators.bus_index], capacities_mw, self.node_count).astype(np.float64)
+        slack_nodes = bus_node[grid.buses.is_slack]
+        capacities_mw[slack_nodes] = np.maximum(capacities_mw[slack_nodes], 1.0)
+        self.capacity_shares: FloatArray = capacities_mw / max(capacities_mw.sum(), 1.0)
+        self.has_injection: BoolArray = np.ones(self.event_bus_count, np.bool_)
+        self.has_injection[region.layout.constrained_buses] = False
+
+    def find_supplied_nodes(self, is_closed: BoolArray, is_excluded: BoolArray) -> BoolArray:
+        """Return the nodes that reach a generator over closed branches, without passing an excluded node."""
+        pairs = self.end_node[is_closed & ~is_excluded[self.end_node].any(axis=1)]
+        graph = csr_array((np.ones(len(pairs)), pairs.T), shape=(self.node_count, self.node_count))
+        parts = connected_components(graph, directed=False)[1]
+        return np.asarray(np.bincount(parts, self.capacity_shares * ~is_excluded)[parts] > 0)
+
+
+def _compute_flow_derivatives(
+    impedances: ComplexArray, charging: ComplexArray, flows: ComplexArray, squares: FloatArray
+) -> ComplexArray:
+    """Return the derivatives of each branch's two flows by the angles and log magnitudes at its ends.
+
+    The operating point is the flow and the squared voltage at the first end. The shape is (branch_count, 2, 2, 2): the
+    flow's end, the variable's end, and the variable.
+    """
+    admittances, series = np.conj(1 / impedances), flows - charging * squares
+    drops = impedances * np.conj(series) / squares
+    drops[np.abs(drops) > MAX_DROP_PU] = 0.0
+    ratios = np.column_stack([np.conj(1 - drops), 1 - drops])
+    mutual = -(admittances * squares)[:, None] * ratios
+    own = ((admittances + charging) * squares)[:, None] * np.abs(ratios) ** [0, 2]
+    derivatives = np.empty((len(flows), 2, 2, 2), np.complex128)
+    for side in range(2):
+        derivatives[:, side, side] = np.column_stack([1j * mutual[:, side], 2 * own[:, side] + mutual[:, side]])
+        derivatives[:, side, 1 - side] = np.column_stack([-1j * mutual[:, side], mutual[:, side]])
+    return derivatives
+
+
+class Sensitivities:
+    """The candidate events of a region on one topology, and their effects on the elements that have sensors."""
+
+    def __init__(
+        self, region: Region, network: Surroundings, evidence: Evidence, is_closed: BoolArray, is_live: BoolArray
+    ) -> None:
+        """`is_closed` is for the network's branches, and `is_live` for its nodes."""
+        self._region, self._network, self._is_live = region, network, is_live
+        self.elements = np.flatnonzero((evidence.readings["sensor_sigma"] > 0).any(axis=1))
+        """Row 2k + part belongs to the region's reading element `elements[k]`. A current has the rows of its flow."""
+        self.element_rows = np.full(len(evidence.readings) + 1, -2)
+        self.element_rows[self.elements] = 2 * np.arange(len(self.elements))
+        self._is_closed = is_closed
+        elements = self.elements.repeat(2)
+        self.quantities = (elements >= region.bus_count).astype(np.uint8) + (elements >= region.layout.current_start)
+        """Of each row: VOLTAGE, POWER or CURRENT."""
+        self.gateways = np.unique(evidence.readings["gateway"][self.elements].ravel(), return_inverse=True)[1]
+        self.responses = np.zeros((2 * network.event_bus_count, len(elements)), np.float32)
+        """Shape (2 * event_bus_count, row_count), in float32: the effects of P and Q at each node."""
+        self.prior_costs: FloatArray
+        self.patterns: RecordArray
+        """PATTERN_DTYPE, shape (event_count, PATTERN_COUNT), for injections, shunts and last every branch."""
+
+    def has_topology(self, is_closed: BoolArray, is_live: BoolArray) -> bool:
+        return np.array_equal(is_closed, self._is_closed) and np.array_equal(is_live, self._is_live)
+
+    def combine_branches(self, branches: tuple[int, ...], sizes: FloatArray) -> RecordArray:
+        """Return the patterns of one event that changes all `branches` by about `sizes`, with shape (1, count)."""
+        patterns = self.patterns[np.array(branches) - len(self._network.branch_ends)]
+        patterns["scale"] *= sizes[:, None]
+        return np.asarray(patterns.reshape(1, -1))
+
+    def compute_responses(self, evidence: Evidence) -> Generator[None, None, None]:
+        """Complete the object, in steps of about a millisecond."""
+        network, jacobian = self._network, self._create_jacobian(evidence)
+        yield
+        size, is_regulated = 2 * network.node_count, network.capacity_shares > 0
+        controls = np.column_stack([GOVERNOR_GAIN * network.capacity_shares, REGULATOR_GAIN * is_regulated]) + LEAKAGE
+        factor = splu(csc_array(jacobian[:size] + diags_array(controls.ravel())), "MMD_AT_PLUS_A")
+        # At a regulated node, the second column changes the setpoint, by as much as gives about one unit of Q.
+        stiffness = np.maximum(np.abs(jacobian.diagonal()[1:size:2]), 1.0)
+        sources = np.column_stack([np.ones(network.node_count), np.where(is_regulated, REGULATOR_GAIN / stiffness, 1)])
+        sources[~self._is_live] = 0.0
+        selected = jacobian[self._list_jacobian_rows()]
+        for start in range(0, len(self.responses), COLUMN_BATCH_SIZE):
+            yield
+            columns = np.arange(start, min(start + COLUMN_BATCH_SIZE, len(self.responses)))
+            injections = np.zeros((size, len(columns)), order="F")
+            injections[columns, columns - start] = sources.ravel()[columns]
+            self.responses[columns] = (selected @ factor.solve(injections)).T
+        yield
+        self.patterns, self.prior_costs = self._list_events()
+
+    def _list_jacobian_rows(self) -> Int64Array:
+        region, network = self._region, self._network
+        buses, outgoing = np.arange(region.bus_count), np.arange(region.branch_count, len(network.branch_ends))
+        flows = network.node_count + np.concatenate([np.arange(2 * region.branch_count), 2 * outgoing])
+        voltages = network.node_count + network.end_node.size + buses
+        elements = np.concatenate([voltages, buses, flows, flows[region.layout.current_ends]])
+        return np.asarray(2 * elements[self.elements, None] + np.arange(2)).ravel()
+
+    def _create_jacobian(self, evidence: Evidence) -> csr_array:
+        """Return the derivatives of every node's injection, every end's flow, and every bus's voltage, in turn."""
+        region, network = self._region, self._network
+        bus_count, node_count, near_ends = region.bus_count, network.node_count, network.branch_ends[:, 0]
+        estimates = np.nan_to_num(evidence.readings["estimate"].astype(np.float64))
+        voltages = np.where(np.abs(estimates[:bus_count, 1] - 1) < 0.3, estimates[:bus_count, 1], 1.0)
+        ends, padding = evidence.ends[near_ends], (0, len(network.other_impedances))
+        impedances = np.concatenate([ends["impedance"], network.other_impedances])
+        derivatives = _compute_flow_derivatives(
+            np.where(np.abs(impedances) < MIN_IMPEDANCE_PU, 1j * MIN_IMPEDANCE_PU, impedances),
+            np.pad(np.conj(ends["from_shunt"] + ends["to_shunt"]) / 2, padding),
+            np.pad(estimates[2 * bus_count + near_ends] @ [1, 1j], padding),
+            np.pad((voltages[network.end_node[: len(ends), 0]] / np.abs(ends["tap"])) ** 2, padding, constant_values=1),
+        )
+        derivatives[~(self._is_closed & self._is_live[network.end_node].all(axis=1))] = 0.0
+        end_count, nodes, buses = network.end_node.size, network.end_node.ravel(), np.arange(bus_count)
+        variables = (2 * network.end_node[:, None, :, None] + np.arange(2)).repeat(2, axis=1).ravel()
+        shunts = 2 * evidence.shunts * voltages**2 * self._is_live[:bus_count]
+        values = np.concatenate([derivatives.ravel(), derivatives.ravel(), shunts, 1j * voltages])
+        rows = np.concatenate(
+            [nodes.repeat(4), node_count + np.arange(end_count).repeat(4), buses, node_count + end_count + buses]
+        )
+        columns = np.concatenate([variables, variables, 2 * buses + 1, 2 * buses + 1])
+        return csr_array(
+            (
+                np.concatenate([values.real, values.imag]),
+                (np.concatenate([2 * rows, 2 * rows + 1]), np.tile(columns, 2)),
+            ),
+            shape=(2 * (node_count + end_count + bus_count), 2 * node_count),
+        )
+
+    def _list_events(self) -> tuple[RecordArray, FloatArray]:
+        region, network, is_live = self._region, self._network, self._is_live
+        nodes = np.flatnonzero(network.has_injection & is_live[: network.event_bus_count])
+        shunts = np.flatnonzero(region.has_shunt & is_live[: region.bus_count])
+        branches = np.arange(len(network.branch_ends))
+        counts = [len(nodes), len(shunts), len(branches)]
+        costs = np.repeat([parameters.INJECTION_COST, parameters.CONTROL_COST, parameters.BRANCH_COST], counts)
+        costs[len(nodes) + len(shunts) + np.flatnonzero(region.is_transformer)] = parameters.CONTROL_COST
+        patterns = np.zeros((len(costs), PATTERN_COUNT), PATTERN_DTYPE)
+        patterns["own_rows"] = -1
+        is_unregulated = network.capacity_shares == 0
+
+        group = patterns[: len(nodes)]
+        group["columns"][:, :2, 0], group["factors"][:, :2, 0] = 2 * nodes[:, None] + np.arange(2), 1.0
+        group["scale"][:, :2] = 1.0, parameters.REACTIVE_RATIO
+
+        group = patterns[len(nodes) : len(nodes) + len(shunts), 0]
+        group["columns"][:, 0], group["factors"][:, 0], group["scale"] = 2 * shunts + 1, is_unregulated[shunts], 1.0
+        group["own_rows"][:, 0], group["own_factors"][:, 0] = self.element_rows[region.bus_count + shunts] + 1, -1.0
+
+        # A branch's patterns transfer P, transfer Q, and draw Q at both ends.
+        group, end_nodes = patterns[len(nodes) + len(shunts) :], network.end_node[branches]
+        parts, signs = np.array([0, 1, 1])[:, None], np.array([[1.0, -1.0], [1.0, -1.0], [1.0, 1.0]])
+        flows = signs * is_live[end_nodes][:, None, :]
+        group["columns"] = 2 * end_nodes[:, None, :] + parts
+        group["factors"] = -flows * ((parts == 0) | is_unregulated[end_nodes][:, None, :])
+        near, is_inner = 2 * region.bus_count + network.branch_ends[branches, 0], branches < region.branch_count
+        far_injections = np.where(is_inner, region.bus_count + end_nodes[:, 1], -1)
+        own = np.column_stack(
+            [near, np.where(is_inner, near + 1, -1), region.bus_count + end_nodes[:, 0], far_injections]
+        )
+        group["own_rows"], group["own_factors"] = self.element_rows[own][:, None, :] + parts, np.tile(flows, 2)
+        group["scale"] = 1.0, parameters.REACTIVE_RATIO, parameters.REACTIVE_RATIO / 2
+        # A closed branch carries most of a transfer back itself, so the amplitude must be larger for the same effect.
+        effects = np.zeros(2 * len(branches))
+        likelihood.measure_largest_effects(self.responses, group[:, :2].flatten(), effects)
+        group["scale"][:, :2] /= np.clip(effects, MIN_BYPASS_SHARE, 1.0).reshape(-1, 2)
+        return patterns, costs
