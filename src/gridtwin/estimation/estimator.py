@@ -14,11 +14,13 @@ from gridtwin.estimation.boundary.blocks import Attempt, Boundary, BoundarySolve
 from gridtwin.estimation.boundary.exchange import Exchange, create_tag, gather_all
 from gridtwin.estimation.boundary.merge_tree import MergeTreeSolver
 from gridtwin.estimation.explanations.explainer import Budget
+from gridtwin.estimation.explanations.model_errors import LEVEL_COUNT, choose_model_sigma
 from gridtwin.estimation.explanations.region import RegionBuilder
 from gridtwin.estimation.network.islands import resolve_islands
 from gridtwin.estimation.network.layout import COMPONENT_DTYPE, ISLAND_DTYPE, TIE_END_DTYPE
 from gridtwin.estimation.network.tables import TableBuilder
 from gridtwin.estimation.network.ties import decide_ties
+from gridtwin.estimation.parameters import MAX_SURVEYED_AREA_COUNT
 from gridtwin.estimation.rounds import Change, Round
 from gridtwin.estimation.searches import SearchScheduler
 from gridtwin.model.frame import Frame
@@ -31,7 +33,15 @@ OFFLINE_ROUND_LIMIT = 26
 LEADING_SCORE_RATIO = 0.7
 """An area whose largest residual is below this share of a neighbour's leaves the explanation to that neighbour."""
 _REQUEST_SIZE = struct.Struct("<I")
-SUMMARY_DTYPE = np.dtype([("residual_score", "<f4"), ("component_count", "<i4"), ("change", "<i2"), ("is_cold", "<i2")])
+SUMMARY_DTYPE = np.dtype(
+    [
+        ("residual_score", "<f4"),
+        ("component_count", "<i4"),
+        ("change", "<i2"),
+        ("is_cold", "<i2"),
+        ("model_costs", "<f4", LEVEL_COUNT),
+    ]
+)
 _SUMMARY_BYTES = np.dtype((np.void, SUMMARY_DTYPE.itemsize))
 _TIE_END_BYTES = np.dtype((np.void, TIE_END_DTYPE.itemsize))
 _COMPONENT_BYTES = np.dtype((np.void, COMPONENT_DTYPE.itemsize))
@@ -73,6 +83,8 @@ class Estimator:
         self._is_exact = is_exact
         self._rejects_bad_data = rejects_bad_data
         self.system = system
+        self.model_sigma = 0.0
+        """The estimated relative error of all impedances."""
         self.round_count = 0
         """The number of rounds that the latest attempt took."""
         self._boundary = boundary = Boundary(system)
@@ -105,7 +117,7 @@ class Estimator:
 
     def reset(self) -> None:
         """Forget every estimate and verdict, so that the next result equals that of a new estimator."""
-        self._searches = None
+        self._searches, self.model_sigma = None, 0.0
         for area in self._areas.values():
             area.reset()
 
@@ -175,6 +187,7 @@ class Estimator:
                 area.describe_solution(self._tie_table)
             await self._exchange_summaries(attempt, areas, changes, 2 * round_index + 1)
             self.round_count = round_index + 1
+            self._update_model_sigma(areas, is_live)
             is_changed = self._summaries["change"] != Change.NONE
             is_settled = not (self._summaries["change"] == Change.LINEARIZATION).any()
             if not is_changed.any():
@@ -212,6 +225,15 @@ class Estimator:
         """Give an estimate without a previous attempt the facts that a live one would have: steps and repeats."""
         for index, frame in frames.items():
             self.get_area(index).record_earlier_frame(frame, as_of_us)
+
+    def _update_model_sigma(self, areas: list[Area], is_live: bool) -> None:
+        self.model_sigma = choose_model_sigma(self._summaries["model_costs"].sum(axis=0), self.model_sigma)
+        stride = -(-len(self._summaries) // MAX_SURVEYED_AREA_COUNT)
+        for area in areas:
+            # A past state takes its sigmas from a live version, so its quiet areas need no search.
+            area.explainer.set_model_sigma(self.model_sigma, is_live or self._is_exact)
+            if is_live and area.index % stride == 0:
+                area.explainer.request_survey()
 
     def _explain_residuals(self, areas: list[Area]) -> None:
         scores = self._summaries["residual_score"]
@@ -254,7 +276,8 @@ class Estimator:
         assignment, worker = self._assignment, attempt.worker_index
         tie_table = self._tie_table.view(_TIE_END_BYTES)
         rows = [
-            (a.residual_score, len(a.components), change, a.is_cold) for a, change in zip(areas, changes, strict=True)
+            (a.residual_score, len(a.components), change, a.is_cold, a.explainer.model_costs)
+            for a, change in zip(areas, changes, strict=True)
         ]
         request = b"" if self._searches is None else self._searches.create_request()
         shared = _REQUEST_SIZE.pack(len(request)) + request + np.array(rows, SUMMARY_DTYPE).tobytes()

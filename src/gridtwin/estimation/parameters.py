@@ -101,6 +101,16 @@ MIN_SHUNT_SIGMA_PU = 0.05
 """Fitted: one step of a small capacitor bank."""
 MODEL_SIGMAS = (0.0125, 0.025, 0.05, 0.1)
 """Derived: these span the field conditions' errors of all line parameters, in factors of 2."""
+GRID_MODEL_SIGMAS = (0.0, 0.007, 0.01, 0.014, 0.02, 0.028, 0.04, 0.056, 0.08, 0.113)
+"""Derived: the same for the whole grid, whose evidence resolves factors of 2 in the variance."""
+MODEL_ERROR_COST = 2.0
+"""Fitted: of any level of those but the first."""
+LOOP_BRANCH_COUNT = 3.0
+"""Fitted: the branches of a typical loop that contribute to its mismatch, and share one residual."""
+MAX_SURVEYED_AREA_COUNT = 16
+"""Fitted: so many areas score those levels once without a conflict. A few hundred branches resolve them."""
+MODEL_REFRESH_US = 3_000_000
+"""Fitted: between estimates of an area's impedances, if it has no other fault. They change only with the flows."""
 NOISE_FACTORS = (2.0, 4.0, 8.0, 16.0)
 """Derived: these span the field conditions' bursts of 3 to 12 times the noise, in factors of 2."""
 

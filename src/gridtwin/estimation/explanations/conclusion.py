@@ -15,6 +15,7 @@ from gridtwin.estimation.explanations.connections import find_connection_doubts,
 from gridtwin.estimation.explanations.equations import ANY_POSITION, CLOSED_BRANCH
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, KNOWN_CHANGE, Explanation, Hypothesis, Kind
+from gridtwin.estimation.explanations.model_errors import score_model_levels
 from gridtwin.estimation.explanations.protection import measure_protection_variances
 from gridtwin.estimation.explanations.score import Analysis, Assumptions
 from gridtwin.estimation.explanations.search import Search, Steps
@@ -68,6 +69,8 @@ class Conclusion:
     is_unexplained: BoolArray
     distrusted_gateways: list[int]
     findings: RecordArray
+    model_costs: FloatArray
+    """The area's score of each of GRID_MODEL_SIGMAS."""
     affected_areas: frozenset[int]
     voltages: FloatArray
     flows: FloatArray
@@ -91,7 +94,7 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     # An injection reading excludes the shunt, so it constrains the flows only as far as the shunt is known.
     for rows, shunt_variance in (hypotheses.get_effect(item) for item in shared if item.kind == Kind.SHUNT):
         assumptions.added_variances.flat[rows] = np.maximum(assumptions.added_variances.flat[rows], shunt_variance)
-    is_near = _count_hops(search, disturbances) <= parameters.HIDDEN_HOP_COUNT
+    is_near = _count_hops(search, (h for h in disturbances if h.kind != Kind.MODEL)) <= parameters.HIDDEN_HOP_COUNT
     reports = _select_reports(search, shared, disturbances, obsolete, is_near)
     analysis, positions = search.get_analysis(shared), np.zeros(region.branch_count, np.uint8)
     if analysis is None or not analysis.fit.is_converged or len(plausible) > 1 or not reports.all() or is_reversed:
@@ -102,18 +105,19 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         is_unexplained |= connections.is_misconnected
         free_connections(search, assumptions, np.flatnonzero(connections.is_misconnected))
         analysis = search.scorer.analyze(assumptions, search.scorer.solve(assumptions, analysis.fit.point))
-    protection_variances = yield from measure_protection_variances(search, analysis, is_near)
 
     corrections = np.zeros(region.branch_count, CORRECTION_DTYPE)
     shunt_corrections, variances = np.zeros(region.bus_count, np.complex128), np.zeros_like(lasting)
     findings: list[tuple[float, float, int, int, bool]] = []
-    if any(item.kind in PARAMETER_KINDS for item in shared):
+    if hypotheses.model_sigma or any(item.kind in PARAMETER_KINDS for item in shared):
         is_out_of_range = _estimate_corrections(search, analysis, shared, corrections, shunt_corrections)
         is_unexplained[layout.end_bus[: 2 * region.branch_count][is_out_of_range.repeat(2)]] = True
-        variances = yield from _measure_parameter_variances(search, analysis, shared)
+        variances, is_distorted = yield from _measure_parameter_variances(search, analysis, shared)
+        is_near |= region.hop_counts[is_distorted].min(axis=0, initial=99) <= parameters.HIDDEN_HOP_COUNT
         findings = _list_findings(
             search, analysis, [*plausible, *[hidden] * bool(hidden)], corrections, shunt_corrections
         )
+    protection_variances = yield from measure_protection_variances(search, analysis, is_near)
     has_missing_load = np.zeros(region.bus_count, np.bool_)
     has_missing_load[layout.constrained_buses[[item.subject for item in shared if item.kind == Kind.LOAD]]] = True
     has_missing_load[layout.constrained_buses] |= connections.is_balance_free[layout.constrained_buses]
@@ -159,6 +163,7 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         voltages=select(analysis.fit.point, *buses),
         flows=select(analysis.fit.point[region.bus_count :], source.ends, source.source_ends, len(own.ends)),
         findings=np.array(findings, FINDING_DTYPE),
+        model_costs=score_model_levels(region, analysis),
         affected_areas=frozenset(np.unique(region.bus_area[is_affected]).tolist()),
     )
 
@@ -366,8 +371,10 @@ def _estimate_corrections(
     return np.asarray(is_soft & ~is_in_range & (assumptions.impedance_sigmas == parameters.IMPEDANCE_SIGMA))
 
 
-def _measure_parameter_variances(search: Search, analysis: Analysis, shared: Explanation) -> Steps[FloatArray]:
-    """Return the variances of the readings' estimates, less those that they would have with exact parameters."""
+def _measure_parameter_variances(
+    search: Search, analysis: Analysis, shared: Explanation
+) -> Steps[tuple[FloatArray, BoolArray]]:
+    """Return what the parameters add to the variances of the estimates, and the buses at which the model's misfit."""
     scorer, assumptions = search.scorer, analysis.assumptions
     layout, added = scorer.region.layout, assumptions.added_variances.copy()
     added[layout.link_start :] = 0.0
@@ -386,7 +393,11 @@ def _measure_parameter_variances(search: Search, analysis: Analysis, shared: Exp
         variances.flat[row] = (
             scorer.variances.flat[row] if is_used else search.hypotheses.shunt_variances[hypothesis.subject]
         )
-    return variances
+    is_distorted = np.zeros(scorer.region.bus_count, np.bool_)
+    is_distorted[
+        scorer.region.element_bus[(exact_analysis.gains[: len(variances)] > parameters.SENSOR_COST).any(axis=1)]
+    ] = True
+    return variances, is_distorted
 
 
 def _list_findings(

@@ -14,6 +14,7 @@ from gridtwin.estimation.explanations.challenges import ChallengeLog
 from gridtwin.estimation.explanations.conclusion import FINDING_DTYPE, Conclusion, conclude_search
 from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
 from gridtwin.estimation.explanations.hypotheses import KNOWN_CHANGE, Explanation, Hypothesis, Kind
+from gridtwin.estimation.explanations.model_errors import LEVEL_COUNT, merge_model_costs
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
 from gridtwin.estimation.explanations.score import Scorer
 from gridtwin.estimation.explanations.search import EMPTY, Search, Steps
@@ -102,6 +103,9 @@ class Explainer:
     def clear(self) -> None:
         self._aligner.forget_events()
         self.conclusion: Conclusion | None = None
+        self.model_costs = np.zeros(LEVEL_COUNT)
+        """The recent conclusions' mean score of each of GRID_MODEL_SIGMAS."""
+        self._model_sigma = 0.0
         self.extent = 0
         """An index into HALO_BUS_COUNTS."""
         self.woken_areas: frozenset[int] = frozenset()
@@ -217,6 +221,17 @@ class Explainer:
         """Have the doubts searched that the area has taken over from another worker."""
         self._request, self._running = max(self._request, Urgency.PROMPT), None
 
+    def set_model_sigma(self, sigma: float, is_needed_everywhere: bool) -> None:
+        """Adopt the whole grid's error of impedances. With `is_needed_everywhere`, a quiet area searches too."""
+        if sigma > 1.5 * self._model_sigma and (is_needed_everywhere or self.conclusion is not None):
+            self._request = max(self._request, Urgency.DEFERRABLE)
+        self._model_sigma = sigma
+
+    def request_survey(self) -> None:
+        """Have `model_costs` scored, unless they have been. Small errors of all lines start no search themselves."""
+        if self._concluded_as_of_us == 0 and self._running is None:
+            self._request = max(self._request, Urgency.DEFERRABLE)
+
     def report_misfit(self) -> None:
         """The residuals are too large on the whole, although none is by itself."""
         if self._running is None and abs(self._as_of_us - self._concluded_as_of_us) > parameters.MISFIT_RETRY_US:
@@ -268,7 +283,7 @@ class Explainer:
             self._log = ChallengeLog()
 
         def create_search() -> tuple[Steps[Conclusion], Search]:
-            search = Search(Scorer(region, evidence, self._tables.typical_sigma))
+            search = Search(Scorer(region, evidence, self._tables.typical_sigma), self._model_sigma)
             return self._run_search(search, carried, own), search
 
         urgency = self._request if is_live else max(self._request, Urgency.PROMPT)
@@ -326,7 +341,14 @@ class Explainer:
             or conclusion.positions.any()
             or self._area in conclusion.affected_areas
         )
-        self.conclusion = conclusion if is_relevant else None
+        if (
+            self._model_sigma
+            and not any(item.kind != Kind.CHANGE for item in conclusion.shared)
+            and not (is_brief or conclusion.needs_refresh or conclusion.positions.any())
+        ):
+            self._refresh_at_us = as_of_us + parameters.MODEL_REFRESH_US
+        self.conclusion = conclusion if is_relevant or self._model_sigma else None
+        self.model_costs = merge_model_costs(self.model_costs, conclusion.model_costs)
         self._awaits_reports = has_change and not is_relevant
         doubts = _list_doubts(conclusion)
         self._local_doubts = self._local_doubts if self.extent else doubts

@@ -68,8 +68,9 @@ def is_covered(narrow: Hypothesis, wide: Hypothesis) -> bool:
 class Hypotheses:
     """The effects and prior costs of the hypotheses about one snapshot of a region."""
 
-    def __init__(self, scorer: Scorer) -> None:
-        self._scorer = scorer
+    def __init__(self, scorer: Scorer, model_sigma: float) -> None:
+        """`model_sigma` is the relative error of all impedances that every explanation assumes."""
+        self._scorer, self.model_sigma = scorer, model_sigma
         self.region, self.evidence = region, evidence = scorer.region, scorer.evidence
         self._changes: dict[Explanation, Changes] = {}
         self.gateways = np.ascontiguousarray(evidence.readings["gateway"])
@@ -218,6 +219,8 @@ class Hypotheses:
                 return parameters.FIXED_COSTS[kind.name] + parameters.CLOSED_REPORT_COST * int(closed_count)
             case Kind.CHANGE:
                 return parameters.CHANGE_PROFILES[level].cost
+            case Kind.MODEL if parameters.MODEL_SIGMAS[level] < 2 * self.model_sigma:
+                return np.inf
         return parameters.FIXED_COSTS[kind.name]
 
     def _compute_position_cost(self, branch: int, model: int) -> float:
@@ -298,7 +301,7 @@ class Hypotheses:
 
     def create_assumptions(self, explanation: Explanation) -> Assumptions:
         measured, added = self._scorer.measured, np.zeros_like(self._scorer.measured)
-        impedance_sigmas, bus_count = np.zeros(self.region.branch_count), self.region.bus_count
+        impedance_sigmas, bus_count = np.full(self.region.branch_count, self.model_sigma), self.region.bus_count
         for hypothesis in explanation:
             kind, subject, level = hypothesis
             rows, variances = self.get_effect(hypothesis, explanation)

@@ -48,8 +48,8 @@ EMPTY: Explanation = frozenset()
 
 
 class Search:
-    def __init__(self, scorer: Scorer) -> None:
-        self.scorer, self.hypotheses = scorer, Hypotheses(scorer)
+    def __init__(self, scorer: Scorer, model_sigma: float = 0.0) -> None:
+        self.scorer, self.hypotheses = scorer, Hypotheses(scorer, model_sigma)
         self.best = self.carried = EMPTY
         self.is_challenged = True
         """Whether the search has challenged all hypotheses of the best explanation itself."""
