@@ -97,6 +97,23 @@ def test_errors_in_all_line_parameters_widen_the_sigmas_and_blame_no_sensor(syst
     assert_ties_agree(system, state)
 
 
+@pytest.mark.parametrize("largest_error", [0.02, 0.1])
+def test_the_error_of_all_lines_is_estimated_for_the_whole_grid(largest_error):
+    system = create_system(1000, 8)
+    branches, estimator = system.grid.branches, Estimator(system)
+    factors = 1 + np.random.default_rng(0).uniform(-largest_error, largest_error, (2, len(branches)))
+    true_grid = replace_branches(
+        system.grid, resistance_pu=branches.resistance_pu * factors[0], reactance_pu=branches.reactance_pu * factors[1]
+    )
+    for step in range(4):
+        case = create_case(system, step, true_grid=true_grid, time_s=0.2 * step)
+        state = case.estimate_after_search(estimator)
+    assert estimator.model_sigma == pytest.approx(largest_error / np.sqrt(3), rel=0.35)
+    assert (get_errors(case, state) < 3).mean() > 0.98
+    assert get_coverage(state) > 0.99
+    assert_ties_agree(system, state)
+
+
 @pytest.mark.parametrize("sends_open", [False, True])
 def test_a_gateway_that_sends_zeros_de_energizes_nothing(system, sends_open):
     estimator, sensors = Estimator(system), system.sensors
@@ -154,11 +171,18 @@ def test_a_search_that_spans_versions_publishes_no_false_value_meanwhile(monkeyp
     assert 0.95 < coverages[0] < coverages[-1] == 1
 
 
-def test_quiet_areas_never_search(monkeypatch):
-    monkeypatch.delattr(explainer.Explainer, "start_search")
+def complete_survey(estimator):
+    for _ in range(2):
+        create_case(estimator.system).estimate_after_search(estimator)
+
+
+def test_quiet_areas_never_search_after_the_survey_of_the_model(monkeypatch):
     system = create_system(1000, 8)
     estimator = Estimator(system)
-    for step in range(10):
+    complete_survey(estimator)
+    assert estimator.model_sigma == 0
+    monkeypatch.delattr(explainer.Explainer, "start_search")
+    for step in range(1, 10):
         assert get_coverage(create_case(system, step, time_s=0.05 * step).estimate(estimator, is_live=True)) == 1
 
 
@@ -166,7 +190,7 @@ def estimate_with_small_error(error_steps, step_count):
     """Yield the estimator and state of each live attempt. In `error_steps`, one flow reading is 9 sigma off."""
     system = create_system(1000, 8)
     estimator, (branch,) = Estimator(system), find_meshed_branches(system, False, 1)
-    create_case(system).estimate(estimator)
+    complete_survey(estimator)
     for step in range(1, 1 + step_count):
         case = create_case(system, time_s=0.1 * step)
         sensors = case.find_sensors(SensorKind.P_FLOW_MW, branch, 0)
