@@ -30,7 +30,7 @@ def states(small_system):
         ((0, 0, 100, 200), {}, 0),
         ((100, 200, 0, 0), {}, 0),
         ((0, 100, 0, 200), {}, 100),
-        ((100, np.nan, 0, np.nan), {}, 100),
+        ((100, np.nan, 0, np.nan), {"is_later_settled": False}, 100),
         ((100, 100, 0, 0), {"is_later_settled": False}, 100),
         ((0, 0, 100, 200), {"is_obsolete": True}, 200),
         ((100, 100, 100, 100), {"is_exempt": True}, 0),
@@ -47,9 +47,9 @@ def test_a_sigma_covers_all_versions_of_the_nearer_side(small_system, states, of
 
 
 @pytest.mark.parametrize(("is_exempt", "label"), [(False, Label.UNKNOWN), (True, Label.OBSERVED)])
-def test_a_value_that_no_version_knew_needs_a_late_reading(small_system, states, is_exempt, label):
+def test_a_value_that_neither_side_knew_throughout_needs_a_late_reading(small_system, states, is_exempt, label):
     past, versions, bus = states
-    for version in versions:
+    for version in versions[1::2]:
         version.buses[bus, 2] = UNKNOWN_CELL
     check_state(small_system, past, versions, is_exempt)
     assert past.buses["label"][bus, 2] == label

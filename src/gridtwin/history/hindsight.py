@@ -101,7 +101,9 @@ def _withhold_energization(end_buses: RecordArray, past: State, versions: Surrou
     is_confirmed = past.energized["label"] == Label.OBSERVED
     for index, version in enumerate(versions.later):
         is_confirmed |= is_same(version) & (index == 0)
-        is_confirmed &= version.energized["reason"] != Reason.CONTRADICTED
+        is_confirmed &= (version.energized["label"] != Label.UNKNOWN) | (
+            version.energized["reason"] == Reason.NO_EVIDENCE
+        )
         is_confirmed &= is_same(version) | (version.buses["reason"][:, 0] != Reason.SENSOR_REJECTED)
     if versions.earlier:
         is_confirmed |= np.all([is_same(version) for version in versions.earlier], axis=0)
@@ -120,12 +122,12 @@ def _widen_sigmas(past: State, versions: Surroundings, name: str, is_tested: Boo
     cells = np.nonzero(is_tested & (table["label"] != Label.UNKNOWN) & (~is_confirmed | is_obsolete[:, None]))
     selected, earlier = table[cells], [item[cells] for item in earlier]
     later = [_compute_covering_variances(selected, getattr(version, name)[cells]) for version in versions.later]
-    sides = [np.maximum.reduce(side) for side in (earlier, later if versions.is_later_settled else []) if side]
-    # Where no side is known throughout, every known value counts.
-    variances = np.fmax.reduce([*earlier, *later], initial=np.nan)
-    if sides:
-        nearest = np.fmin.reduce(sides)
-        variances = np.where(np.isnan(nearest) | is_obsolete[cells[0]], variances, nearest)
+    variances = np.full(len(selected), np.nan)
+    for side in filter(None, (earlier, later if versions.is_later_settled else [])):
+        variances = np.fmin(variances, np.maximum.reduce(side))
+    # While the later versions are too few to confirm anything, a value that the earlier ones lacked is not lost.
+    needs_all = np.where(np.isnan(variances), not versions.is_later_settled, is_obsolete[cells[0]])
+    variances[needs_all] = np.fmax.reduce([*earlier, *later])[needs_all]
     # An exact zero stands or falls with its position or energization.
     is_estimated = (selected["reason"] != Reason.DE_ENERGIZED) & (selected["reason"] != Reason.BREAKER_OPEN)
     selected["sigma"] = np.fmax(selected["sigma"], np.sqrt(variances) * is_estimated)
