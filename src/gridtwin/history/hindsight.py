@@ -17,9 +17,6 @@ from gridtwin.model.sensors import Position
 from gridtwin.model.state import BUS_COLUMNS, Label, Reason, State
 from gridtwin.model.system import System
 
-SIGMA_SHARE = 0.5
-"""Derived: a version's sigma includes noise that differs from the past state's. With a share of 1, the larger of two
-equally good sigmas would always replace the other."""
 FLOW_SIGMAS = 6.0
 """Derived: noise does not explain a larger flow."""
 ANGLE_COLUMN = BUS_COLUMNS.index("angle_deg")
@@ -136,5 +133,9 @@ def _widen_sigmas(past: State, versions: Surroundings, name: str, is_tested: Boo
 
 
 def _compute_covering_variances(past: RecordArray, version: RecordArray) -> FloatArray:
-    """Return the least variance with which each value covers that of `version`, or NaN where either is unknown."""
-    return np.asarray((past["value"] - version["value"]) ** 2 / MARGIN + (SIGMA_SHARE * version["sigma"]) ** 2)
+    """Return the least variance with which each value covers that of `version`, or NaN where either is unknown.
+
+    Only the excess of the version's variance counts, or the larger of two equally good ones would always prevail.
+    """
+    excess = np.maximum(version["sigma"] ** 2 - past["sigma"] ** 2, 0)
+    return np.asarray((past["value"] - version["value"]) ** 2 / MARGIN + excess)
