@@ -67,6 +67,12 @@ MAX_LINE_LOSS_SHARE = 0.1
 """Derived: a line within its rating loses less of its active power."""
 RIVAL_SIGMAS = 3.0
 """Derived: as MARGIN. The value under a plausible explanation lies within this many published sigmas."""
+MINOR_RIVAL_COST = 4.0
+"""Derived: a rival that costs more is right in under one case of eight, so the best estimate is the more accurate."""
+WEAK_PARAMETER_SIGMAS = 2.0
+"""Fitted: as RIVAL_SIGMAS, for a parameter of the best explanation that a plausible one does without."""
+MAX_MINOR_RIVAL_COUNT = 8
+"""Bounds the solves of a conclusion. Further rivals are granted their freedoms."""
 CLUSTER_HOP_COUNT = 2
 """Derived: a residual spreads to the readings that share a bus's balance or a neighbour's."""
 

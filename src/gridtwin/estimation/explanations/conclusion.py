@@ -17,6 +17,7 @@ from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, KNOWN_CHANGE, Explanation, Hypothesis, Kind
 from gridtwin.estimation.explanations.model_errors import score_model_levels
 from gridtwin.estimation.explanations.protection import measure_protection_variances
+from gridtwin.estimation.explanations.rivals import divide_rivals, measure_rival_variances
 from gridtwin.estimation.explanations.score import Analysis, Assumptions
 from gridtwin.estimation.explanations.search import Search, Steps
 from gridtwin.estimation.network.layout import (
@@ -81,11 +82,12 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     """`own` is the evidence of the region's area, and only supplies the shapes."""
     hypotheses, region = search.hypotheses, search.scorer.region
     plausible, layout, source = search.list_plausible(), region.layout, region.own
-    shared = frozenset[Hypothesis]().union(*plausible)
-    hidden = _find_hidden_faults(search, shared)
-    shared |= hidden | _find_transformed_readings(search)
+    suspected, rivals = frozenset[Hypothesis]().union(*plausible), divide_rivals(search, plausible)
+    hidden = _find_hidden_faults(search, suspected)
+    shared = rivals.granted | hidden | _find_transformed_readings(search)
+    suspected |= shared
     # A known change whose reports are about to arrive disturbs nothing.
-    disturbances = shared if hypotheses.changes.has_lasting_effect else shared - {KNOWN_CHANGE}
+    disturbances = suspected if hypotheses.changes.has_lasting_effect else suspected - {KNOWN_CHANGE}
     # No reading is ever corrected, so a reversed gateway's powers are discarded.
     assumptions = hypotheses.create_assumptions(frozenset(h for h in shared if h.kind != Kind.REVERSED_GATEWAY))
     is_reversed = any(item.kind == Kind.REVERSED_GATEWAY for item in shared)
@@ -118,6 +120,7 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
             search, analysis, [*plausible, *[hidden] * bool(hidden)], corrections, shunt_corrections
         )
     protection_variances = yield from measure_protection_variances(search, analysis, is_near)
+    protection_variances += yield from measure_rival_variances(search, rivals)
     has_missing_load = np.zeros(region.bus_count, np.bool_)
     has_missing_load[layout.constrained_buses[[item.subject for item in shared if item.kind == Kind.LOAD]]] = True
     has_missing_load[layout.constrained_buses] |= connections.is_balance_free[layout.constrained_buses]
@@ -145,9 +148,9 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         len(own.readings),
     )
     return Conclusion(
-        explanation=search.best | {item for item in search.carried & shared if item.kind in LASTING_KINDS},
+        explanation=search.best | {item for item in search.carried & suspected if item.kind in LASTING_KINDS},
         needs_refresh=KNOWN_CHANGE in disturbances,
-        shared=shared,
+        shared=suspected,
         added_variances=select(lasting, *elements),
         obsolete_variances=select(obsolete, *elements),
         is_rejected=select(is_rejected, *elements),
