@@ -3,17 +3,19 @@
 import numpy as np
 
 from gridtwin.estimation.solver import incremental
+from gridtwin.estimation.solver.patterns import create_pattern
 
 VARIABLE_COUNT = 40
 
 
 def create_problem(random):
     variables = [[index] for index in range(VARIABLE_COUNT)]
-    variables += [random.choice(VARIABLE_COUNT, random.integers(2, 5), replace=False) for _ in range(30)]
+    variables += [random.choice(VARIABLE_COUNT, random.integers(2, 12), replace=False) for _ in range(30)]
     entry_start = np.cumsum([0, *map(len, variables)]).astype(np.int32)
-    pattern = incremental.create_pattern(entry_start, np.concatenate(variables).astype(np.int32), VARIABLE_COUNT)
+    pattern = create_pattern(entry_start, np.concatenate(variables).astype(np.int32), VARIABLE_COUNT)
     problem = incremental.allocate_problem(pattern)
-    for table in (problem.jacobian, problem.mismatches):
+    assert (pattern.signs < 0).any()
+    for table in (problem.jacobian[:-8], problem.mismatches):
         table[:] = random.normal(size=len(table))
     problem.weights[:] = random.uniform(1, 100, len(problem.weights))
     return pattern, problem
@@ -22,7 +24,8 @@ def create_problem(random):
 def create_dense_jacobian(pattern, problem):
     jacobian = np.zeros((len(problem.is_changed), 2, VARIABLE_COUNT, 2))
     elements = np.repeat(np.arange(len(jacobian)), np.diff(pattern.entry_start))
-    jacobian[elements, :, pattern.entry_variable, :] = problem.jacobian.reshape(-1, 2, 2)
+    ranks = np.searchsorted(np.sort(pattern.slot_variable), pattern.entry_variable)
+    jacobian[elements, :, ranks, :] = problem.jacobian[:-8].reshape(-1, 2, 2)
     return jacobian.reshape(-1, 2 * VARIABLE_COUNT)
 
 

@@ -8,7 +8,8 @@ from gridtwin.arrays import ByteArray, FloatArray, IndexArray, RecordArray
 from gridtwin.estimation.compilation import compile_entry, compile_inline, make_unsigned, widen_integer
 from gridtwin.estimation.explanations.region import RegionLayout
 from gridtwin.estimation.parameters import EQUATION_TOLERANCE_RATIO
-from gridtwin.estimation.solver.incremental import LeastSquares, Pattern, load_pair, store_block, store_pair
+from gridtwin.estimation.solver.incremental import LeastSquares, load_pair, store_block, store_pair
+from gridtwin.estimation.solver.patterns import Pattern
 
 # The model of a branch. Up to CLOSED_BRANCH, bit 0 is set if the from end is closed, and bit 1 if the to end is.
 OPEN_BRANCH = 0
@@ -270,7 +271,7 @@ def linearize_region(
 
 @compile_entry
 def take_region_step(
-    layout: RegionLayout, problem: Problem, rows: LeastSquares, point: FloatArray
+    layout: RegionLayout, problem: Problem, pattern: Pattern, rows: LeastSquares, point: FloatArray
 ) -> tuple[float, float]:
     """Set `point` to the origin plus the solved step.
 
@@ -278,7 +279,7 @@ def take_region_step(
         What the voltages' priors add to the squares of the linear problem there, and the linearization error: a bound
         on the second-order terms of the branch equations, in their sigmas.
     """
-    bus_count, variables, origin = len(problem.shunts), layout.slot_variable, problem.origin
+    bus_count, variables, origin = len(problem.shunts), pattern.slot_variable, problem.origin
     squares = error = 0.0
     for bus in range(bus_count):
         angle_step, step = load_pair(rows.step, variables[bus])

@@ -16,14 +16,13 @@ from typing import NamedTuple
 
 import numpy as np
 from scipy.sparse import csr_array
-from scipy.sparse.linalg import splu
 
 from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array
 from gridtwin.estimation import parameters
 from gridtwin.estimation.boundary.blocks import Boundary
 from gridtwin.estimation.compilation import compile_entry
 from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
-from gridtwin.estimation.solver.incremental import Pattern, create_pattern
+from gridtwin.estimation.solver.patterns import Pattern, create_pattern
 from gridtwin.model.generation import sum_scheduled_generation
 from gridtwin.model.grid import BranchKind
 from gridtwin.model.sensors import SensorKind
@@ -48,8 +47,6 @@ class RegionLayout(NamedTuple):
     incident_ends: IndexArray
     constrained_buses: IndexArray
     current_ends: IndexArray
-    slot_variable: IndexArray
-    """The position of each bus, and then of each end, in the elimination order."""
 
 
 class Source(NamedTuple):
@@ -134,14 +131,12 @@ class Region:
         incident_start = np.searchsorted(end_bus[incident_ends], np.arange(bus_count + 1)).astype(np.int32)
         constrained = np.flatnonzero(grid.buses.is_zero_injection[buses]).astype(np.int32)
         counts = [2 * bus_count + len(ends), len(current_ends), len(constrained), bus_count, len(ends), len(branches)]
-        tables = end_bus, incident_start, incident_ends, constrained, current_ends
         self.layout = RegionLayout._make(
-            [*np.cumsum(counts).tolist(), *tables, np.zeros(bus_count + len(ends), np.int32)]
+            [*np.cumsum(counts).tolist(), end_bus, incident_start, incident_ends, constrained, current_ends]
         )
         self.pattern = self._create_pattern()
 
     def _create_pattern(self) -> Pattern:
-        """This also fills the layout's `slot_variable`."""
         layout, bus_count = self.layout, self.bus_count
         buses, flows = np.arange(bus_count), bus_count + np.arange(self.end_count)
         branch_buses = layout.end_bus[: 2 * self.branch_count].reshape(-1, 2)
@@ -163,11 +158,7 @@ class Region:
         ]
         entry_slot = np.concatenate([slots for slots, _ in blocks]).astype(np.int32)
         entry_start = np.concatenate([[0], *(counts for _, counts in blocks)]).cumsum().astype(np.int32)
-        pattern = csr_array((np.ones(len(entry_slot)), entry_slot.copy(), entry_start.copy()))
-        # SuperLU supplies the minimum-degree order; the gain pattern of unit rows is positive definite.
-        factor = splu((pattern.T @ pattern).tocsc(), "MMD_AT_PLUS_A", 0.0, options={"SymmetricMode": True})
-        layout.slot_variable[:] = factor.perm_c
-        return create_pattern(entry_start, layout.slot_variable[entry_slot], len(layout.slot_variable))
+        return create_pattern(entry_start, entry_slot, bus_count + self.end_count)
 
     @cached_property
     def hop_counts(self) -> ByteArray:

@@ -118,7 +118,7 @@ class Scorer:
         self._rows = incremental.allocate_problem(region.pattern)
         self._problem = equations.Problem(
             *(evidence.ends, evidence.shunts, self._flow_limits, self.tolerances, parameters.VOLTAGE_PRIOR_SIGMA_PU),
-            *(np.zeros((len(layout.slot_variable), 2)), np.zeros(shape), np.zeros(shape)),
+            *(np.zeros((len(region.pattern.slot_variable), 2)), np.zeros(shape), np.zeros(shape)),
             *(np.zeros(region.branch_count, np.uint8), np.zeros(region.branch_count), np.zeros(shape)),
         )
         self._near_points: list[FloatArray] = []
@@ -162,7 +162,7 @@ class Scorer:
                 *(assumptions.models, assumptions.impedance_sigmas),
             )
             squares, point = incremental.solve_problem(pattern, rows), np.empty_like(start)
-            prior_squares, error = equations.take_region_step(layout, problem, rows, point)
+            prior_squares, error = equations.take_region_step(layout, problem, pattern, rows, point)
             squares, error = squares + prior_squares, parameters.EQUATION_TOLERANCE_RATIO * error
             if not math.isfinite(squares):
                 return Fit(np.inf, start, False)

@@ -13,38 +13,18 @@ from numpy.typing import NDArray
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray
 from gridtwin.estimation.compilation import (
-    compile_allocating,
     compile_entry,
     compile_inline,
     make_unsigned,
     widen_integer,
 )
+from gridtwin.estimation.solver.patterns import Pattern
 from gridtwin.estimation.solver.sparse import ROUNDING_RATIO
-from gridtwin.estimation.solver.structure import analyze_pattern
 
 MIN_PIVOT = 1e-4
 """A sigma of 100 per unit. A smaller pivot may be the rounding error of the weights of exact equations."""
-
-
-class Pattern(NamedTuple):
-    """An element is a pair of rows, a variable a pair of unknowns, and an entry their block of the Jacobian."""
-
-    entry_start: IndexArray
-    entry_variable: IndexArray
-    column_entry_start: IndexArray
-    column_entries: IndexArray
-    """For each variable, its entries: (entry, element)."""
-    pair_start: IndexArray
-    pairs: IndexArray
-    """For each column, the products of two entries of an element: (row entry, column entry, block, element)."""
-    column_start: IndexArray
-    block_row: IndexArray
-    update_start: IndexArray
-    updates: IndexArray
-    """For each row, its blocks left of the diagonal: (block, column)."""
-    target_start: IndexArray
-    targets: IndexArray
-    """For each block below the diagonal, the blocks of its products with itself and with those below it."""
+MIN_WEIGHT = 1e-20
+"""Added to every weight, so that an unused element's multiplier still gives its variance."""
 
 
 class LeastSquares(NamedTuple):
@@ -56,7 +36,7 @@ class LeastSquares(NamedTuple):
     """For each element, whether one of the above has changed since the latest factorization."""
     is_dirty: BoolArray
     factor: FloatArray
-    """A diagonal block holds the inverse of its lower triangular factor."""
+    """L S. A diagonal block holds the inverse of its lower triangular part of L instead."""
     forward: FloatArray
     step: FloatArray
     residuals: FloatArray
@@ -65,45 +45,10 @@ class LeastSquares(NamedTuple):
     """Scratch for one column."""
 
 
-@compile_allocating
-def _list_targets(column_start: IndexArray, block_row: IndexArray) -> tuple[IndexArray, IndexArray]:
-    target_start = np.zeros(len(block_row) + 1, np.int32)
-    for column in range(len(column_start) - 1):
-        target_start[column_start[column] + 1] = target_start[column_start[column]]
-        for block in range(column_start[column] + 1, column_start[column + 1]):
-            target_start[block + 1] = target_start[block] + column_start[column + 1] - block
-    targets = np.empty(target_start[-1], np.int32)
-    for block in range(len(block_row)):
-        target = column_start[block_row[block]]
-        for offset in range(target_start[block + 1] - target_start[block]):
-            while block_row[target] != block_row[block + offset]:
-                target += 1
-            targets[target_start[block] + offset] = target
-    return target_start, targets
-
-
-def create_pattern(entry_start: IndexArray, entry_variable: IndexArray, variable_count: int) -> Pattern:
-    """Analyze the gain matrix of the given elements, whose variables are numbered in elimination order."""
-    _, pairs, *factor = analyze_pattern(entry_start, entry_variable, variable_count, variable_count)
-    entry_element = np.repeat(np.arange(len(entry_start) - 1), np.diff(entry_start))
-    entries, columns = np.argsort(entry_variable, kind="stable"), np.arange(variable_count + 1)
-    pairs = pairs[np.argsort(entry_variable[pairs[:, 1]], kind="stable")]
-    tables = (
-        *(entry_start, entry_variable, np.searchsorted(entry_variable[entries], columns)),
-        np.column_stack([entries, entry_element[entries]]),
-        np.searchsorted(entry_variable[pairs[:, 1]], columns),
-        np.column_stack([pairs, entry_element[pairs[:, 1]]]),
-        *factor,
-        *_list_targets(factor[0], factor[1]),
-    )
-    # Unsigned indices spare the kernels the checks for negative ones.
-    return Pattern._make(np.asarray(table, np.uint32).ravel() for table in tables)
-
-
 def allocate_problem(pattern: Pattern) -> LeastSquares:
     element_count, variable_count = len(pattern.entry_start) - 1, len(pattern.column_start) - 1
     return LeastSquares(
-        jacobian=np.zeros(4 * len(pattern.entry_variable)),
+        jacobian=np.concatenate([np.zeros(4 * len(pattern.entry_variable)), [1, 0, 0, 1, -1, 0, 0, -1]]),
         weights=np.zeros(2 * element_count),
         mismatches=np.zeros(2 * element_count),
         is_changed=np.ones(element_count, np.bool_),
@@ -150,13 +95,19 @@ def _get_range(starts: IndexArray, index: int) -> range:
 
 
 @compile_inline
+def _load_weights(problem: LeastSquares, element: int) -> tuple[float, float]:
+    first, second = load_pair(problem.weights, element)
+    return first + MIN_WEIGHT, second + MIN_WEIGHT
+
+
+@compile_inline
 def _assemble_column(pattern: Pattern, problem: LeastSquares, column: int) -> tuple[float, float]:
     """Set a column of H' W H in `factor`, and return its part of H' W `mismatches`."""
     for block in _get_range(pattern.column_start, column):
         store_block(problem.factor, block, 0.0, 0.0, 0.0, 0.0)
     for pair in _get_range(pattern.pair_start, column):
         left, right, block, element = _load_block(pattern.pairs, pair)
-        w0, w1 = load_pair(problem.weights, element)
+        w0, w1 = _load_weights(problem, element)
         a0, a1, a2, a3 = _load_block(problem.jacobian, left)
         b0, b1, b2, b3 = _load_block(problem.jacobian, right)
         b0, b1, b2, b3 = w0 * b0, w0 * b1, w1 * b2, w1 * b3
@@ -164,7 +115,7 @@ def _assemble_column(pattern: Pattern, problem: LeastSquares, column: int) -> tu
     y0 = y1 = 0.0
     for position in _get_range(pattern.column_entry_start, column):
         entry, element = load_pair(pattern.column_entries, position)
-        (w0, w1), (r0, r1) = load_pair(problem.weights, element), load_pair(problem.mismatches, element)
+        (w0, w1), (r0, r1) = _load_weights(problem, element), load_pair(problem.mismatches, element)
         a0, a1, a2, a3 = _load_block(problem.jacobian, entry)
         y0, y1 = y0 + (a0 * w0 * r0 + a2 * w1 * r1), y1 + (a1 * w0 * r0 + a3 * w1 * r1)
     return y0, y1
@@ -175,23 +126,25 @@ def _eliminate_column(pattern: Pattern, problem: LeastSquares, column: int) -> N
     factor, diagonal = problem.factor, pattern.column_start[column]
     y0, y1 = _assemble_column(pattern, problem, column)
     d0, _, _, d3 = _load_block(factor, diagonal)
-    min_pivot = max(MIN_PIVOT, ROUNDING_RATIO * max(d0, d3))
+    sign, min_pivot = pattern.signs[column], max(MIN_PIVOT, ROUNDING_RATIO * max(d0, d3))
+    min_first, min_second = (min_pivot, min_pivot) if sign > 0 else (-d0, -d3)
     for update in _get_range(pattern.update_start, column):
         first, source = load_pair(pattern.updates, update)
         b0, b1, b2, b3 = _load_block(factor, first)
         x0, x1 = load_pair(problem.forward, source)
         y0, y1 = y0 - (b0 * x0 + b1 * x1), y1 - (b2 * x0 + b3 * x1)
-        b0, b1, b2, b3, block = -b0, -b1, -b2, -b3, widen_integer(first)
+        scale, block = -pattern.signs[source], widen_integer(first)
+        b0, b1, b2, b3 = scale * b0, scale * b1, scale * b2, scale * b3
         for position in _get_range(pattern.target_start, first):
             a0, a1, a2, a3 = _load_block(factor, block)
             target, block = pattern.targets[position], block + 1
             _add_block(factor, target, a0 * b0 + a1 * b1, a0 * b2 + a1 * b3, a2 * b0 + a3 * b1, a2 * b2 + a3 * b3)
     d0, _, d2, d3 = _load_block(factor, diagonal)
-    t0 = 1 / math.sqrt(max(d0, min_pivot))
-    t3 = 1 / math.sqrt(max(d3 - (d2 * t0) ** 2, min_pivot))
-    t2 = -d2 * t0 * t0 * t3
+    t0 = 1 / math.sqrt(max(sign * d0, min_first))
+    t3 = 1 / math.sqrt(max(sign * d3 - (d2 * t0) ** 2, min_second))
+    t2 = -sign * d2 * t0 * t0 * t3
     store_block(factor, diagonal, t0, 0.0, t2, t3)
-    store_pair(problem.forward, column, t0 * y0, t2 * y0 + t3 * y1)
+    store_pair(problem.forward, column, sign * t0 * y0, sign * (t2 * y0 + t3 * y1))
     for block in range(diagonal + 1, pattern.column_start[column + 1]):
         a0, a1, a2, a3 = _load_block(factor, block)
         store_block(factor, block, a0 * t0, a0 * t2 + a1 * t3, a2 * t0, a2 * t2 + a3 * t3)
@@ -200,13 +153,14 @@ def _eliminate_column(pattern: Pattern, problem: LeastSquares, column: int) -> N
 @compile_inline
 def _substitute_backward(pattern: Pattern, factor: FloatArray, forward: FloatArray, solution: FloatArray) -> None:
     for column in range(len(pattern.column_start) - 2, -1, -1):
-        diagonal, (y0, y1) = pattern.column_start[column], load_pair(forward, column)
+        diagonal, sign, (y0, y1) = pattern.column_start[column], pattern.signs[column], load_pair(forward, column)
+        y0, y1 = sign * y0, sign * y1
         for block in range(pattern.column_start[column + 1] - 1, diagonal, -1):
             a0, a1, a2, a3 = _load_block(factor, block)
             x0, x1 = load_pair(solution, pattern.block_row[make_unsigned(block)])
             y0, y1 = y0 - (a0 * x0 + a2 * x1), y1 - (a1 * x0 + a3 * x1)
         t0, _, t2, t3 = _load_block(factor, diagonal)
-        store_pair(solution, column, t0 * y0 + t2 * y1, t3 * y1)
+        store_pair(solution, column, sign * (t0 * y0 + t2 * y1), sign * t3 * y1)
 
 
 @compile_entry
@@ -215,7 +169,7 @@ def solve_problem(pattern: Pattern, problem: LeastSquares) -> float:
     is_dirty = problem.is_dirty
     for element in range(len(problem.is_changed)):
         if problem.is_changed[element]:
-            problem.is_changed[element] = False
+            problem.is_changed[element], is_dirty[pattern.multipliers[element]] = False, True
             for entry in _get_range(pattern.entry_start, element):
                 is_dirty[pattern.entry_variable[entry]] = True
     for column in range(len(is_dirty)):
@@ -242,15 +196,16 @@ def solve_problem(pattern: Pattern, problem: LeastSquares) -> float:
 def compute_row_variances(pattern: Pattern, problem: LeastSquares, variances: FloatArray) -> None:
     """Invert the gain matrix on the factor's pattern (Takahashi), and set the variance of each row's estimate."""
     factor, covariance, unit = problem.factor, problem.covariance, problem.unit
-    variances[:] = 0.0
+    variances[:], identity = 0.0, len(pattern.entry_variable)
     for column in range(len(pattern.column_start) - 2, -1, -1):
         diagonal, stop = widen_integer(pattern.column_start[column]), widen_integer(pattern.column_start[column + 1])
-        t0, _, t2, t3 = _load_block(factor, diagonal)
+        (t0, _, t2, t3), sign = _load_block(factor, diagonal), pattern.signs[column]
+        d0, d1, d3 = sign * (t0 * t0 + t2 * t2), sign * t2 * t3, sign * t3 * t3
+        t0, t2, t3 = -sign * t0, -sign * t2, -sign * t3
         for block in range(diagonal + 1, stop):
             a0, a1, a2, a3 = _load_block(factor, block)
-            store_block(unit, block - diagonal, -a0 * t0 - a1 * t2, -a1 * t3, -a2 * t0 - a3 * t2, -a3 * t3)
+            store_block(unit, block - diagonal, a0 * t0 + a1 * t2, a1 * t3, a2 * t0 + a3 * t2, a3 * t3)
             store_block(covariance, block, 0.0, 0.0, 0.0, 0.0)
-        d0, d1, d3 = t0 * t0 + t2 * t2, t2 * t3, t3 * t3
         for block in range(diagonal + 1, stop):
             shift = pattern.target_start[make_unsigned(block)] - block
             u0, u1, u2, u3 = _load_block(unit, block - diagonal)
@@ -274,7 +229,9 @@ def compute_row_variances(pattern: Pattern, problem: LeastSquares, variances: Fl
             a0, a1, a2, a3 = _load_block(problem.jacobian, left)
             b0, b1, b2, b3 = _load_block(problem.jacobian, right)
             z0, z1, z2, z3 = _load_block(covariance, block)
-            (first, second), count = load_pair(variances, element), 1.0 + (block != diagonal)
+            # With a multiplier, the variance is H times the covariance of the variables and the multiplier.
+            count = 1.0 + ((block != diagonal) & (max(left, right) < identity)) - (left > identity)
+            first, second = load_pair(variances, element)
             first += count * (a0 * (z0 * b0 + z1 * b1) + a1 * (z2 * b0 + z3 * b1))
             second += count * (a2 * (z0 * b2 + z1 * b3) + a3 * (z2 * b2 + z3 * b3))
             store_pair(variances, element, first, second)
@@ -297,7 +254,9 @@ def compute_row_covariance(pattern: Pattern, problem: LeastSquares, first_row: i
             t0, _, t2, t3 = _load_block(problem.factor, diagonal)
             x0, x1, y0, y1 = _load_block(unit, column)
             x0, x1, y0, y1 = -t0 * x0, -t2 * x0 - t3 * x1, -t0 * y0, -t2 * y0 - t3 * y1
-            covariance += x0 * y0 + x1 * y1
+            sign = pattern.signs[column]
+            covariance += sign * (x0 * y0 + x1 * y1)
+            x0, x1, y0, y1 = sign * x0, sign * x1, sign * y0, sign * y1
             for block in range(diagonal + 1, pattern.column_start[column + 1]):
                 target, (a0, a1, a2, a3) = pattern.block_row[block], _load_block(problem.factor, block)
                 _add_block(unit, target, a0 * x0 + a1 * x1, a2 * x0 + a3 * x1, a0 * y0 + a1 * y1, a2 * y0 + a3 * y1)
@@ -315,4 +274,6 @@ def compute_occam_term(pattern: Pattern, problem: LeastSquares) -> float:
     for element in range(len(problem.is_changed)):
         w0, w1 = load_pair(problem.weights, element)
         total -= math.log((w0 if w0 > 0 else 1.0) * (w1 if w1 > 0 else 1.0))
+        if pattern.signs[pattern.multipliers[element]] < 0:
+            total -= math.log((w0 + MIN_WEIGHT) * (w1 + MIN_WEIGHT))
     return total
