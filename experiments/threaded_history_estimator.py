@@ -1,6 +1,6 @@
 """Estimates one past state, on several threads that cooperate as the live workers do.
 
-A rejected replacement for `history.states.PastEstimator`: see journal/bitemporal-history.md.
+A rejected replacement for the whole-grid estimate of `history.estimator`: see journal/bitemporal-history.md.
 """
 
 import asyncio

@@ -64,10 +64,10 @@ def test_an_earlier_query_and_a_failed_one_leave_no_trace(small_system):
     other = create_case(small_system, seed=1, time_s=1.0)
     other.value[other.find_sensors([SensorKind.P_FLOW_MW], [3, 40])] += 200.0
     assert encode_case(other) != first
-    frames = dict(enumerate(case.get_frames()))
+    frames = dict(enumerate(other.get_frames()))
     frames[3] = replace(frames[3], quantities=frames[3].quantities[1:])
     with pytest.raises(InvalidInputError, match="area=3"):
-        PastEstimate(small_system, case.as_of_us, frames, [None], cache).compute_state({})
+        create_estimate(case, cache=cache).compute_state(frames)
     assert encode_case(case) == first
 
 
@@ -174,3 +174,11 @@ def test_lag_variances_are_adopted_but_not_the_uncertainty_that_late_readings_re
     add_lag_variances(past, published)
     np.testing.assert_allclose(past.buses["sigma"][:5, 2], [0.0, 0.5, 0.5, 0.3, 0.5], rtol=1e-6)
     np.testing.assert_allclose(past.branches["sigma"], branch_sigmas, rtol=1e-6)
+
+
+def test_an_estimate_in_a_gap_between_versions_is_tested_against_them(small_system):
+    case = create_case(small_system)
+    other = case.estimate()
+    other.branches["value"][BRANCH, 0] += 100.0
+    state = create_estimate(case, [None, *create_versions(case, other)[1:]]).compute_state({})
+    assert state.branches["sigma"][BRANCH, 0] == pytest.approx(100 / np.sqrt(12), rel=0.05)

@@ -18,13 +18,9 @@ LABEL_CHANGE_SIGMAS = 10.0
 
 
 def list_value_changes(
-    system: System, areas: Sequence[int], before: State, control: State, after: State, limit: int
+    system: System, areas: Sequence[int], before: State, after: State, limit: int
 ) -> tuple[int, list[ValueChange]]:
-    """Compare the concatenated states of `areas`. Returns the number of changes and the `limit` largest.
-
-    A published `before` comes from an estimator with a memory, and `after` from one without. `control` is the estimate
-    without a memory from the readings of `before`, so only new evidence makes a value differ from both.
-    """
+    """Compare the concatenated states of `areas`. Returns the number of changes and the `limit` largest."""
     tables: list[tuple[ElementKind, Sequence[str]]] = [
         ("breaker", ["position"]),
         ("bus", ["energized"]),
@@ -32,9 +28,8 @@ def list_value_changes(
         ("branch", BRANCH_COLUMNS),
     ]
     change_count, ranked = 0, []
-    comparisons = zip(tables, _score_states(before, after), _score_states(control, after), strict=True)
-    for (kind, columns), scores, control_scores in comparisons:
-        positions = np.flatnonzero(np.minimum(scores, control_scores) > MIN_CHANGE_SIGMAS)
+    for (kind, columns), scores in zip(tables, _score_states(before, after), strict=True):
+        positions = np.flatnonzero(scores > MIN_CHANGE_SIGMAS)
         change_count += len(positions)
         indices = list_area_rows(get_area_starts(system, kind), areas)
         for position in positions[np.argsort(-scores[positions], kind="stable")[:limit]].tolist():

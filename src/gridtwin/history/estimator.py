@@ -20,7 +20,7 @@ from gridtwin.model.frame import Frame
 from gridtwin.model.grid import get_end_buses
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.settings import find_setting_starts
-from gridtwin.model.state import State
+from gridtwin.model.state import State, create_unknown_state
 from gridtwin.model.system import System
 from gridtwin.runtime.process import release_freed_memory
 from gridtwin.versions.codec import encode_delta, encode_keyframe
@@ -92,13 +92,14 @@ class PastEstimate:
             [state for offset_us, state in states.items() if offset_us > 0],
             max(states, default=0) >= SETTLING_US,
         )
-        is_selected = np.ones(len(system.grid.buses), np.bool_)
-        if self._base is not None:
-            self._innovations = innovations = Innovations(system, frames, self._base.state)
-            self._is_unseen = innovations.find_unseen_buses(surroundings)
-            self._is_changed = innovations.find_changed_buses(surroundings.later)
-            is_selected = innovations.select_buses(self._is_unseen, self._is_changed)
-        self._excerpt = Excerpt(system, is_selected)
+        row_counts = len(system.grid.buses), len(system.grid.branches), len(system.breakers)
+        self._innovations = innovations = Innovations(
+            system, frames, create_unknown_state(*row_counts) if self._base is None else self._base.state
+        )
+        self._is_unseen = innovations.find_unseen_buses(surroundings)
+        self._is_changed = innovations.find_changed_buses(surroundings.later)
+        is_required = self._is_unseen | (self._base is None)
+        self._excerpt = Excerpt(system, innovations.select_buses(is_required, self._is_changed))
 
     @property
     def areas(self) -> list[int]:
@@ -117,36 +118,36 @@ class PastEstimate:
             earlier_frames: From EARLIER_FRAME_AGE_US before. They show which sensors have stepped or are frozen.
             latest: Another version, if `needs_lag_variances`.
         """
-        excerpt = self._excerpt
         if self._base is None:
-            return self._estimate_excerpt(earlier_frames, None, latest)[0]
-        state = self._innovations.advance_base(self._time_us - self._base.as_of_us)
-        is_revised = np.zeros(len(state.buses), np.bool_)
-        if excerpt.areas:
-            base = excerpt.select_state(state)
-            estimate, has_failed = self._estimate_excerpt(earlier_frames, base, latest)
-            state.buses[excerpt.buses], state.branches[excerpt.branches] = estimate.buses, estimate.branches
-            is_adopted = self._innovations.find_revised_buses(state)[excerpt.buses]
-            masks = merge_states(
-                excerpt.system,
-                estimate,
-                base,
-                (self._is_changed | self._is_unseen)[excerpt.buses],
-                is_adopted,
-                excerpt.is_edge | has_failed,
-            )
-            state, is_revised[excerpt.buses] = excerpt.insert_state(state, estimate, *masks), masks[0]
-        end_buses = get_end_buses(self._system.grid)
+            state = self._estimate_excerpt(earlier_frames, None, latest)[0]
+            is_revised = np.ones(len(state.buses), np.bool_)
+        else:
+            state, is_revised = self._revise_base(self._base, earlier_frames, latest)
         is_exempt, is_obsolete = (
-            dilate_maxima(end_buses, mask, INFLUENCE_HOP_COUNT)
+            dilate_maxima(get_end_buses(self._system.grid), mask, INFLUENCE_HOP_COUNT)
             for mask in (self._is_unseen, self._is_changed & ~is_revised)
         )
-        self.is_revised, self.is_exempt = is_revised, is_exempt & is_revised
-        if self._surroundings.earlier or self._surroundings.later:
-            widen_unconfirmed_values(
-                self._system, state, self._surroundings, is_exempt & is_revised, is_obsolete & ~is_revised
-            )
+        widen_unconfirmed_values(
+            self._system, state, self._surroundings, is_exempt & is_revised, is_obsolete & ~is_revised
+        )
         return state
+
+    def _revise_base(
+        self, version: Version, earlier_frames: Mapping[int, Frame], latest: Version | None
+    ) -> tuple[State, BoolArray]:
+        """Return the whole state, and the buses that have a new estimate in it."""
+        excerpt, state = self._excerpt, self._innovations.advance_base(self._time_us - version.as_of_us)
+        is_revised = np.zeros(len(state.buses), np.bool_)
+        if not excerpt.areas:
+            return state, is_revised
+        base = excerpt.select_state(state)
+        estimate, has_failed = self._estimate_excerpt(earlier_frames, base, latest)
+        state.buses[excerpt.buses], state.branches[excerpt.branches] = estimate.buses, estimate.branches
+        is_newer = self._innovations.find_revised_buses(state)[excerpt.buses]
+        is_obsolete = (self._is_changed | self._is_unseen)[excerpt.buses]
+        masks = merge_states(excerpt.system, estimate, base, is_obsolete, is_newer, excerpt.is_edge | has_failed)
+        is_revised[excerpt.buses] = masks[0]
+        return excerpt.insert_state(state, estimate, *masks), is_revised
 
     def _estimate_excerpt(
         self, earlier_frames: Mapping[int, Frame], base: State | None, latest: Version | None
@@ -160,7 +161,6 @@ class PastEstimate:
         estimator.record_earlier_frames(self._time_us - EARLIER_FRAME_AGE_US, excerpt.select_frames(earlier_frames))
         frames = excerpt.select_frames(self._frames)
         estimate = estimate_frames(system, [frames[area] for area in sorted(frames)], self._time_us, estimator)
-        self.round_count, self.unexplained = estimator.round_count, estimator.unexplained_areas
         has_failed = np.isin(np.arange(len(frames)), estimator.unexplained_areas).repeat(
             np.diff(system.partition.bus_start)
         )

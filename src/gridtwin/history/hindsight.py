@@ -49,6 +49,8 @@ def widen_unconfirmed_values(
         is_exempt: The buses whose values rest on readings that the versions lacked. They are not tested.
         is_obsolete: The buses whose values precede a change. They must cover the versions on both sides.
     """
+    if not versions.earlier and not versions.later:
+        return
     end_buses = get_end_buses(system.grid)
     is_branch_exempt, is_branch_obsolete = (
         mask[end_buses[:, 0]] | mask[end_buses[:, 1]] for mask in (is_exempt, is_obsolete)

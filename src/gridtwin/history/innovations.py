@@ -196,11 +196,11 @@ class Innovations:
         breaker_buses = self._breaker_bus[self._is_report_new | self._is_report_lost]
         return self._mark_buses(np.r_[self._readings.bus[is_adopted], self._lost.bus, breaker_buses])
 
-    def select_buses(self, is_unseen: BoolArray, is_changed: BoolArray) -> BoolArray:
-        """Return the surroundings of `is_unseen` and, within MAX_OPTIONAL_COST, of the largest other innovations."""
-        partition, priorities = self._system.partition, np.zeros(len(is_unseen))
-        if len(is_unseen) + AREA_COST * partition.area_count <= MAX_OPTIONAL_COST:
-            return np.ones(len(is_unseen), np.bool_)
+    def select_buses(self, is_required: BoolArray, is_changed: BoolArray) -> BoolArray:
+        """Return the surroundings of `is_required` and, within MAX_OPTIONAL_COST, of the largest other innovations."""
+        partition, priorities = self._system.partition, np.zeros(len(is_required))
+        if is_required.all() or len(is_required) + AREA_COST * partition.area_count <= MAX_OPTIONAL_COST:
+            return np.ones(len(is_required), np.bool_)
         cells = self._readings.get_cells(self._base)
         scores = np.nan_to_num(self._readings.compute_scores(cells)) + _LACKS_READING[cells["reason"]] * CHANGE_SIGMAS
         priorities[np.r_[self._lost.bus, self._breaker_bus[self._is_report_new | self._is_report_lost]]] = CHANGE_SIGMAS
@@ -208,7 +208,7 @@ class Innovations:
         priorities += RANK_STEP * is_changed + RANK_STEP * self._is_certain
         ranks, candidates = np.zeros(len(priorities), np.int32), np.flatnonzero(priorities)
         ranks[candidates[np.argsort(priorities[candidates], kind="stable")]] = 1 + np.arange(len(candidates))
-        ranks[is_unseen] = top_rank = len(candidates) + 1
+        ranks[is_required] = top_rank = len(candidates) + 1
         ranks = dilate_maxima(self._end_buses, ranks, HALO_HOP_COUNT)
         costs = np.bincount(ranks, minlength=top_rank + 1)
         costs += AREA_COST * np.bincount(np.maximum.reduceat(ranks, partition.bus_start[:-1]), minlength=top_rank + 1)

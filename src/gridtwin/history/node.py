@@ -105,11 +105,7 @@ class HistoryWorker:
                 system.content_hash, earlier, manifest, query.time_us, query.areas, query.limit
             ),
         )
-        control = before
-        is_published = query.time_us == earlier.as_of_us and earlier.version < manifest.version
-        if is_published and await self._reader.load_model(earlier, query.time_us - 1) is system:
-            control = await self._states.read_states(query.owner, earlier, query.time_us - 1, query.areas)
-        states = concatenate_states(before), concatenate_states(control), concatenate_states(after)
+        states = concatenate_states(before), concatenate_states(after)
         change_count, changes = list_value_changes(system, query.areas, *states, query.limit)
         report = ChangeReport(
             version=query.version,
