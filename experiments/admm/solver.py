@@ -23,7 +23,7 @@ from experiments.admm.neighbourhood import Neighbourhood, get_unknowns, unpack_m
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray
 from gridtwin.estimation.boundary.blocks import Attempt, Boundary, BoundaryBlock
 from gridtwin.estimation.boundary.exchange import create_tag, gather_all
-from gridtwin.estimation.solver.sparse import ROUNDING_RATIO
+from gridtwin.estimation.parameters import ROUNDING_RATIO
 
 MAX_ITERATION_COUNT = 4000
 """Per Gauss-Newton round. Without agreement by then, every area's values are unknown."""

@@ -9,11 +9,12 @@ import pytest
 from gridtwin.errors import InvalidInputError
 from gridtwin.estimation.area import Area
 from gridtwin.estimation.boundary.placement import assign_areas
-from gridtwin.estimation.estimator import WARM_ROUND_LIMIT, Estimator
+from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.explanations import explainer
 from gridtwin.estimation.explanations.score import Scorer
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.estimation.measurements.lag import update_lag_variances
+from gridtwin.estimation.parameters import WARM_ROUND_LIMIT
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import Label, Reason
 from tests.estimation.support import (

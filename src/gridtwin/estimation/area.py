@@ -4,6 +4,7 @@ import numpy as np
 
 from gridtwin.arrays import FloatArray, RecordArray
 from gridtwin.estimation.boundary.blocks import Boundary, BoundaryBlock
+from gridtwin.estimation.boundary.influence import measure_influence
 from gridtwin.estimation.explanations import residuals
 from gridtwin.estimation.explanations.conflicts import ConflictTimer
 from gridtwin.estimation.explanations.evidence import Evidence
@@ -20,7 +21,31 @@ from gridtwin.estimation.network import breakers, islands, layout, physics, repo
 from gridtwin.estimation.network.layout import Structure
 from gridtwin.estimation.network.snapshot import TableSnapshot
 from gridtwin.estimation.network.tables import TableBuilder, set_branch_parameters
-from gridtwin.estimation.parameters import LATE_GATEWAY_AGE_US, MAX_TRUSTED_SIGMAS, MISFIT_SIGMAS, URGENT_SIGMAS
+from gridtwin.estimation.parameters import (
+    DIFFERENCE_TOLERANCE,
+    DISTORTION_SIGMAS,
+    EXACT_TOLERANCE_SIGMAS,
+    GROSS_ERROR_SIGMAS,
+    LATE_GATEWAY_AGE_US,
+    MAX_APPROACH_ROUND_COUNT,
+    MAX_DEFERRAL_US,
+    MAX_FAILURE_COUNT,
+    MAX_HELD_SHIFT_SIGMAS,
+    MAX_HELD_VARIANCE_RATIO,
+    MAX_LOCAL_ROUND_COUNT,
+    MAX_POCKET_PASS_COUNT,
+    MAX_TRUSTED_SIGMAS,
+    MIN_TROUBLED_ROW_COUNT,
+    MISFIT_SIGMAS,
+    POCKET_SCORE_RATIO,
+    SETTLED_SIGMAS,
+    STALLED_ERROR_RATIO,
+    TESTABLE_ERROR_RATIO,
+    TOLERANCE_SIGMAS,
+    UNSETTLED_ROUND_COUNT,
+    URGENT_SIGMAS,
+    WITHDRAWAL_SIGMAS,
+)
 from gridtwin.estimation.publication import relaxation
 from gridtwin.estimation.publication.settings import SettingLabeller
 from gridtwin.estimation.publication.states import StateBuilder
@@ -31,23 +56,6 @@ from gridtwin.estimation.solver.variances import Variances
 from gridtwin.model.frame import NO_AGE_US, Frame
 from gridtwin.model.state import State, create_unknown_state
 from gridtwin.model.system import System
-
-TOLERANCE_SIGMAS = 0.2
-"""The largest linearization error of a converged step, except in a warm live attempt."""
-GROSS_ERROR_SIGMAS = 30.0
-"""A larger residual or linearization error is not left to the next attempt."""
-POCKET_SCORE_RATIO = 0.3
-MAX_POCKET_PASS_COUNT = 3
-MAX_DEFERRAL_US = 250_000
-"""At a longer interval between attempts, a problem is not left to the next one."""
-UNSETTLED_ROUND_COUNT = 4
-"""In this many last rounds, an area no longer waits for the others to converge."""
-MAX_FAILURE_COUNT = 3
-MIN_TROUBLED_ROW_COUNT = 4
-WITHDRAWAL_SIGMAS = 1000.0
-DISTORTION_SIGMAS = 20.0
-EXACT_TOLERANCE_SIGMAS = 0.03
-"""The largest converged step after a flat start."""
 
 
 class Area:
@@ -352,8 +360,36 @@ class Area:
             self.block.information[:] = 0.0
             self._has_failed = True
 
-    def review_solution(self, current: Round, tie_table: RecordArray) -> Change:
-        """Complete the solve from the block's result, test it, and return what the next round must redo."""
+    def review_solution(self, current: Round, tie_table: RecordArray, base: FloatArray) -> Change:
+        """Complete the solve from the block's result, test it, and return what the next round must redo.
+
+        A round delays the whole grid. So a warm live area first iterates by itself, with the boundary's voltages held.
+        """
+        is_local = current.is_live and not self._is_cold and current.remaining_count > 0
+        change, solved_information = self._review_step(current, tie_table, is_local), None
+        for remaining_count in reversed(range(MAX_LOCAL_ROUND_COUNT * is_local)):
+            is_inexact = self._is_unsettled and not self._is_exact_enough(self._previous_error)
+            if self._has_failed or not (change in (Change.MODEL, Change.LINEARIZATION) or is_inexact):
+                break
+            solved_information = self.block.information.copy() if solved_information is None else solved_information
+            self.move_point()
+            self.condense_model(base, False, True)
+            self._variances.hold_boundary()
+            change = self._review_step(current, tie_table, remaining_count > 0)
+        if solved_information is None:
+            return change
+        influence = measure_influence(self.block, solved_information)
+        self.block.needs_covariance |= not influence.variance_ratio < 1 + DIFFERENCE_TOLERANCE
+        # A residual that awaits its search moves the boundary further than any round could correct.
+        is_held = influence.shift_sigmas < max(MAX_HELD_SHIFT_SIGMAS, self.residual_score)
+        is_held &= influence.variance_ratio < MAX_HELD_VARIANCE_RATIO
+        return Change.MODEL if change == Change.NONE and not is_held else change
+
+    def _is_exact_enough(self, error: float) -> bool:
+        """Return whether another iteration would not help with a linearization `error`, in a live attempt."""
+        return error < max(SETTLED_SIGMAS, TESTABLE_ERROR_RATIO * self.residual_score)
+
+    def _review_step(self, current: Round, tie_table: RecordArray, has_local_round: bool) -> Change:
         tables, structure = self.tables, self._structure
         self.residual_score = 0.0
         if self._has_failed:
@@ -362,14 +398,14 @@ class Area:
         sparse.substitute_backward(structure)
         are_variances_new = self._variances.update_rows(structure)
         sparse.project_solution(tables, structure)
-        was_weak = self._relaxation.was_weak
+        was_weak = self._relaxation.was_weak and not has_local_round
         # The last step is never shortened: all areas must publish the same boundary voltages.
         fraction = physics.take_step(tables, structure, current.remaining_count > 0)
         physics.evaluate_rows(tables, structure, False)
         error, step, residual = convergence.measure_step(tables)
         # Far from the solution, the losses' share of the information says nothing about the solution's.
         is_near = not self._is_cold or (error < DISTORTION_SIGMAS and current.is_settled)
-        is_near |= current.index >= starts.MAX_APPROACH_ROUND_COUNT
+        is_near |= current.index >= MAX_APPROACH_ROUND_COUNT
         self._is_relaxation_pending = self._relaxation.relax_branches(
             tie_table, structure, are_variances_new and is_near
         )
@@ -390,12 +426,12 @@ class Area:
             score, self._is_top_row_global, misfit = residuals.score_rows(tables, self._scores)
         if score == 0 and residual > self._max_residual:
             error = max(error, residual)  # No single reading is to blame, so this is a false solution.
-        is_converged = fraction == 1 and error < (convergence.SETTLED_SIGMAS if may_defer else TOLERANCE_SIGMAS)
-        is_testable = is_converged or (error < 0.2 * score and current.is_settled)
+        is_converged = fraction == 1 and error < (SETTLED_SIGMAS if may_defer else TOLERANCE_SIGMAS)
+        is_testable = is_converged or (error < TESTABLE_ERROR_RATIO * score and current.is_settled)
         has_misfit = score > 0 or misfit > MISFIT_SIGMAS
         if has_misfit and self._is_cold and not current.is_live and not starts.can_solve_alone(tables):
             # Without flow readings, residuals come from wherever the flat start has not converged yet.
-            is_testable = (is_converged and current.is_settled) or current.index >= 2 * starts.MAX_APPROACH_ROUND_COUNT
+            is_testable = (is_converged and current.is_settled) or current.index >= 2 * MAX_APPROACH_ROUND_COUNT
         else:
             is_testable |= current.index >= UNSETTLED_ROUND_COUNT
         if is_testable:
@@ -410,6 +446,8 @@ class Area:
         is_new_problem = self._relaxation.has_new_relaxation or not self._was_unsettled
         if self._is_unsettled and may_defer and is_new_problem and max(score, error) < GROSS_ERROR_SIGMAS:
             change = Change.NONE
+        elif has_local_round and not is_converged and (fraction < 1 or not self._is_exact_enough(error)):
+            change = Change.LINEARIZATION
         elif self._is_unsettled:
             change = self._request_correction(current, max(error, (fraction < 1) * 10 * DISTORTION_SIGMAS))
         else:
@@ -421,7 +459,9 @@ class Area:
                 change = Change.SEARCH
         # Half a step ends between two points that full steps alternate between. While a flat start approaches, it
         # would leave the two ends of a tie with different linearizations.
-        is_stalled = is_near and current.index > 1 and not is_converged and error > 0.5 * self._previous_error
+        is_stalled = (
+            is_near and current.index > 1 and not is_converged and error > STALLED_ERROR_RATIO * self._previous_error
+        )
         self._previous_error = error
         self._step_fraction = 0.5 if is_stalled else 1.0
         return change if current.remaining_count > 0 else Change.NONE
@@ -449,7 +489,7 @@ class Area:
             and not self.explainer.is_searching
         ):
             return Change.SEARCH
-        if current.is_live and error < max(convergence.SETTLED_SIGMAS, 0.2 * self.residual_score):
+        if current.is_live and self._is_exact_enough(error):
             return Change.NONE  # Only a search can remove the residual.
         if current.remaining_count == 1 and is_troubled if current.is_live else current.remaining_count in (1, 3, 5):
             convergence.drop_diverging_rows(tables, DISTORTION_SIGMAS if current.is_live else TOLERANCE_SIGMAS)

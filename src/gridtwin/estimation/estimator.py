@@ -20,18 +20,19 @@ from gridtwin.estimation.network.islands import resolve_islands
 from gridtwin.estimation.network.layout import COMPONENT_DTYPE, ISLAND_DTYPE, TIE_END_DTYPE
 from gridtwin.estimation.network.tables import TableBuilder
 from gridtwin.estimation.network.ties import decide_ties
-from gridtwin.estimation.parameters import MAX_SURVEYED_AREA_COUNT
+from gridtwin.estimation.parameters import (
+    COLD_ROUND_LIMIT,
+    LEADING_SCORE_RATIO,
+    MAX_SURVEYED_AREA_COUNT,
+    OFFLINE_ROUND_LIMIT,
+    WARM_ROUND_LIMIT,
+)
 from gridtwin.estimation.rounds import Change, Round
 from gridtwin.estimation.searches import SearchScheduler
 from gridtwin.model.frame import Frame
 from gridtwin.model.state import State
 from gridtwin.model.system import System
 
-WARM_ROUND_LIMIT = 3
-COLD_ROUND_LIMIT = 5
-OFFLINE_ROUND_LIMIT = 26
-LEADING_SCORE_RATIO = 0.7
-"""An area whose largest residual is below this share of a neighbour's leaves the explanation to that neighbour."""
 _REQUEST_SIZE = struct.Struct("<I")
 SUMMARY_DTYPE = np.dtype(
     [
@@ -183,7 +184,7 @@ class Estimator:
             current = Round(round_index, remaining_count, is_live, is_exact, is_settled, budget.solve_count > 0)
             changes = []
             for area in areas:
-                changes.append(area.review_solution(current, self._tie_table))
+                changes.append(area.review_solution(current, self._tie_table, self._base))
                 area.describe_solution(self._tie_table)
             await self._exchange_summaries(attempt, areas, changes, 2 * round_index + 1)
             self.round_count = round_index + 1

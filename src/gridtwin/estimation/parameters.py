@@ -333,6 +333,100 @@ MAX_MISFIT_FACTOR = 5.0
 """Fitted, for voltages, injections and flows. An area's residuals show only a small part of what wrong parameters and
 readings of different ages do to its estimate, so its variances grow faster than the ratio of squares to freedom."""
 
+# Rounds. See journal/attempt-latency.md.
+
+WARM_ROUND_LIMIT = 3
+COLD_ROUND_LIMIT = 5
+"""Fitted: the rounds of a live attempt, and of one in which an area starts flat. What is unsettled then is unknown."""
+OFFLINE_ROUND_LIMIT = 26
+"""Fitted: a flat start without flow readings takes about half of these, which leaves the rest for searches."""
+UNSETTLED_ROUND_COUNT = 4
+"""Fitted: from this round on, an area no longer waits for the others to converge; in this many last ones, it starts
+no further search."""
+MAX_APPROACH_ROUND_COUNT = 6
+"""Fitted: a flat start that has not settled after this many rounds is tested for weak branches anyway."""
+MAX_LOCAL_ROUND_COUNT = 3
+"""Fitted: an area's iterations with its boundary held. One suffices in 19 of 20 cases."""
+MAX_HELD_SHIFT_SIGMAS = 6.0
+"""Derived: if holding the boundary leaves a larger error there, a value could be false, so all areas solve again."""
+MAX_HELD_VARIANCE_RATIO = 4.0
+"""Derived: likewise if the boundary's sigmas would double, so that an error of 3 sigma would pass as one of 6."""
+MIN_DIFFERENCE_SIGMA = 1e-5
+"""Derived: across a short branch of 0.001 per unit, a voltage difference of 6 of these is a flow of about 5 MW."""
+MAX_DEFERRAL_US = 250_000
+"""Fitted: at a longer interval between attempts, a problem is not left to the next one."""
+LEADING_SCORE_RATIO = 0.7
+"""Fitted: an area whose largest residual is below this share of a neighbour's leaves the explanation to it."""
+POCKET_SCORE_RATIO = 0.3
+MAX_POCKET_PASS_COUNT = 3
+"""Fitted: each of that many passes adds to a pocket the buses with a residual of this share of the largest."""
+
+# Convergence. Errors are those of the linearization, in the sigmas of the rows.
+
+EXACT_TOLERANCE_SIGMAS = 0.03
+"""Derived: the last step of an exact offline estimate, which then agrees with any other WLS within 0.1 sigma."""
+TOLERANCE_SIGMAS = 0.2
+"""Derived: a converged step's error adds 4% to a variance."""
+SETTLED_SIGMAS = 1.0
+"""Derived: the same for a warm live attempt, whose error is within the noise and is gone in the next one."""
+TESTABLE_ERROR_RATIO = 0.2
+"""Derived: an error below this share of a normalized residual changes that by too little to have caused it."""
+STALLED_ERROR_RATIO = 0.5
+"""Derived: Gauss-Newton converges quadratically, so an error that keeps this share of the last one is alternating."""
+DISTORTION_SIGMAS = 20.0
+"""Fitted: a step with a larger error may distort the residuals of other areas."""
+GROSS_ERROR_SIGMAS = 30.0
+"""Fitted: a larger error is not left to the next attempt."""
+WITHDRAWAL_SIGMAS = 1000.0
+MIN_TROUBLED_ROW_COUNT = 4
+"""Fitted: a live area with such an error withdraws if it has excluded that many rows, or has one round left."""
+MAX_FAILURE_COUNT = 3
+"""Fitted: after this many failed attempts in a row, an area starts flat."""
+CONSTRAINT_WEIGHT_RATIO = 1e-4
+MIN_CONSTRAINT_WEIGHT = 1e5
+"""Derived: a zero injection has 1% of the sigma of the sensors around it, and its error counts in theirs. That is at
+most 0.003 per unit."""
+CURRENT_WEIGHT_RATIO = 0.005
+"""Fitted: a current only refines other readings, so its error counts for less."""
+MAX_IMBALANCE_PU = 8e-4
+"""Derived: below the limit of promise P11, by a margin for the rounding of published values."""
+MAX_VOLTAGE_SPREAD_PU = 0.25
+"""Fitted: a voltage this far beyond all measured ones is probably the other solution of a quadratic equation."""
+MAX_START_FLOW_PU = 20.0
+"""Fitted: a larger flow at the first point has a reactive loss that makes Gauss-Newton collapse the voltages."""
+MAX_SUSCEPTANCE_PU = 1e5
+"""Derived: a coupler has this in a DC power flow. It is 20 times that of the shortest branch with an impedance."""
+
+# Reuse of variances. See journal/attempt-latency.md.
+
+INTERIOR_WEIGHT_CHANGE = 0.15
+BOUNDARY_WEIGHT_CHANGE = 0.6
+COVARIANCE_BATCH_US = 250_000
+URGENT_WEIGHT_CHANGE = 30.0
+"""Fitted: when a weight moves a variance by these fractions, the area recomputes its own variances; its path to the
+root does so within that time; or at once. 99.8% of the sigmas are then within 14% of the exact ones."""
+REMOVED_WEIGHT_RATIO = 0.15
+MAX_REMOVED_LEVERAGE = 0.6
+"""Derived: removing rows whose leverages sum to s multiplies no variance by more than 1 / (1 - s). A row that keeps
+less than that share of its weight counts as removed, which is fitted."""
+VARIANCE_PERIOD = 16
+"""Fitted: without a request, an area and a node of the merge tree recompute once in about this many attempts."""
+COVARIANCE_TOLERANCE = 0.08
+DIFFERENCE_TOLERANCE = 0.25
+"""Fitted: a subtree keeps its covariance while no boundary variance changes by the first fraction, and no variance of
+the difference of two angles or two magnitudes, on which the flows depend, by the second."""
+VARIANCE_ERROR = 0.1
+"""Fitted: the relative error that residual tests grant a reused variance."""
+MIN_EFFECT_SIGMAS = 0.1
+"""Fitted: a value that the errors of critical sensors move by more than this rests on them."""
+
+# Rank.
+
+ROUNDING_RATIO = 1e-13
+"""Derived: a pivot below this share of the largest entry that was cancelled in it is within 500 rounding errors."""
+MAX_CONDITIONAL_SIGMA = 0.03
+"""Fitted: the scale of a voltage or angle that damping and the rank threshold refer to."""
+
 # Observability. See journal/observability.md.
 
 RANK_PIVOT_RATIO = 0.01

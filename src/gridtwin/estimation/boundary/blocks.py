@@ -9,11 +9,9 @@ import numpy as np
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray
 from gridtwin.estimation.boundary.exchange import Exchange
 from gridtwin.estimation.network.layout import SIDE_COUNT
+from gridtwin.estimation.parameters import MAX_CONDITIONAL_SIGMA
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.system import System
-
-MAX_CONDITIONAL_SIGMA = 0.03
-"""The scale of a voltage or angle that damping and the rank threshold refer to."""
 
 
 class Boundary:

@@ -12,14 +12,11 @@ from gridtwin.estimation.compilation import (
     widen_integer,
 )
 from gridtwin.estimation.network.layout import PROBE_COUNT, SIDE_COUNT
+from gridtwin.estimation.parameters import COVARIANCE_TOLERANCE, DIFFERENCE_TOLERANCE, ROUNDING_RATIO
 from gridtwin.estimation.solver import blas
 from gridtwin.estimation.solver.blas import LEFT, NORMAL, RIGHT, TRANSPOSED, Matrix
-from gridtwin.estimation.solver.sparse import ROUNDING_RATIO, compute_probe
+from gridtwin.estimation.solver.sparse import compute_probe
 
-COVARIANCE_TOLERANCE = 0.08
-"""A subtree keeps its covariance while none of its boundary variances changes by this fraction."""
-DIFFERENCE_TOLERANCE = 0.25
-"""The same for the variance of the difference of two angles or two magnitudes, on which the flows' variances depend."""
 BLOCK_SIZE = 16
 
 

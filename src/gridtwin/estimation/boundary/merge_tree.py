@@ -12,11 +12,8 @@ from gridtwin.estimation.boundary.blocks import Attempt, Boundary, BoundaryBlock
 from gridtwin.estimation.boundary.exchange import create_tag
 from gridtwin.estimation.boundary.fronts import Front, eliminate_front, solve_front
 from gridtwin.estimation.network.layout import SIDE_COUNT
-from gridtwin.estimation.parameters import RANK_PIVOT_RATIO
+from gridtwin.estimation.parameters import RANK_PIVOT_RATIO, VARIANCE_PERIOD
 from gridtwin.estimation.solver.blas import MAX_DIMENSION
-
-COVARIANCE_PERIOD = 16
-"""A node recomputes its covariances in one of this many attempts, and otherwise only on request from below."""
 
 
 @dataclass(frozen=True)
@@ -141,7 +138,7 @@ class MergeTreeSolver:
             if node in schedule.exported:
                 await receive_result(node)
             block, (left, right) = nodes[node], self._children[node]
-            is_due = round_index == 0 and (self._attempt_count + node) % COVARIANCE_PERIOD == 0
+            is_due = round_index == 0 and (self._attempt_count + node) % VARIANCE_PERIOD == 0
             flags = block.has_new_covariance or is_due, is_needed.get(left, False), is_needed.get(right, False)
             nodes[left].has_new_covariance, nodes[right].has_new_covariance = solve_front(
                 self._fronts[node], block.result, flags, self._workspace, nodes[left].result, nodes[right].result

@@ -3,10 +3,11 @@
 import numpy as np
 
 from gridtwin.arrays import IndexArray, RecordArray
-from gridtwin.estimation.boundary.blocks import MAX_CONDITIONAL_SIGMA, Boundary
+from gridtwin.estimation.boundary.blocks import Boundary
 from gridtwin.estimation.network import layout
 from gridtwin.estimation.network.corrections import set_all_branch_terms
 from gridtwin.estimation.network.layout import Tables
+from gridtwin.estimation.parameters import MAX_CONDITIONAL_SIGMA
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.grid import Branches
 from gridtwin.model.sensors import FIRST_BRANCH_KIND, IS_DISCRETE, SensorKind

@@ -6,7 +6,7 @@ import math
 from gridtwin.arrays import RecordArray
 from gridtwin.estimation.compilation import compile_entry, compile_helper, widen_integer
 from gridtwin.estimation.network.layout import FROM_CLOSED, TO_CLOSED, Tables
-from gridtwin.estimation.solver.convergence import MAX_IMBALANCE_PU
+from gridtwin.estimation.parameters import MAX_IMBALANCE_PU
 from gridtwin.model.state import Label, Reason
 
 RECORD_RESOLUTION_PU = 5e-7

@@ -9,15 +9,14 @@ from gridtwin.estimation.compilation import compile_allocating, compile_entry, c
 from gridtwin.estimation.measurements.readings import is_determined, is_observed
 from gridtwin.estimation.network.layout import DIVERGED, MODE_SERIES, MODE_SHORT, Tables
 from gridtwin.estimation.network.physics import MAX_MAGNITUDE_PU, MIN_MAGNITUDE_PU
-
-CONSTRAINT_WEIGHT_RATIO = 1e-4
-MIN_CONSTRAINT_WEIGHT = 1e5
-CURRENT_WEIGHT_RATIO = 0.005
-MAX_IMBALANCE_PU = 8e-4
-"""Below the limit of promise P11, by a margin for the rounding of published values."""
-SETTLED_SIGMAS = 1.0
-MAX_VOLTAGE_SPREAD_PU = 0.25
-"""A voltage this far beyond all measured ones is probably the other solution of a quadratic equation."""
+from gridtwin.estimation.parameters import (
+    CONSTRAINT_WEIGHT_RATIO,
+    CURRENT_WEIGHT_RATIO,
+    MAX_IMBALANCE_PU,
+    MAX_VOLTAGE_SPREAD_PU,
+    MIN_CONSTRAINT_WEIGHT,
+    SETTLED_SIGMAS,
+)
 
 
 @compile_inline

@@ -18,8 +18,8 @@ from gridtwin.estimation.compilation import (
     make_unsigned,
     widen_integer,
 )
+from gridtwin.estimation.parameters import ROUNDING_RATIO
 from gridtwin.estimation.solver.patterns import Pattern
-from gridtwin.estimation.solver.sparse import ROUNDING_RATIO
 
 MIN_PIVOT = 1e-4
 """A sigma of 100 per unit. A smaller pivot may be the rounding error of the weights of exact equations."""

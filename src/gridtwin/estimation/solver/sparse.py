@@ -19,15 +19,13 @@ from gridtwin.estimation.compilation import (
     make_unsigned,
 )
 from gridtwin.estimation.network.layout import CRITICAL_SIDE, PROBE_COUNT, SIDE_COUNT, Structure, Tables
-from gridtwin.estimation.parameters import RANK_PIVOT_RATIO
-
-REMOVED_WEIGHT_RATIO = 0.15
-MAX_REMOVED_LEVERAGE = 0.6
-"""Removing rows whose leverages sum to s multiplies no variance by more than 1 / (1 - s)."""
-MIN_EFFECT_SIGMAS = 0.1
-"""A value that the errors of critical sensors move by more than this rests on them."""
-ROUNDING_RATIO = 1e-13
-"""A pivot below this fraction of the largest entry that was cancelled to obtain it is a rounding error."""
+from gridtwin.estimation.parameters import (
+    MAX_REMOVED_LEVERAGE,
+    MIN_EFFECT_SIGMAS,
+    RANK_PIVOT_RATIO,
+    REMOVED_WEIGHT_RATIO,
+    ROUNDING_RATIO,
+)
 
 
 @compile_helper

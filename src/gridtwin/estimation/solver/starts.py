@@ -3,13 +3,7 @@
 import numpy as np
 
 from gridtwin.estimation.network.layout import MODE_SERIES, MODE_SHORT, Tables
-from gridtwin.estimation.parameters import MIN_MEASURED_SHARE
-
-MAX_APPROACH_ROUND_COUNT = 6
-"""Fitted. A flat start that has not settled after this many rounds is tested for weak branches anyway."""
-MAX_START_FLOW_PU = 20.0
-"""Fitted. A larger flow at the first point has a reactive loss that makes Gauss-Newton collapse the voltages."""
-MAX_SUSCEPTANCE_PU = 1e5
+from gridtwin.estimation.parameters import MAX_START_FLOW_PU, MAX_SUSCEPTANCE_PU, MIN_MEASURED_SHARE
 
 
 def spread_phase_shifts(tables: Tables) -> None:

@@ -4,15 +4,15 @@ import numpy as np
 
 from gridtwin.estimation.boundary.blocks import BoundaryBlock
 from gridtwin.estimation.network.layout import Structure, Tables
+from gridtwin.estimation.parameters import (
+    BOUNDARY_WEIGHT_CHANGE,
+    COVARIANCE_BATCH_US,
+    INTERIOR_WEIGHT_CHANGE,
+    URGENT_WEIGHT_CHANGE,
+    VARIANCE_ERROR,
+    VARIANCE_PERIOD,
+)
 from gridtwin.estimation.solver import critical, sparse
-
-INTERIOR_WEIGHT_CHANGE = 0.15
-BOUNDARY_WEIGHT_CHANGE = 0.6
-"""Variances are reused until a changed weight moves one by such a fraction, or for VARIANCE_PERIOD attempts."""
-URGENT_WEIGHT_CHANGE = 30.0
-COVARIANCE_BATCH_US = 250_000
-VARIANCE_PERIOD = 16
-VARIANCE_ERROR = 0.1
 
 
 class Variances:
@@ -46,6 +46,10 @@ class Variances:
             self._is_covariance_queued = False
         self._needs_variances |= change > INTERIOR_WEIGHT_CHANGE or are_overwritten
         self._modes = modes
+
+    def hold_boundary(self) -> None:
+        """Call this before a solve that reuses the boundary's covariance, although the block has changed."""
+        self._block.has_new_covariance, self._block.needs_covariance = True, False
 
     def add_critical_errors(self, structure: Structure) -> None:
         self.has_new_critical = False
