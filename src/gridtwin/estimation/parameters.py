@@ -198,9 +198,10 @@ MIN_CHECKED_REDUNDANCY = 0.3
 """Derived: a reading that passes a test of 3 sigma with this redundancy is not off by over 6 sigma."""
 NOISY_VARIANCE_RATIO = 4.0
 """Derived: a frame's variance that has grown by more contains a burst. The loss of a redundant sensor adds less."""
-MIN_HOLD_VARIANCE_RATIO = 20.0
-"""Fitted: the last clean reading supplements one with this much more variance. A weaker burst costs less accuracy than
-a hidden step would."""
+STRONG_BURST_VARIANCE_RATIO = 20.0
+"""Derived: a weaker burst cannot hide a step of 20 sigma, the smallest that must show at once."""
+QUIET_UPDATE_INTERVAL_US = 1_000_000
+"""Fitted: between updates of the tracks of a gateway without a step. The last clean reading may be this much older."""
 
 # The problem that a search solves.
 
