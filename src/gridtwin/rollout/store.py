@@ -128,10 +128,13 @@ def record_use(path: Path) -> bool:
 
 
 def _write_copy(path: Path, chunks: Iterable[bytes]) -> None:
-    """A sync would delay the log's syncs on the same disk. A copy that a crash has damaged fails its hash."""
+    """Sync each chunk, or the kernel would write them all at once and delay the log's syncs on the same disk."""
     temporary_path = path.with_suffix(".tmp")
     with temporary_path.open("wb") as file:
-        file.writelines(chunks)
+        for chunk in chunks:
+            file.write(chunk)
+            file.flush()
+            os.fsync(file.fileno())
     temporary_path.replace(path)
 
 
