@@ -105,11 +105,11 @@ def test_the_error_of_all_lines_is_estimated_for_the_whole_grid(largest_error):
     true_grid = replace_branches(
         system.grid, resistance_pu=branches.resistance_pu * factors[0], reactance_pu=branches.reactance_pu * factors[1]
     )
-    for step in range(4):
-        case = create_case(system, step, true_grid=true_grid, time_s=0.2 * step)
+    for step in range(5):
+        case = create_case(system, step, true_grid=true_grid, time_s=1.0 * step)
         state = case.estimate_after_search(estimator)
     assert estimator.model_sigma == pytest.approx(largest_error / np.sqrt(3), rel=0.35)
-    assert (get_errors(case, state) < 3).mean() > 0.98
+    assert (get_errors(case, state) < 3).mean() > 0.99
     assert get_coverage(state) > 0.99
     assert_ties_agree(system, state)
 

@@ -113,6 +113,10 @@ MODEL_ERROR_COST = 2.0
 """Fitted: of any level of those but the first."""
 LOOP_BRANCH_COUNT = 3.0
 """Fitted: the branches of a typical loop that contribute to its mismatch, and share one residual."""
+EDGE_DROP_PU = 0.01
+"""Fitted: the edge of a region yields to a mismatch as a branch with this drop does, which is less than most have."""
+MAX_EDGE_OFFSET_PU = 0.05
+"""Fitted: a larger difference between a region's voltage and the whole grid's has another cause than impedances."""
 MAX_SURVEYED_AREA_COUNT = 16
 """Fitted: so many areas score those levels once without a conflict. A few hundred branches resolve them."""
 MODEL_REFRESH_US = 3_000_000

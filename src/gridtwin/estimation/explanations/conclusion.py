@@ -15,7 +15,7 @@ from gridtwin.estimation.explanations.connections import find_connection_doubts,
 from gridtwin.estimation.explanations.equations import ANY_POSITION, CLOSED_BRANCH
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, KNOWN_CHANGE, Explanation, Hypothesis, Kind
-from gridtwin.estimation.explanations.model_errors import score_model_levels
+from gridtwin.estimation.explanations.model_errors import close_outer_loops, score_model_levels
 from gridtwin.estimation.explanations.protection import measure_protection_variances
 from gridtwin.estimation.explanations.rivals import divide_rivals, measure_rival_variances
 from gridtwin.estimation.explanations.score import Analysis, Assumptions
@@ -112,7 +112,8 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     shunt_corrections, variances = np.zeros(region.bus_count, np.complex128), np.zeros_like(lasting)
     findings: list[tuple[float, float, int, int, bool]] = []
     if hypotheses.model_sigma or any(item.kind in PARAMETER_KINDS for item in shared):
-        is_out_of_range = _estimate_corrections(search, analysis, shared, corrections, shunt_corrections)
+        held = close_outer_loops(search.scorer, analysis) if hypotheses.model_sigma else analysis
+        is_out_of_range = _estimate_corrections(search, held, shared, corrections, shunt_corrections)
         is_unexplained[layout.end_bus[: 2 * region.branch_count][is_out_of_range.repeat(2)]] = True
         variances, is_distorted = yield from _measure_parameter_variances(search, analysis, shared)
         is_near |= region.hop_counts[is_distorted].min(axis=0, initial=99) <= parameters.HIDDEN_HOP_COUNT

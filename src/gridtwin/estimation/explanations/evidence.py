@@ -25,6 +25,7 @@ READING_DTYPE = np.dtype(
         ("step_age_us", "<i4"),
         ("step_window_us", "<i4"),  # The age of the reading before the step.
         ("gateway", "<i4"),  # In the whole system; -1 without a sensor.
+        ("is_determined", "?"),  # For an angle or a voltage: `estimate` is that of a settled solve.
         ("is_zero", "?"),  # Bit for bit.
         ("is_repeated", "?"),  # Bit for bit, with a new event time.
         ("is_transformed", "?"),  # Its latest step reversed it, or multiplied it by a power of ten.

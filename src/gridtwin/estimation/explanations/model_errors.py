@@ -5,12 +5,14 @@ vary from search to search. So each conclusion only scores every level on the ar
 least sum over all areas is part of the measurement model of every search.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from gridtwin.arrays import FloatArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.region import Region
-from gridtwin.estimation.explanations.score import Analysis
+from gridtwin.estimation.explanations.score import Analysis, Scorer
 
 LEVEL_COUNT = len(parameters.GRID_MODEL_SIGMAS)
 _SIGMAS = np.array(parameters.GRID_MODEL_SIGMAS)
@@ -49,3 +51,30 @@ def choose_model_sigma(costs: FloatArray, previous_sigma: float) -> float:
     """Return the level for `costs`, the sum of all areas' scores."""
     costs = costs + parameters.MODEL_ERROR_COST * (_SIGMAS > 0) + parameters.TIE_MARGIN * (previous_sigma != _SIGMAS)
     return float(_SIGMAS[costs.argmin()])
+
+
+def close_outer_loops(scorer: Scorer, analysis: Analysis) -> Analysis:
+    """Solve again, with the voltages at the region's edge held at the whole grid's estimate.
+
+    Impedances that fit the region alone leave a mismatch in each loop that it cuts, which the whole grid's solve would
+    force upon the flows. This way each area takes its share of that mismatch, as in the Schwarz method.
+    """
+    region, point = scorer.region, analysis.fit.point
+    edge = np.unique(region.layout.end_bus[2 * region.branch_count :])
+    edge = edge[scorer.evidence.readings["is_determined"][edge].all(axis=1)]
+    if len(edge) < 2:
+        return analysis
+    offsets = scorer.evidence.readings["estimate"][edge] - point[edge]
+    offsets[:, 0] = np.angle(np.exp(1j * (offsets[:, 0] - np.median(offsets[:, 0]))))
+    is_held = np.abs(offsets) < parameters.MAX_EDGE_OFFSET_PU
+    rows = (2 * edge[:, None] + np.arange(2))[is_held]
+    measured, added = analysis.assumptions.measured.copy(), analysis.assumptions.added_variances.copy()
+    measured.flat[rows], added.flat[rows] = (point[edge] + offsets)[is_held], 0.0
+    held, variances = (
+        replace(analysis.assumptions, measured=measured, added_variances=added),
+        scorer.variances.flat[rows],
+    )
+    scorer.variances.flat[rows] = (parameters.EDGE_DROP_PU * held.impedance_sigmas.min()) ** 2
+    held_analysis = scorer.analyze(held, scorer.solve(held, point, 2))
+    scorer.variances.flat[rows] = variances
+    return held_analysis

@@ -16,6 +16,7 @@ from gridtwin.estimation.measurements.readings import (
     DEAD_VOLTAGE_PU,
     MAX_READING_PU,
     MIN_VOLTAGE_PU,
+    is_determined,
     update_reading_weight,
 )
 from gridtwin.estimation.network.layout import ACCEPTED, DISCOUNTED, OFF_SCALE, REJECTED, Tables
@@ -66,6 +67,9 @@ def write_evidence(
             target, index = evidence.readings[element, part], 2 * _find_element(tables, element) + part
             target.variance, target.step_size, target.gateway, target.sensor_sigma = math.inf, 0.0, -1, 0.0
             target.estimate = tables.estimates[index] if index >= 0 else 0.0
+            if element < own_count:
+                bus = tables.buses[element]
+                target.is_determined = bus.is_solved and not bus.is_unsettled and is_determined(tables.rows[index])
             if index < 0 or tables.history[index].gateway < 0 or (element < own_count and part == 0):
                 continue  # Angle readings are tested in the whole grid's solve.
             row, past, fact = tables.rows[index], tables.history[index], tables.facts[index]

@@ -217,7 +217,7 @@ STEP_DTYPE = np.dtype(
 
 DOUBT_DTYPE = np.dtype(
     [
-        # These five are the row's part of the area's `Conclusion`.
+        # These are the row's part of the area's `Conclusion`.
         ("added_variance", "f4"),
         ("obsolete_variance", "f4"),
         ("parameter_variance", "f4"),
