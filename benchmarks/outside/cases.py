@@ -79,6 +79,6 @@ def judge_states(fault, seed, field, samples, past_states):
         evaluation.compute_error_ratio(),
         int(np.isin(sample.state.rejections["sensor_index"], good_sensors).sum()),
         len(good_sensors),
-        findings.examples.get("P5", []),
+        examples=findings.examples.get("P5", []),
     )
     return result, errors

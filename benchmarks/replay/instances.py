@@ -26,6 +26,8 @@ from gridtwin.model.frame import RejectionReason
 from gridtwin.simulator.instances import FAULTS, NETWORKS, TIMINGS, InstanceSpace, create_instance
 from gridtwin.simulator.sampling import create_generator
 from gridtwin.verification.accuracy import SampleEvaluation
+from gridtwin.verification.check_state import Observable, StateChecker
+from gridtwin.verification.clock import format_offset
 from gridtwin.verification.false_values import ErrorMonitor, check_past_state
 from gridtwin.verification.records import MAX_DURATIONS_S
 from gridtwin.verification.summary import Findings
@@ -54,6 +56,8 @@ class Result:
     error_ratio: float | None = None
     rejected_good_count: int = 0
     good_count: int = 0
+    state_violation_count: int = 0
+    """Of the labels, balances and ties, which need no ground truth, and of inferred values that nothing determines."""
     examples: list = field(default_factory=list)
     exception: str = ""
     cpu_s: float = 0.0
@@ -68,6 +72,7 @@ class Result:
         failures += ["past_state"] * any(self.sums.get(f"past_{name}_count") for name in MAX_DURATIONS_S)
         has_wrong_setting = len(self.faults) == 1 and self.faults[0] in WRONG_SETTING_FAULTS
         failures += ["rejections"] * (has_wrong_setting and self.rejected_good_count > MAX_REJECTED_GOOD_COUNT)
+        failures += ["state"] * bool(self.state_violation_count)
         return failures + ["coverage"] * (self.coverage < MIN_COVERAGE) + ["exception"] * bool(self.exception)
 
 
@@ -78,11 +83,14 @@ async def replay_instance(instance, options, inspect=None):
     """
     simulation, findings = instance.simulation, Findings()
     pipeline, monitor, sample = Pipeline(simulation, options), ErrorMonitor(simulation), None
-    start_us = simulation.measurement_start_us
+    start_us, state_findings = simulation.measurement_start_us, Findings()
+    checker = StateChecker(simulation.system, state_findings)
+    observable = Observable(simulation.system, np.ones(len(simulation.system.sensors), bool))
     async for version, frames in pipeline.generate_versions(start_us - SETTLING_US, simulation.end_us):
         if inspect:
             inspect(pipeline, version, frames)
         if version.as_of_us >= start_us:
+            checker.check(version.state, observable, format_offset(simulation, version.as_of_us))
             monitor.add_version(version.state, version.as_of_us, version.received_at_us)
             if sample is None or sample.as_of_us < instance.fault_times_us[-1] + SAMPLE_DELAY_US:
                 sample = version
@@ -93,6 +101,7 @@ async def replay_instance(instance, options, inspect=None):
         check_past_state(simulation, pipeline.compute_past_state(time_us), time_us, simulation.end_us, findings)
     evaluation = SampleEvaluation(simulation, sample)
     evaluation.measure(findings)
+    evaluation.check_inferred_labels(state_findings)
     is_good = simulation.tables.sensors["corruption_index"] < 0
     rejections = sample.state.rejections[sample.state.rejections["reason"] != RejectionReason.SUPERSEDED]
     delivered, _, is_noisy = simulation.get_delivered_readings(sample.as_of_us, sample.received_at_us)
@@ -107,7 +116,8 @@ async def replay_instance(instance, options, inspect=None):
         evaluation.compute_error_ratio(),
         int(is_good[rejections["sensor_index"]].sum()),
         int(is_good.sum()),
-        findings.examples.get("P5", []),
+        sum(state_findings.violation_counts.values()),
+        findings.examples.get("P5", []) + [examples[0] for examples in state_findings.examples.values() if examples],
     )
     return result, errors
 
@@ -136,6 +146,7 @@ def format_row(name, results):
         count_failures("wrong_breaker"),
         count_failures("wrong_energization"),
         count_failures("past_state"),
+        count_failures("state"),
         count_failures("coverage"),
         f"{add_sums('covered_value_count') / max(add_sums('determinable_value_count'), 1):.3f}",
         f"{add_sums('three_sigma_count') / max(add_sums('published_value_count'), 1):.3f}",
@@ -151,8 +162,9 @@ def format_row(name, results):
 
 
 def print_table(groups):
-    print(f"{'':32}{'instances with a failure':^40}{'5 s after the fault':^48}")
-    names = "count fals>1s brkr>5s enrg>5s past cov<.95 cover 3sigma 1sigma ratio good% goodmax false exempt crash"
+    print(f"{'':32}{'instances with a failure':^48}{'5 s after the fault':^48}")
+    names = "count fals>1s brkr>5s enrg>5s past state cov<.95 "
+    names += "cover 3sigma 1sigma ratio good% goodmax false exempt crash"
     print(f"{'':24}" + "".join(f"{name:>8}" for name in names.split()))
     for name, members in groups.items():
         if members:
