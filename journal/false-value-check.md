@@ -39,3 +39,10 @@ On the estimator of 0.2.0, seed 1, one run each on a shared machine:
 | `bad_telemetry` | 0.49 s | 2.5e-7 | 0.80 |
 
 The inspector checked all 421 and 549 versions.
+
+## A correction
+
+Energization was exempt only where the readings determined the bus's voltage. An unmetered leaf behind two statuses that stick at
+`closed` therefore failed, although no reading changes when it trips and the same statuses exempt the breakers. The estimator could
+have passed only by never showing the energization of such a bus. Fresh closed statuses on a path to a live bus now determine it too;
+the conditions of a corrupt reading nearby and of no contradiction are unchanged. This makes the checker laxer.

@@ -164,3 +164,24 @@ def test_false_outage_is_exempt_only_behind_an_uncontradicted_status(field, is_s
     assert past.violation_counts == findings.violation_counts
     periods = np.array([(field.breaker, 0, 8_000_000)], records.WRONG_BREAKER_DTYPE)
     assert measure_non_exempt_durations(field, periods) == (0 if is_exempt else 8_000_000)
+
+
+@pytest.mark.parametrize(
+    ("evidence", "is_exempt"), [("stuck", True), ("missing", False), ("open", False), ("measured", False)]
+)
+def test_dead_bus_shown_live_is_exempt_only_behind_uncontradicted_closed_statuses(field, evidence, is_exempt):
+    state, sensors, breakers = field.create_state(), field.system.sensors, field.system.breakers
+    state.buses["value"][field.leaf] = state.branches["value"][field.branch] = np.nan
+    own_breakers = np.flatnonzero(breakers.branch_index == field.branch)
+    is_status = (sensors.kind == SensorKind.BREAKER) & np.isin(field.system.sensor_target_index, own_breakers)
+    field.truth = copy.deepcopy(field.truth)
+    field.truth.is_closed[field.branch], field.truth.island_index[field.leaf] = False, -1
+    field.truth.breaker_positions[own_breakers] = Position.OPEN
+    if evidence == "measured":
+        field.value[field.find_sensors(SensorKind.VOLTAGE_PU, field.leaf)] = 0.0
+    else:
+        field.remove_readings_of_leaf()
+    field.corrupt(is_status, Position.OPEN if evidence == "open" else Position.CLOSED)
+    field.is_present[is_status] = evidence != "missing"
+    findings = check_display(field, state, 5.1)
+    assert findings.maxima["wrong_energization_max_s"] == pytest.approx(0 if is_exempt else 5.1)

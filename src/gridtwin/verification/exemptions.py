@@ -173,9 +173,20 @@ class Pocket:
         buses = self.get_breaker_buses(breakers)
         return np.asarray(is_determined & self._has_corruption[buses] & ~self._is_contradicted[buses])
 
+    def _find_live_buses(self) -> BoolArray:
+        system, is_closed = self._system, np.zeros_like(self._is_closed)
+        breakers = system.sensor_target_index[self._statuses.sensor_index]
+        ends = system.breakers.branch_index[breakers], system.breakers.side[breakers]
+        is_closed[ends] = self._is_closed[ends]
+        np.logical_and.at(is_closed, ends, self._statuses.value == Position.CLOSED)
+        island = find_components(self._subgrid, is_closed[self._branches].all(axis=1))
+        is_live = np.zeros(len(system.grid.buses), bool)
+        is_live[self._buses] = np.isin(island, island[self.value[self._buses] > MIN_ENERGIZED_VOLTAGE_PU])
+        return is_live
+
     def find_exempt_energization(self, buses: RecordArray, is_shown_energized: BoolArray) -> BoolArray:
-        voltage_pu = self.value[buses]
-        is_determined = np.where(is_shown_energized, voltage_pu > MIN_ENERGIZED_VOLTAGE_PU, voltage_pu == 0)
+        """A bus is determined to be live by its voltage, or by fresh closed statuses on a path to such a bus."""
+        is_determined = np.where(is_shown_energized, self._find_live_buses()[buses], self.value[buses] == 0)
         return np.asarray(is_determined & self._has_corruption[buses] & ~self._is_contradicted[buses])
 
 
