@@ -79,7 +79,9 @@ def test_spellings_of_one_failure_domain_count_once(spelling):
     assert NodeConfig("b", "log", 1, failure_domain=spelling).domain == "rack1"
 
 
-def test_the_shards_of_a_failed_host_have_their_other_replicas_on_different_hosts():
-    nodes = place_nodes(Layout(shard_count=6, metadata="etcd"), [f"host-{index}" for index in range(9)])
+def test_a_failed_host_takes_one_worker_and_leaves_its_shards_to_different_hosts():
+    layout = Layout(shard_count=6, result_shard_count=1, metadata="etcd")
+    nodes = place_nodes(layout, [f"host-{index}" for index in range(9)])
+    assert len({node.host for node in nodes if node.role == "worker"}) == layout.worker_count
     shard_hosts = [{node.host for node in nodes if node.shard == shard} for shard in range(6)]
     assert all(len(first & second) <= 1 for first, second in combinations(shard_hosts, 2))

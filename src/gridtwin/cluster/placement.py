@@ -95,7 +95,7 @@ def place_nodes(layout: Layout, hosts: Sequence[str] = (), base_port: int | None
         domain_counts = dict.fromkeys((host.domain for host in parsed_hosts), 0)
         is_metadata = role in ("etcd", "metadata")
         avoided_hosts = log_hosts if is_metadata else metadata_hosts if role == "log" else set()
-        replica_hosts: list[Host] = []
+        group_counts: Counter[Host] = Counter()
         for name in names:
             # Workers hold no data, so balance matters more for them than spreading over domains.
             spread = 0 if role == "worker" else 1
@@ -103,8 +103,9 @@ def place_nodes(layout: Layout, hosts: Sequence[str] = (), base_port: int | None
                 parsed_hosts,
                 key=lambda host: (
                     spread * domain_counts[host.domain],
+                    group_counts[host],
                     load[host] + _SHARED_DISK_PENALTY * (host in avoided_hosts),
-                    sum(pair_counts[host, other] for other in replica_hosts),
+                    sum(pair_counts[host, other] for other in group_counts if shard is not None),
                 ),
             )
             port = base_port + PORTS_PER_NODE * node_counts[host]
@@ -112,10 +113,11 @@ def place_nodes(layout: Layout, hosts: Sequence[str] = (), base_port: int | None
             load[host] += _ROLE_LOAD[role]
             node_counts[host] += 1
             domain_counts[host.domain] += 1
+            if shard is not None:
+                pair_counts.update(pair for other in group_counts for pair in ((host, other), (other, host)))
+            group_counts[host] += 1
             if role == "log":
                 log_hosts.add(host)
-                pair_counts.update(pair for other in replica_hosts for pair in ((host, other), (other, host)))
-                replica_hosts += [host] * (shard is not None)
             elif is_metadata:
                 metadata_hosts.add(host)
     return tuple(nodes)
