@@ -4,18 +4,25 @@ A first pass detects bursts. In a strong burst it is biased twice: residuals are
 residual of a noisy one. Variance-component estimation then refines the factors. See journal/measurement-model.md.
 """
 
+import math
+
 from gridtwin.arrays import FloatArray, RecordArray
 from gridtwin.jit import compile_inline_kernel, compile_leaf_kernel
 from gridtwin.telemetry.voting import (
     MAX_NOISE_SIGMAS,
     MAX_NOISE_SQUARE,
     NOISE_PERIOD_COUNT,
+    NOISE_PERIOD_SHIFT,
     VotingArrays,
     collect_candidates,
 )
 
 MIN_SAMPLE_COUNT = 8
 """Fitted: with fewer residuals, one faulty sensor looks like a burst."""
+MAX_WINDOW_PERIOD_COUNT = 5
+"""Fitted: the periods that a burst of 1 s touches."""
+START_PROBABILITY, END_PROBABILITY = 0.02, 0.2
+"""Fitted: of a burst, in each period."""
 MIN_REFINED_FACTOR = 9.0
 """Fitted: up to three times the stated sigma, the first pass is accurate enough."""
 REFINEMENT_COUNT = 3
@@ -83,18 +90,43 @@ def _add_factor_estimates(arrays: VotingArrays, count: int) -> None:
 
 
 @compile_leaf_kernel
-def _detect_bursts(scatters: RecordArray, factors: FloatArray) -> bool:
-    """Set the factors of one gateway's noisy periods. Return whether up to three periods are a strong burst."""
-    is_strong = False
+def _find_burst_factor(scatters: RecordArray) -> float:
+    """Return the largest significant ratio of variances in up to MAX_WINDOW_PERIOD_COUNT periods, or 1."""
+    factor = 1.0
     for period in range(NOISE_PERIOD_COUNT):
         square_sum = count = 0.0
-        for offset in range(3):
+        for offset in range(MAX_WINDOW_PERIOD_COUNT * (scatters[period]["count"] > 0)):
             scatter = scatters[(period + offset) % NOISE_PERIOD_COUNT]
             square_sum, count = square_sum + scatter["square_sum"], count + scatter["count"]
             if _is_noisy(square_sum, count):
-                factors[period] = square_sum / count if offset == 0 else factors[period]
-                is_strong |= square_sum >= MIN_REFINED_FACTOR * count
-    return is_strong
+                factor = max(factor, square_sum / count)
+    return factor
+
+
+@compile_inline_kernel
+def _compute_likelihood_ratio(scatter: RecordArray, factor: float) -> float:
+    exponent = 0.5 * (scatter["square_sum"] * (1 - 1 / factor) - scatter["count"] * math.log(factor))
+    return math.exp(min(max(float(exponent), -30.0), 30.0)) if scatter["count"] > 0 else 1.0
+
+
+@compile_leaf_kernel
+def _locate_burst(scatters: RecordArray, factor: float, newest_period: int, factors: FloatArray) -> None:
+    """Set each period's expected factor, by the forward-backward algorithm on the odds of being in the burst.
+
+    A period with too few residuals for a test of its own would otherwise outweigh the rest of the burst.
+    """
+    odds = START_PROBABILITY / END_PROBABILITY
+    for offset in range(1, 1 + NOISE_PERIOD_COUNT):
+        period = (newest_period + offset) % NOISE_PERIOD_COUNT
+        odds = (odds * (1 - END_PROBABILITY) + START_PROBABILITY) / (odds * END_PROBABILITY + 1 - START_PROBABILITY)
+        factors[period] = odds = odds * _compute_likelihood_ratio(scatters[period], factor)
+    later = 1.0
+    for offset in range(NOISE_PERIOD_COUNT, 0, -1):
+        period = (newest_period + offset) % NOISE_PERIOD_COUNT
+        odds = factors[period] * later
+        factors[period] = 1 + (factor - 1) * odds / (1 + odds)
+        later *= _compute_likelihood_ratio(scatters[period], factor)
+        later = ((1 - END_PROBABILITY) * later + END_PROBABILITY) / (START_PROBABILITY * later + 1 - START_PROBABILITY)
 
 
 @compile_leaf_kernel
@@ -130,7 +162,10 @@ def estimate_noise(arrays: VotingArrays, review_count: int, as_of_us: int, quant
                 continue
             scatters, factors = arrays.period_scatter[gateway], arrays.noise_factor[gateway]
             if pass_index == 0:
-                is_selected[gateway] = _detect_bursts(scatters, factors)
+                factor = _find_burst_factor(scatters)
+                is_selected[gateway] = factor >= MIN_REFINED_FACTOR
+                if factor > 1:
+                    _locate_burst(scatters, factor, as_of_us >> NOISE_PERIOD_SHIFT, factors)
             else:
                 _refine_factors(scatters, factors)
             for period in range(NOISE_PERIOD_COUNT):
