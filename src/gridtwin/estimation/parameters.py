@@ -186,8 +186,11 @@ CHANGE_RATE = 0.01
 """Derived: in the storm, a change moves a gateway's readings about once in 25 s."""
 CHANGE_END_RATES = (0.8, 0.1)
 """Derived: prompt sensors report a change within EVENT_SPREAD_US, and the others over a few seconds."""
-BURST_END_RATE = 0.15
-"""Fitted: a mean duration of 1.7 s."""
+BURST_END_RATES = (0.15, 0.02)
+PERSISTENT_NOISE_S = 1.5
+PERSISTENT_BURST_ODDS = 20.0
+"""Fitted: a burst lasts 1.7 s on average. Once all of a gateway's readings have been noisy for PERSISTENT_NOISE_S, the
+second rate and these prior odds apply."""
 PRIOR_STEP_COUNTS = (1.0, 5.0)
 MAX_SHARED_STEP_COUNT = 2.0
 MAX_BURST_ODDS = 3.0

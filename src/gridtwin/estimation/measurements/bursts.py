@@ -30,7 +30,7 @@ from gridtwin.estimation.measurements.tracks import (
 )
 from gridtwin.estimation.network.layout import Tables
 from gridtwin.estimation.parameters import (
-    BURST_END_RATE,
+    BURST_END_RATES,
     BURST_NOISY_SHARE,
     BURST_PROBABILITIES,
     BURST_VARIANCE_FACTORS,
@@ -44,6 +44,8 @@ from gridtwin.estimation.parameters import (
     MAX_BURST_ODDS,
     MAX_SHARED_STEP_COUNT,
     NOISY_VARIANCE_RATIO,
+    PERSISTENT_BURST_ODDS,
+    PERSISTENT_NOISE_S,
     PRIOR_STEP_COUNTS,
     QUIET_UPDATE_INTERVAL_US,
     SENSOR_FAULT_LIKELIHOOD,
@@ -51,6 +53,7 @@ from gridtwin.estimation.parameters import (
     STEP_MEMORY_US,
     STEP_SIGMAS,
     STRONG_BURST_VARIANCE_RATIO,
+    URGENT_SIGMAS,
 )
 from gridtwin.model.frame import QUANTITY_DTYPE, Frame, QuantityFlag
 from gridtwin.model.sensors import MAX_READING_AGE_US
@@ -79,6 +82,8 @@ class FilterArrays(NamedTuple):
     """Whether each gateway had a step or a noisy reading in the previous frame."""
     step_counts: FloatArray
     """Shape (gateway_count, 2): the recent steps that the next reading reverted, and those that it confirmed."""
+    noisy_times_s: FloatArray
+    """For each gateway, the recent integral of the share of its readings that are noisy."""
     workspace: FloatArray
 
 
@@ -141,8 +146,10 @@ def _get_period(track: RecordArray, as_of_us: int) -> int:
 
 
 @compile_helper
-def _estimate_factors(tracks: RecordArray, as_of_us: int, burst_odds: float, workspace: FloatArray) -> None:
-    """Set the factor of the current reading of each of one gateway's quantities."""
+def _estimate_factors(
+    tracks: RecordArray, as_of_us: int, burst_odds: float, is_persistent: bool, workspace: FloatArray
+) -> float:
+    """Set the factor of the current reading of each of one gateway's quantities. Return the share of noisy ones."""
     likelihoods, posteriors, rates = workspace[0], workspace[1], workspace[2]
     first_period, step_count, slow_count, has_risen, has_fallen = PERIOD_COUNT - 1, 0, 0, False, False
     changed_bus, largest_square, support, is_lasting = -2, 0.0, 0, False
@@ -165,24 +172,36 @@ def _estimate_factors(tracks: RecordArray, as_of_us: int, burst_odds: float, wor
         if not math.isnan(track.innovation):
             share = CHANGED_LOAD_SHARES[0] if track.kind == LOAD and track.bus == changed_bus else shares[track.kind]
             _add_likelihoods(track, share, support > 0, likelihoods[_get_period(track, as_of_us)])
+    burst_odds, end_rate = (
+        (PERSISTENT_BURST_ODDS, BURST_END_RATES[1]) if is_persistent else (burst_odds, BURST_END_RATES[0])
+    )
     rates[0, 0], rates[1, 0] = 1.0, 1 - CHANGE_RATE * (1 + burst_odds)
     for state in range(1, STATE_COUNT):
         is_burst = state < _FIRST_CHANGE
-        rates[0, state] = BURST_END_RATE if is_burst else CHANGE_END_RATES[int(2 * slow_count > step_count)]
+        rates[0, state] = end_rate if is_burst else CHANGE_END_RATES[int(2 * slow_count > step_count)]
         rates[1, state] = CHANGE_RATE * (burst_odds / (_FIRST_CHANGE - 1) if is_burst else 1 / len(_FACTORS))
     _smooth_states(likelihoods[first_period:], rates, posteriors[first_period:], rates[2])
+    noisy_count = 0
     for track in tracks:
         probability = factor = 0.0
         posterior = posteriors[max(_get_period(track, as_of_us), first_period)]
         for state in range(1, _FIRST_CHANGE):
             probability, factor = probability + posterior[state], factor + posterior[state] * _FACTORS[state - 1]
         # The solves can soon corroborate a prompt step, but only if they see it.
-        is_pending = not (track.is_slow or is_lasting) and as_of_us - track.current.time_us < EVENT_SPREAD_US
+        is_pending = (
+            not (track.is_slow or is_lasting or is_persistent) and as_of_us - track.current.time_us < EVENT_SPREAD_US
+        )
         if probability > BURST_PROBABILITIES[1 + is_pending]:
             track.current.factor = max(track.current.factor, factor / probability)
         elif support > 0 and probability < BURST_PROBABILITIES[0]:
             # Only that revokes a burst, whose evidence disappears as the gateway's other sensors report again.
             track.current.factor = 1.0
+        elif step_count == 1 and is_step(track) and track.support < 0 and track.is_periodic:
+            # A robust weight: the next reading will soon tell an outlier from a fault or a tap.
+            square = track.innovation**2 / track.nominal_variance
+            track.current.factor = square if square < URGENT_SIGMAS**2 else track.current.factor
+        noisy_count += track.current.factor > 1
+    return noisy_count / len(tracks)
 
 
 @compile_inline
@@ -191,9 +210,12 @@ def _filter_quantity(tables: Tables, track: RecordArray, row_index: int, quantit
     current, clean = track["current"], track["clean"]
     variance, difference = get_burst_variance(track), current["value"] - clean["value"]
     clean_variance, clean_age_us = get_aged_variance(clean, as_of_us), as_of_us - clean["oldest_time_us"]
+    is_strong = track["is_disputed"] or variance > STRONG_BURST_VARIANCE_RATIO * clean_variance
     is_valid = not track["has_stepped"] and clean_age_us < STEP_MEMORY_US and track["kind"] != ANGLE
-    if is_valid and not track["is_disputed"] and difference**2 > STEP_SIGMAS**2 * (variance + clean_variance):
-        is_valid = False
+    # A weak burst gains little from the clean reading, so it takes less risk of hiding a step.
+    is_valid &= track["is_disputed"] or difference**2 < (STEP_SIGMAS - (not is_strong)) ** 2 * (
+        variance + clean_variance
+    )
     if row_index >= 2 * tables.flow_start:
         end = tables.history[row_index].end
         is_valid &= clean_age_us < min(tables.ends[end].change_age_us, tables.ends[end ^ 1].change_age_us)
@@ -212,7 +234,7 @@ def _filter_quantity(tables: Tables, track: RecordArray, row_index: int, quantit
         quantity["variance"] = min(variance, limit)
         return
     quantity["oldest_age_us"] = clean_age_us
-    if track["is_disputed"] or variance > STRONG_BURST_VARIANCE_RATIO * clean_variance:
+    if is_strong:
         quantity["flags"] |= _SCANNED  # It can hide a change, as a scanned sensor can.
 
 
@@ -263,11 +285,13 @@ def filter_quantities(
     """
     (as_of_us, elapsed_us), step_counts = times_us, arrays.step_counts
     decay, is_filtered, has_revoked_step = math.exp(-1e-6 * elapsed_us / STEP_COUNT_TIME_S), False, False
+    noise_decay = math.exp(-1e-6 * elapsed_us / (3 * PERSISTENT_NOISE_S))
     for gateway in range(len(step_counts)):
         start, stop = arrays.member_start[gateway], arrays.member_start[gateway + 1]
         members, tracks, summaries = arrays.members[start:stop], arrays.tracks[start:stop], arrays.summaries[start:stop]
         counts, has_step = step_counts[gateway], False
         counts[0], counts[1] = decay * counts[0], decay * counts[1]
+        arrays.noisy_times_s[gateway] *= noise_decay
         phase_us = (as_of_us + gateway * QUIET_UPDATE_INTERVAL_US // len(step_counts)) % QUIET_UPDATE_INTERVAL_US
         is_due = arrays.is_active[gateway] or phase_us < elapsed_us
         for position in range(0 if is_due else len(members)):
@@ -281,9 +305,12 @@ def filter_quantities(
             summary.value = math.nan if track.kind == ANGLE else quantity.value
             summary.variance = 0.0 if math.isnan(quantity.value) else quantity.variance
             has_step |= is_step(track)
-        if has_step:
-            _estimate_factors(tracks, as_of_us, _get_burst_odds(step_counts, gateway), arrays.workspace)
-        arrays.is_active[gateway] = has_step
+        is_persistent = arrays.noisy_times_s[gateway] > PERSISTENT_NOISE_S
+        arrays.is_active[gateway] = has_step or is_persistent
+        if arrays.is_active[gateway]:
+            odds = _get_burst_odds(step_counts, gateway)
+            noisy_share = _estimate_factors(tracks, as_of_us, odds, is_persistent, arrays.workspace)
+            arrays.noisy_times_s[gateway] += min(1e-6 * elapsed_us, 1.0) * noisy_share
         for position in range(len(members)):
             track, index = tracks[position], members[position]
             is_noisy = track.current.variance > NOISY_VARIANCE_RATIO * track.clean.variance > 0
@@ -310,6 +337,7 @@ class BurstFilter:
             members,
             np.zeros(gateway_count, np.bool_),
             np.zeros((gateway_count, 2)),
+            np.zeros(gateway_count),
             np.zeros((3, PERIOD_COUNT, STATE_COUNT)),
         )
 

@@ -20,7 +20,7 @@ from gridtwin.model.sensors import MAX_READING_AGE_US
 
 FLOW, LOAD, VOLTAGE, ANGLE = range(4)
 """A current, and an injection at a source, count as flows."""
-_DISPUTED, _SCANNED = int(QuantityFlag.DISPUTED), int(QuantityFlag.SCANNED)
+_DISPUTED, _SCANNED, _ON_CHANGE = int(QuantityFlag.DISPUTED), int(QuantityFlag.SCANNED), int(QuantityFlag.ON_CHANGE)
 
 READING_DTYPE = np.dtype(
     [("time_us", "i8"), ("oldest_time_us", "i8"), ("value", "f8"), ("variance", "f4"), ("factor", "f4")]
@@ -38,6 +38,7 @@ TRACK_DTYPE = np.dtype(
         ("bus", "i4"),  # -1 for a zero injection, which no change moves.
         ("kind", "u1"),
         ("is_slow", "?"),  # A change may have happened long before the time of `current`.
+        ("is_periodic", "?"),  # The next reading will arrive within about 2 s.
         ("is_disputed", "?"),
         ("support", "i1"),  # The result of `_test_step`.
         ("has_stepped", "?"),  # Since `clean`, and not in a burst.
@@ -152,6 +153,7 @@ def update_track(
         current["factor"] = current["factor"] if oldest_time_us <= current["time_us"] else 1.0
         current["time_us"], current["oldest_time_us"], track["support"] = as_of_us - age_us, oldest_time_us, 0
         track["is_slow"] = quantity["flags"] & _SCANNED != 0 or max(age_us, elapsed_us) > 2 * EVENT_SPREAD_US
+        track["is_periodic"] = not (track["is_slow"] or quantity["flags"] & _ON_CHANGE)
     elif is_step(track):
         track["support"] = _test_step(track, row, tables.estimates[target["row"]], float(target["scale"]))
     track["fingerprint"], track["is_disputed"] = quantity["fingerprint"], is_disputed
