@@ -17,7 +17,7 @@ from gridtwin.estimation.measurements.expiry import expire_silent_gateways
 from gridtwin.estimation.measurements.failures import FailureDetector
 from gridtwin.estimation.measurements.frames import normalize_frame
 from gridtwin.estimation.measurements.settings import ReportedSettings
-from gridtwin.estimation.network import breakers, islands, layout, physics, reports, ties
+from gridtwin.estimation.network import breakers, cuts, islands, layout, physics, reports, ties
 from gridtwin.estimation.network.layout import Structure
 from gridtwin.estimation.network.snapshot import TableSnapshot
 from gridtwin.estimation.network.tables import TableBuilder, set_branch_parameters
@@ -181,6 +181,7 @@ class Area:
             expire_silent_gateways(tables, frame.gateway_age_us)
         self._is_live = is_live
         reports.void_doubted_reports(tables, as_of_us, self._is_cold)
+        cuts.void_possible_cuts(tables, tie_table, self._is_cold)
         steps.discount_hidden_steps(tables, tie_table, max(elapsed_us, 0))
         was_unresolved = self.explainer.is_unresolved
         is_concluded = self.explainer.start_attempt(as_of_us)

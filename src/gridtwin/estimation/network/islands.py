@@ -12,7 +12,7 @@ from gridtwin.estimation.compilation import (
     compile_inline,
     widen_integer,
 )
-from gridtwin.estimation.measurements.readings import is_usable
+from gridtwin.estimation.measurements.readings import is_significant, is_usable
 from gridtwin.estimation.network.layout import (
     BOTH_CLOSED,
     DEAD,
@@ -25,6 +25,7 @@ from gridtwin.estimation.network.layout import (
     Tables,
 )
 from gridtwin.estimation.network.physics import compute_voltage_ratio, wrap_angle
+from gridtwin.estimation.parameters import MAX_CONFIRMATION_DELAY_US
 from gridtwin.model.frame import NO_AGE_US
 
 MIN_ROTATION_RAD = 0.05
@@ -58,6 +59,19 @@ def may_be_closed(modelled: int) -> bool:
     return modelled == 0 or modelled & BOTH_CLOSED != 0
 
 
+@compile_helper
+def _get_live_age(tables: Tables, index: int) -> int:
+    """Return the age of the newest reading that shows a voltage or active power at bus `index`."""
+    bus, voltage = tables.buses[index], tables.rows[2 * index + 1]
+    age_us = widen_integer(voltage.age_us if is_usable(voltage) else NO_AGE_US)
+    for position in range(bus.incident_start - 1, bus.incident_stop):
+        is_flow = position >= bus.incident_start
+        element = tables.flow_start + tables.incident_ends[position] if is_flow else tables.injection_start + index
+        if is_significant(tables.rows[2 * element]):
+            age_us = min(age_us, tables.rows[2 * element].age_us)
+    return age_us
+
+
 @compile_allocating
 def summarize_components(tables: Tables, components: RecordArray) -> int:
     """Label each bus with its component, describe the components, and return their count.
@@ -84,9 +98,11 @@ def summarize_components(tables: Tables, components: RecordArray) -> int:
             component.angle_cosine = component.angle_sine = 0.0
             component.rate_count, component.rate_sum, component.rate_square_sum = 0, 0.0, 0.0
             component.has_angle_sensor = component.had_slack = component.has_current_voltage = False
-            component.newest_angle_age_us = NO_AGE_US
+            component.newest_angle_age_us = component.live_age_us = NO_AGE_US
             component.has_slack = component.has_source = component.has_readings = False
         component.live_count += bus.reading == LIVE
+        if bus.reading == LIVE and component.live_age_us > MAX_CONFIRMATION_DELAY_US:
+            component.live_age_us = min(component.live_age_us, _get_live_age(tables, index))
         component.has_current_voltage |= bus.reading == LIVE and not rows[2 * index + 1].is_stale
         # The statuses may be wrong instead of a doubted voltage, so the bus is not shown as de-energized.
         component.has_current_voltage |= bus.has_live_reading and rows[2 * index + 1].verdict == REJECTED
@@ -230,8 +246,10 @@ def resolve_islands(
             total.live_count += component.live_count
             total.dead_count += component.dead_count
             total.has_readings |= component.has_readings
+            total.live_age_us = min(total.live_age_us, component.live_age_us)
 
     # Totals of each set of islands that undecided breakers may join, at its root.
+    has_dead_part = np.zeros(count, np.bool_)
     may_be_live, has_slack = np.zeros(count, np.bool_), np.zeros(count, np.bool_)
     newest_us, oldest_us = np.full(count, NO_AGE_US, np.int64), np.full(count, -1, np.int64)
     reference = np.full(count, -1, np.int32)
@@ -239,6 +257,7 @@ def resolve_islands(
     has_sensor, had_slack, rates = np.zeros(count, np.bool_), np.zeros(count, np.bool_), np.zeros((count, 3))
     for index in range(count):
         component, total, group = components[index], totals[roots[index]], _find_root(possible, index)
+        has_dead_part[group] |= component.dead_count > 0
         if total.dead_count > total.live_count:
             continue
         has_source[group] |= component.has_source
@@ -265,6 +284,9 @@ def resolve_islands(
             island.energization = (LIVE if total.live_count > 0 else UNDETERMINED) if may_be_live[group] else DEAD
         is_unproven = not may_be_live[group] or live_counts[group] < MIN_SOURCELESS_BUS_COUNT
         if total.live_count > 0 and total.live_count >= total.dead_count and not has_source[group] and is_unproven:
+            island.energization = DISPUTED
+        # A slowly scanned reading may precede the loss of supply that another part of the group shows.
+        if island.energization == LIVE and has_dead_part[group] and total.live_age_us > MAX_CONFIRMATION_DELAY_US:
             island.energization = DISPUTED
         island.is_solved = total.has_readings and island.energization in (LIVE, UNDETERMINED)
         # Angles of different times can be combined only at a known frequency. An island that has just lost its slack

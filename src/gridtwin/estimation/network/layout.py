@@ -108,6 +108,8 @@ END_DTYPE = np.dtype(
         ("assumed_report", "u1"),  # The report to which the branch's `plausible` applies.
         ("is_override", "?"),  # The report is a crew's.
         ("is_doubted", "?"),  # Its sensor says closed but may be stuck, so `report` is UNREPORTED.
+        ("may_be_cut", "?"),  # Likewise, because it lies between live and dead buses.
+        ("cut_evidence", "u1"),  # While it lies there, a code for what the readings say about its two buses.
         ("is_own", "?"),
         # Closed at both ends: S = self_term * |V|^2 + mutual_term * V * conj(V_far).
         ("self_term", "c16"),
@@ -292,6 +294,7 @@ COMPONENT_DTYPE = np.dtype(
         ("angle_count", "<i4"),
         ("angle_cosine", "<f4"),  # Sums over the angle readings minus the buses' angles.
         ("angle_sine", "<f4"),
+        ("live_age_us", "<i4"),  # Of the newest reading that shows it live.
         ("newest_angle_age_us", "<i4"),
         ("oldest_angle_age_us", "<i4"),
         ("rate_count", "<i4"),

@@ -35,7 +35,7 @@ from gridtwin.estimation.network.layout import (
     Tables,
 )
 from gridtwin.estimation.network.physics import wrap_angle
-from gridtwin.estimation.parameters import PROTECTION_NOISE_SIGMAS, PROTECTION_SIGMAS
+from gridtwin.estimation.parameters import EVENT_SPREAD_US, PROTECTION_NOISE_SIGMAS, PROTECTION_SIGMAS
 from gridtwin.model.frame import NO_AGE_US, Evidence
 from gridtwin.model.state import Label, Reason, ValueFlag
 
@@ -274,6 +274,19 @@ def _is_opening_disputed(tables: Tables, index: int) -> bool:
     return is_disputed
 
 
+@compile_helper
+def _shows_flow(tables: Tables, index: int) -> bool:
+    """Return whether a trusted reading since the latest operation shows active power through end `index`'s branch."""
+    change_age_us = min(tables.ends[index].change_age_us, tables.ends[index ^ 1].change_age_us)
+    for end_index in (index, index ^ 1):
+        row_index = 2 * (tables.flow_start + end_index)
+        is_newer = tables.history[row_index].oldest_age_us + EVENT_SPREAD_US < change_age_us
+        loss = abs(tables.ends[end_index].open_term.real)
+        if is_newer and is_significant(tables.rows[row_index]) and abs(tables.rows[row_index].measured) > 2 * loss:
+            return True
+    return False
+
+
 @compile_entry
 def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray, breakers: RecordArray) -> None:
     ends = tables.ends
@@ -289,12 +302,13 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
         target.evidence, target.evidence_age_us = report.evidence, NO_AGE_US
         closed_here = TO_CLOSED if index % 2 else FROM_CLOSED
         may_be_closed, may_be_open = published & closed_here != 0, published & ~closed_here != 0
-        reported = CLOSED if end.is_doubted else end.report
+        reported = CLOSED if end.is_doubted or end.may_be_cut else end.report
         is_inferred = (CLOSED if may_be_closed else OPEN) != reported
         if (
             may_be_closed == may_be_open
             or (branch.is_overdue and end.report == OPEN and not may_be_closed)
             or _is_opening_disputed(tables, index)
+            or (not may_be_closed and _shows_flow(tables, index))
             or (
                 tables.buses[end.bus].is_conflicted
                 and end.report != OPEN
@@ -303,6 +317,7 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
             or (is_inferred and tables.buses[end.bus].is_unsettled)
         ):
             is_refuted = published & select_hypotheses(ends, index // 2, ALL_HYPOTHESES) == 0
+            is_refuted |= end.may_be_cut and published & layout.BOTH_CLOSED == 0
             is_refuted |= end.is_doubted and far_end.report != OPEN  # Its flow has ended for no reported reason.
             target.reason = _NO_EVIDENCE if reported == UNREPORTED else _CONTRADICTED
             target.flags = _CONFLICT * (
