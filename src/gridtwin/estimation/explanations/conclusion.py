@@ -256,6 +256,7 @@ def _divide_variances(
             is_old &= subject not in hypotheses.marked_gateways and hypothesis not in hypotheses.evident_failures
             is_blamed = any(item.kind in GATEWAY_KINDS and item.subject == subject for item in search.best)
             is_faulty = kind != Kind.NOISY_GATEWAY and is_blamed and not is_old
+            is_old = is_old and not hypotheses.has_reported_since_change(subject)  # Its next flush is no better.
         else:
             is_old = bool((hypotheses.is_obsolete & ~hypotheses.evidence.readings["is_transformed"]).flat[rows].all())
             is_near = late_hop_counts[hypotheses.find_buses(hypothesis)].min() <= parameters.CLUSTER_HOP_COUNT

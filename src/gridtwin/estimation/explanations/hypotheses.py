@@ -185,11 +185,37 @@ class Hypotheses:
     def _typical_age_us(self) -> float:
         return float(np.median(self.evidence.readings["age_us"][self.has_reading]))
 
+    def has_missed_change(self, gateway: int) -> bool:
+        """Return whether several meters next to the gateway have stepped since any of its own did."""
+        return np.unique(self._list_missed_steps(gateway) // 2).size > 1
+
+    def has_reported_since_change(self, gateway: int) -> bool:
+        """Return whether the gateway has sent readings that are newer than the largest step that it has missed."""
+        readings, rows = self.evidence.readings.ravel(), self._list_missed_steps(gateway)
+        if len(rows) == 0:
+            return False
+        step = readings[rows[(readings["step_size"][rows] / readings["sensor_sigma"][rows]).argmax()]]
+        newest_age_us = readings["age_us"][((self.gateways == gateway) & self.has_reading).ravel()].min()
+        return bool(newest_age_us + parameters.EVENT_SPREAD_US < step["step_age_us"])
+
+    def _list_missed_steps(self, gateway: int) -> Int64Array:
+        readings, buses = self.evidence.readings, self.region.element_bus
+        is_own, has_stepped = (self.gateways == gateway) & self.has_reading, readings["step_size"] > 0
+        if not is_own.any():
+            return np.zeros(0, np.int64)
+        own_age_us = readings["step_age_us"][is_own & has_stepped].min(initial=NO_AGE_US)
+        # The cause of a scanned reading's step may be as old as the scan before it.
+        is_scanned = (readings["confirmed_age_us"] == readings["age_us"]) & (readings["age_us"] > 0)
+        cause_ages_us = np.where(is_scanned, readings["step_window_us"], readings["step_age_us"])
+        is_later = (cause_ages_us < own_age_us - parameters.EVENT_SPREAD_US) | (own_age_us == NO_AGE_US)
+        is_near = self.region.hop_counts[buses[is_own.any(axis=1)]].min(axis=0)[buses] <= parameters.CLUSTER_HOP_COUNT
+        return np.flatnonzero(has_stepped & self.has_reading & is_later & is_near[:, None])
+
     def has_failure_signature(self, gateway: int) -> bool:
         """Return whether the gateway's own readings discredit it, or it was silent through a change."""
         if gateway in self.marked_gateways or gateway in self._gateway_signatures[0]:
             return True
-        return self.is_gateway_excused(gateway) and self.changes.has_missed_change(self.gateways == gateway)
+        return self.is_gateway_excused(gateway) and self.has_missed_change(gateway)
 
     def get_prior_cost(self, hypothesis: Hypothesis) -> float:
         if hypothesis not in self._costs:
@@ -210,7 +236,7 @@ class Hypotheses:
                 return self._compute_position_cost(subject, level)
             case Kind.FAILED_GATEWAY if self.has_failure_signature(subject):
                 return parameters.EVIDENT_FAILURE_COST
-            case Kind.FAILED_GATEWAY if self.changes.has_missed_change(self.gateways == subject):
+            case Kind.FAILED_GATEWAY if self.has_missed_change(subject):
                 return parameters.UNRESPONSIVE_GATEWAY_COST
             case Kind.FAILED_GATEWAY if self.is_gateway_excused(subject):
                 return parameters.LATE_GATEWAY_COST

@@ -171,7 +171,8 @@ def assign_modes(tables: Tables, is_isolated: bool) -> bool:
     has_closed = False
     for index in range(len(tables.branches)):
         branch = tables.branches[index]
-        modelled = 0 if (branch.is_tie and is_isolated) or branch.is_unconfirmed else branch.accepted
+        modelled = BOTH_CLOSED if branch.is_bounded else branch.accepted
+        modelled = 0 if (branch.is_tie and is_isolated) or branch.is_unconfirmed else modelled
         has_closed |= modelled == BOTH_CLOSED and branch.modelled != BOTH_CLOSED and not branch.is_tie
         branch.modelled = modelled
         for side in range(2):
@@ -208,10 +209,11 @@ def choose_positions(tables: Tables) -> bool:
                 branch.plausible, needs_search = 0, True
         if branch.is_tie:
             continue
+        branch.is_bounded = False
         if buses[first.bus].is_unexplained or buses[second.bus].is_unexplained:
             branch.accepted = ALL_HYPOTHESES
         elif branch.plausible:
-            branch.accepted = branch.plausible
+            branch.accepted, branch.is_bounded = branch.plausible, branch.may_be_bounded
         elif is_unreported(ends, index):
             sent, received = get_measured_flow(tables, 2 * index), get_measured_flow(tables, 2 * index + 1)
             possible = check_flows(ends, branch, index, sent, received)

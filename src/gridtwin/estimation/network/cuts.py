@@ -32,6 +32,11 @@ def _reads_dead(tables: Tables, index: int) -> bool:
 
 
 @compile_helper
+def _has_lost_flow(ends: RecordArray, index: int) -> bool:
+    return bool(ends[index].is_doubted and ends[index ^ 1].report != OPEN)
+
+
+@compile_helper
 def _shows_power(tables: Tables, index: int) -> bool:
     """Return whether a reading or the previous estimate shows that bus `index` is live."""
     bus = tables.buses[index]
@@ -70,6 +75,8 @@ def void_possible_cuts(tables: Tables, tie_table: RecordArray, is_first: bool) -
         has_dead_bus |= _reads_dead(tables, index)
     for index in tie_ends:
         has_dead_bus |= tie_table[ends[index ^ 1].tie_slot].reading == DEAD
+    for index in range(len(ends)):
+        has_dead_bus |= _has_lost_flow(ends, index)
     if not has_dead_bus:
         for end in ends:
             end.may_be_cut, end.cut_evidence = False, 0
@@ -82,6 +89,9 @@ def void_possible_cuts(tables: Tables, tie_table: RecordArray, is_first: bool) -
         is_supplied = reading == UNDETERMINED and tables.buses[end.bus].energization != DEAD
         evidence[end.far_bus] = LIVE if is_supplied else reading
     reach = evidence.copy()
+    for index in range(len(ends)):
+        if _has_lost_flow(ends, index) and evidence[ends[index].bus] == UNDETERMINED:
+            reach[ends[index].bus] = DEAD  # Any idle branch in series may have ended that flow.
     _spread_evidence(tables, evidence, reach)
     for index in range(len(ends)):
         end, previous = ends[index], ends[index].cut_evidence

@@ -32,6 +32,7 @@ BOTH_CLOSED = 8
 ALL_HYPOTHESES = 15
 FROM_CLOSED = 10
 TO_CLOSED = 12
+IS_BOUNDED = 32  # Accompanies the hypotheses of a branch that is modelled as closed although it may be open.
 NEEDS_SEARCH = 16  # Accompanies the hypotheses of a tie that neither its reports nor its areas decide.
 
 # A breaker's report. OPEN and CLOSED equal the members of Position.
@@ -156,6 +157,7 @@ BRANCH_DTYPE = np.dtype(
         ("is_relaxed", "?"),  # Closed, but with free flows, because the readings determine them too weakly.
         ("is_unconfirmed", "?"),  # Reported open, but with free flows until a reading shows that its flow has ended.
         ("is_overdue", "?"),  # Unconfirmed for so long that its positions are withheld too.
+        ("may_be_bounded", "?"),  # By the area's conclusion. A tie needs that of both areas.
         ("is_bounded", "?"),  # Modelled as closed, with sigmas that cover the other `accepted` hypotheses.
         ("needs_search", "?"),  # A tie with NEEDS_SEARCH.
     ],
@@ -268,7 +270,7 @@ TIE_END_DTYPE = np.dtype(
         ("step_age_us", "<i4"),
         ("report", "u1"),
         ("reading", "u1"),
-        ("flags", "u1"),
+        ("flags", "<u2"),
         ("plausible", "u1"),
         ("assumed_far_report", "u1"),
         ("correction", CORRECTION_DTYPE),
@@ -282,6 +284,8 @@ TIE_Q_REJECTED = 8
 TIE_WAKES = 16  # The area has a new conclusion that concerns the far end's area.
 TIE_UNEXPLAINED = 32
 TIE_RELAXED = 64
+TIE_UNCONFIRMED = 128
+TIE_BOUNDED = 256
 
 COMPONENT_DTYPE = np.dtype(
     [

@@ -30,12 +30,15 @@ from gridtwin.estimation.network.layout import (
     CLOSED,
     DEAD,
     DISPUTED,
+    IS_BOUNDED,
     LIVE,
     MODE_SERIES,
     NEEDS_SEARCH,
+    TIE_BOUNDED,
     TIE_P_OBSERVED,
     TIE_P_REJECTED,
     TIE_RELAXED,
+    TIE_UNCONFIRMED,
     TIE_UNEXPLAINED,
     TIE_WAKES,
     Tables,
@@ -70,7 +73,8 @@ def describe_tie_ends(tables: Tables, is_estimated: bool, is_global: bool, tie_t
         record.plausible, record.assumed_far_report = branch.plausible, tables.ends[index ^ 1].assumed_report
         copy_correction(branch.estimated, record.correction)
         record.flags = TIE_UNEXPLAINED * tables.buses[end.bus].is_unexplained
-        record.flags |= TIE_RELAXED * branch.is_relaxed
+        record.flags |= TIE_RELAXED * branch.is_relaxed | TIE_UNCONFIRMED * branch.is_unconfirmed
+        record.flags |= TIE_BOUNDED * (branch.may_be_bounded and branch.plausible != 0)
         is_current = not is_outdated(tables.ends, index)
         for part in range(2):
             row = tables.rows[2 * (tables.flow_start + index) + part]
@@ -123,9 +127,11 @@ def decide_ties(
             if possible == BOTH_CLOSED or is_unreported(ends, tie):
                 accepted = accepted & possible or ALL_HYPOTHESES
             needs_search = is_connection_undecided(accepted)
-        modelled[tie], gaps[tie] = accepted, first.far_angle - second.angle
+        is_bounded = first.flags & second.flags & TIE_BOUNDED != 0 and is_connection_undecided(accepted)
+        is_bounded &= not needs_search and (first.flags | second.flags) & (TIE_UNEXPLAINED | TIE_UNCONFIRMED) == 0
+        modelled[tie], gaps[tie] = BOTH_CLOSED if is_bounded else accepted, first.far_angle - second.angle
         for side in range(2):
-            slot_accepted[slots[side]] = accepted | NEEDS_SEARCH * needs_search
+            slot_accepted[slots[side]] = accepted | NEEDS_SEARCH * needs_search | IS_BOUNDED * is_bounded
             tie_components[tie, side] = slot_component[slots[side]]
     return tie_components, gaps, modelled
 
@@ -158,6 +164,8 @@ def apply_islands(
         end.report, end.change_age_us = record.report, record.change_age_us
         branch.accepted = slot_accepted[end.tie_slot] & ALL_HYPOTHESES
         branch.needs_search = slot_accepted[end.tie_slot] & NEEDS_SEARCH != 0
+        branch.is_bounded = slot_accepted[end.tie_slot] & IS_BOUNDED != 0
+        branch.is_unconfirmed |= record.flags & TIE_UNCONFIRMED != 0
         needs_search |= branch.needs_search
         is_woken |= record.flags & TIE_WAKES != 0
         if branch.plausible and end.report != end.assumed_report:
