@@ -231,8 +231,10 @@ CONFIRMATION_SIGMAS = 5.0
 """Fitted: in typical sensor sigmas. A less precise estimate of zero flow does not confirm an opening."""
 MAX_CONFIRMATION_DELAY_US = 2_350_000
 """Derived: the slowest flush takes 2 s, and its link and clock 350 ms more."""
-UNREPORTED_OPENING_RATIO = 0.2
-"""Derived: as HIDDEN_SHUNT_RATIO, for what the opening of a branch without a report would change."""
+MIN_LINK_SHARE = 0.1
+"""Fitted: where a branch's flow takes up less of a voltage mismatch, its opening is too large a change to linearize."""
+MAX_BOUNDED_FLOW_SIGMAS = 100.0
+"""Derived: in sensor sigmas, each about 1% of a flow. A flow that is less certain is undetermined."""
 UNEXPLAINED_SIGMAS = 6.5
 """Derived: above the 5 sigma that any explanation may leave, by the effect of granting other freedoms."""
 

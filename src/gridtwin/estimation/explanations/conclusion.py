@@ -16,6 +16,7 @@ from gridtwin.estimation.explanations.equations import ANY_POSITION, CLOSED_BRAN
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, KNOWN_CHANGE, Explanation, Hypothesis, Kind
 from gridtwin.estimation.explanations.model_errors import close_outer_loops, score_model_levels
+from gridtwin.estimation.explanations.openings import bound_openings
 from gridtwin.estimation.explanations.protection import measure_protection_variances
 from gridtwin.estimation.explanations.rivals import divide_rivals, measure_rival_variances
 from gridtwin.estimation.explanations.score import Analysis, Assumptions
@@ -61,6 +62,8 @@ class Conclusion:
     """Of the error that a further fault, which no residual would show, may cause in each estimate."""
     positions: ByteArray
     """For each end, the plausible hypotheses about its branch; 0 where the reports stand."""
+    is_bounded: BoolArray
+    """For each end, whether its branch keeps its equations although `positions` includes open ones."""
     reports: ByteArray
     """For each end, the reports of its branch's two ends to which `positions` applies."""
     corrections: RecordArray
@@ -107,6 +110,9 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         is_unexplained |= connections.is_misconnected
         free_connections(search, assumptions, np.flatnonzero(connections.is_misconnected))
         analysis = search.scorer.analyze(assumptions, search.scorer.solve(assumptions, analysis.fit.point))
+    analysis, is_bounded, opening_variances = yield from bound_openings(
+        search, analysis, suspected, positions, is_unexplained
+    )
 
     corrections = np.zeros(region.branch_count, CORRECTION_DTYPE)
     shunt_corrections, variances = np.zeros(region.bus_count, np.complex128), np.zeros_like(lasting)
@@ -122,6 +128,7 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         )
     protection_variances = yield from measure_protection_variances(search, analysis, is_near)
     protection_variances += yield from measure_rival_variances(search, rivals)
+    protection_variances += opening_variances
     has_missing_load = np.zeros(region.bus_count, np.bool_)
     has_missing_load[layout.constrained_buses[[item.subject for item in shared if item.kind == Kind.LOAD]]] = True
     has_missing_load[layout.constrained_buses] |= connections.is_balance_free[layout.constrained_buses]
@@ -158,6 +165,7 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         parameter_variances=select(variances, *published),
         protection_variances=select(protection_variances, *published),
         positions=select(positions, *branches),
+        is_bounded=select(is_bounded, *branches),
         reports=select(hypotheses.branch_ends["report"], *branches),
         corrections=select(corrections, *branches),
         shunt_corrections=select(shunt_corrections, *buses),

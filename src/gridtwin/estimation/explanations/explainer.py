@@ -359,6 +359,10 @@ class Explainer:
         ends, buses = self._tables.ends, self._tables.buses[: self._tables.own_count]
         own_ends = np.flatnonzero(ends["is_own"])
         self._tables.branches["plausible"][own_ends // 2] = conclusion.positions[own_ends]
+        is_bounded, branches = conclusion.is_bounded[own_ends], self._tables.branches
+        if (is_bounded & ~branches["may_be_bounded"][own_ends // 2]).any():
+            self.woken_areas |= conclusion.affected_areas - {self._area}
+        branches["may_be_bounded"][own_ends // 2] = is_bounded
         ends["assumed_report"].reshape(-1, 2)[own_ends // 2] = conclusion.reports[own_ends]
         buses["has_missing_load"] = conclusion.has_missing_load
 

@@ -52,6 +52,13 @@ _SCANNED = int(QuantityFlag.SCANNED)
 
 
 @compile_helper
+def is_presumed_closed(end: RecordArray) -> bool:
+    """A present report of an opening does not count, because a search decides whether to believe it."""
+    is_unchanged = end["opened_at_us"] == 0 or end["report"] == OPEN
+    return bool(end["has_been_closed"] and is_unchanged and not (end["is_doubted"] or end["may_be_cut"]))
+
+
+@compile_helper
 def _may_be_open(tables: Tables, index: int) -> bool:
     """Return whether the readings of its branch permit an open breaker at end `index`."""
     sent, received = get_measured_flow(tables, index & ~1), get_measured_flow(tables, index | 1)
@@ -130,7 +137,7 @@ def void_doubted_reports(tables: Tables, as_of_us: int, is_first: bool) -> None:
     ends, buses = tables.ends, tables.buses
     for end in ends:
         if end.report == CLOSED:
-            end.opened_at_us = 0
+            end.opened_at_us, end.has_been_closed = 0, True
         elif end.report == OPEN and end.opened_at_us == 0:
             end.opened_at_us = as_of_us - (end.change_age_us if end.change_age_us < NO_AGE_US or is_first else 0)
     for index in range(len(ends)):
