@@ -180,7 +180,7 @@ class Area:
         if is_live:
             expire_silent_gateways(tables, frame.gateway_age_us)
         self._is_live = is_live
-        reports.void_doubted_reports(tables, as_of_us, self._is_cold)
+        reports.void_doubted_reports(tables, frame.breakers, as_of_us, self._is_cold)
         cuts.void_possible_cuts(tables, tie_table, self._is_cold)
         steps.discount_hidden_steps(tables, tie_table, max(elapsed_us, 0))
         was_unresolved = self.explainer.is_unresolved

@@ -211,11 +211,3 @@ class Changes:
         )
         sigmas[elements, parts] = profile.scale * targets["reach"]
         return sigmas**2
-
-    def has_missed_change(self, is_selected: BoolArray) -> bool:
-        """Return whether none of the selected readings has stepped, although several next to them have."""
-        buses = self._region.element_bus
-        if (self._has_stepped & is_selected).any() or not is_selected.any():
-            return False
-        hop_counts = self._region.hop_counts[buses[is_selected.any(axis=1)]].min(axis=0)
-        return bool(np.count_nonzero(hop_counts[buses[self._has_stepped.any(axis=1)]] <= 2) > 1)

@@ -156,7 +156,7 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         len(own.readings),
     )
     return Conclusion(
-        explanation=search.best | {item for item in search.carried & suspected if item.kind in LASTING_KINDS},
+        explanation=search.best | {item for item in search.carried & suspected if item.kind in LASTING_KINDS} | hidden,
         needs_refresh=KNOWN_CHANGE in disturbances,
         shared=suspected,
         added_variances=select(lasting, *elements),
@@ -209,8 +209,16 @@ def _select_reports(
 
 
 def _find_hidden_faults(search: Search, shared: Explanation) -> Explanation:
-    """Return the faults of the model that were established earlier, and whose evidence is now in doubt itself."""
-    dropped = [item for item in search.carried - shared if item.kind in LASTING_KINDS]
+    """Return the lasting faults that were established earlier, and whose evidence is now in doubt itself.
+
+    A gateway that has reported past a change without showing it is frozen until it shows one.
+    """
+    dropped = [
+        item
+        for item in search.carried - shared
+        if item.kind in LASTING_KINDS
+        or (item.kind == Kind.FAILED_GATEWAY and search.hypotheses.has_reported_since_change(item.subject))
+    ]
     if not dropped:
         return frozenset()
     hop_counts = _count_hops(search, (item for item in shared if item.kind in (Kind.FAILED_GATEWAY, Kind.CHANGE)))
@@ -320,6 +328,9 @@ def _test_positions(search: Search, analysis: Analysis, branches: Int64Array, re
     is_checked = analysis.variances[links] < (parameters.VOLTAGE_PRIOR_SIGMA_PU / 3) ** 2
     is_linked = ~((analysis.residuals[links] ** 2 > limit * link_variances) & is_checked).any(axis=1)
     possible = is_zero.all(axis=1) + 2 * (is_charging[:, 0] & is_zero[:, 1]) + 4 * (is_charging[:, 1] & is_zero[:, 0])
+    # A line's charging is so small that any hidden fault nearby can fake it, so only its own readings prove it.
+    is_read = (analysis.weights[2 * region.bus_count + ends, 1] > 0) | is_zero
+    possible |= (possible > 0) & ~is_read.all(axis=1)
     # Power that flows shows a closed branch, and a mismatch of its voltages then only a wrong parameter.
     possible += BOTH_CLOSED * (is_linked | (possible == 0))
     agreeing = possible.copy()

@@ -62,7 +62,10 @@ END_DTYPE = np.dtype(
         ("change_age_us", "<i4"),
         ("gateway", "<i4"),  # Of the status; -1 for the model's status or a crew report.
         ("report", "u1"),
-        ("is_presumed_closed", "?"),  # It has been reported closed, and nothing else has been believed since.
+        (
+            "is_presumed_closed",
+            "?",
+        ),  # It was closed in the model or by a report, and nothing else has been believed since.
         ("is_late", "?"),
         ("is_aligned", "?"),  # `alignment` has accounted for what its operation did to the energized buses.
     ],

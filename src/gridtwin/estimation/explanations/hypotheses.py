@@ -186,7 +186,7 @@ class Hypotheses:
         return float(np.median(self.evidence.readings["age_us"][self.has_reading]))
 
     def has_missed_change(self, gateway: int) -> bool:
-        """Return whether several meters next to the gateway have stepped since any of its own did."""
+        """Return whether several meters near the gateway have stepped, by no known event, since its last change."""
         return np.unique(self._list_missed_steps(gateway) // 2).size > 1
 
     def has_reported_since_change(self, gateway: int) -> bool:
@@ -204,12 +204,16 @@ class Hypotheses:
         if not is_own.any():
             return np.zeros(0, np.int64)
         own_age_us = readings["step_age_us"][is_own & has_stepped].min(initial=NO_AGE_US)
+        ends = self.evidence.ends
+        own_age_us = ends["change_age_us"][ends["gateway"] == gateway].min(initial=own_age_us)
         # The cause of a scanned reading's step may be as old as the scan before it.
         is_scanned = (readings["confirmed_age_us"] == readings["age_us"]) & (readings["age_us"] > 0)
         cause_ages_us = np.where(is_scanned, readings["step_window_us"], readings["step_age_us"])
         is_later = (cause_ages_us < own_age_us - parameters.EVENT_SPREAD_US) | (own_age_us == NO_AGE_US)
         is_near = self.region.hop_counts[buses[is_own.any(axis=1)]].min(axis=0)[buses] <= parameters.CLUSTER_HOP_COUNT
-        return np.flatnonzero(has_stepped & self.has_reading & is_later & is_near[:, None])
+        return np.flatnonzero(
+            has_stepped & ~readings["is_step_explained"] & self.has_reading & is_later & is_near[:, None]
+        )
 
     def has_failure_signature(self, gateway: int) -> bool:
         """Return whether the gateway's own readings discredit it, or it was silent through a change."""

@@ -111,7 +111,7 @@ END_DTYPE = np.dtype(
         ("is_doubted", "?"),  # Its sensor says closed but may be stuck, so `report` is UNREPORTED.
         ("may_be_cut", "?"),  # Likewise, because it lies between live and dead buses.
         ("cut_evidence", "u1"),  # While it lies there, a code for what the readings say about its two buses.
-        ("has_been_closed", "?"),
+        ("has_been_closed", "?"),  # In the model, or by a report.
         ("is_own", "?"),
         # Closed at both ends: S = self_term * |V|^2 + mutual_term * V * conj(V_far).
         ("self_term", "c16"),

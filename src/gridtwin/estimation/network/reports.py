@@ -120,6 +120,12 @@ def _is_drop_explained(tables: Tables, index: int, bus_index: int, as_of_us: int
 
 
 @compile_helper
+def _has_opened_unreported(branch: RecordArray, end: RecordArray) -> bool:
+    """Return whether flows have shown the branch open, although `end` was closed at its last report."""
+    return bool(0 < branch["accepted"] < BOTH_CLOSED and end["has_been_closed"] and end["opened_at_us"] == 0)
+
+
+@compile_helper
 def _has_operated(tables: Tables, index: int) -> bool:
     """Return whether end `index` has reported anything new, or the far end has reclosed."""
     end, far_end = tables.ends[index], tables.ends[index ^ 1]
@@ -128,7 +134,7 @@ def _has_operated(tables: Tables, index: int) -> bool:
 
 
 @compile_allocating
-def void_doubted_reports(tables: Tables, as_of_us: int, is_first: bool) -> None:
+def void_doubted_reports(tables: Tables, breakers: RecordArray, as_of_us: int, is_first: bool) -> None:
     """Make UNREPORTED each report of a closed breaker that may have stuck while its branch opened.
 
     That is suspected when the far end opens, or when the flow ends for no reported reason, and until the readings show
@@ -138,6 +144,8 @@ def void_doubted_reports(tables: Tables, as_of_us: int, is_first: bool) -> None:
     for end in ends:
         if end.report == CLOSED:
             end.opened_at_us, end.has_been_closed = 0, True
+        elif end.report == UNREPORTED and end.breaker >= 0 and breakers[end.breaker].sensor_position == OPEN:
+            end.opened_at_us = max(end.opened_at_us, 1)  # An expired report.
         elif end.report == OPEN and end.opened_at_us == 0:
             end.opened_at_us = as_of_us - (end.change_age_us if end.change_age_us < NO_AGE_US or is_first else 0)
     for index in range(len(ends)):
@@ -156,6 +164,8 @@ def void_doubted_reports(tables: Tables, as_of_us: int, is_first: bool) -> None:
             is_suspected |= far_end.change_age_us < min(end.change_age_us, as_of_us - end.confirmed_at_us)
         elif buses[end.bus].energization == buses[end.far_bus].energization == DEAD:
             is_suspected = False
+        elif far_end.report == UNREPORTED and _has_opened_unreported(branch, far_end):
+            is_suspected = True
         elif _has_dropped(tables, near, since_us):  # What explains a drop may be reported after it.
             is_suspected = not _is_drop_explained(tables, near, widen_integer(end.bus), as_of_us)
             is_suspected &= not _is_drop_explained(tables, near, widen_integer(end.far_bus), as_of_us)

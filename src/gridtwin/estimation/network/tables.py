@@ -86,6 +86,7 @@ class TableBuilder:
     def _create_branches(self, branch_index: RecordArray, is_tie: RecordArray) -> tuple[RecordArray, RecordArray]:
         ends, branches = create_ends(self._system.grid.branches, self._system.grid.base_mva, branch_index, is_tie)
         branches["link_weight"] = self._min_voltage_sigma**-2
+        ends["has_been_closed"] = ends["report"] == layout.CLOSED
         ends["report"][self._has_breaker[branch_index]] = layout.UNREPORTED
         ends["tie_slot"] = self._boundary.end_slot[branch_index]
         ends["breaker"] = ends["current_element"] = -1

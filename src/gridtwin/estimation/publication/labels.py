@@ -60,11 +60,23 @@ def _write_value(target: RecordArray, value: float, sigma: float, label: int, re
 
 
 @compile_helper
+def _has_known_drop(tables: Tables, index: int) -> bool:
+    """Return whether a closed branch at bus `index` has a determined flow, so that its angle lacks only a reference."""
+    for position in range(tables.buses[index].incident_start, tables.buses[index].incident_stop):
+        end_index = tables.incident_ends[position]
+        first_row = 2 * (tables.flow_start + end_index)
+        is_known = is_determined(tables.rows[first_row]) and is_determined(tables.rows[first_row + 1])
+        if is_known and tables.ends[end_index].mode in (layout.MODE_SERIES, layout.MODE_SHORT):
+            return True
+    return False
+
+
+@compile_helper
 def _has_known_context(tables: Tables, index: int) -> bool:
     """Return whether the other row of the element, and the voltage at its bus, are determined."""
     element = index // 2
     if element < tables.injection_start:
-        return index % 2 == 0 or is_determined(tables.rows[index - 1])
+        return index % 2 == 0 or is_determined(tables.rows[index - 1]) or _has_known_drop(tables, element)
     bus = (
         element - tables.injection_start
         if element < tables.flow_start
