@@ -338,6 +338,7 @@ class Area:
         is_undecided, is_woken = ties.apply_islands(tables, island_table, self.components, tie_table, slot_accepted)
         if is_undecided or is_woken:
             self.explainer.request_search(Urgency.PROMPT if is_undecided else Urgency.DEFERRABLE)
+        self.explainer.release_bounded_branches()
         self._relaxation.restore_ties(tie_table)
         steps.discount_hidden_steps(tables, tie_table, -1)
         breakers.assign_modes(tables, False)

@@ -64,6 +64,8 @@ class Conclusion:
     """For each end, the plausible hypotheses about its branch; 0 where the reports stand."""
     is_bounded: BoolArray
     """For each end, whether its branch keeps its equations although `positions` includes open ones."""
+    opening_variances: FloatArray
+    """Like `protection_variances`, for the opening of such branches."""
     reports: ByteArray
     """For each end, the reports of its branch's two ends to which `positions` applies."""
     corrections: RecordArray
@@ -128,7 +130,6 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         )
     protection_variances = yield from measure_protection_variances(search, analysis, is_near)
     protection_variances += yield from measure_rival_variances(search, rivals)
-    protection_variances += opening_variances
     has_missing_load = np.zeros(region.bus_count, np.bool_)
     has_missing_load[layout.constrained_buses[[item.subject for item in shared if item.kind == Kind.LOAD]]] = True
     has_missing_load[layout.constrained_buses] |= connections.is_balance_free[layout.constrained_buses]
@@ -138,7 +139,8 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     for hypothesis in disturbances - {KNOWN_CHANGE}:
         is_affected[hypotheses.find_buses(hypothesis)] = True
     is_affected |= (variances > analysis.variances[: len(variances)] / 2)[: region.bus_count, 1]
-    is_affected[region.element_bus[(protection_variances > analysis.variances[: len(variances)]).any(axis=1)]] = True
+    is_widened = protection_variances + opening_variances > analysis.variances[: len(variances)]
+    is_affected[region.element_bus[is_widened.any(axis=1)]] = True
 
     def select(table: RecordArray, rows: Int64Array, own_rows: Int64Array, count: int) -> RecordArray:
         selected = np.zeros((count, *table.shape[1:]), table.dtype)
@@ -166,6 +168,7 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         protection_variances=select(protection_variances, *published),
         positions=select(positions, *branches),
         is_bounded=select(is_bounded, *branches),
+        opening_variances=select(opening_variances, *published),
         reports=select(hypotheses.branch_ends["report"], *branches),
         corrections=select(corrections, *branches),
         shunt_corrections=select(shunt_corrections, *buses),

@@ -117,7 +117,7 @@ class Explainer:
         self._local_doubts = self._extra_doubts = frozenset[int]()
         """Those of the smallest region's latest conclusion, and those that a larger one has added and kept."""
         self._request, self._idle_at_us, self._is_closed_off = Urgency.NONE, 0, False
-        self._awaits_reports = False
+        self._covers_openings = self._awaits_reports = False
         """Whether readings are discounted for a known change, by a conclusion that is not scored again."""
         self._as_of_us = self._concluded_as_of_us = self._refresh_at_us = 0
         self._attempts_since_conclusion = self._attempts_since_conflict = NO_AGE_US
@@ -363,8 +363,15 @@ class Explainer:
         if (is_bounded & ~branches["may_be_bounded"][own_ends // 2]).any():
             self.woken_areas |= conclusion.affected_areas - {self._area}
         branches["may_be_bounded"][own_ends // 2] = is_bounded
+        self._covers_openings = bool(conclusion.positions.any() and conclusion.opening_variances.any())
         ends["assumed_report"].reshape(-1, 2)[own_ends // 2] = conclusion.reports[own_ends]
         buses["has_missing_load"] = conclusion.has_missing_load
+
+    def release_bounded_branches(self) -> None:
+        """Stop covering unreported openings as soon as every branch that lacked a report has one."""
+        if self._covers_openings and self.conclusion is not None and not self._tables.branches["plausible"].any():
+            self._write_column("protection_variance", self.conclusion.protection_variances)
+            self._covers_openings = False
 
     def _adopt_alignment(self, alignment: Alignment | None) -> None:
         for name in SHIFT_FIELDS:
@@ -406,7 +413,7 @@ class Explainer:
             "added_variance": conclusion.added_variances,
             "obsolete_variance": conclusion.obsolete_variances,
             "parameter_variance": conclusion.parameter_variances,
-            "protection_variance": conclusion.protection_variances,
+            "protection_variance": conclusion.protection_variances + conclusion.opening_variances,
             "is_rejected": conclusion.is_rejected,
         }
         for name, values in columns.items():
