@@ -49,7 +49,7 @@ def apply_model(
             typer.echo(f"No difference from the active model {previous.content_hash}")
             return
         typer.echo("\n".join(format_differences(differences)))
-        if ended_overrides := await describe_ended_overrides(context, previous, system):
+        if ended_overrides := await rollout.retry_request(lambda: describe_ended_overrides(context, previous, system)):
             typer.echo("\n".join([f"overrides: {len(ended_overrides)} end", *ended_overrides]))
         if dry_run:
             typer.echo("Dry run: the model is valid, and nothing was changed")
@@ -59,7 +59,7 @@ def apply_model(
                 f"the change would end {len(ended_overrides)} overrides, so nothing was changed; tell their authors, "
                 "pass --end-overrides, and have those that still hold entered again"
             )
-        await cluster.registry.refresh_if_changed(cluster.store)
+        await rollout.retry_request(lambda: cluster.registry.refresh_if_changed(cluster.store))
         activation = await rollout.apply_model(base, system)
         typer.echo(f"Model {system.content_hash} is active from version {activation.first_version}")
         _add_gateway_profiles(config_path, cluster, previous, system)

@@ -3,7 +3,8 @@
 import asyncio
 import time
 import types
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.model.storage import encode_system
@@ -20,6 +21,8 @@ FOLLOW_TIMEOUT_S = 5.0
 AWAITED_ROLES = ("log", "worker", "api")
 """The other roles load a model when they first need it, and no version waits for them."""
 
+Result = TypeVar("Result")
+
 
 class ModelRollout:
     """Nothing changes until the sequencer commits a version with the new model, so it may be interrupted anywhere."""
@@ -32,23 +35,36 @@ class ModelRollout:
         self._progress: dict[NodeConfig, str] = {}
         """The last answer of each node: "preparing", "prepared" or "unreachable"."""
 
+    async def retry_request(self, send_request: Callable[[], Awaitable[Result]]) -> Result:
+        """Repeat `send_request` for up to `timeout_s` while it is unavailable, as during a failover."""
+        deadline_s = time.monotonic() + self._timeout_s
+        while True:
+            try:
+                return await send_request()
+            except UnavailableError:
+                if time.monotonic() > deadline_s:
+                    raise
+            await asyncio.sleep(POLL_INTERVAL_S)
+
     async def read_active_model(self) -> tuple[Manifest, System]:
         """Wait until the newest version names a stored model, which takes a new cluster a few seconds."""
-        deadline_s = time.monotonic() + self._timeout_s
-        while (manifest := await self._context.models.read_head()) is None or manifest.activation is None:
-            if time.monotonic() > deadline_s:
+
+        async def read_model() -> tuple[Manifest, System]:
+            if (manifest := await self._context.models.read_head()) is None or manifest.activation is None:
                 raise UnavailableError(
                     f"no version has named a stored model within timeout_s={self._timeout_s:g}; expected a running "
                     "cluster whose sequencers have been upgraded"
                 )
-            await asyncio.sleep(POLL_INTERVAL_S)
-        return manifest, await self._context.models.load_model(manifest)
+            return manifest, await self._context.models.load_model(manifest)
+
+        return await self.retry_request(read_model)
 
     async def apply_model(self, base: Manifest, system: System) -> Activation:
         """Make `system`, a successor of the model of `base`, the active model."""
         models = self._context.models
         description, chunks = await asyncio.to_thread(encode_system, system)
-        record = await models.store.put_model(description, b"".join(chunks), await models.list_activations(base))
+        earlier = await self.retry_request(lambda: models.list_activations(base))
+        record = await self.retry_request(lambda: models.store.put_model(description, b"".join(chunks), earlier))
         change = ModelChange(system.content_hash, record, base.activation)
         self._report_progress(f"Stored model {system.content_hash}; {len(self._nodes)} nodes are preparing it")
         requests = [asyncio.create_task(self._request_preparation(node, change)) for node in self._nodes]

@@ -65,6 +65,8 @@ class HeadWriter:
             # `metadata restore` found only the backup's versions in the log. Its term is the time in milliseconds.
             head = replace(head, skipped_version=max(head.skipped_version, head.term))
         await self._swap_head(replace(head, term=head.term + 1))
+        if head.manifest is not None:
+            self._store_manifest()
 
     async def _compare_with_log(self) -> None:
         """Raise an error if the head is behind the log. Such a head is deleted, so that nothing builds on the store."""
