@@ -101,7 +101,10 @@ class Pipeline:
         versions = [self._find_version_as_of(time_us + offset_us) for offset_us in VERSION_OFFSETS_US]
         estimate = PastEstimate(self._system, time_us, self._build_past_frames(time_us), versions)
         latest = self._find_version_as_of(math.inf) if estimate.needs_lag_variances else None
-        state = estimate.compute_state(self._build_past_frames(time_us - EARLIER_FRAME_AGE_US), latest)
+        earlier_frames = (
+            self._build_past_frames(time_us - EARLIER_FRAME_AGE_US) if estimate.needs_earlier_frames else {}
+        )
+        state = estimate.compute_state(earlier_frames, latest)
         answer = encode_areas(self._system, state)
         pairs = zip(answer.keyframes, answer.deltas, strict=True)
         return concatenate_states([decode_state(decode_keyframe(keyframe), delta) for keyframe, delta in pairs])

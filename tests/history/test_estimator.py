@@ -84,6 +84,7 @@ def test_an_area_whose_search_exceeds_the_budget_is_unknown_or_keeps_its_version
     base = create_estimate(case).compute_state({})
     assert np.isfinite(base.buses["value"][:, 0]).all()
     monkeypatch.setattr("gridtwin.history.estimator.SOLVE_COUNT", 1)
+    monkeypatch.setattr("gridtwin.history.estimator.SOLVES_PER_REQUIRED_BUS", 0)
     state = create_estimate(case).compute_state({})
     assert state.branches["label"][BRANCH, 0] == Label.UNKNOWN
     assert state.branches["label"].any()
@@ -182,3 +183,17 @@ def test_an_estimate_in_a_gap_between_versions_is_tested_against_them(small_syst
     other.branches["value"][BRANCH, 0] += 100.0
     state = create_estimate(case, [None, *create_versions(case, other)[1:]]).compute_state({})
     assert state.branches["sigma"][BRANCH, 0] == pytest.approx(100 / np.sqrt(12), rel=0.05)
+
+
+def test_a_single_old_reading_is_estimated_in_an_excerpt(small_system, small_budget):
+    case = create_case(small_system)
+    frames, quantities = dict(enumerate(case.get_frames())), small_system.quantities
+    voltage_pu = frames[0].quantities["value"][0]
+    for frame in frames.values():
+        frame.quantities["value"], frame.breakers["evidence"], frame.breakers["sensor_position"] = np.nan, 0, 0
+    frames[0].quantities["value"][0] = voltage_pu
+    estimate = PastEstimate(small_system, case.as_of_us, frames, [None])
+    assert len(estimate.areas) < small_system.partition.area_count
+    voltages = estimate.compute_state({}).buses[:, 0]
+    assert np.flatnonzero(voltages["label"]).tolist() == [quantities.element_index[0]]
+    assert np.nanmax(voltages["value"]) == pytest.approx(voltage_pu, abs=1e-4)

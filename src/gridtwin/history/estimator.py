@@ -20,7 +20,7 @@ from gridtwin.model.frame import Frame
 from gridtwin.model.grid import get_end_buses
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.settings import find_setting_starts
-from gridtwin.model.state import State, create_unknown_state
+from gridtwin.model.state import Reason, State, create_unknown_state
 from gridtwin.model.system import System
 from gridtwin.runtime.process import release_freed_memory
 from gridtwin.versions.codec import encode_delta, encode_keyframe
@@ -35,8 +35,12 @@ SETTLING_US = 1_800_000
 """Fitted: versions up to this long after the past time may all share its error."""
 INFLUENCE_HOP_COUNT = 3
 """Fitted: a reading determines no value that is further away."""
-SOLVE_COUNT = 600
-"""Fitted: the solves of one past state's searches. An area whose search has not ended by then has no estimate."""
+MIN_OUTAGE_BUS_COUNT = 50
+"""Fitted: fewer buses with unseen readings are those of a few slow gateways."""
+SOLVE_COUNT = 800
+SOLVES_PER_REQUIRED_BUS = 0.15
+"""Fitted: the solves, of about 0.3 ms, of one past state's searches. An area whose search has not ended by then has no
+estimate."""
 
 
 @dataclass(frozen=True)
@@ -70,7 +74,7 @@ class EstimatorCache:
 class PastEstimate:
     """The last version before `time_us`, estimated again around the readings that it does not reflect.
 
-    Without such a version, the whole grid is estimated. The result depends only on the arguments.
+    Without such a version, every bus with a reading is estimated. The result depends only on the arguments.
     """
 
     def __init__(
@@ -85,44 +89,38 @@ class PastEstimate:
         self._system, self._time_us, self._frames = system, time_us, frames
         self._cache = cache or EstimatorCache()
         base = versions[0]
-        self._base = base if base is not None and time_us - base.as_of_us <= MAX_BASE_AGE_US else None
+        self._has_base = base is not None and time_us - base.as_of_us <= MAX_BASE_AGE_US
+        self._base = base if base is not None and self._has_base else Version(time_us, _create_empty_state(system))
         states = {item.as_of_us - time_us: item.state for item in versions[1:] if item is not None}
         self._surroundings = surroundings = Surroundings(
             [state for offset_us, state in states.items() if -MAX_READING_AGE_US <= offset_us < 0],
             [state for offset_us, state in states.items() if offset_us > 0],
             max(states, default=0) >= SETTLING_US,
         )
-        row_counts = len(system.grid.buses), len(system.grid.branches), len(system.breakers)
-        self._innovations = innovations = Innovations(
-            system, frames, create_unknown_state(*row_counts) if self._base is None else self._base.state
-        )
+        self._innovations = innovations = Innovations(system, frames, self._base.state)
         self._is_unseen = innovations.find_unseen_buses(surroundings)
         self._is_changed = innovations.find_changed_buses(surroundings.later)
-        is_required = self._is_unseen | (self._base is None)
-        self._excerpt = Excerpt(system, innovations.select_buses(is_required, self._is_changed))
-
-    @property
-    def areas(self) -> list[int]:
-        """The areas whose earlier frames `compute_state` needs."""
-        return self._excerpt.areas
+        is_required = self._is_unseen if self._has_base else innovations.find_reporting_buses()
+        self._excerpt = excerpt = Excerpt(system, innovations.select_buses(is_required, self._is_changed))
+        self._solve_count = SOLVE_COUNT + SOLVES_PER_REQUIRED_BUS * int(is_required.sum())
+        self.areas = excerpt.areas
+        """The areas of which a part is estimated."""
+        self.needs_earlier_frames = excerpt.is_whole or bool(is_required.sum() >= MIN_OUTAGE_BUS_COUNT)
+        """Elsewhere they gain too little for a second scan of the log, because the base has seen the earlier steps."""
 
     @property
     def needs_lag_variances(self) -> bool:
         """Whether the base knew too little of the grid to supply them, as during an outage."""
-        return self._base is None or bool(np.isfinite(self._base.state.buses["sigma"][:, 0]).mean() < 0.5)
+        return bool(np.isfinite(self._base.state.buses["sigma"][:, 0]).mean() < 0.5)
 
     def compute_state(self, earlier_frames: Mapping[int, Frame], latest: Version | None = None) -> State:
         """Return the whole grid's state.
 
         Args:
-            earlier_frames: From EARLIER_FRAME_AGE_US before. They show which sensors have stepped or are frozen.
+            earlier_frames: From EARLIER_FRAME_AGE_US before, if `needs_earlier_frames`. They show steps and repeats.
             latest: Another version, if `needs_lag_variances`.
         """
-        if self._base is None:
-            state = self._estimate_excerpt(earlier_frames, None, latest)[0]
-            is_revised = np.ones(len(state.buses), np.bool_)
-        else:
-            state, is_revised = self._revise_base(self._base, earlier_frames, latest)
+        state, is_revised = self._revise_base(earlier_frames, latest)
         is_exempt, is_obsolete = (
             dilate_maxima(get_end_buses(self._system.grid), mask, INFLUENCE_HOP_COUNT)
             for mask in (self._is_unseen, self._is_changed & ~is_revised)
@@ -132,11 +130,9 @@ class PastEstimate:
         )
         return state
 
-    def _revise_base(
-        self, version: Version, earlier_frames: Mapping[int, Frame], latest: Version | None
-    ) -> tuple[State, BoolArray]:
+    def _revise_base(self, earlier_frames: Mapping[int, Frame], latest: Version | None) -> tuple[State, BoolArray]:
         """Return the whole state, and the buses that have a new estimate in it."""
-        excerpt, state = self._excerpt, self._innovations.advance_base(self._time_us - version.as_of_us)
+        excerpt, state = self._excerpt, self._innovations.advance_base(self._time_us - self._base.as_of_us)
         is_revised = np.zeros(len(state.buses), np.bool_)
         if not excerpt.areas:
             return state, is_revised
@@ -144,19 +140,19 @@ class PastEstimate:
         estimate, has_failed = self._estimate_excerpt(earlier_frames, base, latest)
         state.buses[excerpt.buses], state.branches[excerpt.branches] = estimate.buses, estimate.branches
         is_newer = self._innovations.find_revised_buses(state)[excerpt.buses]
-        is_obsolete = (self._is_changed | self._is_unseen)[excerpt.buses]
+        is_obsolete = (self._is_changed | self._is_unseen | (not self._has_base))[excerpt.buses]
         masks = merge_states(excerpt.system, estimate, base, is_obsolete, is_newer, excerpt.is_edge | has_failed)
         is_revised[excerpt.buses] = masks[0]
         return excerpt.insert_state(state, estimate, *masks), is_revised
 
     def _estimate_excerpt(
-        self, earlier_frames: Mapping[int, Frame], base: State | None, latest: Version | None
+        self, earlier_frames: Mapping[int, Frame], base: State, latest: Version | None
     ) -> tuple[State, BoolArray]:
         """Return the estimate, and the buses that it leaves unknown because their search has not ended."""
         excerpt, system = self._excerpt, self._excerpt.system
         estimator = self._cache.get_estimator(system) if excerpt.is_whole else Estimator(system, is_exact=False)
-        estimator.max_offline_solve_count = SOLVE_COUNT
-        for area, state in enumerate(() if base is None else split_state(system, base)):
+        estimator.max_offline_solve_count = self._solve_count
+        for area, state in enumerate(split_state(system, base)):
             estimator.get_area(area).load_start(state)
         estimator.record_earlier_frames(self._time_us - EARLIER_FRAME_AGE_US, excerpt.select_frames(earlier_frames))
         frames = excerpt.select_frames(self._frames)
@@ -170,11 +166,18 @@ class PastEstimate:
         estimate.buses[has_failed] = estimate.branches[is_branch_failed] = UNKNOWN_CELL
         withhold_rows(estimate.energized, has_failed)
         withhold_rows(estimate.breakers, is_branch_failed[system.breakers.branch_index])
-        if (lagging := base if latest is None else excerpt.select_state(latest.state)) is not None:
-            add_lag_variances(estimate, lagging)
-        if base is not None and not excerpt.is_whole:
+        add_lag_variances(estimate, base if latest is None else excerpt.select_state(latest.state))
+        if not excerpt.is_whole:
             align_angles(system, estimate, base)
         return estimate, has_failed
+
+
+def _create_empty_state(system: System) -> State:
+    """Return the state of a time without any reading."""
+    state = create_unknown_state(len(system.grid.buses), len(system.grid.branches), len(system.breakers))
+    state.buses["reason"] = state.branches["reason"] = state.energized["reason"] = Reason.UNOBSERVABLE
+    state.breakers["reason"] = Reason.NO_EVIDENCE
+    return state
 
 
 def encode_areas(system: System, whole: State) -> EncodedAreas:

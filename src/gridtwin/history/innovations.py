@@ -28,9 +28,9 @@ from gridtwin.model.validation import find_element_buses, find_home_buses
 
 HALO_HOP_COUNT = 5
 """Fitted: an estimate of the buses within this many branches agrees with the whole grid's well inside its edge."""
-MAX_OPTIONAL_COST = 5_000
+MAX_OPTIONAL_COST = 3_000
 AREA_COST = 60
-"""Fitted: in buses. An estimate of that size takes about 0.3 core-seconds."""
+"""Fitted: in buses. An estimate of that size takes about 0.2 core-seconds."""
 MAX_EXCERPT_SHARE = 0.4
 """Fitted: a larger excerpt takes longer to build than the whole grid's estimator, which is kept, takes to run."""
 CHANGE_SIGMAS = 6.0
@@ -163,6 +163,10 @@ class Innovations:
         state.branches[rows, BRANCH_COLUMNS.index("loading_percent")] = lost_cell
         return state
 
+    def find_reporting_buses(self) -> BoolArray:
+        """Return the buses with a reading or a report that `base` does not reflect."""
+        return self._is_certain | self._mark_buses(np.r_[self._readings.bus, self._breaker_bus[self._is_report_new]])
+
     def find_unseen_buses(self, versions: Surroundings) -> BoolArray:
         """Return the buses whose gateway `base` and an adjacent version lacked, or with a position that none had."""
 
@@ -199,7 +203,7 @@ class Innovations:
     def select_buses(self, is_required: BoolArray, is_changed: BoolArray) -> BoolArray:
         """Return the surroundings of `is_required` and, within MAX_OPTIONAL_COST, of the largest other innovations."""
         partition, priorities = self._system.partition, np.zeros(len(is_required))
-        if is_required.all() or len(is_required) + AREA_COST * partition.area_count <= MAX_OPTIONAL_COST:
+        if len(is_required) + AREA_COST * partition.area_count <= MAX_OPTIONAL_COST:
             return np.ones(len(is_required), np.bool_)
         cells = self._readings.get_cells(self._base)
         scores = np.nan_to_num(self._readings.compute_scores(cells)) + _LACKS_READING[cells["reason"]] * CHANGE_SIGMAS

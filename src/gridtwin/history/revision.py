@@ -107,7 +107,13 @@ def merge_states(
         ("branches", is_branch_kept),
         ("breakers", is_breaker_kept),
     ):
-        getattr(estimate, name)[~mask] = getattr(base, name)[~mask]
+        new, old = getattr(estimate, name), getattr(base, name)
+        # Where an estimate has failed, that is the reason for what `base` lacked.
+        has_failed = (
+            (old["label"] == Label.UNKNOWN) & (new["label"] == Label.UNKNOWN) & (new["reason"] == Reason.CONTRADICTED)
+        )
+        new[~mask] = old[~mask]
+        new["reason"][has_failed] = Reason.CONTRADICTED
     estimate.branches[is_seam & is_rigid] = UNKNOWN_CELL
     injections = estimate.buses[:, 2:]
     for part in range(2):

@@ -117,8 +117,9 @@ class PastStates:
                 self._read_versions(system, manifest, time_us),
             )
             estimate = await self._run_in_thread(PastEstimate, system, time_us, frames, versions, self._estimators)
+            earlier_areas = estimate.areas if estimate.needs_earlier_frames else []
             earlier_frames, latest = await asyncio.gather(
-                self._fetch_frames(system, manifest, time_us - EARLIER_FRAME_AGE_US, estimate.areas),
+                self._fetch_frames(system, manifest, time_us - EARLIER_FRAME_AGE_US, earlier_areas),
                 self._read_version(manifest, system) if estimate.needs_lag_variances else asyncio.sleep(0),
             )
             times_s.append(time.monotonic())
