@@ -140,15 +140,31 @@ class ChangeProfile(NamedTuple):
     trusts_silence: bool
     """A sensor without a declared scan period would have reported the change, unless its gateway is behind."""
     has_lone_steps: bool
+    shift_factor: float = 0.0
+    """The variance that an event of `alignment` has left in a reading grows by this multiple of itself."""
 
 
 EVENT_SPREAD_US = 340_000
 """Derived: the reports of one event spread over 300 ms, and clocks are tens of milliseconds off."""
 CHANGE_PROFILES = (
     ChangeProfile(0.0, 0.0, 1.0, 0.7, 0, is_one_event=True, trusts_silence=True, has_lone_steps=False),
-    ChangeProfile(8.0, 1.4, 1.5, 0.85, 0, is_one_event=False, trusts_silence=True, has_lone_steps=False),
-    ChangeProfile(14.0, 1.7, 1.2, 0.75, 0, is_one_event=True, trusts_silence=False, has_lone_steps=False),
-    ChangeProfile(30.0, 2.2, 2.5, 0.9, EVENT_SPREAD_US, is_one_event=False, trusts_silence=False, has_lone_steps=True),
+    ChangeProfile(
+        8.0, 1.4, 1.5, 0.85, 0, is_one_event=False, trusts_silence=True, has_lone_steps=False, shift_factor=15
+    ),
+    ChangeProfile(
+        14.0, 1.7, 1.2, 0.75, 0, is_one_event=True, trusts_silence=False, has_lone_steps=False, shift_factor=15
+    ),
+    ChangeProfile(
+        30.0,
+        2.2,
+        2.5,
+        0.9,
+        EVENT_SPREAD_US,
+        is_one_event=False,
+        trusts_silence=False,
+        has_lone_steps=True,
+        shift_factor=100,
+    ),
 )
 """Fitted. The first concerns only readings that cannot have shown the change, so every explanation contains it."""
 COMPARABLE_RATIO = 0.15

@@ -7,19 +7,21 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, RecordArray
 from gridtwin.estimation.alignment import parameters
-from gridtwin.estimation.alignment.events import Event, EventFit, Operation
+from gridtwin.estimation.alignment.events import EventFit, FitMemory, Operation
 from gridtwin.estimation.alignment.observations import ROW_DTYPE, STEP_DTYPE
 from gridtwin.estimation.alignment.sensitivities import CURRENT, VOLTAGE, Sensitivities, Surroundings
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
 from gridtwin.estimation.measurements.readings import MIN_VOLTAGE_PU
 from gridtwin.estimation.network.layout import DOUBT_DTYPE, OPEN
-from gridtwin.estimation.parameters import EVENT_SPREAD_US
+from gridtwin.estimation.parameters import EVENT_SPREAD_US, STEP_MEMORY_US
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.system import System
 
-SHIFT_FIELDS = ("shift", "shift_variance", "aligned_value", "event_age_us")
+SHIFT_FIELDS = ("shift", "shift_variance", "aligned_value", "is_step_open", "event_age_us")
 SHIFT_DTYPE = np.dtype([(name, DOUBT_DTYPE[name]) for name in SHIFT_FIELDS])
+
+OPERATION_DTYPE = np.dtype([("branch", "i8"), ("time_us", "i8"), ("size", "f8")])
 
 
 class Alignment(NamedTuple):
@@ -96,10 +98,11 @@ class Aligner:
         self._is_slow = {area: self.has_slow_sensors}
         self._network: Surroundings | None = None
         self._model: Sensitivities | None = None
-        self._events: list[Event] = []
+        self._memory = FitMemory()
+        self._operations = np.zeros(0, OPERATION_DTYPE)
 
     def forget_events(self) -> None:
-        self._model, self._events = None, []
+        self._model, self._memory, self._operations = None, FitMemory(), self._operations[:0]
 
     def start_alignment(
         self, region: Region, evidence: Evidence, area_evidence: Mapping[int, Evidence], as_of_us: int
@@ -128,9 +131,11 @@ class Aligner:
     ) -> Generator[None, None, Alignment]:
         readings, source = evidence.readings, region.own
         if self._network is None or self._network.bus_count != region.bus_count:
-            self._network, self._model, self._events = Surroundings(self._regions, region), None, []
+            self._network = Surroundings(self._regions, region)
+            self.forget_events()
             yield
-        is_closed, is_live = self._find_live_part(self._network, evidence, region_steps)
+        operations = self._update_operations(self._network, evidence, as_of_us)
+        is_closed, is_live = self._find_live_part(self._network, evidence, region_steps, operations)
         if self._model is None or not self._model.has_topology(is_closed, is_live):
             model = Sensitivities(region, self._network, evidence, is_closed, is_live)
             yield from model.compute_responses(evidence)
@@ -140,9 +145,8 @@ class Aligner:
         rows = _create_rows(model, readings[model.elements].ravel(), is_usable[model.elements].repeat(2), as_of_us)
         steps = _create_steps(model, rows, region_steps, as_of_us)
         fit = EventFit(model, rows, steps, as_of_us)
-        previous = [event for event in self._events if event.times_us[-1] <= as_of_us]
-        yield from fit.run(self._list_operations(self._network, evidence, is_live, as_of_us), previous)
-        self._events = fit.events
+        yield from fit.run(operations, self._memory)
+        self._memory = fit.create_memory()
 
         table, results = np.zeros(readings.shape, SHIFT_DTYPE), rows.reshape(-1, 2)
         table["shift"][model.elements], table["shift_variance"][model.elements] = results["shift"], results["variance"]
@@ -150,12 +154,15 @@ class Aligner:
         table["event_age_us"][model.elements] = np.minimum(ages_us, NO_AGE_US)
         readings["change_variance"][model.elements] = results["ambiguity"]
         table["aligned_value"] = readings["value"] = readings["value"] + table["shift"]
+        readings["shift_variance"] = table["shift_variance"]
         readings["variance"] += table["shift_variance"]
         readings["is_switched"], evidence.ends["is_aligned"] = ~is_usable[:, None], True
         is_open = ~steps["is_explained"] & (region_steps["end_age_us"] < oldest_us)
-        is_explained = is_usable.repeat(2)
-        is_explained[region_steps["row"][is_open]] = False
-        readings["is_step_explained"] = is_explained.reshape(-1, 2)
+        sizes = np.zeros(readings.size)
+        np.maximum.at(sizes, region_steps["row"][is_open], np.abs(steps["observation"]["change"][is_open]))
+        readings["open_step_size"][is_usable] = sizes.reshape(-1, 2)[is_usable]
+        is_open |= ~steps["is_explained"] & self._memory.is_refuted
+        table["is_step_open"].flat[region_steps["row"][is_open]] = True
         shifts[source.source_elements] = table[source.elements]
         surprised = model.elements[np.flatnonzero(fit.is_surprising & (rows["variance"] > 0)) // 2]
         return Alignment(
@@ -163,34 +170,48 @@ class Aligner:
         )
 
     @staticmethod
-    def _find_live_part(network: Surroundings, evidence: Evidence, steps: RecordArray) -> tuple[BoolArray, BoolArray]:
+    def _find_live_part(
+        network: Surroundings, evidence: Evidence, steps: RecordArray, operations: list[Operation]
+    ) -> tuple[BoolArray, BoolArray]:
         """Return the closed branches, and the nodes that have been energized throughout, as far as readings show."""
-        reports, ages_us = (evidence.ends[name][network.branch_ends] for name in ("report", "change_age_us"))
-        is_closed, is_steady = np.ones((2, len(network.end_node)), np.bool_)
-        is_closed[: len(reports)], is_steady[: len(reports)] = (
-            (reports != OPEN).all(axis=1),
-            (ages_us == NO_AGE_US).all(axis=1),
-        )
+        is_closed = np.ones(len(network.end_node), np.bool_)
+        is_closed[: len(network.branch_ends)] = (evidence.ends["report"][network.branch_ends] != OPEN).all(axis=1)
+        is_steady = is_closed.copy()
+        is_steady[[branch for operation in operations for branch in operation.branches]] = False
         voltages, is_dead = evidence.readings[: network.bus_count, 1], np.zeros(network.node_count, np.bool_)
         is_dead[: len(voltages)] = (
             (voltages["value"] < MIN_VOLTAGE_PU) & np.isfinite(voltages["variance"]) & ~voltages["is_zero"]
         )
         is_collapse = (steps["row"] < 2 * len(voltages)) & (np.abs(steps["change"]) > parameters.COLLAPSE_PU)
         is_dead[steps["row"][is_collapse & ~steps["is_suspect"]] // 2] = True
-        return is_closed, network.find_supplied_nodes(is_closed & is_steady, is_dead)
+        return is_closed, network.find_supplied_nodes(is_steady, is_dead)
 
-    @staticmethod
-    def _list_operations(
-        network: Surroundings, evidence: Evidence, is_live: BoolArray, as_of_us: int
-    ) -> list[Operation]:
-        """Group the reported operations of the branches with a live end by time."""
+    def _update_operations(self, network: Surroundings, evidence: Evidence, as_of_us: int) -> list[Operation]:
+        """Add the reported operations to those that frames no longer show, and return all in simultaneous groups."""
         ages_us, flows = (evidence.ends[name][network.branch_ends] for name in ("change_age_us", "switched_flow"))
-        has_operated = (ages_us < NO_AGE_US) & is_live[network.end_node[: len(ages_us)]].any(axis=1, keepdims=True)
-        ages_us, sizes = np.where(has_operated, ages_us, -1).max(axis=1), (flows * has_operated).max(axis=1)
-        operations, remaining = [], np.flatnonzero(ages_us >= 0)
+        ages_us = np.where(ages_us < NO_AGE_US, ages_us, -1).max(axis=1)
+        branches = np.flatnonzero(ages_us >= 0)
+        new = np.zeros(len(branches), OPERATION_DTYPE)
+        new["branch"], new["time_us"] = branches, np.int64(as_of_us) - ages_us[branches]
+        new["size"] = flows[branches].max(axis=1)
+        known = self._operations[np.abs(as_of_us - self._operations["time_us"]) < STEP_MEMORY_US]
+        is_known = (new["branch"] == known["branch"][:, None]) & (
+            new["time_us"] < known["time_us"][:, None] + 2 * EVENT_SPREAD_US
+        )
+        self._operations = remaining = np.concatenate([known, new[~is_known.any(axis=0)]])
+        operations: list[Operation] = []
         while len(remaining):
-            age_us = int(ages_us[remaining].max())
-            is_member = ages_us[remaining] > age_us - EVENT_SPREAD_US
+            time_us = int(remaining["time_us"].min())
+            is_member = remaining["time_us"] < time_us + EVENT_SPREAD_US + parameters.CLOCK_TOLERANCE_US
             members, remaining = remaining[is_member], remaining[~is_member]
-            operations.append(Operation(tuple(members.tolist()), sizes[members], as_of_us - age_us))
+            members = members[np.argsort(members["branch"], kind="stable")]
+            operation = Operation(tuple(members["branch"].tolist()), members["size"], time_us)
+            # A reading from before an opening describes the grid again once the same branches have reclosed.
+            if earlier := [item for item in operations if item.branches == operation.branches and not item.since_us]:
+                operations = [item for item in operations if item is not earlier[-1]]
+                sizes = np.maximum(operation.sizes, earlier[-1].sizes)
+                operation = operation._replace(
+                    sizes=sizes, since_us=earlier[-1].time_us - parameters.CLOCK_TOLERANCE_US
+                )
+            operations.append(operation)
         return operations

@@ -7,6 +7,7 @@ but a fault. A reading is advanced by the mixture's mean, and gains its variance
 
 from collections.abc import Generator
 from dataclasses import dataclass, replace
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -18,6 +19,8 @@ from gridtwin.estimation.alignment.likelihood import Fits
 from gridtwin.estimation.alignment.observations import apply_event, create_observations, score_times
 from gridtwin.estimation.alignment.sensitivities import CURRENT, Sensitivities
 from gridtwin.estimation.parameters import EVENT_SPREAD_US, MARGIN, RIVAL_SIGMAS, STEP_SIGMAS
+
+KEPT_BATCH_SIZE = 16
 
 
 class Candidates(NamedTuple):
@@ -34,10 +37,21 @@ class Operation(NamedTuple):
     sizes: FloatArray
     time_us: int
     """Of the earliest report."""
+    since_us: int = 0
+    """The time of the operation that this one reverts; 0 without one."""
 
     @property
     def window_us(self) -> tuple[int, int]:
         return self.time_us - EVENT_SPREAD_US, self.time_us + parameters.CLOCK_TOLERANCE_US
+
+    def replaces(self, event: "Event") -> bool:
+        is_reverted = self.since_us > 0 and event.overlaps(
+            self.since_us - EVENT_SPREAD_US, self.since_us + EVENT_SPREAD_US
+        )
+        return is_reverted or event.overlaps(*self.window_us)
+
+    def is_among(self, events: "list[Event]") -> bool:
+        return any(event.branches == self.branches and event.overlaps(*self.window_us) for event in events)
 
 
 @dataclass(frozen=True)
@@ -49,12 +63,31 @@ class Event:
     probability: float
     gain: float
     """What the event takes off the misfit."""
+    checked_us: int
+    row: int
+    """That of its largest effect."""
     branches: tuple[int, ...] = ()
     """Those of its reported operation."""
+    since_us: int = 0
+    """The time of the opposite event that this one reverts; 0 without one."""
 
-    @property
+    @cached_property
     def time_us(self) -> int:
         return int(self.times_us[np.argmax(self.time_shares)])
+
+    def overlaps(self, start_us: int, end_us: int) -> bool:
+        return bool(start_us <= self.times_us[-1] and self.times_us[0] <= end_us)
+
+
+class FitMemory(NamedTuple):
+    """What spares the next fit of the same region most of its work."""
+
+    events: tuple[Event, ...] = ()
+    keys: Int64Array = np.zeros(0, np.int64)
+    """These identify the steps."""
+    seen_us: Int64Array = np.zeros(0, np.int64)
+    is_refuted: BoolArray = np.zeros(0, np.bool_)
+    """No event was plausible for the step. Later evidence of one would be a step itself."""
 
 
 def _compute_shares(scores: FloatArray) -> FloatArray:
@@ -72,87 +105,122 @@ class EventFit:
         """`rows` and `steps` have the types of `observations`, and receive the results."""
         self._model, self._rows, self._steps, self._as_of_us = model, rows, steps, as_of_us
         self._oldest_us = int(rows["confirmed_us"][rows["has_reading"]].min(initial=as_of_us))
+        self._keys = steps["end_us"] % (1 << 40) * len(rows) + steps["observation"]["row"]
+        self._seen_us, self._is_refuted = np.full(len(steps), as_of_us), np.zeros(len(steps), np.bool_)
         self.events: list[Event] = []
         self.is_surprising: BoolArray = np.zeros(len(rows), np.bool_)
         """The rows that an event has shifted much, unless the previous fit knew that event."""
 
-    def run(self, operations: list[Operation], previous: list[Event]) -> Generator[None, None, None]:
-        """Yield after each new event. The `previous` events that were certain are only checked."""
-        for operation in operations:
-            if all(
-                event.branches != operation.branches or event.time_us < operation.window_us[0] for event in previous
-            ):
-                start_us, end_us = operation.window_us
-                previous = [item for item in previous if item.times_us[0] > end_us or item.times_us[-1] < start_us]
-        for event in previous:
-            if (confirmed := self._confirm_event(event)) is not None:
-                self._add_event(confirmed)
-        known_count = len(self.events)
-        for operation in operations:
-            is_known = any(
-                item.branches == operation.branches and item.time_us >= operation.window_us[0] for item in self.events
-            )
-            if not is_known and operation.window_us[1] > self._oldest_us:
-                candidates = Candidates(
-                    self._model.combine_branches(operation.branches, operation.sizes),
-                    np.ones(1),
-                    np.array([-parameters.OPERATION_GAIN]),
-                )
-                self._add_event(
-                    replace(self._fit_event(candidates, operation.window_us, -1), branches=operation.branches)
-                )
+    def create_memory(self) -> FitMemory:
+        return FitMemory(tuple(self.events), self._keys, self._seen_us, self._is_refuted)
+
+    def run(self, operations: list[Operation], memory: FitMemory) -> Generator[None, None, None]:
+        """Yield after each new event. One in `memory` is only fitted again if new readings concern it."""
+        previous = [event for event in memory.events if event.times_us[-1] <= self._as_of_us]
+        operations = [item for item in operations if item.window_us[1] > self._oldest_us]
+        reported = [item for item in operations if not item.is_among(previous)]
+        _, own, known = np.intersect1d(self._keys, memory.keys, return_indices=True)
+        self._seen_us[own], self._is_refuted[own] = memory.seen_us[known], memory.is_refuted[known]
+        for index, event in enumerate(previous):
+            if not any(item.replaces(event) for item in reported):
+                self._keep_event(event)
+            if index % KEPT_BATCH_SIZE == KEPT_BATCH_SIZE - 1:
                 yield
+        known_count = len(self.events)
+        for operation in (item for item in operations if not item.is_among(self.events)):
+            patterns = self._model.combine_branches(operation.branches, operation.sizes)
+            candidates = Candidates(patterns, np.ones(1), np.array([-parameters.OPERATION_GAIN]))
+            event = self._fit_event(candidates, operation.window_us, -1, operation.since_us)
+            self._add_event(replace(event, branches=operation.branches, since_us=operation.since_us))
+            yield
+        yield from self._explain_steps()
+        for event in self.events[known_count:]:
+            if not any(item.overlaps(event.time_us, event.time_us) for item in previous):
+                self.is_surprising |= event.effects[0] ** 2 > self._rows["absence"]["threshold"] ** 2
+
+    def _explain_steps(self) -> Generator[None, None, None]:
+        """Fit an event to the largest step that is still open, until none is."""
         steps, observations = self._steps, self._steps["observation"]
-        is_open = steps["is_fitted"] & (steps["end_us"] > self._oldest_us)
+        is_open = steps["is_fitted"] & (steps["end_us"] > self._oldest_us) & ~self._is_refuted
         for _ in range(parameters.MAX_SEED_COUNT):
             is_open &= ~steps["is_explained"] & (
                 observations["change"] ** 2 > STEP_SIGMAS**2 * observations["variance"]
             )
             if not is_open.any():
-                break
+                return
             seed = int(np.argmax(is_open * _rank_steps(observations)))
             is_open[seed], row = False, int(observations["row"][seed])
             window_us = int(steps["start_us"][seed]), int(steps["end_us"][seed])
             event = self._fit_event(self._list_candidates(row, abs(observations["change"][seed])), window_us, row)
-            self._add_event(event)
-            if event.probability < parameters.MIN_PROBABILITY:  # The meter's other reading would fail alike.
-                is_open &= (observations["row"] // 2 != row // 2) | (steps["end_us"] < window_us[0])
+            if event.probability >= parameters.MIN_PROBABILITY:
+                self._add_event(event)
+            else:
+                self._is_refuted[seed] = True
             yield
-        for event in self.events[known_count:]:
-            if not any(item.times_us[0] <= event.time_us <= item.times_us[-1] for item in previous):
-                self.is_surprising |= event.effects[0] ** 2 > self._rows["absence"]["threshold"] ** 2
 
     def _add_event(self, event: Event) -> None:
+        """A refuted operation is listed without an effect, so that it is not fitted again."""
+        self.events.append(event)
         if event.probability >= parameters.MIN_PROBABILITY:
-            self.events.append(event)
-            apply_event(self._rows, self._steps, event.effects, event.times_us, event.time_shares, event.probability)
+            apply_event(
+                self._rows,
+                self._steps,
+                event.effects,
+                event.times_us,
+                event.time_shares,
+                event.since_us,
+                event.probability,
+            )
 
-    def _confirm_event(self, event: Event) -> Event | None:
-        """Return `event` with what new readings tell of its time, or None if it must be fitted again."""
-        if event.times_us[-1] < self._oldest_us:
-            return event if event.times_us[-1] > self._as_of_us - parameters.EVENT_MEMORY_US else None
-        if event.probability < parameters.CERTAIN_PROBABILITY:
-            return None
-        scores = self._score_times(event.effects[0], event.times_us)
-        is_pending = self._rows["has_reading"] & (self._rows["confirmed_us"] < event.times_us[-1])
-        is_ambiguous = (event.effects[2] > event.effects[1] + self._rows["noise"])[is_pending].any()
-        growth = 0.01 if is_ambiguous else parameters.MAX_GAIN_GROWTH
-        if not event.gain - (2 if is_ambiguous else MARGIN / 2) < scores.max() < (1 + growth) * event.gain + 2:
-            return None
-        return replace(event, time_shares=_compute_shares(scores))
+    def _keep_event(self, event: Event) -> None:
+        """Add `event`, with what new readings tell of its time, unless they call for a new fit."""
+        latest_us, rows = int(event.times_us[-1]), self._rows
+        if latest_us < self._steps["start_us"].min(initial=self._oldest_us):
+            return
+        # Evidence arrives ever more slowly, so the intervals between the checks grow with the event's age.
+        is_due = self._as_of_us - event.checked_us > parameters.CHECK_AGE_SHARE * (event.checked_us - latest_us)
+        if is_due and latest_us >= self._oldest_us:
+            (mean, variance, spread), is_pending = (
+                event.effects,
+                rows["has_reading"] & (rows["confirmed_us"] < latest_us),
+            )
+            is_open = event.probability < parameters.CERTAIN_PROBABILITY
+            is_open |= bool((spread > variance + rows["noise"])[is_pending].any())
+            scores = self._score_times(mean, event.times_us, event.since_us)
+            tolerance = MARGIN / (4 if is_open else 2) + parameters.GAIN_TOLERANCE * abs(event.gain)
+            max_gain = event.gain * (1 + parameters.MAX_GAIN_GROWTH * (not is_open))
+            if not event.gain - tolerance < scores.max() < max_gain + tolerance or self._has_new_step(event, is_open):
+                return
+            event = replace(event, time_shares=_compute_shares(scores), checked_us=self._as_of_us)
+        self._add_event(event)
+
+    def _has_new_step(self, event: Event, is_open: bool) -> bool:
+        """Return whether a step near `event`, at its time and found since its check, may decide or contradict it."""
+        steps, (mean, variance, spread), buses = self._steps, event.effects, self._model.buses
+        is_new = (self._seen_us > event.checked_us) & steps["is_fitted"] & ~steps["is_explained"]
+        is_new &= (steps["start_us"] <= event.times_us[-1]) & (event.times_us[0] <= steps["end_us"])
+        if not is_new.any():
+            return False
+        new = steps["observation"][is_new]
+        rows = new["row"]
+        is_near = self._model.hop_counts[buses[event.row], buses[rows]] <= parameters.RELATED_HOP_COUNT
+        is_near |= mean[rows] ** 2 + spread[rows] > new["variance"]
+        is_wrong = (new["change"] - mean[rows]) ** 2 > STEP_SIGMAS**2 * (new["variance"] + variance[rows])
+        return bool((is_near & (is_wrong | is_open)).any())
 
     def _list_candidates(self, row: int, size: float) -> Candidates:
         """Return the events that could plausibly move `row` by `size`."""
         model = self._model
-        effects = np.zeros(len(model.patterns))
-        likelihood.measure_effects(model.responses, model.patterns, row, effects)
+        effects = np.zeros(model.patterns.size)
+        likelihood.measure_effects(model.responses, model.patterns.ravel(), np.array([row]), effects)
+        effects = np.sqrt(np.einsum("ij,ij->i", *[effects.reshape(model.patterns.shape)] * 2))
         selected = np.flatnonzero(effects >= parameters.MIN_EFFECT_SHARE * effects.max())
         sizes = np.full(len(selected), parameters.SIZE_RATIO * size / max(min(effects.max(), 1.0), 1e-6))
-        return Candidates(model.patterns[selected], sizes, model.prior_costs[selected])
+        return Candidates(model.patterns.take(selected, axis=0), sizes, model.prior_costs[selected])
 
-    def _observe(self, time_us: int, seed_row: int) -> tuple[RecordArray, int]:
+    def _observe(self, time_us: int, since_us: int, seed_row: int) -> tuple[RecordArray, int]:
         """Return the observations, with the largest steps and before them the seed first, and the number of steps."""
-        observations, step_count = create_observations(self._rows, self._steps, time_us)
+        observations, step_count = create_observations(self._rows, self._steps, time_us, since_us)
         steps = observations[:step_count]
         steps[:] = steps[np.argsort(np.where(steps["row"] == seed_row, -np.inf, -_rank_steps(steps)), kind="stable")]
         return observations, step_count
@@ -172,9 +240,9 @@ class EventFit:
         )
         return results
 
-    def _score_times(self, effects: FloatArray, times_us: Int64Array) -> FloatArray:
+    def _score_times(self, effects: FloatArray, times_us: Int64Array, since_us: int) -> FloatArray:
         scores = np.zeros(len(times_us))
-        score_times(self._rows, self._steps, effects, times_us, scores)
+        score_times(self._rows, self._steps, effects, times_us, since_us, scores)
         return scores
 
     def _guess_time(self, times_us: Int64Array) -> int:
@@ -184,12 +252,12 @@ class EventFit:
         overlaps = weights @ ((steps["start_us"][:, None] <= times_us) & (times_us <= steps["end_us"][:, None]))
         return int(times_us[np.argmax(_compute_shares(overlaps))])
 
-    def _fit_event(self, candidates: Candidates, window_us: tuple[int, int], seed_row: int) -> Event:
+    def _fit_event(self, candidates: Candidates, window_us: tuple[int, int], seed_row: int, since_us: int = 0) -> Event:
         """Fit an event within the window, which explains the step of `seed_row` unless that is -1."""
         start_us, end_us = (min(time_us, self._as_of_us) for time_us in window_us)
         times_us = np.arange(start_us, end_us + 1, parameters.TIME_BIN_US)
         time_us = self._guess_time(times_us)
-        observations, step_count = self._observe(time_us, seed_row)
+        observations, step_count = self._observe(time_us, since_us, seed_row)
         if len(candidates.sizes) > parameters.MAX_CANDIDATE_COUNT:
             costs = self._fit_candidates(
                 candidates, observations[: min(step_count, parameters.MAX_RANKING_STEP_COUNT)]
@@ -202,11 +270,11 @@ class EventFit:
             fits = self._fit_candidates(candidates, observations)
             order = np.argsort(fits.costs, kind="stable")
             best = self._predict_effects(candidates, fits, order[:1])[0, 0]
-            scores = self._score_times(best, times_us)
+            scores = self._score_times(best, times_us, since_us)
             if not remaining_count or scores.max() < scores[np.searchsorted(times_us, time_us)] + 2:
                 break
             time_us = int(times_us[np.argmax(_compute_shares(scores))])
-            observations = self._observe(time_us, seed_row)[0]
+            observations = self._observe(time_us, since_us, seed_row)[0]
 
         # One fault of a gateway explains all its steps, and one explains why it has shown none.
         gains = np.zeros(len(observations))
@@ -219,10 +287,18 @@ class EventFit:
         effects = np.zeros((3, len(self._rows)))
         if probability >= parameters.MIN_PROBABILITY:
             effects = self._mix_effects(self._predict_effects(candidates, fits, plausible), shares / shares.sum())
-        scores = self._score_times(effects[0], times_us)
+        scores = self._score_times(effects[0], times_us, since_us)
         is_plausible = np.flatnonzero(scores >= scores.max() - 2 * MARGIN)
         kept = slice(is_plausible[0], is_plausible[-1] + 1)
-        return Event(effects, times_us[kept], _compute_shares(scores[kept]), probability, scores.max())
+        return Event(
+            effects,
+            times_us[kept],
+            _compute_shares(scores[kept]),
+            probability,
+            scores.max(),
+            self._as_of_us,
+            int(np.argmax(np.abs(best))),
+        )
 
     def _mix_effects(self, predictions: FloatArray, shares: FloatArray) -> FloatArray:
         """Return `Event.effects` from those of the plausible locations."""

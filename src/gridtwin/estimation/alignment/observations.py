@@ -40,24 +40,39 @@ MIN_VARIANCE_SHARE = 0.1
 
 
 @compile_inline
-def _contains_time(step: RecordArray, time_us: int) -> bool:
-    return bool(step["start_us"] <= time_us <= step["end_us"])
+def _get_sign(step: RecordArray, time_us: int, since_us: int) -> int:
+    """Return the multiple that `step` contains of an event at `time_us`, which reverts one at `since_us` (or 0)."""
+    return int(step["start_us"] <= time_us <= step["end_us"]) - int(step["start_us"] <= since_us <= step["end_us"])
+
+
+@compile_inline
+def _get_witnessed_times(row: RecordArray, since_us: int) -> tuple[int, int]:
+    """Return the range of times at which an event without a step of this reading is evidence against it.
+
+    A reading that follows both an event and its reversal may have seen neither.
+    """
+    if since_us == 0:
+        return row["first_us"] + 1, row["confirmed_us"] - 1
+    return row["newest_us"] + 1, (1 << 62) * int(row["first_us"] < since_us < row["confirmed_us"])
 
 
 @compile_allocating
-def list_observations(rows: RecordArray, steps: RecordArray, time_us: int, target: RecordArray) -> tuple[int, int]:
+def list_observations(
+    rows: RecordArray, steps: RecordArray, time_us: int, since_us: int, target: RecordArray
+) -> tuple[int, int]:
     """Write the fitted steps across `time_us` to `target`, and then the absences. Return both stop indices."""
     has_stepped, count = np.zeros(len(rows), np.bool_), 0
     for index in range(len(steps)):
-        step = steps[index]
-        if _contains_time(step, time_us):
+        step, sign = steps[index], _get_sign(steps[index], time_us, since_us)
+        if sign != 0:
             has_stepped[step.observation.row], target[count] = True, step.observation
+            target[count].change *= sign
             count += step.is_fitted
     step_count = count
     for index in range(len(rows)):
-        row = rows[index]
-        if row.is_witness and not has_stepped[index] and row.first_us < time_us < row.confirmed_us:
-            target[count], count = row.absence, count + 1
+        start_us, end_us = _get_witnessed_times(rows[index], since_us)
+        if rows[index].is_witness and not has_stepped[index] and start_us <= time_us <= end_us:
+            target[count], count = rows[index].absence, count + 1
     return step_count, count
 
 
@@ -73,22 +88,30 @@ def _add_interval(times_us: Int64Array, start_us: int, end_us: int, gain: float,
 
 @compile_entry
 def score_times(
-    rows: RecordArray, steps: RecordArray, effects: FloatArray, times_us: Int64Array, scores: FloatArray
+    rows: RecordArray, steps: RecordArray, effects: FloatArray, times_us: Int64Array, since_us: int, scores: FloatArray
 ) -> None:
     """Set what an event with these `effects` would take off the misfit, at each of the sorted `times_us`."""
     scores[:] = 0.0
     for index in range(len(rows)):
         row = rows[index]
         if row.is_witness:
-            _add_interval(times_us, row.first_us + 1, row.confirmed_us - 1, compute_gain(row.absence, effects), scores)
+            start_us, end_us = _get_witnessed_times(row, since_us)
+            _add_interval(times_us, start_us, end_us, compute_gain(row.absence, effects, 1), scores)
     for index in range(len(steps)):
         step = steps[index]
-        row = rows[step.observation.row]
+        row, is_reverse = rows[step.observation.row], step.start_us <= since_us <= step.end_us
+        first_us, last_us = (step.end_us + 1, times_us[-1]) if is_reverse else (step.start_us, step.end_us)
+        if first_us > times_us[-1] or last_us < times_us[0]:
+            continue
         if step.is_fitted:
-            _add_interval(times_us, step.start_us, step.end_us, compute_gain(step.observation, effects), scores)
+            _add_interval(
+                times_us, first_us, last_us, compute_gain(step.observation, effects, 1 - 2 * is_reverse), scores
+            )
         if row.is_witness:
-            start_us, end_us = max(step.start_us, row.first_us + 1), min(step.end_us, row.confirmed_us - 1)
-            _add_interval(times_us, start_us, end_us, -compute_gain(row.absence, effects), scores)
+            start_us, end_us = _get_witnessed_times(row, since_us)
+            _add_interval(
+                times_us, max(first_us, start_us), min(last_us, end_us), -compute_gain(row.absence, effects, 1), scores
+            )
     for index in range(1, len(scores)):
         scores[index] += scores[index - 1]
 
@@ -100,6 +123,7 @@ def apply_event(
     effects: FloatArray,
     times_us: Int64Array,
     time_shares: FloatArray,
+    since_us: int,
     probability: float,
 ) -> None:
     """Take an event off the steps across its most probable time, and add it to the readings from before it.
@@ -112,11 +136,16 @@ def apply_event(
     for index in range(len(times_us) - 1, -1, -1):
         later_shares[index] = later_shares[index + 1] + time_shares[index]
     for index in range(len(steps)):
-        has_stepped[steps[index].observation.row] |= _contains_time(steps[index], time_us)
+        has_stepped[steps[index].observation.row] |= steps[index].start_us <= time_us <= steps[index].end_us
     is_undecided = False
     for index in range(len(rows)):
         row, square = rows[index], mean[index] ** 2
-        if has_stepped[index] or not row.has_reading or row.confirmed_us > times_us[-1]:
+        if (
+            has_stepped[index]
+            or not row.has_reading
+            or not since_us <= row.newest_us
+            or row.confirmed_us > times_us[-1]
+        ):
             continue
         # A fused reading has the part of a small change that its newer sensors have seen.
         share = later_shares[np.searchsorted(times_us, row.confirmed_us)]
@@ -128,11 +157,11 @@ def apply_event(
             row.event_us = max(row.event_us, time_us)
             is_undecided |= share * square > row.absence.threshold**2
     for index in range(len(steps)):
-        step = steps[index]
-        if _contains_time(step, time_us):
+        step, sign = steps[index], _get_sign(steps[index], time_us, since_us)
+        if sign != 0:
             observation = step.observation
             square, row_index = observation.change**2, observation.row
-            observation.change -= mean[row_index]
+            observation.change -= sign * mean[row_index]
             observation.variance += variance[row_index] + spread[row_index]
             if observation.change**2 < STEP_SIGMAS**2 * observation.variance and not step.is_suspect:
                 # Until the old readings are renewed, a step may be a fault of its sensor.
@@ -140,8 +169,8 @@ def apply_event(
                 step.is_explained = True
 
 
-def create_observations(rows: RecordArray, steps: RecordArray, time_us: int) -> tuple[RecordArray, int]:
+def create_observations(rows: RecordArray, steps: RecordArray, time_us: int, since_us: int) -> tuple[RecordArray, int]:
     """Return what the readings show of an event at `time_us`, and how many of those, the first, are steps."""
     observations = np.empty(len(rows) + len(steps) + 1, OBSERVATION_DTYPE)
-    step_count, count = list_observations(rows, steps, time_us, observations)
+    step_count, count = list_observations(rows, steps, time_us, since_us, observations)
     return observations[:count], step_count

@@ -42,12 +42,15 @@ TIME_BIN_US = 40_000
 MIN_PROBABILITY = 0.03
 """Derived: a less probable event would leave its effect outside six sigmas of the mixture anyway."""
 CERTAIN_PROBABILITY = 0.997
-"""Derived: as MARGIN. A more probable event is kept for the next fit."""
+"""Derived: as MARGIN. A less probable event is fitted again on any new evidence."""
+CHECK_AGE_SHARE = 0.4
+"""Fitted: a kept event is checked against new readings whenever its age has grown by this share."""
+GAIN_TOLERANCE = 0.15
 MAX_GAIN_GROWTH = 1.0
-"""Fitted: a kept event is fitted again when its evidence has grown by this share."""
-EVENT_MEMORY_US = 20_000_000
-"""Derived: an event is kept while steps across it are listed: for the slowest scan, and most of STEP_MEMORY_US."""
-MAX_SEED_COUNT = 16
+"""Fitted: it is fitted again if its evidence has shrunk by the first share, or grown by the second."""
+RELATED_HOP_COUNT = 3
+"""Fitted: likewise when a step this near, and at its time, is new and may change it."""
+MAX_SEED_COUNT = 12
 """Bounds the work of one fit: the steps for which it tries a new event."""
 MIN_EFFECT_SHARE = 0.04
 """Derived: an event that moves a step's reading this much less than the nearest would be far outside its prior."""

@@ -12,7 +12,7 @@ from scipy.sparse import csc_array, csr_array, diags_array
 from scipy.sparse.csgraph import connected_components
 from scipy.sparse.linalg import splu
 
-from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, Int64Array, RecordArray
+from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int64Array, RecordArray
 from gridtwin.estimation.alignment import likelihood, parameters
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
@@ -99,12 +99,22 @@ class Surroundings:
         self.has_injection: BoolArray = np.ones(self.event_bus_count, np.bool_)
         self.has_injection[region.layout.constrained_buses] = False
 
-    def find_supplied_nodes(self, is_closed: BoolArray, is_excluded: BoolArray) -> BoolArray:
-        """Return the nodes that reach a generator over closed branches, without passing an excluded node."""
-        pairs = self.end_node[is_closed & ~is_excluded[self.end_node].any(axis=1)]
+    def _find_parts(self, is_closed: BoolArray) -> IndexArray:
+        pairs = self.end_node[is_closed]
         graph = csr_array((np.ones(len(pairs)), pairs.T), shape=(self.node_count, self.node_count))
-        parts = connected_components(graph, directed=False)[1]
-        return np.asarray(np.bincount(parts, self.capacity_shares * ~is_excluded)[parts] > 0)
+        return np.asarray(connected_components(graph, directed=False)[1])
+
+    def find_supplied_nodes(self, is_closed: BoolArray, is_dead: BoolArray) -> BoolArray:
+        """Return the nodes that reach a generator over closed branches, without passing a dead node.
+
+        An island with a dead node is dead as a whole. In the main part, such a node shows an unreported opening.
+        """
+        parts = self._find_parts(is_closed)
+        if is_dead.any():
+            is_main = parts == np.argmax(np.bincount(parts, self.capacity_shares))
+            is_dead = is_dead | (np.isin(parts, parts[is_dead]) & ~is_main)
+            parts = self._find_parts(is_closed & ~is_dead[self.end_node].any(axis=1))
+        return np.asarray(np.bincount(parts, self.capacity_shares * ~is_dead)[parts] > 0)
 
 
 def _compute_flow_derivatives(
@@ -144,6 +154,8 @@ class Sensitivities:
         elements = self.elements.repeat(2)
         self.quantities = (elements >= region.bus_count).astype(np.uint8) + (elements >= region.layout.current_start)
         """Of each row: VOLTAGE, POWER or CURRENT."""
+        self.buses = region.element_bus[elements]
+        self.hop_counts = region.hop_counts
         self.gateways = np.unique(evidence.readings["gateway"][self.elements].ravel(), return_inverse=True)[1]
         self.responses = np.zeros((2 * network.event_bus_count, len(elements)), np.float32)
         """Shape (2 * event_bus_count, row_count), in float32: the effects of P and Q at each node."""
@@ -255,6 +267,6 @@ class Sensitivities:
         group["scale"] = 1.0, parameters.REACTIVE_RATIO, parameters.REACTIVE_RATIO / 2
         # A closed branch carries most of a transfer back itself, so the amplitude must be larger for the same effect.
         effects = np.zeros(2 * len(branches))
-        likelihood.measure_largest_effects(self.responses, group[:, :2].flatten(), effects)
-        group["scale"][:, :2] /= np.clip(effects, MIN_BYPASS_SHARE, 1.0).reshape(-1, 2)
+        likelihood.measure_effects(self.responses, group[:, :2].flatten(), np.arange(len(self.buses)), effects)
+        group["scale"][:, :2] /= np.clip(effects.reshape(-1, 2) / group["scale"][:, :2], MIN_BYPASS_SHARE, 1.0)
         return patterns, costs

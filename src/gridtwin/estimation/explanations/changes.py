@@ -1,4 +1,8 @@
-"""The hypothesis that the grid changed: readings from before a nearby step are obsolete, not bad."""
+"""The hypothesis that the grid changed: readings from before a nearby step are obsolete, not bad.
+
+Where `alignment` has run, this covers only what its events leave open: which event it was, the steps that none
+explains, and the parts that were de-energized or restored.
+"""
 
 from functools import cached_property
 from typing import NamedTuple
@@ -51,8 +55,8 @@ class Steps(NamedTuple):
     windows_us: Int64Array
     """The ages of the readings before the steps."""
     quantities: Int64Array
-    is_explained: BoolArray
     is_switched: BoolArray
+    """Whether the step concerns only the readings that have this flag."""
     is_confirmed: BoolArray
     """Whether another meter nearby has stepped too, or this is an operation. A lone step is more probably a fault."""
 
@@ -102,23 +106,22 @@ class Changes:
     def _steps(self) -> Steps:
         region, ends = self._region, self._evidence.ends
         oldest_us = self._readings["age_us"][self._has_reading].max(initial=-1)
-        elements, parts = np.nonzero(self._has_stepped)
+        elements, parts = np.nonzero(self._has_stepped & (self._readings["open_step_size"] > 0))
         switched = np.flatnonzero((ends["change_age_us"] < oldest_us) & self._is_end_trusted)
         stepped, change_ages_us = self._readings[elements, parts], ends["change_age_us"][switched]
         columns = (
             (region.element_bus[elements], region.layout.end_bus[switched]),
-            (stepped["step_size"], ends["switched_flow"][switched]),
+            (stepped["open_step_size"], ends["switched_flow"][switched]),
             (stepped["step_age_us"], change_ages_us),
             (stepped["step_window_us"], change_ages_us),
             (np.where(elements < region.bus_count, VOLTAGE, parts), np.zeros_like(switched)),
             (elements, -1 - switched),
-            (stepped["is_step_explained"], np.zeros(len(switched), np.bool_)),
             (stepped["is_switched"], ends["is_aligned"][switched]),
         )
         table = tuple(map(np.concatenate, columns))
         _, sizes, ages_us, _, quantities, *_ = table
         order = np.argsort(-sizes * np.where(quantities == VOLTAGE, 10, 1) / (1e6 + ages_us), kind="stable")
-        buses, sizes, ages_us, windows_us, quantities, meters, is_explained, is_switched = (
+        buses, sizes, ages_us, windows_us, quantities, meters, is_switched = (
             column[order[:MAX_STEP_COUNT]] for column in table
         )
         is_confirmed = meters < 0
@@ -131,34 +134,20 @@ class Changes:
             is_related &= region.hop_counts[buses][:, buses] <= parameters.CLUSTER_HOP_COUNT
             is_voltage = quantities == VOLTAGE
             is_related &= (sizes > parameters.COMPARABLE_RATIO * sizes[:, None]) | is_voltage | is_voltage[:, None]
-            is_confirmed |= (is_related & is_plausible & ~is_explained).any(axis=1) & is_plausible
+            is_confirmed |= (is_related & is_plausible).any(axis=1) & is_plausible
         is_relevant = ages_us < oldest_us
         return Steps._make(
-            column[is_relevant]
-            for column in (
-                buses,
-                sizes,
-                ages_us,
-                windows_us,
-                quantities,
-                is_explained,
-                is_switched,
-                is_confirmed | is_explained,
-            )
+            column[is_relevant] for column in (buses, sizes, ages_us, windows_us, quantities, is_switched, is_confirmed)
         )
 
     @property
     def has_steps(self) -> bool:
-        return len(self._steps.sizes) > 0
-
-    @property
-    def is_confirmed(self) -> bool:
-        return bool(self._steps.is_confirmed.any())
+        return len(self._steps.sizes) > 0 or bool(self._readings["shift_variance"].any())
 
     @cached_property
     def _event_ages_us(self) -> Int64Array:
         """The age of the earliest step since each sensor's previous reading whose cause could have reached it."""
-        buses, sizes, ages_us, windows_us, quantities, _, _, is_confirmed = self._steps
+        buses, sizes, ages_us, windows_us, quantities, _, is_confirmed = self._steps
         reach = sizes * parameters.CHANGE_PROFILES[1].decay ** self._region.hop_counts[buses][:, buses]
         is_cause = (reach > parameters.COMPARABLE_RATIO * sizes[:, None]) | (quantities[:, None] == VOLTAGE)
         is_cause &= (ages_us < windows_us[:, None]) & is_confirmed
@@ -167,18 +156,23 @@ class Changes:
     def get_variances(self, level: int) -> FloatArray:
         """Return what CHANGE_PROFILES[level] adds to the variance of each reading."""
         if level not in self._variances:
-            variances = self._compute_variances(parameters.CHANGE_PROFILES[level], level == 0)
-            variances = np.maximum(variances, self._readings["change_variance"])
+            profile, readings = parameters.CHANGE_PROFILES[level], self._readings
+            variances = readings["change_variance"] + profile.shift_factor * readings["shift_variance"]
+            variances = np.maximum(variances, self._compute_variances(profile))
             self._variances[level] = np.where(variances > 0.25 * self._readings["variance"], variances, 0.0)
         return self._variances[level]
 
-    def _compute_variances(self, profile: parameters.ChangeProfile, trusts_events: bool) -> FloatArray:
+    def _compute_variances(self, profile: parameters.ChangeProfile) -> FloatArray:
         region, bus_count, readings = self._region, self._region.bus_count, self._readings
         sigmas = np.zeros(readings.shape)
-        is_used = (self._steps.is_confirmed | profile.has_lone_steps) & ~(self._steps.is_explained & trusts_events)
+        is_used = self._steps.is_confirmed | profile.has_lone_steps
+        if profile.cost == 0 and self._evidence.ends["is_aligned"].any():  # No event could have caused the others.
+            is_used &= self._steps.is_switched
+        if not readings["is_switched"].any():
+            is_used &= ~self._steps.is_switched
         if not is_used.any():
             return sigmas
-        step_buses, sizes, step_ages_us, _, quantities, _, is_switched, _ = Steps._make(
+        step_buses, sizes, step_ages_us, _, quantities, is_switched, _ = Steps._make(
             column[is_used] for column in self._steps
         )
         step_ages_us = (self._event_ages_us[is_used] if profile.is_one_event else step_ages_us) - profile.spread_us
@@ -206,7 +200,7 @@ class Changes:
             targets,
             np.ascontiguousarray(region.hop_counts[step_buses].T),
             step_ages_us.astype(np.int64),
-            np.vstack([sizes * ~(is_switched & trusts_events), sizes]),
+            np.vstack([sizes * ~is_switched, sizes]),
             profile.decay ** np.arange(MAX_HOP_COUNT + 1.0),
         )
         sigmas[elements, parts] = profile.scale * targets["reach"]

@@ -32,8 +32,9 @@ READING_DTYPE = np.dtype(
         ("is_late", "?"),  # Its gateway may be holding back a change.
         ("is_discordant", "?"),  # Many redundant sensors of its gateway disagree with each other.
         # `alignment` sets these in a region's evidence.
-        ("is_step_explained", "?"),  # By an event.
         ("is_switched", "?"),  # Its bus is de-energized, or recently was.
+        ("open_step_size", "<f4"),  # What the events leave of `step_size`.
+        ("shift_variance", "<f4"),  # The part of `variance` that advancing the value has added.
         ("change_variance", "<f4"),  # For an event since the reading whose nature is open.
     ],
     align=True,

@@ -99,6 +99,7 @@ def write_evidence(
                     target.confirmed_age_us = min(fact.oldest_age_us, reported_age_us)
                 if as_of_us - fact.step_time_us <= STEP_MEMORY_US:
                     target.step_size = min(fact.step_size, MAX_READING_PU)
+                    target.open_step_size = target.step_size
                     target.step_age_us = _get_age(as_of_us, fact.step_time_us)
                     target.step_window_us = _get_age(as_of_us, fact.step_start_us)
     for index in range(len(tables.ends)):

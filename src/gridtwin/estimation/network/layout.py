@@ -232,6 +232,7 @@ DOUBT_DTYPE = np.dtype(
         ("shift", "f4"),
         ("shift_variance", "f4"),
         ("aligned_value", "f4"),
+        ("is_step_open", "?"),  # It has a recent step for which no event is plausible.
         ("event_age_us", "i4"),  # At the conclusion's as-of time. A newer reading needs no shift.
         # These belong to `explanations.residuals`.
         ("is_outlier", "?"),
