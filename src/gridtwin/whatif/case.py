@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, RecordArray
 from gridtwin.model.generation import OUTPUT_SIGMAS, POWER_RESOLUTION_PU, estimate_generation, sum_scheduled_generation
 from gridtwin.model.graph import find_components
-from gridtwin.model.grid import Generators, Grid
+from gridtwin.model.grid import Generators, Grid, get_end_buses
 from gridtwin.model.power_flow import sum_by_index
 from gridtwin.model.sensors import Position
 from gridtwin.model.settings import apply_settings, complete_settings, fill_reported_values
@@ -93,6 +93,7 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
     scheduled = sum_by_index(bus, (generators.p_mw + 1j * generators.q_mvar) * is_running, bus_count) - scheduled_load
     value = state.buses["value"]
     published = np.where(is_dead[:, None], np.nan, value[:, 2:4])
+    _absorb_unknown_shunts(grid, state, published[:, 1])
     # The estimator may find an injection that the model lacks; one within its noise is zero.
     is_significant = (
         np.abs(published) > OUTPUT_SIGMAS * state.buses["sigma"][:, 2:4] + POWER_RESOLUTION_PU * grid.base_mva
@@ -139,6 +140,17 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         is_idle,
         settings[settings["label"] == Label.UNKNOWN],
     )
+
+
+def _absorb_unknown_shunts(grid: Grid, state: State, injection_mvar: FloatArray) -> None:
+    """Move the difference between each unknown shunt and its assumed value into its bus's `injection_mvar`."""
+    is_unknown = (state.settings["kind"] == SettingKind.SHUNT_MVAR) & (state.settings["label"] == Label.UNKNOWN)
+    buses = state.settings["element_index"][is_unknown]
+    if len(buses):
+        flow_mvar = np.bincount(get_end_buses(grid).ravel(), state.branches["value"][:, 1:4:2].ravel(), len(grid.buses))
+        shunt_mvar = grid.buses.shunt_susceptance_pu[buses] * state.buses["value"][buses, 0] ** 2 * grid.base_mva
+        balanced = flow_mvar[buses] - shunt_mvar
+        injection_mvar[buses] = np.where(np.isnan(balanced), injection_mvar[buses], balanced)
 
 
 def _find_idle_generators(grid: Grid, state: State) -> BoolArray:

@@ -139,7 +139,8 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     for hypothesis in disturbances - {KNOWN_CHANGE}:
         is_affected[hypotheses.find_buses(hypothesis)] = True
     is_affected |= (variances > analysis.variances[: len(variances)] / 2)[: region.bus_count, 1]
-    is_widened = protection_variances + opening_variances > analysis.variances[: len(variances)]
+    # Protection after a mere step is kept until the next search, and needs no refresh.
+    is_widened = protection_variances * is_near.any() + opening_variances > analysis.variances[: len(variances)]
     is_affected[region.element_bus[is_widened.any(axis=1)]] = True
 
     def select(table: RecordArray, rows: Int64Array, own_rows: Int64Array, count: int) -> RecordArray:
@@ -229,18 +230,16 @@ def _find_hidden_faults(search: Search, shared: Explanation) -> Explanation:
 
 
 def _find_transformed_readings(search: Search) -> Explanation:
-    """Return the readings whose latest step looks like a fault, unless trustworthy others check them."""
-    hypotheses, analysis = search.hypotheses, search.get_analysis(search.best)
+    """Return the readings whose latest step looks like a fault. If others check them, little is lost."""
+    hypotheses = search.hypotheses
     readings, gateways = hypotheses.evidence.readings, hypotheses.gateways
     is_transformed = readings["is_transformed"] & hypotheses.has_reading
-    if analysis is not None and is_transformed.any():
+    if is_transformed.any():
         # Beside a transformed reading, one that is too small for that test counts if its step was twice its value.
         is_reversal = np.isclose(2 * np.abs(readings["value"]), readings["step_size"], rtol=0.2, atol=0)
         is_transformed |= (
             is_reversal & hypotheses.has_reading & ~readings["is_zero"] & np.isin(gateways, gateways[is_transformed])
         )
-        is_common = np.bincount(gateways[is_transformed], minlength=gateways.max() + 1) > 2
-        is_transformed &= (analysis.redundancies[: len(is_transformed)] < 0.1) | is_common[gateways]
     return frozenset(Hypothesis(Kind.SENSOR, row) for row in np.flatnonzero(is_transformed).tolist())
 
 

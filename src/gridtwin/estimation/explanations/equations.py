@@ -139,6 +139,7 @@ def _linearize_branch(
     resistance, reactance, sensitivities = impedance.real, impedance.imag, problem.sensitivities
     sensitivities[link, 0] = (reactance * series.real) ** 2 + (resistance * series.imag) ** 2
     sensitivities[link, 1] = (resistance * series.real) ** 2 + (reactance * series.imag) ** 2
+    sensitivities[link, 1] += (reactance * to_shunt.imag) ** 2  # The series flow excludes the charging.
     sensitivities[balance, 0], sensitivities[balance, 1] = loss.real**2, loss.imag**2 + charging.imag**2
     relative = problem.impedance_sigmas[branch] ** 2
     link_variance = max(_get_magnitude(impedance) * tolerance, 3e-6) ** 2 if model == CLOSED_BRANCH else math.inf

@@ -238,3 +238,20 @@ def propose_groups(hypotheses: Hypotheses, analysis: Analysis, explanation: Expl
             Hypothesis(Kind.MODEL, 0, level) for level in range(first_level, len(parameters.MODEL_SIGMAS))[:3:2]
         ]
     return proposed
+
+
+def propose_stepped_sensors(hypotheses: Hypotheses, removed: Explanation) -> Explanation:
+    """Return the few readings next to `removed` that have stepped.
+
+    Faults that begin together, as of swapped sensors, can confirm each other. Then no single move finds them.
+    """
+    region, readings = hypotheses.region, hypotheses.evidence.readings
+    buses = [hypotheses.find_buses(item) for item in removed if item.kind < Kind.FAILED_GATEWAY]
+    if not buses:
+        return frozenset()
+    is_near = region.hop_counts[np.concatenate(buses)].min(axis=0) <= 1
+    is_suspect = (readings["step_size"] > 0) & hypotheses.has_reading & is_near[region.element_bus, None]
+    if (is_suspect & readings["is_transformed"]).any():
+        is_suspect &= readings["is_transformed"]
+    rows = np.flatnonzero(is_suspect).tolist()
+    return frozenset(Hypothesis(Kind.SENSOR, row) for row in rows if len(rows) <= parameters.MAX_ISOLATED_STEP_COUNT)

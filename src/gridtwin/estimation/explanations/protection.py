@@ -20,11 +20,16 @@ def measure_protection_variances(search: Search, analysis: Analysis, is_near: Bo
     """Return what hidden faults at the buses with `is_near` add to the variance of each reading element's estimate."""
     scorer, assumptions, bus_count = search.scorer, analysis.assumptions, search.scorer.region.bus_count
     variances = np.zeros((scorer.region.layout.constraint_start, 2))
-    if not is_near.any():
+    may_have_moved = is_near | _find_reactive_events(search)
+    if not may_have_moved.any():
         return variances
     bounds = _bound_errors(analysis.weights, analysis.weights * analysis.residuals, analysis.variances)
-    shunt_errors = _bound_shunt_errors(search, analysis) * is_near
-    added = (_bound_row_errors(search, analysis, bounds, is_near, shunt_errors) / parameters.PROTECTION_SIGMAS) ** 2
+    shunt_errors = _bound_shunt_errors(search, analysis) * may_have_moved
+    errors = _bound_row_errors(search, analysis, bounds, is_near, shunt_errors)
+    links = slice(scorer.region.layout.link_start, scorer.region.layout.balance_start)
+    is_movable = scorer.region.is_transformer & _find_near_branches(search, may_have_moved)
+    errors[links, 1] = np.minimum(bounds[links, 1], parameters.TAP_SIGMA) * is_movable
+    added = (errors / parameters.PROTECTION_SIGMAS) ** 2
     added[added * analysis.weights < 1] = 0.0
     impedance_sigmas = _compute_impedance_sigmas(search, analysis, bounds, is_near)
     if added.any() or impedance_sigmas.any():
@@ -45,6 +50,16 @@ def measure_protection_variances(search: Search, analysis: Analysis, is_near: Bo
         analysis.weights[injections, 1] == 0
     )
     return variances
+
+
+def _find_reactive_events(search: Search) -> BoolArray:
+    """Return the buses near a step of a voltage, or of Q more than P. Taps and shunts cause such steps."""
+    region, steps = (
+        search.scorer.region,
+        search.scorer.evidence.readings["step_size"][: search.scorer.region.layout.current_start],
+    )
+    buses = region.element_bus[np.flatnonzero(steps[:, 1] > steps[:, 0])]
+    return np.asarray(region.hop_counts[buses].min(axis=0, initial=99) <= parameters.CLUSTER_HOP_COUNT)
 
 
 def _bound_errors(weights: FloatArray, gradients: FloatArray, variances: FloatArray) -> FloatArray:
@@ -115,8 +130,4 @@ def _bound_row_errors(
 
     errors[injections, 1] = np.maximum(errors[injections, 1], shunt_errors)
     errors[constraints, 1] = np.maximum(errors[constraints, 1], shunt_errors[buses])
-
-    links, is_near_branch = slice(layout.link_start, layout.balance_start), _find_near_branches(search, is_near)
-    tap_errors = np.minimum(bounds[links, 1], parameters.TAP_SIGMA) * (region.is_transformer & is_near_branch)
-    errors[links, 1] = np.maximum(errors[links, 1], tap_errors)
     return errors

@@ -137,6 +137,8 @@ class Search:
 
     def _challenge(self, removed: Explanation) -> Steps[None]:
         self._start, reduced = self._fits[self.best].point, self.hypotheses.complete(self.best - removed)
+        if stepped := proposals.propose_stepped_sensors(self.hypotheses, removed):
+            yield from self._solve(reduced | stepped, is_trial=True)
         if len(removed) > 1 and len(self.list_clusters(removed)) > 1:
             yield from self._try_common_causes(reduced, removed)
         elif len(removed) > 1:
