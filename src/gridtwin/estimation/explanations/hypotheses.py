@@ -212,7 +212,7 @@ class Hypotheses:
         is_later = (cause_ages_us < own_age_us - parameters.EVENT_SPREAD_US) | (own_age_us == NO_AGE_US)
         is_near = self.region.hop_counts[buses[is_own.any(axis=1)]].min(axis=0)[buses] <= parameters.CLUSTER_HOP_COUNT
         return np.flatnonzero(
-            has_stepped & ~readings["is_step_explained"] & self.has_reading & is_later & is_near[:, None]
+            has_stepped & (readings["open_step_size"] > 0) & self.has_reading & is_later & is_near[:, None]
         )
 
     def has_failure_signature(self, gateway: int) -> bool:
