@@ -207,7 +207,7 @@ class Area:
             self._relaxation.relax_returning_gateways(as_of_us, frame.gateway_age_us)
         if is_needed or is_concluded or self._needs_screening:
             self._screen_readings()
-        if is_live and self._has_frame and (self.explainer.is_unresolved or is_concluded):
+        if is_live and self._has_frame and (self.explainer.is_unresolved or self.explainer.is_overdue or is_concluded):
             self._withhold_unexplained()
         # Screening is repeated unless the attempt completes.
         self._needs_screening = True
@@ -287,13 +287,11 @@ class Area:
     def _withhold_unexplained(self) -> None:
         """Make a pocket of the buses that an urgent search has yet to decide, and of those at large residuals."""
         tables = self.tables
-        if self.explainer.is_unresolved:
-            is_dead = (tables.buses["dead_sensor_count"] > 0) & (tables.buses["energization"] != layout.DEAD)
-            if is_dead.any():
-                tables.buses["is_unexplained"] |= is_dead
-                self._has_pocket = True
-                self._apply_conclusion(keeps_pocket=True)
-                self._screen_readings()
+        if (is_undecided := self.explainer.find_undecided_buses()).any():
+            tables.buses["is_unexplained"] |= is_undecided
+            self._has_pocket = True
+            self._apply_conclusion(keeps_pocket=True)
+            self._screen_readings()
         for _ in range(MAX_POCKET_PASS_COUNT):
             if self._screening.score <= URGENT_SIGMAS:
                 break
@@ -336,8 +334,11 @@ class Area:
     ) -> None:
         tables = self.tables
         is_undecided, is_woken = ties.apply_islands(tables, island_table, self.components, tie_table, slot_accepted)
-        if is_undecided or is_woken:
-            self.explainer.request_search(Urgency.PROMPT if is_undecided else Urgency.DEFERRABLE)
+        if is_undecided:
+            self.explainer.request_search(Urgency.PROMPT)
+        if is_woken:
+            far_slots = tables.ends["tie_slot"][tables.tie_ends ^ 1]
+            self.explainer.accept_wake(tables.tie_ends[tie_table["flags"][far_slots] & layout.TIE_WAKES != 0])
         self.explainer.release_bounded_branches()
         self._relaxation.restore_ties(tie_table)
         steps.discount_hidden_steps(tables, tie_table, -1)
@@ -554,9 +555,13 @@ class Area:
         self._needs_retest = False
         is_distorted = self._is_unsettled and self._previous_error > DISTORTION_SIGMAS
         self._failure_count = self._failure_count + 1 if self._has_failed or is_distorted else 0
-        overdue = self._conflicts.find_overdue_rows(self._scores if self.residual_score and is_live else None, as_of_us)
+        overdue = self._conflicts.find_overdue_rows(
+            self._scores if self.residual_score and is_live else None,
+            as_of_us,
+            self.explainer.find_overdue_rows() if is_live and self._rejects_bad_data else None,
+        )
         has_conflict = self._has_suspicious_rows or overdue is not None
-        scores = self._scores if overdue is None or self._has_suspicious_rows else overdue
+        scores = self._scores if overdue is None else overdue + self._has_suspicious_rows * self._scores
         convergence.mark_unsettled_buses(
             tables, scores, self._is_unsettled or has_conflict, has_conflict, self._max_residual
         )

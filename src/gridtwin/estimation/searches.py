@@ -11,7 +11,7 @@ from gridtwin.estimation.boundary.exchange import Payload, create_tag, gather_al
 from gridtwin.estimation.explanations.evidence import Evidence, decode_evidence, encode_evidence
 from gridtwin.estimation.explanations.explainer import Budget
 from gridtwin.estimation.explanations.region import RegionBuilder
-from gridtwin.estimation.parameters import MAX_NEW_SEARCH_COUNT
+from gridtwin.estimation.parameters import MIN_NEW_SEARCH_COUNT, SHORT_SEARCH_US
 
 _EVIDENCE_ROUND_OFFSET = 1 << 10
 
@@ -37,7 +37,9 @@ class SearchScheduler:
     def create_request(self) -> bytes:
         """Return the areas of other workers whose evidence the most urgent searches lack, for `accept_request`."""
         self.sort_searches()
-        starting = [area for area in self._queue[:MAX_NEW_SEARCH_COUNT] if area.needs_evidence]
+        interval_us = max((area.explainer.interval_us for area in self._queue), default=0)
+        count = max(interval_us // SHORT_SEARCH_US, MIN_NEW_SEARCH_COUNT)
+        starting = [area for area in self._queue[:count] if area.needs_evidence]
         self._starting.update(area.index for area in starting)
         sources = self._list_sources(starting) - self._areas.keys() - self._requested
         self._requested |= sources

@@ -1,9 +1,33 @@
-"""Limits how long a small residual may wait for its search, so that overload costs coverage and not correctness."""
+"""Limits how long a value may wait for a search, so that overload costs coverage and not correctness."""
 
 import numpy as np
 
-from gridtwin.arrays import RecordArray
+from gridtwin.arrays import BoolArray, RecordArray
+from gridtwin.estimation.network.layout import OPEN, Tables
 from gridtwin.estimation.parameters import MAX_CONFLICT_US
+
+
+def find_unsearched_rows(tables: Tables, is_waking_end: BoolArray, since_us: int, due_us: int) -> BoolArray:
+    """Return the rows around which only a search could show an error, because it would leave no residual.
+
+    They have stepped between `since_us` and `due_us`, or the conclusion ignores them or their
+    breakers, or a neighbour's conclusion concerns them.
+    """
+    step_times_us = tables.facts["step_time_us"]
+    is_unsearched = np.zeros(len(tables.rows), np.bool_)
+    is_unsearched[: len(step_times_us)] = (since_us < step_times_us) & (step_times_us <= due_us)
+    is_unsearched[: len(tables.doubts)] |= tables.doubts["added_variance"] == np.inf
+    is_freed = tables.branches["plausible"].repeat(2) != 0
+    is_unsearched[2 * tables.flow_start : 2 * tables.current_start : 2] |= is_waking_end | is_freed
+    return is_unsearched
+
+
+def find_unsearched_zeros(tables: Tables, since_us: int) -> BoolArray:
+    """Return the buses that read as de-energized, or at which a breaker has opened after `since_us`."""
+    ends, is_unsearched = tables.ends, tables.buses["dead_sensor_count"] > 0
+    has_opened = ends["is_own"] & (ends["report"] == OPEN) & (ends["opened_at_us"] > since_us)
+    is_unsearched[ends["bus"][has_opened]] = True
+    return np.asarray(is_unsearched)
 
 
 class ConflictTimer:
@@ -11,15 +35,18 @@ class ConflictTimer:
         self._durations_us = np.zeros(row_count, np.int64)
         self._has_conflict, self._as_of_us = False, 0
 
-    def find_overdue_rows(self, scores: RecordArray | None, as_of_us: int) -> RecordArray | None:
-        """Return the `scores` of the rows whose conflict would be too old by the next version; None without any.
+    def find_overdue_rows(
+        self, scores: RecordArray | None, as_of_us: int, is_unsearched: BoolArray | None
+    ) -> RecordArray | None:
+        """Return 1 for the rows whose conflict would be too old by the next version; None without any.
 
-        `scores` are an attempt's large normalized residuals, or None if it has none.
+        `scores` are an attempt's large normalized residuals, or None if it has none. The rows with
+        `is_unsearched` are overdue too.
         """
         interval_us, self._as_of_us = min(max(as_of_us - self._as_of_us, 0), MAX_CONFLICT_US), as_of_us
         had_conflict, self._has_conflict = self._has_conflict, scores is not None
-        if scores is None:
-            return None
-        self._durations_us = (self._durations_us * had_conflict + interval_us) * (scores > 0)
-        is_overdue = self._durations_us > MAX_CONFLICT_US
-        return scores * is_overdue if is_overdue.any() else None
+        is_overdue = is_unsearched
+        if scores is not None:
+            self._durations_us = (self._durations_us * had_conflict + interval_us) * (scores > 0)
+            is_overdue = (self._durations_us > MAX_CONFLICT_US) | (False if is_unsearched is None else is_unsearched)
+        return is_overdue.astype(np.float32) if is_overdue is not None and is_overdue.any() else None

@@ -6,21 +6,23 @@ from enum import IntEnum
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, FloatArray, RecordArray
+from gridtwin.arrays import BoolArray, FloatArray, IndexArray, RecordArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.alignment.aligner import SHIFT_FIELDS, Aligner, Alignment
 from gridtwin.estimation.explanations import verdicts
 from gridtwin.estimation.explanations.challenges import ChallengeLog
 from gridtwin.estimation.explanations.conclusion import FINDING_DTYPE, Conclusion, conclude_search
+from gridtwin.estimation.explanations.conflicts import find_unsearched_rows, find_unsearched_zeros
 from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
-from gridtwin.estimation.explanations.hypotheses import KNOWN_CHANGE, Explanation, Hypothesis, Kind
+from gridtwin.estimation.explanations.hypotheses import Explanation, Kind
 from gridtwin.estimation.explanations.model_errors import LEVEL_COUNT, merge_model_costs
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
 from gridtwin.estimation.explanations.score import Scorer
 from gridtwin.estimation.explanations.search import EMPTY, Search, Steps
+from gridtwin.estimation.explanations.wakes import Announcer, is_weak
 from gridtwin.estimation.measurements.readings import MIN_VOLTAGE_PU
 from gridtwin.estimation.network import corrections
-from gridtwin.estimation.network.layout import Tables
+from gridtwin.estimation.network.layout import DEAD, Tables
 from gridtwin.model.frame import NO_AGE_US
 
 CHANGED_ANGLE_SIGMA_RAD = 0.02
@@ -38,12 +40,14 @@ class Urgency(IntEnum):
     """The order in which a worker runs its searches."""
 
     NONE = 0
-    TENTATIVE = 1
+    SURVEY = 1
+    """No value depends on it."""
+    TENTATIVE = 2
     """As DEFERRABLE, if the next solve still has a large residual. A noisy reading is usually replaced by then."""
-    DEFERRABLE = 2
-    PROMPT = 3
+    DEFERRABLE = 3
+    PROMPT = 4
     """It restarts a search of lower urgency."""
-    URGENT = 4
+    URGENT = 5
     """As PROMPT, and the values are withheld until then."""
 
 
@@ -53,6 +57,8 @@ class _RunningSearch:
     search: Search
     as_of_us: int
     urgency: Urgency
+    requested_at_us: int
+    is_live: bool
     conclusion: Conclusion | None = None
     alignment: Alignment | None = None
     preparation: Iterator[None] | None = None
@@ -80,6 +86,11 @@ class _RunningSearch:
                 next(self.steps)
         except StopIteration as stop:
             self.conclusion = stop.value
+
+
+def _is_brief(conclusion: Conclusion) -> bool:
+    has_change = any(item.kind == Kind.CHANGE and item.level for item in conclusion.shared)
+    return has_change or bool(conclusion.is_unexplained.any())
 
 
 def _list_doubts(conclusion: Conclusion) -> frozenset[int]:
@@ -110,7 +121,10 @@ class Explainer:
         """An index into HALO_BUS_COUNTS."""
         self.woken_areas: frozenset[int] = frozenset()
         """The areas that a new conclusion concerns, and that have not been told."""
-        self._suspected_at_us: dict[Hypothesis, int] = {}
+        self._announcer = Announcer(self._area)
+        self._waking_ends = np.zeros(len(self._tables.ends), np.bool_)
+        """The ties to the areas that have woken this one, until a search of later readings has ended."""
+        self._woken_at_us = 0
         self._running: _RunningSearch | None = None
         self._carried: tuple[int, Explanation] = 0, EMPTY
         self._log, self._is_challenged, self._concluded_extent = ChallengeLog(), False, 0
@@ -119,7 +133,7 @@ class Explainer:
         self._request, self._idle_at_us, self._is_closed_off = Urgency.NONE, 0, False
         self._covers_openings = self._awaits_reports = False
         """Whether readings are discounted for a known change, by a conclusion that is not scored again."""
-        self._as_of_us = self._concluded_as_of_us = self._refresh_at_us = 0
+        self._as_of_us = self._concluded_as_of_us = self._refresh_at_us = self.interval_us = 0
         self._attempts_since_conclusion = self._attempts_since_conflict = NO_AGE_US
         self._conflict_at_us = 0
         """Every attempt since this as-of time has had a large residual."""
@@ -162,27 +176,44 @@ class Explainer:
     @property
     def is_unresolved(self) -> bool:
         """Whether the conclusion is known not to explain the readings."""
-        return Urgency.URGENT in (self._request, self._running and self._running.urgency)
+        return self._urgency == Urgency.URGENT
 
-    def get_priority(self) -> tuple[int, bool, int]:
-        """Return a key that sorts by urgency, then running searches before requests, and then by age.
+    @property
+    def _urgency(self) -> Urgency:
+        return self._request if self._running is None else max(self._request, self._running.urgency)
 
-        A request that has waited long ranks with the most urgent ones, which could otherwise starve it.
-        """
-        if self._running is not None and not self.wants_evidence:
-            return -max(self._request, self._running.urgency), False, self._running.as_of_us
-        is_overdue = self._as_of_us - self._idle_at_us > parameters.MAX_SNAPSHOT_AGE_US
-        return -max(self._request, Urgency.URGENT if is_overdue else Urgency.DEFERRABLE), True, self._concluded_as_of_us
+    @property
+    def is_overdue(self) -> bool:
+        """Whether a search that an earlier attempt has requested would be too late by the next version."""
+        if self._urgency <= (Urgency.TENTATIVE if self._running is None else Urgency.SURVEY):
+            return False
+        waited_us = self._as_of_us - self._get_request_time_us()
+        return waited_us > 0 and waited_us + self.interval_us >= parameters.MAX_CONFLICT_US
+
+    def get_priority(self) -> tuple[bool, int]:
+        """Return a key that sorts running searches before requests, and then by deadline, so that none starves."""
+        slack_us = (Urgency.URGENT - self._urgency) * parameters.SEARCH_SLACK_US
+        return self._running is None or self.wants_evidence, self._get_request_time_us() + slack_us
+
+    def _get_request_time_us(self) -> int:
+        """Return the as-of time of the oldest request that no conclusion has answered."""
+        return self._idle_at_us if self._running is None else self._running.requested_at_us
+
+    def _get_unsearched_time_us(self) -> int:
+        """Return the time after which an event may be the cause of the pending request."""
+        return max(self._concluded_as_of_us, self._get_request_time_us() - parameters.MAX_SNAPSHOT_AGE_US)
 
     def start_attempt(self, as_of_us: int) -> bool:
         """Return whether the conclusion of a deferred search has changed the tables."""
         interval_us, self._as_of_us = max(as_of_us - self._as_of_us, 0), as_of_us
-        self._idle_at_us = self._idle_at_us if self._request else as_of_us
+        self.interval_us = min(interval_us, parameters.MAX_CONFLICT_US)
+        self._idle_at_us = self._idle_at_us if self._request > Urgency.SURVEY and self._idle_at_us else as_of_us
         self._attempts_since_conclusion += 1
         self._attempts_since_conflict += 1
         is_concluded = self.advance_search(Budget(0))
         if self._running is not None and not 0 <= as_of_us - self._running.as_of_us <= parameters.MAX_SNAPSHOT_AGE_US:
             # The next search continues from the best explanation so far.
+            self._idle_at_us = self._running.requested_at_us
             self._request = max(self._request, self._running.urgency, Urgency.PROMPT)
             self._carried, self._running = (self.extent, self._running.search.best), None
             self._log = replace(self._log, best=None)
@@ -217,6 +248,25 @@ class Explainer:
         """Have the conclusion's hypotheses tested even if they still fit: they may have become unnecessary."""
         self.request_search(Urgency.DEFERRABLE)
 
+    def accept_wake(self, ends: IndexArray) -> None:
+        """The conclusions of the areas at the far side of the tie `ends` concern this one."""
+        self._waking_ends[ends], self._woken_at_us = True, self._as_of_us
+        self.request_search(Urgency.DEFERRABLE)
+
+    def find_overdue_rows(self) -> BoolArray | None:
+        """Return the rows that an overdue search could refute; None without one."""
+        if not self.is_overdue:
+            return None
+        due_us = self._as_of_us + self.interval_us - parameters.MAX_CONFLICT_US
+        return find_unsearched_rows(self._tables, self._waking_ends, self._get_unsearched_time_us(), due_us)
+
+    def find_undecided_buses(self) -> BoolArray:
+        """Return the buses whose readings or reports of zero power must not be believed before the pending search."""
+        buses = self._tables.buses
+        if self.is_overdue:
+            return find_unsearched_zeros(self._tables, self._get_unsearched_time_us())
+        return np.asarray((buses["dead_sensor_count"] > 0) & (buses["energization"] != DEAD) & self.is_unresolved)
+
     def request_handover(self) -> None:
         """Have the doubts searched that the area has taken over from another worker."""
         self._request, self._running = max(self._request, Urgency.PROMPT), None
@@ -230,7 +280,7 @@ class Explainer:
     def request_survey(self) -> None:
         """Have `model_costs` scored, unless they have been. Small errors of all lines start no search themselves."""
         if self._concluded_as_of_us == 0 and self._running is None:
-            self._request = max(self._request, Urgency.DEFERRABLE)
+            self._request = max(self._request, Urgency.SURVEY)
 
     def report_misfit(self) -> None:
         """The residuals are too large on the whole, although none is by itself."""
@@ -287,7 +337,8 @@ class Explainer:
             return self._run_search(search, carried, own), search
 
         urgency = self._request if is_live else max(self._request, Urgency.PROMPT)
-        self._running, self._request = _RunningSearch(*create_search(), self._as_of_us, urgency), Urgency.NONE
+        self._running = _RunningSearch(*create_search(), self._as_of_us, urgency, self._get_request_time_us(), is_live)
+        self._request, self._idle_at_us = Urgency.NONE, self._as_of_us
         if (steps := self._aligner.start_alignment(region, evidence, area_evidence, self._as_of_us)) is not None:
             self._running.align_first(steps, create_search)
 
@@ -307,6 +358,7 @@ class Explainer:
             return False
         self._running = None
         self._log, self._is_challenged = running.search.log, running.search.is_challenged
+        self._schedule_searches(running, running.conclusion)
         self._adopt_conclusion(running.conclusion, running.search.scorer.region, running.as_of_us)
         self._adopt_alignment(running.alignment)
         return True
@@ -318,20 +370,23 @@ class Explainer:
         self._running.advance()
         return True
 
-    def _adopt_conclusion(self, conclusion: Conclusion, region: Region, as_of_us: int) -> None:
-        previous = EMPTY if self.conclusion is None else self.conclusion.shared
-        if not {item[:2] for item in conclusion.explanation - {KNOWN_CHANGE}} <= {item[:2] for item in previous}:
-            self.woken_areas = conclusion.affected_areas - {self._area}
-        has_change = any(item.kind == Kind.CHANGE for item in conclusion.shared)
-        is_brief = bool(conclusion.is_unexplained.any()) or any(
-            item.kind == Kind.CHANGE and item.level for item in conclusion.shared
+    def _schedule_searches(self, running: _RunningSearch, conclusion: Conclusion) -> None:
+        """Set when the area scores `conclusion` again, and which other areas it wakes."""
+        search, as_of_us = running.search, running.as_of_us
+        self.woken_areas |= self._announcer.find_woken_areas(search, conclusion, running.is_live)
+        self._waking_ends &= self._woken_at_us > as_of_us
+        # One noisy reading can look like a parameter, which then fits the sensor's next readings too.
+        is_on_trial = bool(self._announcer.unconfirmed) or any(
+            Kind.SHUNT <= item.kind <= Kind.IMPEDANCE and is_weak(search, item)
+            for item, record in search.log.records.items()
+            if as_of_us - record.first_at_us < parameters.PARAMETER_TRIAL_US
         )
-        self._refresh_at_us = as_of_us + (parameters.TRANSIENT_REFRESH_US if is_brief else parameters.REFRESH_US)
-        suspected = (item for item in conclusion.shared if Kind.SHUNT <= item.kind <= Kind.IMPEDANCE and not item.level)
-        self._suspected_at_us = {item: self._suspected_at_us.get(item, as_of_us) for item in suspected}
-        if any(as_of_us - time_us < parameters.PARAMETER_TRIAL_US for time_us in self._suspected_at_us.values()):
-            # One noisy reading can look like a parameter, which then fits the sensor's next readings too.
-            self._refresh_at_us = as_of_us + parameters.TRIAL_REFRESH_US
+        interval_us = parameters.TRANSIENT_REFRESH_US if _is_brief(conclusion) else parameters.REFRESH_US
+        self._refresh_at_us = as_of_us + (parameters.TRIAL_REFRESH_US if is_on_trial else interval_us)
+
+    def _adopt_conclusion(self, conclusion: Conclusion, region: Region, as_of_us: int) -> None:
+        has_change = any(item.kind == Kind.CHANGE for item in conclusion.shared)
+        is_brief = _is_brief(conclusion)
         self._concluded_as_of_us, self._attempts_since_conclusion = as_of_us, 0
         is_extended, self._concluded_extent = self.extent > self._concluded_extent, self.extent
         self._carried, self._is_closed_off = (self.extent, conclusion.explanation), region.is_closed_off

@@ -1,0 +1,94 @@
+"""What searches may skip, and what is withheld when they fall behind."""
+
+import numpy as np
+import pytest
+
+from gridtwin.estimation.estimator import Estimator
+from gridtwin.estimation.explanations.explainer import Explainer
+from gridtwin.estimation.explanations.search import Search
+from gridtwin.estimation.solver.patterns import create_pattern
+from gridtwin.model.sensors import Position, SensorKind
+from gridtwin.model.state import Label
+from tests.estimation.support import create_case, create_system, find_meshed_branches, get_coverage, get_errors
+
+
+@pytest.fixture
+def estimator():
+    estimator = Estimator(create_system(1000, 8))
+    for _ in range(2):  # The first live attempts survey the model.
+        create_case(estimator.system).estimate_after_search(estimator)
+    return estimator
+
+
+def record_calls(monkeypatch, owner, name):
+    calls, method = [], getattr(owner, name)
+    monkeypatch.setattr(owner, name, lambda *arguments: calls.append(arguments) or method(*arguments))
+    return calls
+
+
+def estimate_with_error(estimator, step, sigma_count, is_tie=False):
+    system = estimator.system
+    case = create_case(system, time_s=0.1 * step, noise=0)
+    for kind in (SensorKind.P_FLOW_MW, SensorKind.Q_FLOW_MVAR):
+        sensors = case.find_sensors(kind, find_meshed_branches(system, is_tie, 1)[0], 0)
+        case.value[sensors] += sigma_count * system.sensors.sigma[sensors] / np.sqrt(len(sensors))
+    return case.estimate(estimator, is_live=True)
+
+
+def test_a_lasting_fault_is_challenged_less_often_until_its_evidence_changes(estimator, monkeypatch):
+    challenges, searches = (record_calls(monkeypatch, Search, name) for name in ("_challenge", "run"))
+    for step in range(1, 40):
+        estimate_with_error(estimator, step, 40)
+    challenges.clear()
+    searches.clear()
+    for step in range(40, 100):
+        assert len(estimate_with_error(estimator, step, 40).rejections) > 0
+    assert 0 < 3 * len(challenges) <= len(searches)
+    challenges.clear()
+    for step in range(100, 111):
+        estimate_with_error(estimator, step, 200)
+    assert challenges
+
+
+@pytest.mark.parametrize(("error_step_count", "is_woken"), [(2, False), (10, True)])
+def test_only_a_small_error_that_lasts_wakes_the_neighbours(estimator, monkeypatch, error_step_count, is_woken):
+    wakes, searches = record_calls(monkeypatch, Explainer, "accept_wake"), record_calls(monkeypatch, Search, "run")
+    for step in range(1, 11):
+        estimate_with_error(estimator, step, 7.5 * (step <= error_step_count), is_tie=True)
+    assert searches
+    assert bool(wakes) == is_woken
+
+
+def test_the_surroundings_of_a_discarded_reading_are_withheld_while_its_refresh_is_overdue(estimator, monkeypatch):
+    coverages = [get_coverage(estimate_with_error(estimator, step, 40)) for step in range(1, 6)]
+    monkeypatch.setattr(Estimator, "advance_deferred_search", lambda _: False)
+    coverages += [get_coverage(estimate_with_error(estimator, step, 40)) for step in range(6, 24)]
+    assert coverages[4:12] == [1] * 8
+    assert 0.95 < coverages[-1] < 1
+    monkeypatch.undo()
+    assert [get_coverage(estimate_with_error(estimator, step, 40)) for step in range(24, 27)][-1] == 1
+
+
+def test_an_opening_is_not_believed_while_the_search_beside_it_is_overdue(estimator, monkeypatch):
+    monkeypatch.setattr(Estimator, "advance_deferred_search", lambda _: False)
+    sensors = estimator.system.sensors
+    is_faulty, is_status = np.isin(sensors.gateway_index, [7, 8]), sensors.kind == SensorKind.BREAKER
+    for step in range(1, 14):
+        case = create_case(estimator.system, step, time_s=0.1 * step)
+        case.value[is_faulty & is_status] = Position.OPEN
+        case.value[is_faulty & ~is_status & (sensors.kind != SensorKind.VOLTAGE_PU)] = 0.0
+        state = case.estimate(estimator, is_live=True)
+        if step > 9:
+            assert (state.breakers["position"] != Position.OPEN).all()
+            assert (state.energized["value"][state.energized["label"] != Label.UNKNOWN] == 1).all()
+            assert get_errors(case, state).max() < 6
+
+
+def test_buses_with_many_branches_keep_the_factor_sparse():
+    hub_count = 20
+    first, second = np.triu_indices(hub_count, 1)
+    branches = [[2 * branch, 2 * branch + 1] for branch in range(len(first))]
+    balances = [np.flatnonzero(np.column_stack([first, second]).ravel() == hub) for hub in range(hub_count)]
+    entry_start = np.cumsum([0, *map(len, branches + balances)]).astype(np.int32)
+    pattern = create_pattern(entry_start, np.concatenate(branches + balances).astype(np.int32), 2 * len(first))
+    assert np.diff(pattern.column_start).max() <= hub_count
