@@ -22,6 +22,7 @@ from gridtwin.estimation.parameters import (
 from gridtwin.model.frame import QuantityFlag, RejectionReason
 
 _ZERO, _ON_CHANGE = int(QuantityFlag.ZERO), int(QuantityFlag.ON_CHANGE)
+_OUTVOTED, _DISPUTED = int(RejectionReason.OUTVOTED), int(RejectionReason.DISPUTED)
 _SAMPLE_DTYPE = np.dtype([(f"{name}_us", "i8") for name in ("newest", "oldest", "previous_newest", "previous_oldest")])
 """The event times of a quantity's latest fused reading, and of the one before it."""
 _GATEWAY_DTYPE = np.dtype(
@@ -106,7 +107,7 @@ class FailureDetector:
         """Return the gateways in which the vote among redundant sensors has excluded many."""
         if len(excluded) < MIN_DISCORDANT_COUNT:
             return np.zeros(len(self._gateways), np.bool_)
-        is_loser = (excluded["reason"] == RejectionReason.OUTVOTED) | (excluded["reason"] == RejectionReason.DISPUTED)
+        is_loser = (excluded["reason"] == _OUTVOTED) | (excluded["reason"] == _DISPUTED)
         counts = np.diff(np.searchsorted(excluded["sensor_index"][is_loser], self._gateway_sensor_start))
         min_counts = np.maximum(MIN_DISCORDANT_COUNT, MIN_DISCORDANT_SHARE * np.diff(self._gateway_sensor_start))
         return np.asarray(counts >= min_counts)

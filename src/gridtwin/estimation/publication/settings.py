@@ -10,7 +10,16 @@ from gridtwin.model.frame import RejectionReason
 from gridtwin.model.generation import estimate_generation, sum_scheduled_generation
 from gridtwin.model.sensors import ElementType, SensorKind
 from gridtwin.model.settings import SETTING_ELEMENT_TYPES, compute_shunt_changes
-from gridtwin.model.state import REJECTION_DTYPE, SETTING_DTYPE, Label, Reason, SettingKind, State, ValueFlag
+from gridtwin.model.state import (
+    REJECTION_DTYPE,
+    SETTING_DTYPE,
+    Label,
+    Reason,
+    SettingKind,
+    State,
+    ValueFlag,
+    concatenate_records,
+)
 from gridtwin.model.system import System
 from gridtwin.model.validation import find_element_buses
 
@@ -34,9 +43,9 @@ class SettingLabeller:
         self._sensors, self._sensor_setting = first + np.flatnonzero(is_member), setting[is_member]
 
         is_loaded = ~system.grid.buses.is_zero_injection[self._bus_index]
-        self._loaded_shunts = np.flatnonzero((rows["kind"] == SettingKind.SHUNT_STEP) & is_loaded)
+        self._loaded_shunts = np.flatnonzero((rows["kind"] == SettingKind.SHUNT_STEP.value) & is_loaded)
         generators = system.grid.generators
-        self._statuses = np.flatnonzero(rows["kind"] == SettingKind.GENERATOR_STATUS)
+        self._statuses = np.flatnonzero(rows["kind"] == SettingKind.GENERATOR_STATUS.value)
         self._generator_buses, self._status_bus = np.unique(self._bus_index[self._statuses], return_inverse=True)
         self._scheduled_mw = sum_scheduled_generation(system.grid)[self._generator_buses]
         monitored = rows["element_index"][self._statuses]
@@ -54,13 +63,13 @@ class SettingLabeller:
         reports = self._reports
         if len(reports.rows) == 0:
             return replace(state, settings=_sort_settings(parameters)) if len(parameters) else state
-        rows = reports.rows.copy()
-        rows["reason"] = Reason.NO_EVIDENCE
+        rows = concatenate_records([reports.rows])
+        rows["reason"] = Reason.NO_EVIDENCE.value
         _set_values(rows, reports.is_fresh, rows["reported_value"], Label.OBSERVED, Reason.MEASURED)
         if len(self._loaded_shunts):
             # At a bus with an injection, only a Q sensor can tell that injection from a shunt.
             is_unchecked = (
-                state.buses["label"][self._bus_index[self._loaded_shunts] - self._first_bus, 3] != Label.OBSERVED
+                state.buses["label"][self._bus_index[self._loaded_shunts] - self._first_bus, 3] != Label.OBSERVED.value
             )
             rows["flags"][self._loaded_shunts] = ValueFlag.CRITICAL.value * (
                 is_unchecked & reports.is_fresh[self._loaded_shunts]
@@ -68,16 +77,16 @@ class SettingLabeller:
         for index in self._find_suspects(parameters):
             self._test_position(rows, index, parameters)
         if len(self._statuses):
-            statuses = rows[self._statuses]
+            statuses = rows.take(self._statuses)
             self._test_generators(statuses, state)
-            rows[self._statuses] = statuses
+            rows.put(self._statuses, statuses)
 
         is_conflict = rows["flags"] & ValueFlag.CONFLICT.value != 0
         since_us = self._conflict_since_us
         since_us[:] = np.where(since_us == 0, as_of_us, since_us) * is_conflict
         rejections = self._add_rejections(state.rejections, is_conflict) if is_conflict.any() else state.rejections
         if len(parameters):
-            rows = np.concatenate([rows, _sort_settings(parameters)], dtype=SETTING_DTYPE)
+            rows = concatenate_records([rows, _sort_settings(parameters)])
         return replace(state, settings=rows, rejections=rejections)
 
     def _find_suspects(self, parameters: RecordArray) -> list[int]:
@@ -85,22 +94,24 @@ class SettingLabeller:
         kind, rows = parameters["kind"], self._reports.rows
         if (kind == SettingKind.REACTANCE_PU.value).all():
             return []
-        branches = parameters["element_index"][(kind == SettingKind.TAP_RATIO) | (kind == SettingKind.PHASE_SHIFT_DEG)]
-        buses = parameters["element_index"][SETTING_ELEMENT_TYPES[kind] == ElementType.BUS]
-        is_suspect = (rows["kind"] == SettingKind.TAP_POSITION) & np.isin(rows["element_index"], branches)
-        is_suspect |= (rows["kind"] == SettingKind.SHUNT_STEP) & np.isin(self._bus_index, buses)
+        branches = parameters["element_index"][
+            (kind == SettingKind.TAP_RATIO.value) | (kind == SettingKind.PHASE_SHIFT_DEG.value)
+        ]
+        buses = parameters["element_index"][SETTING_ELEMENT_TYPES[kind] == ElementType.BUS.value]
+        is_suspect = (rows["kind"] == SettingKind.TAP_POSITION.value) & np.isin(rows["element_index"], branches)
+        is_suspect |= (rows["kind"] == SettingKind.SHUNT_STEP.value) & np.isin(self._bus_index, buses)
         return list(np.flatnonzero(is_suspect).tolist())
 
     def _tabulate_parameters(self, index: int) -> tuple[int, dict[SettingKind, FloatArray], bool]:
         """Return a setting's branch or bus, its parameters at each position, and whether only it can change them."""
         grid, reports = self._grid, self._reports
         table_rows = reports.table_rows[index]
-        if reports.rows["kind"][index] == SettingKind.TAP_POSITION:
+        if reports.rows["kind"][index] == SettingKind.TAP_POSITION.value:
             columns = {SettingKind.TAP_RATIO: grid.taps.ratio, SettingKind.PHASE_SHIFT_DEG: grid.taps.shift_deg}
             tables = {kind: column[table_rows] for kind, column in columns.items()}
             return int(reports.rows["element_index"][index]), tables, True
         bus, steps = int(self._bus_index[index]), grid.shunt_steps
-        is_other = (reports.rows["kind"] == SettingKind.SHUNT_STEP) & (self._bus_index == bus)
+        is_other = (reports.rows["kind"] == SettingKind.SHUNT_STEP.value) & (self._bus_index == bus)
         is_other[index] = False
         others = compute_shunt_changes(steps, reports.find_reported_rows(is_other)).imag.sum()
         susceptance = grid.buses.shunt_susceptance_pu[bus] + others + compute_shunt_changes(steps, table_rows).imag
@@ -114,7 +125,7 @@ class SettingLabeller:
         for kind, values in tables.items():
             found = parameters[(parameters["kind"] == kind) & (parameters["element_index"] == element_index)]
             if len(found) and np.ptp(values) > 0:
-                is_certain &= found["label"][0] != Label.UNKNOWN
+                is_certain &= found["label"][0] != Label.UNKNOWN.value
                 is_possible &= ~(np.abs(values - found["value"][0]) > POSITION_SIGMAS * found["sigma"][0])
         is_fresh, is_selected = self._reports.is_fresh[index], np.ones(1, np.bool_)
         if is_certain and is_fresh and is_possible[positions == row["reported_value"]].any():
@@ -129,11 +140,11 @@ class SettingLabeller:
         """Compare the statuses with each bus's generation, which the limits of the units that are online bound."""
         bus, local_buses = self._status_bus, self._generator_buses - self._first_bus
         generation = estimate_generation(
-            self._grid, self._generator_buses, state.buses[local_buses], self._scheduled_mw
+            self._grid, self._generator_buses, state.buses.take(local_buses, axis=0), self._scheduled_mw
         )
         p_mw, tolerance_mw, is_idle = (column[bus] for column in generation)
-        energized = state.energized[local_buses][bus]
-        is_dead = (energized["label"] != Label.UNKNOWN) & (energized["value"] == 0)
+        energized = state.energized.take(local_buses[bus])
+        is_dead = (energized["label"] != Label.UNKNOWN.value) & (energized["value"] == 0)
         is_online, is_offline = rows["value"] == 1, rows["value"] == 0
 
         def sum_by_bus(values: FloatArray | BoolArray) -> FloatArray:
@@ -153,7 +164,7 @@ class SettingLabeller:
         # The unit's own breaker may well be closed on a de-energized bus.
         is_conflict = (has_output & is_offline) | (is_stopped & is_online & ~is_dead)
         is_unchecked = (np.isnan(p_mw) | (is_online & (np.abs(p_mw) <= tolerance_mw))) & (
-            rows["label"] == Label.OBSERVED
+            rows["label"] == Label.OBSERVED.value
         )
         rows["flags"] = ValueFlag.CONFLICT.value * is_conflict + ValueFlag.CRITICAL.value * is_unchecked
 
@@ -171,9 +182,9 @@ def _set_values(
 ) -> None:
     if is_selected.any():
         np.copyto(rows["value"], value, where=is_selected)
-        rows["sigma"][is_selected] = np.nan if label == Label.UNKNOWN else 0.0
-        rows["label"][is_selected], rows["reason"][is_selected] = label, reason
+        rows["sigma"][is_selected] = np.nan if label == Label.UNKNOWN.value else 0.0
+        rows["label"][is_selected], rows["reason"][is_selected] = label.value, reason.value
 
 
 def _sort_settings(settings: RecordArray) -> RecordArray:
-    return settings[np.lexsort((settings["element_index"], settings["kind"]))]
+    return settings.take(np.lexsort((settings["element_index"], settings["kind"])))

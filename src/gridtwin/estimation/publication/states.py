@@ -50,6 +50,8 @@ class StateBuilder:
         self._sensor_index = _create_sensor_index(system, builder, area, len(quantity_map))
         gateways = slice(*system.partition.gateway_start[area : area + 2])
         self._flush_interval_s = system.sensors.gateway_flush_interval_s[gateways]
+        self._parameters: tuple[tuple[bytes, ...], RecordArray] = (), NO_PARAMETERS
+        """The latest result of `list_parameters` with its inputs, which change only with a conclusion."""
         self.clear_history()
 
     def clear_history(self) -> None:
@@ -87,8 +89,14 @@ class StateBuilder:
         ties = list_corrected_ties(self._tables, self._branch_count)
         if len(findings) == 0 and len(ties) == 0:
             return NO_PARAMETERS
-        # No single setting describes such a tie's parameters, unless the area itself has found a tap and nothing else.
         applied = self._tables.branches["applied"].take(ties)
+        key = findings.tobytes(), ties.tobytes(), applied.tobytes()
+        if key != self._parameters[0]:
+            self._parameters = key, self._describe_parameters(findings, ties, applied)
+        return self._parameters[1]
+
+    def _describe_parameters(self, findings: RecordArray, ties: IndexArray, applied: RecordArray) -> RecordArray:
+        # No single setting describes a tie's parameters, unless the area itself has found a tap and nothing else.
         is_tap = (findings["kind"] == SettingKind.TAP_RATIO) | (findings["kind"] == SettingKind.PHASE_SHIFT_DEG)
         is_match = findings["index"][:, None] == ties
         is_listed = (applied["impedance"] != 0) | (applied["charging"] != 0) | ~is_match[is_tap].any(axis=0)
