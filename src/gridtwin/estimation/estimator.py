@@ -199,14 +199,12 @@ class Estimator:
             for area in areas:
                 if is_changed[area.index]:
                     area.move_point()
-            is_searching = bool((self._summaries["change"] == Change.SEARCH).any())
-            is_topology_new = is_searching or bool((self._summaries["change"] == Change.TOPOLOGY).any())
+            is_topology_new = bool((self._summaries["change"] == Change.SEARCH).any())
             if is_topology_new:
                 self._explain_residuals(areas)
                 for area in areas:
                     area.restart_from_estimate()
-                if not is_live:
-                    await searches.complete_searches(workers, budget, 2 * round_index + 2)
+                await searches.complete_searches(workers, budget, 2 * round_index + 2)
                 apply_topology = await self._exchange_topology(attempt, areas, 2 * round_index + 2)
                 is_changed[:] = True
         states = {area.index: area.create_state(int(as_of_us), self._tie_table, is_live) for area in areas}

@@ -9,9 +9,8 @@ class Change(IntEnum):
 
     NONE = 0
     MODEL = 1
-    TOPOLOGY = 2
     SEARCH = 3
-    """Like TOPOLOGY, after the areas with the largest residuals have searched for an explanation."""
+    """The areas with the largest residuals search, and all agree on the topology again. Never in a live attempt."""
     WITHDRAWAL = 4
     """The area contributes nothing from now on, and all areas discard the step that it distorted."""
     LINEARIZATION = 5
