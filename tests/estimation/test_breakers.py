@@ -86,18 +86,18 @@ def test_open_branches_that_report_closed_are_never_shown_closed(system, is_tie,
         create_case(system, 1, time_s=-0.1).estimate(estimator)
     case = create_case(system, open_ends=get_ends(branches))
     set_reports(case, branches, Position.CLOSED)
-    for _ in range(4):  # A live search may span versions.
+    for _ in range(3):
         state = case.estimate(estimator, is_live)
         assert_no_wrong_position(case, state)
+        assert (
+            state.breakers["flags"][[case.find_breaker(*end) for end in get_ends(branches)]] == ValueFlag.CONFLICT
+        ).all()
+        assert (state.breakers["label"] != Label.OBSERVED).sum() <= 16
+        assert set(state.rejections["reason"]) == {RejectionReason.CONTRADICTED_BY_FLOWS}
         assert not (np.abs(state.branches["value"][branches, 0]) > 2).any()
+        assert get_errors(case, state).max() < 5
+        assert get_coverage(state) > 0.99
         assert_power_balances(system, state)
-    assert (
-        state.breakers["flags"][[case.find_breaker(*end) for end in get_ends(branches)]] == ValueFlag.CONFLICT
-    ).all()
-    assert (state.breakers["label"] != Label.OBSERVED).sum() <= 16
-    assert set(state.rejections["reason"]) == {RejectionReason.CONTRADICTED_BY_FLOWS}
-    assert get_errors(case, state).max() < 5
-    assert get_coverage(state) > 0.99
 
     repaired = create_case(system, 2, time_s=0.1)
     repaired.estimate(estimator, is_live)
@@ -248,7 +248,7 @@ def test_a_small_measured_flow_refutes_an_open_report_although_the_readings_are_
         case.time_us[system.sensors.kind != SensorKind.BREAKER] -= 1_500_000
         case.is_present[case.find_sensors(range(SensorKind.P_FLOW_MW, SensorKind.BREAKER), branch, 1)] = False
         case.value[case.find_sensors(SensorKind.BREAKER, branch, open_side)] = Position.OPEN
-        assert_no_wrong_position(case, case.estimate_after_search(Estimator(system)))
+        assert_no_wrong_position(case, case.estimate(is_live=True))
 
 
 def test_a_branch_that_leaves_its_test_does_not_start_from_a_misaligned_angle(system):
@@ -301,7 +301,7 @@ def test_a_gateway_with_many_refuted_reports_loses_its_uncheckable_reports_too(s
         state = case.estimate(estimator, is_live=True)
     breakers = state.breakers[system.sensor_target_index[faulty]]
     assert_no_wrong_position(case, state)
-    assert (breakers["label"][1:] != Label.OBSERVED).all()
+    assert (breakers["label"] != Label.OBSERVED).all()
     assert (breakers["flags"][1:] & ValueFlag.CONFLICT.value != 0).mean() > 0.5
     for step in range(6, 9):
         state = create_case(system, step, time_s=0.05 * step).estimate(estimator, is_live=True)

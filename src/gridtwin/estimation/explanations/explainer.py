@@ -14,7 +14,7 @@ from gridtwin.estimation.explanations.challenges import ChallengeLog
 from gridtwin.estimation.explanations.conclusion import FINDING_DTYPE, Conclusion, conclude_search
 from gridtwin.estimation.explanations.conflicts import find_unsearched_rows, find_unsearched_zeros
 from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
-from gridtwin.estimation.explanations.hypotheses import Explanation, Kind
+from gridtwin.estimation.explanations.hypotheses import STATUS_KINDS, Explanation, Kind
 from gridtwin.estimation.explanations.model_errors import LEVEL_COUNT, merge_model_costs
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
 from gridtwin.estimation.explanations.score import Scorer
@@ -419,6 +419,8 @@ class Explainer:
             self.woken_areas |= conclusion.affected_areas - {self._area}
         branches["may_be_bounded"][own_ends // 2] = is_bounded
         self._covers_openings = bool(conclusion.positions.any() and conclusion.opening_variances.any())
+        gateways = [item.subject - self._first_gateway for item in conclusion.shared if item.kind in STATUS_KINDS]
+        ends["is_distrusted"] = np.isin(ends["gateway"], gateways) if gateways else False
         ends["assumed_report"].reshape(-1, 2)[own_ends // 2] = conclusion.reports[own_ends]
         buses["has_missing_load"] = conclusion.has_missing_load
 

@@ -2,11 +2,8 @@
 
 import math
 
-import numpy as np
-
 from gridtwin.arrays import RecordArray
 from gridtwin.estimation.compilation import (
-    compile_allocating,
     compile_entry,
     compile_helper,
     compile_inline,
@@ -207,18 +204,16 @@ def load_quantities(
     return is_surprising
 
 
-@compile_allocating
+@compile_entry
 def classify_buses(tables: Tables) -> tuple[bool, bool]:
     """Set what each bus's accepted readings say about its energization.
 
     Return whether the set of dead buses changed, and whether a new member's voltage reads exactly 0.
     """
     rows, buses, ends = tables.rows, tables.buses, tables.ends
-    was_dead = np.empty(tables.own_count, np.bool_)
     is_spreading = False
     for index in range(tables.own_count):
         bus, voltage = buses[index], rows[2 * index + 1]
-        was_dead[index] = bus.reading == DEAD
         bus.has_readings = voltage.reading_weight > 0 or rows[2 * index].reading_weight > 0
         bus.reading, bus.dead_sensor_count = LIVE, 0
         bus.has_live_reading = voltage.reading_weight > 0 and voltage.measured > MIN_VOLTAGE_PU
@@ -244,8 +239,12 @@ def classify_buses(tables: Tables) -> tuple[bool, bool]:
                 buses[end.far_bus].reading, is_spreading = DEAD, True
     is_changed = has_new = False
     for index in range(tables.own_count):
-        is_changed |= was_dead[index] != (buses[index].reading == DEAD)
-        has_new |= not was_dead[index] and buses[index].dead_sensor_count > 0 and rows[2 * index + 1].measured == 0
+        bus = buses[index]
+        # A pocket discards its readings while a search tests them. They are not new when they return.
+        if not bus.is_unexplained:
+            is_changed |= bus.was_dead != (bus.reading == DEAD)
+            has_new |= not bus.was_dead and bus.dead_sensor_count > 0 and rows[2 * index + 1].measured == 0
+            bus.was_dead = bus.reading == DEAD
     return is_changed, has_new
 
 

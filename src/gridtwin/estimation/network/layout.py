@@ -84,6 +84,7 @@ BUS_DTYPE = np.dtype(
         ("is_source", "?"),
         ("reading", "u1"),  # The energization that the bus's own readings indicate.
         ("dead_sensor_count", "u1"),
+        ("was_dead", "?"),  # By `reading`, when it was last outside a pocket.
         ("has_readings", "?"),
         ("energization", "u1"),
         ("has_missing_load", "?"),
@@ -112,6 +113,7 @@ END_DTYPE = np.dtype(
         ("may_be_cut", "?"),  # Likewise, because it lies between live and dead buses.
         ("cut_evidence", "u1"),  # While it lies there, a code for what the readings say about its two buses.
         ("has_been_closed", "?"),  # In the model, or by a report.
+        ("is_distrusted", "?"),  # The conclusion doubts all statuses of its gateway.
         ("is_own", "?"),
         # Closed at both ends: S = self_term * |V|^2 + mutual_term * V * conj(V_far).
         ("self_term", "c16"),

@@ -337,14 +337,14 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
             )
             continue
         target.position = CLOSED if may_be_closed else OPEN
-        if target.position != reported:
+        if is_inferred or (end.is_distrusted and branch.plausible != 0 and not end.is_override):
             far_age_us = get_evidence_age(tables, index ^ 1) if far_end.is_own else tie_table[far_end.tie_slot].age_us
             age_us = max(get_evidence_age(tables, index), far_age_us)
             for row_index in range(2 * tables.link_start if age_us < 0 else 0):
                 age_us = max(age_us, tables.rows[row_index].age_us if is_observed(tables.rows[row_index]) else 0)
             target.label, target.reason, target.evidence_age_us = _INFERRED, _FROM_FLOWS, age_us
             is_distrusted = report.evidence == _FRESH and end.silence_us == 0 and target.position != report.position
-            target.flags = _CONFLICT if reported != UNREPORTED or is_distrusted else 0
+            target.flags = _CONFLICT if (is_inferred and reported != UNREPORTED) or is_distrusted else 0
         elif report.evidence == _OVERRIDE_EVIDENCE:
             target.label, target.reason, target.flags = _INFERRED, _OVERRIDE, _OVERRIDE_FLAG
             target.evidence_age_us = report.evidence_age_us
