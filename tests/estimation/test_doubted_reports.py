@@ -158,7 +158,8 @@ def test_a_gateway_that_replaces_its_readings_with_zeros_one_by_one_is_distruste
 
 @pytest.mark.parametrize("is_tie", [False, True])
 @pytest.mark.parametrize("is_open", [False, True])
-def test_the_flow_of_an_unreported_line_has_a_sigma_that_covers_its_opening(system, is_tie, is_open):
+def test_the_flow_of_an_unreported_line_has_a_sigma_that_covers_its_opening(is_tie, is_open):
+    system = create_system("case118", 2)
     has_load = ~system.grid.buses.is_zero_injection[get_end_buses(system.grid)].any(axis=1)
     branch = [item for item in find_meshed_branches(system, is_tie, 30) if has_load[item]][-1]
     case = create_case(system, open_ends=get_ends([branch]) if is_open else ())

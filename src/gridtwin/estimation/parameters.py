@@ -247,6 +247,8 @@ CONFIRMATION_SIGMAS = 5.0
 """Fitted: in typical sensor sigmas. A less precise estimate of zero flow does not confirm an opening."""
 MAX_CONFIRMATION_DELAY_US = 2_350_000
 """Derived: the slowest flush takes 2 s, and its link and clock 350 ms more."""
+OPENING_SIGMAS = 4.0
+"""Fitted: so many sigmas cover an unreported opening: fewer than PROTECTION_SIGMAS, since it is linearized."""
 MIN_LINK_SHARE = 0.1
 """Fitted: where a branch's flow takes up less of a voltage mismatch, its opening is too large a change to linearize."""
 MAX_BOUNDED_FLOW_SIGMAS = 100.0

@@ -104,9 +104,9 @@ def _measure_opening_variances(
     reactances, resistances = np.abs(ends["impedance"].imag)[:, None], np.abs(ends["impedance"].real)[:, None]
     drops = reactances * powers + resistances * powers[:, ::-1]
     added = closed.assumptions.added_variances.copy()
-    added[layout.link_start + branches] += (drops / np.minimum(shares, 1.0) / parameters.PROTECTION_SIGMAS) ** 2
+    added[layout.link_start + branches] += (drops / np.minimum(shares, 1.0) / parameters.OPENING_SIGMAS) ** 2
     losses = np.abs(ends["impedance"]) * (powers**2).sum(axis=1)
-    added[layout.balance_start + branches, 1] += ((charging + losses) / parameters.PROTECTION_SIGMAS) ** 2
+    added[layout.balance_start + branches, 1] += ((charging + losses) / parameters.OPENING_SIGMAS) ** 2
     loose = replace(closed.assumptions, added_variances=added)
     variances = scorer.analyze(loose, scorer.solve(loose, closed.fit.point, 1)).variances - closed.variances
     variances = np.maximum(variances[: layout.constraint_start], 0.0)
