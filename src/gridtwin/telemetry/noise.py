@@ -30,6 +30,8 @@ NEIGHBOUR_SAMPLE_COUNT = 0.25
 """Fitted: an adjacent period counts as one residual of two equal sensors."""
 MAX_REFINED_SIGMAS = 60.0
 """Derived: five sigmas of the strongest burst of the field conditions. A larger residual is a fault or a change."""
+MIN_GROSS_COUNT, MIN_GROSS_SHARE = 4, 0.15
+"""Fitted: a gateway is faulty, and not noisy, if this many of its quantities have such a residual."""
 MAX_REFINED_SQUARE = 16.0
 """Derived: a cap at four sigmas of the previous pass biases a Gaussian variance by 0.01%."""
 
@@ -60,10 +62,11 @@ def _add_residuals(arrays: VotingArrays, count: int, mean: float) -> None:
 
 
 @compile_leaf_kernel
-def _add_factor_estimates(arrays: VotingArrays, count: int) -> None:
+def _add_factor_estimates(arrays: VotingArrays, count: int) -> bool:
     """Add (r^2 - v) / sigma^2 for each candidate, where r is its distance from the mean of the others, of variance v.
 
     Its weight is the square of the share that the candidate has in the variance of r (Fisher scoring).
+    Return False, and add nothing, if the candidates are too far apart for noise.
     """
     candidates, origin = arrays.candidates, arrays.candidates[0]["value"]
     weight_sum = weighted_sum = 0.0
@@ -75,7 +78,7 @@ def _add_factor_estimates(arrays: VotingArrays, count: int) -> None:
         if (candidate["value"] - origin) ** 2 > MAX_REFINED_SIGMAS**2 * (
             candidate["variance"] + candidates[0]["variance"]
         ):
-            return
+            return False
     for index in range(count):
         candidate = candidates[index]
         gateway, value = arrays.sensor_gateway[candidate["sensor_index"]], candidate["value"] - origin
@@ -87,6 +90,7 @@ def _add_factor_estimates(arrays: VotingArrays, count: int) -> None:
         scatter = arrays.period_scatter[gateway, candidate["period"]]
         scatter["square_sum"] += weight * (square - other_variance) / candidate["variance"]
         scatter["count"] += weight
+    return True
 
 
 @compile_leaf_kernel
@@ -156,17 +160,26 @@ def estimate_noise(arrays: VotingArrays, review_count: int, as_of_us: int, quant
                 if count > 1 and pass_index == 0:
                     _add_residuals(arrays, count, row["value"])
                 elif count > 1:
-                    _add_factor_estimates(arrays, count)
+                    tally = arrays.gateway_scatter[gateway]
+                    tally["square_sum"] += not _add_factor_estimates(arrays, count)
+                    tally["count"] += 1.0
         for gateway in range(first_gateway, last_gateway + 1):
             if not is_selected[gateway]:
                 continue
             scatters, factors = arrays.period_scatter[gateway], arrays.noise_factor[gateway]
+            tally = arrays.gateway_scatter[gateway]  # Of the quantities beyond MAX_REFINED_SIGMAS, and of all.
             if pass_index == 0:
                 factor = _find_burst_factor(scatters)
                 is_selected[gateway] = factor >= MIN_REFINED_FACTOR
                 if factor > 1:
                     _locate_burst(scatters, factor, as_of_us >> NOISE_PERIOD_SHIFT, factors)
+            elif tally["square_sum"] >= max(MIN_GROSS_COUNT, MIN_GROSS_SHARE * tally["count"]):
+                # Such scatter comes from wrong sensors. As noise, it would hide them from the vote.
+                is_selected[gateway] = False
+                for period in range(NOISE_PERIOD_COUNT):
+                    factors[period] = 1.0
             else:
                 _refine_factors(scatters, factors)
+            tally["square_sum"] = tally["count"] = 0.0
             for period in range(NOISE_PERIOD_COUNT):
                 scatters[period]["square_sum"] = scatters[period]["count"] = 0.0
