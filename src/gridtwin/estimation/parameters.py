@@ -215,6 +215,10 @@ STEP_COUNT_TIME_S = 20.0
 PRIOR_STEP_COUNTS, each other gateway of the area adds at most MAX_SHARED_STEP_COUNT, and they decay over this time."""
 CORROBORATION_ODDS = 5.0
 """Fitted: against a burst, for each step that the other readings predict."""
+MATCH_SIGMAS = 2.0
+"""Fitted: a step matches a prediction, zero or a reversal within this. A wider limit lets noise match too often."""
+OPEN_STEP_ODDS = 5.0
+"""Fitted: against a change, for each step for which the alignment has found no event."""
 BURST_PROBABILITIES = (0.1, 0.6, 0.97)
 """Fitted: to keep a burst whose steps are corroborated; to accept one; to accept one that a solve is about to test."""
 MIN_CHECKED_REDUNDANCY = 0.3
@@ -307,6 +311,8 @@ CRITICAL_REDUNDANCY = 1e-3
 """Derived: with less, an error of 180 sigma, which is more than a typical value, starts no search."""
 MIN_CONSTRAINT_REDUNDANCY = 1e-5
 """Derived: the same for a zero injection, whose sigma is a tenth of a sensor's or less."""
+MAX_SCAN_SKEW_US = 1_000_000
+"""Fitted: a gateway scans the redundant sensors of one quantity within this time."""
 MAX_OUTLIERS_PER_PASS = 24
 """Fitted: bounds the rank-one updates of one factorization."""
 MIN_OUTLIER_SCORE_RATIO = 1e-2

@@ -20,7 +20,10 @@ from gridtwin.estimation.compilation import compile_entry, compile_helper, compi
 from gridtwin.estimation.measurements.facts import revoke_step
 from gridtwin.estimation.measurements.tracks import (
     ANGLE,
+    CONTRADICTED,
+    CORROBORATED,
     LOAD,
+    UNTESTED,
     VOLTAGE,
     create_tracks,
     get_aged_variance,
@@ -44,6 +47,7 @@ from gridtwin.estimation.parameters import (
     MAX_BURST_ODDS,
     MAX_SHARED_STEP_COUNT,
     NOISY_VARIANCE_RATIO,
+    OPEN_STEP_ODDS,
     PERSISTENT_BURST_ODDS,
     PERSISTENT_NOISE_S,
     PRIOR_STEP_COUNTS,
@@ -97,9 +101,10 @@ def _add_likelihoods(track: RecordArray, changed_share: float, is_corroborated: 
     for level in range(len(_FACTORS)):
         spread = variance + (_FACTORS[level] - 1) * track["nominal_variance"]
         moved = math.exp(-0.5 * square / spread) * math.sqrt(variance / spread)
-        likelihoods[_FIRST_CHANGE + level] *= changed_share * moved + (1 - changed_share) * clean + fault
+        changed = changed_share * moved / (OPEN_STEP_ODDS if track["is_open"] else 1.0)
+        likelihoods[_FIRST_CHANGE + level] *= changed + (1 - changed_share) * clean + fault
         if level + 1 < _FIRST_CHANGE:
-            moved /= CORROBORATION_ODDS if is_corroborated and track["support"] > 0 else 1.0
+            moved /= CORROBORATION_ODDS if is_corroborated and track["support"] == CORROBORATED else 1.0
             likelihoods[1 + level] *= BURST_NOISY_SHARE * moved + (1 - BURST_NOISY_SHARE) * clean + fault
     total = 0.0
     for state in range(STATE_COUNT):
@@ -160,7 +165,8 @@ def _estimate_factors(
             first_period = min(first_period, _get_period(track, as_of_us))
         if is_step(track):
             step_count, slow_count = step_count + 1, slow_count + track.is_slow
-            support += track.support + (track.support > 0)  # Obsolete readings can refute a real step.
+            # Obsolete readings can contradict a real step.
+            support += 2 if track.support == CORROBORATED else -int(track.support != UNTESTED)
             is_lasting |= EVENT_SPREAD_US <= as_of_us - track.current.time_us < 3 * EVENT_SPREAD_US
             has_risen |= track.kind == VOLTAGE and track.innovation > 0
             has_fallen |= track.kind == VOLTAGE and track.innovation < 0
@@ -196,7 +202,7 @@ def _estimate_factors(
         elif support > 0 and probability < BURST_PROBABILITIES[0]:
             # Only that revokes a burst, whose evidence disappears as the gateway's other sensors report again.
             track.current.factor = 1.0
-        elif step_count == 1 and is_step(track) and track.support < 0 and track.is_periodic:
+        elif step_count == 1 and is_step(track) and track.support == CONTRADICTED and track.is_periodic:
             # A robust weight: the next reading will soon tell an outlier from a fault or a tap.
             square = track.innovation**2 / track.nominal_variance
             track.current.factor = square if square < URGENT_SIGMAS**2 else track.current.factor

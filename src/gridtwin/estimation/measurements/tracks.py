@@ -8,10 +8,13 @@ from gridtwin.arrays import FloatArray, RecordArray
 from gridtwin.estimation.compilation import compile_inline
 from gridtwin.estimation.network.layout import ACCEPTED, Tables
 from gridtwin.estimation.parameters import (
+    CRITICAL_REDUNDANCY,
     DRIFT_VARIANCE_PER_S,
     EVENT_SPREAD_US,
+    MATCH_SIGMAS,
     MIN_CHECKED_REDUNDANCY,
     NOISY_VARIANCE_RATIO,
+    SENSOR_COST,
     STEP_MEMORY_US,
     STEP_SIGMAS,
 )
@@ -20,6 +23,7 @@ from gridtwin.model.sensors import MAX_READING_AGE_US
 
 FLOW, LOAD, VOLTAGE, ANGLE = range(4)
 """A current, and an injection at a source, count as flows."""
+UNTESTED, CORROBORATED, UNCORROBORATED, CONTRADICTED = range(4)
 _DISPUTED, _SCANNED, _ON_CHANGE = int(QuantityFlag.DISPUTED), int(QuantityFlag.SCANNED), int(QuantityFlag.ON_CHANGE)
 
 READING_DTYPE = np.dtype(
@@ -39,6 +43,7 @@ TRACK_DTYPE = np.dtype(
         ("kind", "u1"),
         ("is_slow", "?"),  # A change may have happened long before the time of `current`.
         ("is_periodic", "?"),  # The next reading will arrive within about 2 s.
+        ("is_open", "?"),  # The alignment has found no event that explains the step.
         ("is_disputed", "?"),
         ("support", "i1"),  # The result of `_test_step`.
         ("has_stepped", "?"),  # Since `clean`, and not in a burst.
@@ -110,22 +115,25 @@ def _measure_innovation(track: RecordArray) -> None:
     track["innovation"], track["innovation_variance"] = innovation, variance
     # A step to or from zero, or to the negative, is a switching event or a fault.
     before, after = current["value"] - innovation, current["value"]
-    is_switched = min(abs(after), abs(before + after)) ** 2 < 4 * variance
-    if is_step(track) and (is_switched or (before**2 < 4 * variance and track["bus"] >= 0)):
+    is_switched = min(abs(after), abs(before + after)) ** 2 < MATCH_SIGMAS**2 * variance
+    if is_step(track) and (is_switched or (before**2 < MATCH_SIGMAS**2 * variance and track["bus"] >= 0)):
         track["innovation"] = math.nan
 
 
 @compile_inline
 def _test_step(track: RecordArray, row: RecordArray, estimate: float, scale: float) -> int:
-    """Return 1 if the other readings of the latest solve predict the track's step, -1 if not, and 0 if they cannot."""
+    """Return whether the other readings of the latest solve predict the track's step."""
     redundancy = 1 - row["weight"] * row["variance"]
-    if redundancy < 0.01:
-        return 0
+    if redundancy < CRITICAL_REDUNDANCY:
+        return UNTESTED
     prediction = row["measured"] - row["residual"] / redundancy if row["weight"] > 0 else estimate
     variance = (row["variance"] + row["excess"]) / redundancy / scale**2 + track["nominal_variance"]
     if track["innovation"] ** 2 < STEP_SIGMAS**2 * variance:
-        return 0
-    return 1 if (track["current"]["value"] - prediction / scale) ** 2 < 4 * variance else -1
+        return UNTESTED
+    square = (track["current"]["value"] - prediction / scale) ** 2 / variance
+    if square < MATCH_SIGMAS**2:
+        return CORROBORATED
+    return CONTRADICTED if row["weight"] > 0 and square > SENSOR_COST else UNCORROBORATED
 
 
 @compile_inline
@@ -143,7 +151,10 @@ def update_track(
     if not (is_disputed or (math.isfinite(quantity["value"]) and 0 < quantity["variance"] < math.inf)):
         track["innovation"], track["is_disputed"], current["time_us"], current["factor"] = math.nan, False, 0, 1.0
         return
-    if quantity["fingerprint"] != track["fingerprint"] or current["time_us"] == 0:
+    is_repeat = (
+        quantity["flags"] & (_ON_CHANGE | _DISPUTED) == 0 and as_of_us - quantity["newest_age_us"] > current["time_us"]
+    )
+    if quantity["fingerprint"] != track["fingerprint"] or is_repeat or current["time_us"] == 0:
         # Redundant sensors report one by one, so a fused reading is complete once all of them have.
         is_complete = current["time_us"] > 0 and current["oldest_time_us"] > track["previous"]["time_us"]
         if is_complete and not track["is_disputed"]:
@@ -151,10 +162,12 @@ def update_track(
         age_us = min(gateway_age_us, MAX_READING_AGE_US) if is_disputed else int(quantity["newest_age_us"])
         oldest_time_us = as_of_us - (age_us if is_disputed else quantity["oldest_age_us"])
         current["factor"] = current["factor"] if oldest_time_us <= current["time_us"] else 1.0
-        current["time_us"], current["oldest_time_us"], track["support"] = as_of_us - age_us, oldest_time_us, 0
+        current["time_us"], current["oldest_time_us"], track["support"] = as_of_us - age_us, oldest_time_us, UNTESTED
         track["is_slow"] = quantity["flags"] & _SCANNED != 0 or max(age_us, elapsed_us) > 2 * EVENT_SPREAD_US
+        track["is_open"] = tables.doubts[target["row"]].is_step_open = False
         track["is_periodic"] = not (track["is_slow"] or quantity["flags"] & _ON_CHANGE)
     elif is_step(track):
+        track["is_open"] |= tables.doubts[target["row"]].is_step_open
         track["support"] = _test_step(track, row, tables.estimates[target["row"]], float(target["scale"]))
     track["fingerprint"], track["is_disputed"] = quantity["fingerprint"], is_disputed
     if not is_disputed:

@@ -10,14 +10,15 @@ from gridtwin.estimation.compilation import compile_allocating, compile_helper, 
 from gridtwin.estimation.measurements.readings import is_determined, is_rejected
 from gridtwin.estimation.network.layout import DEAD, DISPUTED, Tables
 from gridtwin.estimation.network.physics import wrap_angle
-from gridtwin.estimation.parameters import READMISSION_SIGMAS
-from gridtwin.model.frame import RejectionReason
+from gridtwin.estimation.parameters import MAX_SCAN_SKEW_US, READMISSION_SIGMAS
+from gridtwin.model.frame import QuantityFlag, RejectionReason
 from gridtwin.model.state import REJECTION_DTYPE, ValueFlag
 
 _OUTVOTED, _DISPUTED = int(RejectionReason.OUTVOTED), int(RejectionReason.DISPUTED)
 _RESIDUAL, _REVERSED = int(RejectionReason.RESIDUAL), int(RejectionReason.REVERSED)
 _MISSCALED, _CONTRADICTED = int(RejectionReason.MISSCALED), int(RejectionReason.CONTRADICTED_BY_FLOWS)
 _SUPERSEDED, _CONFLICT = int(RejectionReason.SUPERSEDED), int(ValueFlag.CONFLICT)
+_SCANNED = int(QuantityFlag.SCANNED)
 TYPICAL_SCALE_ERRORS = (2.0, math.sqrt(2), math.sqrt(3), 3.0, 10.0, 100.0, 1000.0)
 """Each of these or its inverse results from a wrong transformer ratio, phase convention or unit."""
 
@@ -56,6 +57,18 @@ def _classify_reading(tables: Tables, row_index: int, measured: float) -> int:
     return _classify_error(measured, estimate, float(tables.history[row_index].sensor_sigma) ** 2, row.variance)
 
 
+@compile_helper
+def _is_between_scans(fact: RecordArray, item: RecordArray, previous: RecordArray, as_of_us: int) -> bool:
+    """Return whether a change between the scans of a quantity's sensors may explain why `item` has lost the vote."""
+    if fact["flags"] & _SCANNED == 0:
+        return False
+    for rejection in previous:
+        if rejection.sensor_index == item["sensor_index"]:
+            return False
+    is_before_step = fact["step_size"] > 0 and as_of_us - item["age_us"] < fact["step_time_us"]
+    return bool(is_before_step or item["age_us"] < MAX_SCAN_SKEW_US)
+
+
 @compile_allocating
 def list_rejections(
     tables: Tables,
@@ -85,8 +98,11 @@ def list_rejections(
             continue
         sensor = item.sensor_index - index.first_sensor
         quantity = index.sensor_quantity[sensor]
+        is_loser = quantity >= 0 and item.reason in (_OUTVOTED, _DISPUTED)
+        if is_loser and _is_between_scans(tables.facts[quantity_map[quantity].row], item, previous, as_of_us):
+            continue
         reasons[sensor], first, stop = item.reason, min(first, sensor), max(stop, sensor + 1)
-        if quantity >= 0 and item.reason in (_OUTVOTED, _DISPUTED):
+        if is_loser:
             target = quantity_map[quantity]
             row = tables.rows[target.row]
             is_checked = is_determined(row) and row.variance < 9 * tables.history[target.row].sensor_sigma ** 2
