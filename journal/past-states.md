@@ -1,62 +1,90 @@
-# False values in past states
+# Past states: right, and in time
 
 ## Problem
 
-A live version may be false for 1 s; a past state may never be, because it is stored for ever. With the same search as live
-versions, 75 of 1,216 past states (304 random instances, seeds 5,000 on, each within 4 s of its fault) had a false value or a
-position that never was. There were two kinds, about equally many:
+A live version may be false for 1 s; a past state may never be, because it is stored for ever. It must also take under 2 s.
+The first design estimated the whole grid for each query, from two frames, and searched until everything was explained.
 
-- The live version at that time was right or unknown, because it had seen the steps one by one. The past estimate has two frames.
-- Both were wrong, in the first second after an event, when the readings mix two moments.
-
-## Options
-
-Replaying the live estimator over the preceding seconds would remove only the first kind, for a solve and a scan for each frame; a
-query already misses its 2 s with one. It was not built. The published versions hold the result of that replay, and of hindsight,
-for the price of decoding them. So each is treated as a rival explanation, and a sigma must cover the nearest.
-
-Past states with a false analog value (63 without any test), and the shares of all values that became unknown or twice as wide:
-
-| Versions | Rule | False | Unknown | Wider |
-|---|---|---|---|---|
-| The two beside T | Cover a version that disagrees | 53 | 0 | 0.3% |
-| -1.2, +1.2 and +5.5 s | The same | 51 | 0 | 0.1% |
-| The same | An imprecise version confirms only to half its sigma | 39 | 0 | 0.4% |
-| **The same** | **An unknown one confirms nothing** | **20** | 0.06% | 0.7% |
-| Both groups, each by itself | The same | 15 | 1.0% | 2.7% |
-| All five as one group | The same | 27 | 0.05% | 0.4% |
-
-The wrong guess was that the versions would *contradict* a false value. Mostly they were unknown or wide there, so the gain came from
-not letting those count as agreement. Using the two versions beside T too would copy every transient unknown into history for ever.
-
-An area with readings that no version had, or with a position that none had been told, is left out with its neighbours: there the past
-estimate knows more, which is the purpose of history. With that, and with positions and energization, 29 of the 75 remain, and 0.04%
-of the flows become unknown. In most of the 29 the live versions were wrong for over a second too, so the fault is in the search.
-
-A state whose K ends within a second of T is not tested. It is the control of "as known now", and a control that inherited the
-live version's unknowns would list them as revisions.
-
-## Cost
-
-With the search, the earlier frame and this comparison, the storm's history queries had a p95 of 13.5 s instead of about 2, over 5% were
-refused, and history nodes reached 2.3 GiB. One query a second on two nodes leaves 2 s for each; beyond that the queue fills to its 10 s.
-
-Five past states of the storm took 1.6 to 2.2 core-seconds each in one process on a busy machine, against 0.85 before. The guess was one
-runaway cost. There was none: 11 to 31 searches took 0.5 s and nearly all found something, the one to three rounds after them 0.55 s,
-screening 0.33 s, the first round 0.27 s, and labels, this comparison and encoding 0.2 s. RSS that grew by 23 MiB a query was the checker's, in the same process.
-
-| Change | Gain by itself |
+| That design | Measured |
 |---|---|
-| Start at the published voltages and flows, without their verdicts | 420 instead of 776 isolated solves, about 0.13 s. The failures among 76 instances are the same. |
-| Decode the versions and reset the tables while the shards scan | 0.16 s of latency: four versions at 0.032 s, and 0.03 s |
-| Read K for its lag variances only if the version at T is unusable | One version's blobs |
-| Compare the second and third version only where the first does not confirm | 0.043 to 0.02 s, with equal results |
-| Ask whether an area can be solved alone only if it has a misfit | 0.05 s |
-| Keep one row of each initial table whose rows are equal, and two matrix structures per area instead of up to eight | 1,016 to 927 MiB after 14 states. The structures, 0.25 MiB each, could grow by another 370 MiB. |
-| Niceness 6 instead of 15, like the scanner | Not measured by itself. At 15, beside 55 busy processes on 32 cores, an estimate took 10 to 47 s. |
+| Random instances with an error in one of two past states | 27 of 900 |
+| History p95 in the storm; in the large field scenarios | 14 to 21 s; timeouts |
+| Core-seconds for one state of the storm | 1.6 to 2.2, and 1.2 more in another model than the last |
+| Queries that failed across ten model changes | 40% |
 
-An [earlier prototype](bitemporal-history.md#the-estimate) of such a start had failed. `repair_start` rebuilds the angles from the flows, so voltages
-without flows are no start at all.
+The errors were of two kinds, about equally many. Either the live version was right or unknown, because it had seen the steps one by
+one; or both were wrong, in the first second after an event, when the readings mix two moments.
 
-Not built: recomputing only the searched areas after a search, for about 0.25 s. The exchange of topology moves the base of every area, so
-it would need a second, partial form. Aligning the earlier frame to a period of the summaries would spare a seventh of that scan's readings.
+## Where the estimate comes from
+
+| Option | Result |
+|---|---|
+| Replay the live estimator over the preceding seconds | Not built: a solve and a scan for each frame, and it removes only the first kind. |
+| The whole grid, with a budget of solves | Built first. It bounds the time, but still takes over 1 s without any search, and a cold start cannot repeat in one attempt the searches of many seconds. In a field scenario, most areas need one. |
+| Store each version's conclusions, as starts | Not built. It adds work and bytes to every live attempt, ties a stored format to the search's internals, and leaves the whole grid's solve. |
+| Only the requested areas | Not built. Two answers for one (T, K) would disagree on their ties, and one query in ten is for the whole grid. |
+| Copy the version for areas without a changed reading | Refuted on paper: in a storm every area has late readings, and a seam between areas loses every tie on it. |
+| **The last version before T, and an estimate of the buses around the readings that it does not fit** | Chosen. |
+
+The estimated part is a `System` of its own (`excerpts.py`), built for the query and then dropped. Nothing is kept for a model, so a model
+change costs a history node nothing. Its areas are the original ones, because the estimator guarantees P11 only for its own ties. That is
+the main waste: a site of five hops touches about five areas of 17 buses, and an area costs 5 ms whatever its size.
+
+**Which readings are new** could be decided exactly from the base's own frames. That is a third scan, through blocks that its cut divides,
+so readings are compared with the base's values instead. The price is false alarms: bursts of noise, and readings that the base had and
+discounted. They cost time but rarely the answer, because later versions rank real changes first.
+
+**Merging.** Buses that a difference, a tie or two zero injections connect take their values from one source. The injections at the seam
+absorb what noise leaves. At first any adopted reading made the estimate prevail. Requiring that it also knows no less than the base, unless
+the base is known to be obsolete, took the errors in 2,100 past states from 15 to 9 and coverage from 0.917 to 0.919.
+
+**The frames of 4.5 s earlier** show steps and repeats. With a base they gain little: without them the errors in 2,100 past states stay at 3,
+and coverage falls by 0.003. They double the scans, so they are read only for small grids and for outages.
+
+**What is lost.** A late reading within the noise changes nothing outside the excerpt. It used to lower the flows' RMS error by 5%.
+A change since the base that no reading shows by 4 sigma is missed, as a live version misses one that its sensor does not report.
+
+Wrong guesses:
+
+- *Without a base, estimate the whole grid.* The benchmark's probe sends one reading with a time three days ago. All 300 silent areas
+  then asked for a search, 178 of them exceeded the budget, and the reading was withheld: a violation of P9, after 4 s. It now takes 0.1 s.
+- *A base over 2 s old is useless.* On an overloaded machine versions are that far apart, so every query became a whole estimate just
+  when there was no CPU. Such a base now serves up to 5 s, with sigmas that cover both sides.
+- *One budget suits all.* With 600 solves a whole estimate of the storm left up to 12% unknown, so it grows with the required buses.
+
+## Hindsight
+
+The published versions hold the result of a replay, and of hindsight, for the price of decoding them. The first test covered the *nearest*
+of the versions at -1.2, +1.2 and +5.5 s, and removed 46 of 75 errors. Its lesson still holds: versions rarely contradict a false value. They are
+unknown or wide there, and must not count as agreement. It failed where one of three versions shared the error, and it left out whole areas
+near any reading that the versions lacked.
+
+Errors in 2,100 past states of 700 instances (seeds 0 on; a third have a K within 2.5 s of T), on versions of which 3% had a false value for over 1 s:
+
+| Rule | Errors | Coverage |
+|---|---|---|
+| None | 74 | 0.918 |
+| **Cover both versions of one side, at 1.2 and 3.6 s** | **12** | 0.912 |
+| The pair at -1.2 and +1.2 s confirms too | 13 | 0.913 |
+| 1.2 and 2.4 s | 15 | 0.914 |
+| -3.6, -1.2, +1.2 and +5.5 s | 11 | 0.912 |
+
+Live coverage at the same times was 0.916. These shares count every value, also those that no reading determines.
+
+- Where neither side is known throughout, covering the known versions kept 1.2% more of `field_storm`, but left 16 false values in four
+  states instead of 10. Such a value is now unknown.
+- Half a version's sigma was not enough where the live estimator had widened it on purpose. Its excess over the past sigma counts in full.
+- Windows would make a reclosing cycle unknown, which is what history is asked for. A position is therefore confirmed by its measured
+  flow, and refuted by a later version that has the *same report* and does not believe it.
+- A silent gateway's last readings looked like late ones, because the versions had withheld them. They count as unseen only if the
+  gateway has since reported up to T.
+- Always covering both sides would remove errors that the live estimator held for seconds and then corrected. It was not built: every flow
+  would be wide in the seconds before a trip. Covering both only where a later version rejects the sensor removed one error of 10.
+
+On 700 other instances (seeds 1,000 on), 3 of 2,100 past states had an error. In each, the versions held it for seconds, or K ended before they corrected it.
+
+## The scanners
+
+With two scans for each query and a layout to build for most, a scanner had no time left. Requests to summarize were dropped while scans
+were queued, so new entries left the ring without a summary, and each later scan of their time read 600 MB from the disk. Summarizing now gets as
+much time as the last scan took, and a scanner keeps eight layouts instead of three.

@@ -197,3 +197,17 @@ def test_a_single_old_reading_is_estimated_in_an_excerpt(small_system, small_bud
     voltages = estimate.compute_state({}).buses[:, 0]
     assert np.flatnonzero(voltages["label"]).tolist() == [quantities.element_index[0]]
     assert np.nanmax(voltages["value"]) == pytest.approx(voltage_pu, abs=1e-4)
+
+
+@pytest.mark.parametrize(("age_s", "has_later", "is_used"), [(3, True, True), (3, False, False), (6, True, False)])
+def test_an_old_base_must_cover_a_later_version(small_system, small_budget, age_s, has_later, is_used):
+    case = create_case(small_system)
+    base, later = (
+        Version(case.as_of_us - age_s * 10**6, case.estimate()),
+        Version(case.as_of_us + 10**6, case.estimate()),
+    )
+    later.state.branches["value"][BRANCH, 0] += 100.0
+    estimate = create_estimate(case, [base, base, base, later if has_later else base])
+    assert (estimate.areas == []) == is_used
+    if is_used:
+        assert estimate.compute_state({}).branches["sigma"][BRANCH, 0] == pytest.approx(100 / np.sqrt(12), rel=0.05)

@@ -17,7 +17,7 @@ from gridtwin.history.breaker_index import BreakerIndex
 from gridtwin.history.events import create_event_report
 from gridtwin.history.indexer import Indexer
 from gridtwin.history.log_view import LogView
-from gridtwin.history.messages import ScanFrames
+from gridtwin.history.messages import INDEX_WINDOW_US, IndexSegments, ScanFrames
 from gridtwin.history.scanner import Scanner
 from gridtwin.history.scanner_process import ScanJob
 from gridtwin.history.tables import read_past_table
@@ -352,3 +352,17 @@ def test_missed_blocks_are_summarized_although_other_scans_are_always_waiting(lo
         scanner.run_background_work(lambda: True)
     assert [block for _, block in log.summaries._summaries] == [range(3, 6), range(3)]
     assert len(responses) == 1
+
+
+@pytest.mark.usefixtures("small_blocks")
+def test_new_blocks_are_summarized_although_scans_displace_the_requests_for_it(log):
+    scanner = Scanner(get_layout(), log.view, log.summaries)
+    scanner.run_job(ScanJob(IndexSegments({}, get_time_us(0) - INDEX_WINDOW_US), []))
+    scanner.run_background_work(lambda: False)
+    earlier_cuts = log.get_cuts()
+    for step in range(7):
+        log.append_readings("gw-far", [("v-far", step, 1.0)])
+    for _ in range(3):
+        scanner.run_job(ScanJob(ScanFrames(earlier_cuts, get_time_us(7), []), log.store.list_open_segments()))
+        scanner.run_background_work(lambda: True)
+    assert [block for _, block in log.summaries._summaries] == [range(3), range(3, 6)]

@@ -29,8 +29,8 @@ VERSION_OFFSETS_US = (0, -1_200_000, -3_600_000, 1_200_000, 3_600_000)
 """A past state uses the newest versions whose as-of times are at most these offsets from its time. The first is its
 base. Derived: a live error at that time is in no other, because it lasts under 1 s. Fitted: the outer two guard against
 a longer one."""
-MAX_BASE_AGE_US = 2_000_000
-"""Derived: the longest report interval. Later, most readings are newer than the version."""
+MAX_RECENT_BASE_AGE_US = 2_000_000
+"""Derived: the longest report interval. Most readings are newer than an older base, so all of it is obsolete."""
 SETTLING_US = 1_800_000
 """Fitted: versions up to this long after the past time may all share its error."""
 INFLUENCE_HOP_COUNT = 3
@@ -88,15 +88,15 @@ class PastEstimate:
         """`frames` are those of all areas, and `versions` those of the same model at VERSION_OFFSETS_US."""
         self._system, self._time_us, self._frames = system, time_us, frames
         self._cache = cache or EstimatorCache()
-        base = versions[0]
-        self._has_base = base is not None and time_us - base.as_of_us <= MAX_BASE_AGE_US
-        self._base = base if base is not None and self._has_base else Version(time_us, _create_empty_state(system))
         states = {item.as_of_us - time_us: item.state for item in versions[1:] if item is not None}
         self._surroundings = surroundings = Surroundings(
             [state for offset_us, state in states.items() if -MAX_READING_AGE_US <= offset_us < 0],
             [state for offset_us, state in states.items() if offset_us > 0],
             max(states, default=0) >= SETTLING_US,
         )
+        base, max_age_us = versions[0], MAX_READING_AGE_US if surroundings.later else MAX_RECENT_BASE_AGE_US
+        self._has_base = base is not None and time_us - base.as_of_us <= max_age_us
+        self._base = base if base is not None and self._has_base else Version(time_us, _create_empty_state(system))
         self._innovations = innovations = Innovations(system, frames, self._base.state)
         self._is_unseen = innovations.find_unseen_buses(surroundings)
         self._is_changed = innovations.find_changed_buses(surroundings.later)
@@ -125,6 +125,7 @@ class PastEstimate:
             dilate_maxima(get_end_buses(self._system.grid), mask, INFLUENCE_HOP_COUNT)
             for mask in (self._is_unseen, self._is_changed & ~is_revised)
         )
+        is_obsolete |= self._time_us - self._base.as_of_us > MAX_RECENT_BASE_AGE_US
         widen_unconfirmed_values(
             self._system, state, self._surroundings, is_exempt & is_revised, is_obsolete & ~is_revised
         )

@@ -1,6 +1,7 @@
 """The scanner: a low-priority child of a log node that answers each ScanJob on its standard input."""
 
 import contextlib
+import math
 import resource
 import select
 import signal
@@ -41,7 +42,10 @@ from gridtwin.telemetry.layout import TableLayout
 
 QUERY_INDEX_TIME_S = 1.0
 """After this time, a request for breaker events lets other scans run."""
-MAX_MODEL_COUNT = 3
+INDEX_REQUEST_LIFETIME_S = 60.0
+"""The log node drops such requests while scans are queued."""
+MAX_MODEL_COUNT = 8
+"""At 38,000 buses, a layout takes 40 MiB, and as long to build as a scan takes."""
 
 
 def _count_disk_bytes() -> int:
@@ -56,7 +60,7 @@ class Scanner:
         self._summaries = summaries
         self._breakers = BreakerIndex(layout, view)
         self._indexer = Indexer(view, summaries, self._breakers)
-        self._index_time_us: int | None = None
+        self._index_time_us, self._index_requested_at_s = 0, -math.inf
         self._job_duration_s = 0.0
         self._disk_bytes = _count_disk_bytes()
         self._points: PointLayout | None = None
@@ -84,25 +88,25 @@ class Scanner:
         return ScanResult(encoded, detail, damaged_segments, self._disk_bytes - previous_bytes)
 
     def run_background_work(self, is_job_waiting: Callable[[], bool]) -> None:
-        """Summarize what the latest job missed, and continue the pass that IndexSegments requested."""
-        # Missed blocks get as much time as the job took. Otherwise a queue of slow scans would keep every scan slow.
-        deadline_s = time.monotonic() + self._job_duration_s
-        with contextlib.suppress(GridtwinError):
-            for _ in self._indexer.index_missed_blocks():
-                if time.monotonic() > deadline_s and is_job_waiting():
-                    return
-        if self._index_time_us is None or is_job_waiting():
-            return
-        with contextlib.suppress(GridtwinError):
-            for _ in self._indexer.index_segments(self._index_time_us):
-                if is_job_waiting():
-                    return
-        self._index_time_us = None
+        """Summarize the new blocks, if that was requested lately, and then those that the latest job missed.
+
+        Each gets as much time as the job took, although another is waiting. Otherwise a queue of scans would let new
+        entries leave the ring without a summary, and every later scan of their time would read them from the disk.
+        """
+        passes, elapsed_s = [self._indexer.index_missed_blocks()], time.monotonic() - self._index_requested_at_s
+        if elapsed_s < INDEX_REQUEST_LIFETIME_S:
+            passes.insert(0, self._indexer.index_segments(self._index_time_us + round(1e6 * elapsed_s)))
+        for steps in passes:
+            deadline_s = time.monotonic() + self._job_duration_s
+            with contextlib.suppress(GridtwinError):
+                for _ in steps:
+                    if time.monotonic() > deadline_s and is_job_waiting():
+                        break
 
     def _run_scan(self, scan: messages.AnyScan) -> object:
         layout, view, now_s = self._layout, self._view, time.monotonic()
         if isinstance(scan, messages.IndexSegments):
-            self._index_time_us = scan.start_us + messages.INDEX_WINDOW_US
+            self._index_time_us, self._index_requested_at_s = scan.start_us + messages.INDEX_WINDOW_US, now_s
             return None
         if isinstance(scan, messages.ScanBreakerChanges):
             arguments = scan.cuts, scan.start_us, scan.end_us, scan.breaker_index

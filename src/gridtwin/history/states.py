@@ -6,7 +6,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from functools import cache, partial
 from typing import Any, TypeVar
 
 import numpy as np
@@ -23,9 +23,9 @@ from gridtwin.model.state import State, concatenate_states
 from gridtwin.model.system import System
 from gridtwin.runtime.rate_limits import RateLimit, RateLimiter
 from gridtwin.versions.answers import AnswerStore
-from gridtwin.versions.codec import decode_keyframe, decode_state
+from gridtwin.versions.codec import Keyframe, decode_keyframe, decode_state
 from gridtwin.versions.manifest import Manifest, decode_record, encode_record
-from gridtwin.versions.reader import AreaRecord, VersionReader, decode_area
+from gridtwin.versions.reader import VersionReader
 
 MAX_OPEN_STATE_COUNT = 16
 MAX_OPEN_STATES_PER_OWNER = 8
@@ -151,23 +151,29 @@ class PastStates:
     async def _run_in_thread(self, function: Callable[..., Result], *arguments: Any) -> Result:
         return await asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
 
-    async def _read_version(self, manifest: Manifest, system: System) -> Version | None:
+    async def _read_version(
+        self, manifest: Manifest, system: System, get_keyframe: Callable[[bytes], Keyframe] = decode_keyframe
+    ) -> Version | None:
         if manifest.model_hash != system.content_hash:
             return None
         records = await self._reader.read_areas(manifest, range(self._area_count))
-        return Version(manifest.as_of_us, await self._run_in_thread(_decode_version, records))
+        states = (decode_state(get_keyframe(record.keyframe), record.delta) for record in records)
+        return Version(manifest.as_of_us, await self._run_in_thread(lambda: concatenate_states(list(states))))
 
     async def _read_versions(self, system: System, head: Manifest, time_us: int) -> list[Version | None]:
         """Return the versions up to `head` at VERSION_OFFSETS_US from `time_us`, or None for those of another model."""
-        # The searches take nearly the same path, so each finds most manifests in the reader's cache.
-        found = [await self._reader.find_version_as_of(time_us + offset_us, head) for offset_us in VERSION_OFFSETS_US]
-        manifests = {item.version: item for item in found if item is not None}
-        versions = await asyncio.gather(*(self._read_version(item, system) for item in manifests.values()))
-        return [None if item is None else versions[list(manifests).index(item.version)] for item in found]
-
-
-def _decode_version(records: list[AreaRecord]) -> State:
-    return concatenate_states([decode_area(record) for record in records])
+        reads: dict[int, asyncio.Task[Version | None]] = {}
+        found, get_keyframe = list[Manifest | None](), cache(decode_keyframe)
+        try:
+            # The searches take nearly the same path and the versions share keyframes, so the first fills the cache.
+            for offset_us in VERSION_OFFSETS_US:
+                found.append(manifest := await self._reader.find_version_as_of(time_us + offset_us, head))
+                if manifest is not None and manifest.version not in reads:
+                    reads[manifest.version] = asyncio.create_task(self._read_version(manifest, system, get_keyframe))
+                    await next(iter(reads.values()))
+            return [None if manifest is None else await reads[manifest.version] for manifest in found]
+        finally:
+            await asyncio.gather(*reads.values(), return_exceptions=True)
 
 
 def _encode_estimate(
