@@ -80,3 +80,13 @@ def test_slow_rounds_refuse_only_large_batches_of_heavy_gateways_and_one_pause_r
     assert admission.must_refuse_large_batch(0, 0.2)
     assert not admission.must_refuse_large_batch(0, 0.01)
     assert not admission.must_refuse_large_batch(1, 0.2)
+
+
+def test_a_low_replay_rate_compiles_no_kernel_while_batches_wait():
+    admission = Admission(3)
+    admit_batch(admission, 0, 10)
+    signatures = list(limits._admit_batches.signatures)
+    admission.replay_rate.readings_per_s = 1000.0
+    admission.advance_time(0.01)
+    admit_batch(admission, 0, 10)
+    assert limits._admit_batches.signatures == signatures

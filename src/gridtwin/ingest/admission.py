@@ -169,7 +169,7 @@ class Admission(Generic[Waiter]):
             live_pending_bytes,
             divisor,
             replay_pending_bytes,
-            self._spare_credit,
+            float(self._spare_credit),  # Another type would compile the kernel again, and stall the node meanwhile.
         )
         return live_count, reading_count, min_time_us, max_time_us
 

@@ -74,6 +74,18 @@ def _check_batches(results: RecordArray, shares: RecordArray, bytes_per_s: float
                 share["unshared_replay_bytes"] += result["size"]
 
 
+@compile_kernel
+def _decay_shares(shares: RecordArray, elapsed_s: float) -> None:
+    factor = math.exp(-elapsed_s / DISK_DECAY_S)
+    for index in range(len(shares)):
+        share = shares[index]
+        level_s, peak_s, base_s = share["level_s"], share["peak_level_s"], share["base_level_s"]
+        share["level_s"], share["peak_level_s"] = max(level_s - elapsed_s, 0.0), max(peak_s - elapsed_s, 0.0)
+        share["base_level_s"] = max(base_s - elapsed_s, 0.0)
+        share["live_bytes"] *= factor
+        share["replay_bytes"] *= factor
+
+
 class GatewayShares:
     def __init__(self, sensor_counts: Int64Array, max_bytes_per_s: float) -> None:
         self.max_bytes_per_s = float(max_bytes_per_s)
@@ -124,7 +136,4 @@ class GatewayShares:
             share[name] = min(max(share[name] + live_bytes / (factor * self.max_bytes_per_s), 0.0), max_level_s)
 
     def advance_time(self, elapsed_s: float) -> None:
-        for name in ("level_s", "peak_level_s", "base_level_s"):
-            self._shares[name] = np.maximum(self._shares[name] - elapsed_s, 0.0)
-        for name in ("live_bytes", "replay_bytes"):
-            self._shares[name] *= math.exp(-elapsed_s / DISK_DECAY_S)
+        _decay_shares(self._shares, float(elapsed_s))

@@ -13,5 +13,7 @@ def warm_up_kernels() -> None:
     results = np.zeros(0, RESULT_DTYPE)
     validate_batches(no_bytes, no_indices, no_indices, no_flags, no_flags, 0, results, no_bytes)
     BatchPacker().pack_batches(bytearray(), no_indices)
-    GatewayShares(np.zeros(0, np.int64), 1.0).check_batches(results, 0.0)
+    shares = GatewayShares(np.zeros(0, np.int64), 1.0)
+    shares.check_batches(results, 0.0)
+    shares.advance_time(0.0)
     Admission[None](0).admit_batches(results, 0, 0)
