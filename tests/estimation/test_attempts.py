@@ -257,3 +257,17 @@ async def test_searches_that_advance_inside_attempts_reach_the_same_conclusions(
     assert len(expected.rejections) >= 4
     assert state.rejections["sensor_index"].tolist() == expected.rejections["sensor_index"].tolist()
     assert_close(state, expected)
+
+
+def test_frames_that_are_loaded_as_they_arrive_give_the_same_state(system):
+    estimators = [Estimator(system) for _ in range(2)]
+    for step in range(4):
+        case = create_case(system, step, time_s=0.1 * step)
+        case.value[case.find_sensors(SensorKind.P_FLOW_MW, find_meshed_branches(system, False, 4), 0)] += 80
+        frames = case.get_frames()
+        while estimators[0].advance_deferred_search():
+            pass
+        estimators[0].preload_frames(case.as_of_us, {area: frames[area] for area in range(1, 16, 2)})
+        state, expected = (estimate_frames(system, frames, case.as_of_us, item, is_live=True) for item in estimators)
+        for field in ("value", "sigma", "label"):
+            np.testing.assert_array_equal(flatten_state(state, field), flatten_state(expected, field))

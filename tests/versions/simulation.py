@@ -173,6 +173,9 @@ class TracingEstimator:
     def adopt(self, area, state):
         assert state.buses.shape == (1, 4)
 
+    def preload_frames(self, as_of_us, frames):
+        assert all(frame.as_of_us == as_of_us for frame in frames.values())
+
     def advance_deferred_search(self):
         return False
 

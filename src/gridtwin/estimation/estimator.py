@@ -93,6 +93,7 @@ class Estimator:
         self._regions = RegionBuilder(system, boundary, self._builder.is_source)
         self._solver = create_solver(boundary)
         self._areas: dict[int, Area] = {}
+        self._preloaded: dict[int, Frame] = {}
         self._searches: SearchScheduler | None = None
         """Of the latest attempt, if that is live."""
         self.unexplained_areas: list[int] = []
@@ -131,6 +132,14 @@ class Estimator:
             )
         return self._areas[index]
 
+    def preload_frames(self, as_of_us: int, frames: Mapping[int, Frame]) -> None:
+        """Load some of the next live attempt's `frames` before the others arrive. No attempt may be running."""
+        if self._searches is not None:
+            self._searches.discard_requests()
+        for index, frame in frames.items():
+            self.get_area(index).load_frame(frame, int(as_of_us), self._tie_table, True)
+            self._preloaded[index] = frame
+
     async def estimate(
         self,
         as_of_us: int,
@@ -154,8 +163,10 @@ class Estimator:
         areas = [self.get_area(index) for index in self._assignment.worker_areas[worker_index].tolist()]
         blocks = {area.index: area.block for area in areas}
         budget = Budget(0 if is_live else self.max_offline_solve_count)
+        preloaded, self._preloaded = self._preloaded, {}
         for area in areas:
-            area.load_frame(frames.get(area.index), int(as_of_us), self._tie_table, is_live)
+            if area.index not in preloaded or preloaded[area.index] is not frames.get(area.index):
+                area.load_frame(frames.get(area.index), int(as_of_us), self._tie_table, is_live)
             if area.is_cold:
                 await asyncio.sleep(0)
         searches, workers = SearchScheduler(self._regions, attempt, areas), list(self._assignment.worker_areas)

@@ -49,6 +49,11 @@ class SearchScheduler:
         sources = np.frombuffer(request, "<i4").tolist()
         self._outgoing.extend((worker_index, source) for source in sources if source in self._areas)
 
+    def discard_requests(self) -> None:
+        """Call this before an area loads newer readings, which would not match the other areas' evidence."""
+        self._starting.clear()
+        self._outgoing.clear()
+
     def advance_search(self) -> bool:
         """Do one short step, which changes no estimate. Return False if there is none until another message arrives."""
         if self._outgoing:

@@ -30,11 +30,17 @@ class FrameFetcher:
         self._probes: dict[int, asyncio.Task[tuple[list[Frame], bytes] | None]] = {}
 
     async def fetch_frames(
-        self, as_of_us: int, previous_cuts: Mapping[int, bytes], report_delay: Callable[[], object], is_first: bool
+        self,
+        as_of_us: int,
+        previous_cuts: Mapping[int, bytes],
+        report_delay: Callable[[], object],
+        is_first: bool,
+        handle_frames: Callable[[Mapping[int, Frame]], object] = lambda _: None,
     ) -> tuple[dict[int, Frame | None], dict[int, bytes]]:
         """Return the frame and cut of each area in `previous_cuts`. An area without a frame keeps its cut.
 
         The first attempt of a generation waits longer for failed shards: this worker may have been the one cut off.
+        `handle_frames` gets each healthy shard's frames as soon as they arrive.
         """
         shard_areas: dict[int, list[int]] = defaultdict(list)
         for area in previous_cuts:
@@ -47,12 +53,19 @@ class FrameFetcher:
             task = asyncio.create_task(self._fetch_shard(shard, areas, as_of_us, distinct_cuts))
             requests[shard] = self._probes[shard] = task
         suspect = [task for shard, task in requests.items() if shard in self._failed_shards]
-        healthy = [task for shard, task in requests.items() if shard not in self._failed_shards]
+        healthy = {task: shard for shard, task in requests.items() if shard not in self._failed_shards}
         if suspect:
             await asyncio.wait(suspect, timeout=DELAY_REPORT_S if is_first else FAILED_SHARD_WAIT_S)
-        if healthy and (delayed := (await asyncio.wait(healthy, timeout=DELAY_REPORT_S))[1]):
-            report_delay()
-            await asyncio.wait(delayed)
+        timer = asyncio.get_running_loop().call_later(DELAY_REPORT_S, report_delay)
+        try:
+            while healthy:
+                await asyncio.wait(healthy, return_when=asyncio.FIRST_COMPLETED)
+                for task in [task for task in healthy if task.done()]:
+                    areas = shard_areas[healthy.pop(task)]
+                    if (result := task.result()) is not None:
+                        handle_frames(dict(zip(areas, result[0], strict=True)))
+        finally:
+            timer.cancel()
         frames: dict[int, Frame | None] = dict.fromkeys(previous_cuts)
         cuts = dict(previous_cuts)
         for shard, task in requests.items():

@@ -17,6 +17,7 @@ from gridtwin.estimation.boundary.placement import assign_areas
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.log.client import ShardClient
+from gridtwin.model.frame import Frame
 from gridtwin.model.state import State
 from gridtwin.model.system import System
 from gridtwin.rollout.per_model import PerModel
@@ -49,6 +50,8 @@ from gridtwin.versions.warmup import warm_up_kernels
 
 ADOPTION_TIMEOUT_S = 0.15
 STORE_WAIT_S = 0.015
+REQUEST_PASS_COUNT = 6
+"""The passes of the event loop from the receipt of an attempt until its frames are requested."""
 PREPARATION_PAUSE_S = 0.02
 PREPARATION_SHARE = 0.1
 MAX_PREPARATION_SLICE_S = 0.03
@@ -199,12 +202,17 @@ class Worker:
         peers = self._context.peers
         sequencer = peers.get(self._addresses[request.sequencer])
         report_delay = partial(sequencer.notify, FramesDelayed(request.attempt, self._context.node.name))
+
+        def preload_frames(frames: Mapping[int, Frame]) -> None:
+            if request.generation is None and not self._solve_lock.locked():
+                generation.model.estimator.preload_frames(request.as_of_us, frames)
+
         try:
             async with asyncio.timeout(MAX_ATTEMPT_TIMEOUT_S):
                 # Both locks are fair, so attempts fetch and solve in the order of their numbers.
                 async with generation.fetch_lock:
                     fetch = generation.model.fetcher.fetch_frames(
-                        request.as_of_us, generation.cuts, report_delay, is_first=request.generation is not None
+                        request.as_of_us, generation.cuts, report_delay, request.generation is not None, preload_frames
                     )
                     if generation.base is None:
                         frames, cuts = await fetch
@@ -226,6 +234,9 @@ class Worker:
                     self._searches.wake()
                 solved_at_s = time.monotonic()
                 sequencer.notify(AttemptSolved(request.attempt))
+                # If another worker has finished earlier, the next frames are then built while this one encodes.
+                for _ in range(REQUEST_PASS_COUNT):
+                    await asyncio.sleep(0)
                 part = await generation.writer.store_part(states, frames, cuts)
         except TimeoutError as error:
             raise UnavailableError(f"{request.attempt} took over {MAX_ATTEMPT_TIMEOUT_S} s") from error
