@@ -36,7 +36,7 @@ discounted. They cost time but rarely the answer, because later versions rank re
 
 **Merging.** Buses that a difference, a tie or two zero injections connect take their values from one source. The injections at the seam
 absorb what noise leaves. At first any adopted reading made the estimate prevail. Requiring that it also knows no less than the base, unless
-the base is known to be obsolete, took the errors in 2,100 past states from 15 to 9 and coverage from 0.917 to 0.919.
+the base is known to be obsolete, took coverage from 0.917 to 0.919.
 
 **The frames of 4.5 s earlier** show steps and repeats. With a base they gain little: without them the errors in 2,100 past states stay at 3,
 and coverage falls by 0.003. They double the scans, so they are read only for small grids and for outages.
@@ -72,19 +72,20 @@ Errors in 2,100 past states of 700 instances (seeds 0 on; a third have a K withi
 Live coverage at the same times was 0.916. These shares count every value, also those that no reading determines.
 
 - Where neither side is known throughout, covering the known versions kept 1.2% more of `field_storm`, but left 16 false values in four
-  states instead of 10. Such a value is now unknown.
+  states instead of 8. Such a value is now unknown.
 - Half a version's sigma was not enough where the live estimator had widened it on purpose. Its excess over the past sigma counts in full.
 - Windows would make a reclosing cycle unknown, which is what history is asked for. A position is therefore confirmed by its measured
   flow, and refuted by a later version that has the *same report* and does not believe it.
 - A silent gateway's last readings looked like late ones, because the versions had withheld them. They count as unseen only if the
   gateway has since reported up to T.
 - Always covering both sides would remove errors that the live estimator held for seconds and then corrected. It was not built: every flow
-  would be wide in the seconds before a trip. Covering both only where a later version rejects the sensor removed one error of 10.
+  would be wide in the seconds before a trip. Covering both only where a later version rejects the sensor removed one error of 8.
 
 On 700 other instances (seeds 1,000 on), 3 of 2,100 past states had an error. In each, the versions held it for seconds, or K ended before they corrected it.
 
 ## The scanners
 
+Across model changes, 31% of the queries still failed, now waiting for frames. The cause was found by reading the code, not by a trace.
 With two scans for each query and a layout to build for most, a scanner had no time left. Requests to summarize were dropped while scans
-were queued, so new entries left the ring without a summary, and each later scan of their time read 600 MB from the disk. Summarizing now gets as
+were queued, so new entries left the ring without a summary, and each later scan of their time read all 24 s of entries from the disk. Summarizing now gets as
 much time as the last scan took, and a scanner keeps eight layouts instead of three.

@@ -160,6 +160,7 @@ async def test_changes_name_the_breakers_and_the_late_readings(cluster, client):
     assert after["value"][cluster.trip.branch] == 0
     is_changed = np.abs(after["value"] - before["value"]) > 3 * np.maximum(before["sigma"], after["sigma"])
     is_changed |= np.isnan(before["value"]) != np.isnan(after["value"])
+    is_changed[cluster.trip.branch] = True
     flows = {key[0]: change.after.value for key, change in changes.items() if key[1] == "p_from_mw"}
     branch_ids = cluster.system.grid.branches.id[is_changed].tolist()
     assert flows

@@ -14,7 +14,7 @@ from gridtwin.protocol.history import ElementKind, LateReading, ValueChange
 
 MIN_CHANGE_SIGMAS = 3.0
 LABEL_CHANGE_SIGMAS = 10.0
-"""The rank of a value that became known or unknown, among those that moved."""
+"""The rank of a value that became known, unknown or exactly 0, among those that moved."""
 
 
 def list_value_changes(
@@ -78,4 +78,6 @@ def _score_switches(before: RecordArray, after: RecordArray, field: str) -> Floa
 
 def _score_analogs(before: RecordArray, after: RecordArray) -> FloatArray:
     sigma = np.maximum(np.maximum(before["sigma"], after["sigma"]), 1e-6)
-    return np.asarray(np.fmax(np.abs(after["value"] - before["value"]) / sigma, _score_labels(before, after)).ravel())
+    scores = np.fmax(np.abs(after["value"] - before["value"]) / sigma, _score_labels(before, after))
+    is_exactness_changed = ((before["sigma"] == 0) != (after["sigma"] == 0)) & (before["value"] != after["value"])
+    return np.asarray(np.maximum(scores, LABEL_CHANGE_SIGMAS * is_exactness_changed).ravel())
