@@ -84,9 +84,11 @@ SHIFT_SIGMA_RAD = 0.1
 """Fitted: a few steps of a phase shifter."""
 IMPEDANCE_SIGMA = 0.3
 """Derived: the field conditions' error of a single reactance."""
-PROTECTION_SIGMAS = 5.0
-PROTECTION_NOISE_SIGMAS = 2.0
-"""Derived: as REFUTATION_SIGMAS. So many published sigmas cover the largest plausible hidden error plus this noise."""
+PROTECTION_SIGMAS = 4.0
+"""Derived: a hidden error over this is its row's added sigma. The row's residual takes a fifth of that back, so the
+largest plausible error is at most REFUTATION_SIGMAS of the published sigma."""
+PROTECTION_NOISE_SIGMAS = 1.6
+"""Derived: so many sigmas of noise are covered in addition, which is 2 on the scale of REFUTATION_SIGMAS."""
 HIDDEN_HOP_COUNT = 4
 """Fitted: a disturbance further from a parameter neither hides its evidence nor suggests that it has moved."""
 FULL_SCALE_SIGMAS = 500.0

@@ -35,7 +35,12 @@ from gridtwin.estimation.network.layout import (
     Tables,
 )
 from gridtwin.estimation.network.physics import wrap_angle
-from gridtwin.estimation.parameters import EVENT_SPREAD_US, PROTECTION_NOISE_SIGMAS, PROTECTION_SIGMAS
+from gridtwin.estimation.parameters import (
+    EVENT_SPREAD_US,
+    PROTECTION_NOISE_SIGMAS,
+    PROTECTION_SIGMAS,
+    REFUTATION_SIGMAS,
+)
 from gridtwin.model.frame import NO_AGE_US, Evidence
 from gridtwin.model.state import Label, Reason, ValueFlag
 
@@ -126,10 +131,10 @@ def _update_shunt_sigma(tables: Tables, bus: int) -> float:
     past, trend, size = tables.history[index], tables.trends[index], abs(tables.buses[bus].nominal_shunt.imag)
     has_reading = is_observed(tables.rows[index])
     if has_reading and past.doubt_variance > past.variance:
-        return float(size / PROTECTION_SIGMAS)
+        return float(size / REFUTATION_SIGMAS)
     if has_reading or trend.baseline == 0:
         trend.baseline = tables.estimates[index]
-    return float(min(size, abs(tables.estimates[index] - trend.baseline)) / PROTECTION_SIGMAS)
+    return float(min(size, abs(tables.estimates[index] - trend.baseline)) / REFUTATION_SIGMAS)
 
 
 @compile_entry
