@@ -10,6 +10,8 @@ from benchmarks.outside.cases import create_field, judge_states, replay_field
     [
         pytest.param("missing_line", 0, id="a missing line between two metered buses"),
         pytest.param("missing_line", 1, id="a missing line between two zero injections"),
+        pytest.param("missing_line", 49, id="a missing line that ends at an unmetered bus"),
+        pytest.param("missing_line", 29, id="a missing line whose other end nothing checks"),
         pytest.param("wrong_connection", 5, id="a line that ends at an unmetered bus"),
         pytest.param("busbar_split", 0, id="a split busbar that fits as a meter and an impedance"),
         pytest.param("busbar_split", 2, id="a split busbar that fits as a failed gateway"),

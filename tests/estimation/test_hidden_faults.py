@@ -5,10 +5,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from benchmarks.replay.instances import replay_instance
+from benchmarks.replay.pipeline import START_US, PipelineOptions
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.model.grid import get_end_buses
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import Label
+from gridtwin.simulator.instances import InstanceSpace, create_instance
 from tests.estimation.support import (
     POWER_KINDS,
     assert_ties_agree,
@@ -83,3 +86,17 @@ def test_the_sigmas_near_a_bad_sensor_cover_a_second_fault_that_nothing_checks(s
     assert state.buses["label"][leaf, 2] == Label.INFERRED
     assert get_errors(case, state).max() < 6
     assert_ties_agree(system, state)
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(109, id="a tap that moves the injections of unmetered buses"),
+        pytest.param(285, id="a reversed reading that only older ones check"),
+        pytest.param(670, id="swapped sensors that keep their bus's balance"),
+    ],
+)
+async def test_a_fault_that_begins_with_a_step_and_leaves_no_residual_gives_no_false_value(seed):
+    instance = create_instance(seed, START_US, InstanceSpace())
+    result, _ = await replay_instance(instance, PipelineOptions(100.0, keeps_entries=True))
+    assert result.list_failures() == [], result.examples

@@ -128,7 +128,7 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         findings = _list_findings(
             search, analysis, [*plausible, *[hidden] * bool(hidden)], corrections, shunt_corrections
         )
-    protection_variances = yield from measure_protection_variances(search, analysis, is_near)
+    protection_variances = yield from measure_protection_variances(search, analysis, is_near, connections.line_powers)
     protection_variances += yield from measure_rival_variances(search, rivals)
     has_missing_load = np.zeros(region.bus_count, np.bool_)
     has_missing_load[layout.constrained_buses[[item.subject for item in shared if item.kind == Kind.LOAD]]] = True

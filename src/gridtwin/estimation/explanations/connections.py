@@ -16,6 +16,7 @@ from gridtwin.arrays import BoolArray, ByteArray, FloatArray, Int64Array
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.equations import ANY_POSITION
 from gridtwin.estimation.explanations.hypotheses import Explanation, Hypothesis, Kind
+from gridtwin.estimation.explanations.protection import measure_departures
 from gridtwin.estimation.explanations.score import Analysis, Assumptions
 from gridtwin.estimation.explanations.search import Search, Steps
 
@@ -32,6 +33,8 @@ class ConnectionDoubts:
     """Neither the bus's injection readings nor its zero injection may be used."""
     injection_variances: FloatArray
     """What a branch that the model lacks adds to the variance of the bus's injections."""
+    line_powers: FloatArray
+    """The power that such a branch may bring to the bus, as far as its balance permits."""
 
 
 class _Imbalances(NamedTuple):
@@ -46,7 +49,7 @@ class _Imbalances(NamedTuple):
 
 def find_connection_doubts(search: Search) -> Steps[ConnectionDoubts]:
     region, count = search.scorer.region, search.scorer.region.bus_count
-    doubts = ConnectionDoubts(np.zeros(count, np.bool_), np.zeros(count, np.bool_), np.zeros(count))
+    doubts = ConnectionDoubts(np.zeros(count, np.bool_), np.zeros(count, np.bool_), np.zeros(count), np.zeros(count))
     # A carried explanation also has the lasting faults of its rivals, which are alternatives and no coincidence.
     likeliest = min(search.costs, key=lambda item: (search.costs[item], len(item))) & search.best
     faults = [item for item in sorted(likeliest) if _may_be_symptom(search, item)]
@@ -56,7 +59,9 @@ def find_connection_doubts(search: Search) -> Steps[ConnectionDoubts]:
     costs = np.array([search.get_cost(fault, search.best) for fault in faults])
     distances = np.array([region.hop_counts[search.hypotheses.find_buses(fault)].min(axis=0) for fault in faults])
     imbalances = _find_imbalances(search, best)
-    powers = _find_opposite_imbalances(imbalances, count)
+    powers = _find_opposite_imbalances(search, best, imbalances)
+    is_within_reach = region.hop_counts[imbalances.buses] <= parameters.CONNECTION_HOP_COUNT
+    doubts.line_powers[:] = (powers[imbalances.buses, None] * is_within_reach).max(axis=0, initial=0.0)
     # What each imbalance costs, for each bus from which a branch could end there instead.
     is_local = np.array([fault.kind != Kind.FAILED_GATEWAY for fault in faults])
     far_hop_counts = region.hop_counts[imbalances.buses]
@@ -161,10 +166,25 @@ def _are_opposite(
     return np.asarray(np.abs(first + second) < limits + parameters.MAX_LINE_LOSS_SHARE * np.abs(first - second) / 2)
 
 
-def _find_opposite_imbalances(imbalances: _Imbalances, bus_count: int) -> FloatArray:
-    """Return the imbalance of each bus whose active power another bus has in excess, however far apart they are."""
-    active, variances, powers = imbalances.powers[:, 0], imbalances.variances, np.zeros(bus_count)
+def _find_opposite_imbalances(search: Search, analysis: Analysis, imbalances: _Imbalances) -> FloatArray:
+    """Return the imbalance of each bus whose active power another bus has in excess.
+
+    That bus has a refuted balance too, however far away it is, or it is an unmetered one nearby that departs from
+    its schedule by as much. If the refuted reading is the one that agrees with its schedule, no such bus is needed.
+    """
+    region, active, variances = search.scorer.region, imbalances.powers[:, 0], imbalances.variances
+    powers, sizes = np.zeros(region.bus_count), np.hypot(*imbalances.powers.T)
     is_opposite = _are_opposite(active[:, None], variances[:, None], active, variances)
     np.fill_diagonal(is_opposite, False)
-    powers[imbalances.buses] = np.hypot(*imbalances.powers.T) * is_opposite.any(axis=1)
-    return powers
+    departures, departure_variances = measure_departures(search, analysis)
+    is_receiving = _are_opposite(active[:, None], variances[:, None], departures, departure_variances)
+    is_receiving &= np.abs(departures) > np.abs(active[:, None]) / 2
+    is_receiving &= region.hop_counts[imbalances.buses] <= parameters.HIDDEN_HOP_COUNT
+    is_receiving[:, imbalances.buses] = False
+    injections = region.bus_count + imbalances.buses
+    is_scheduled = (
+        np.abs(search.scorer.measured[injections, 0] - region.scheduled_powers[imbalances.buses]) < np.abs(active) / 4
+    )
+    is_scheduled &= ~np.isin(imbalances.buses, region.layout.constrained_buses)
+    powers[imbalances.buses] = sizes * (is_opposite.any(axis=1) | is_receiving.any(axis=1) | is_scheduled)
+    return np.maximum(powers, (sizes[:, None] * is_receiving).max(axis=0, initial=0.0))

@@ -14,10 +14,16 @@ from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.score import MIN_REDUNDANCY, Analysis
 from gridtwin.estimation.explanations.search import Search, Steps
 from gridtwin.estimation.measurements.steps import REACTIVE_RATIO
+from gridtwin.model.generation import LOAD_ERROR_FRACTION
 
 
-def measure_protection_variances(search: Search, analysis: Analysis, is_near: BoolArray) -> Steps[FloatArray]:
-    """Return what hidden faults at the buses with `is_near` add to the variance of each reading element's estimate."""
+def measure_protection_variances(
+    search: Search, analysis: Analysis, is_near: BoolArray, line_powers: FloatArray
+) -> Steps[FloatArray]:
+    """Return what hidden faults at the buses with `is_near` add to the variance of each reading element's estimate.
+
+    `line_powers` is what a branch that the model lacks may bring to each bus.
+    """
     scorer, assumptions, bus_count = search.scorer, analysis.assumptions, search.scorer.region.bus_count
     variances = np.zeros((scorer.region.layout.constraint_start, 2))
     may_have_moved = is_near | _find_reactive_events(search)
@@ -26,6 +32,12 @@ def measure_protection_variances(search: Search, analysis: Analysis, is_near: Bo
     bounds = _bound_errors(analysis.weights, analysis.weights * analysis.residuals, analysis.variances)
     shunt_errors = _bound_shunt_errors(search, analysis) * may_have_moved
     errors = _bound_row_errors(search, analysis, bounds, is_near, shunt_errors)
+    constrained = scorer.region.layout.constrained_buses
+    balances = np.concatenate(
+        [bus_count + np.arange(bus_count), scorer.region.layout.constraint_start + np.arange(len(constrained))]
+    )
+    powers = np.minimum(bounds[balances, 0], np.concatenate([line_powers, line_powers[constrained]]))
+    errors[balances] = np.maximum(errors[balances], np.minimum(bounds[balances], powers[:, None]))
     links = slice(scorer.region.layout.link_start, scorer.region.layout.balance_start)
     is_movable = scorer.region.is_transformer & _find_near_branches(search, may_have_moved)
     errors[links, 1] = np.minimum(bounds[links, 1], parameters.TAP_SIGMA) * is_movable
@@ -87,14 +99,20 @@ def _bound_missing_loads(search: Search, analysis: Analysis) -> FloatArray:
 
     The estimate would attribute such a load to an unmetered bus nearby, which would then depart from its schedule.
     """
-    region, layout = search.scorer.region, search.scorer.region.layout
+    region = search.scorer.region
+    is_near = region.hop_counts[region.layout.constrained_buses] <= parameters.CLUSTER_HOP_COUNT
+    return np.asarray((np.abs(measure_departures(search, analysis)[0]) * is_near).max(axis=1, initial=0.0))
+
+
+def measure_departures(search: Search, analysis: Analysis) -> tuple[FloatArray, FloatArray]:
+    """Return each unmetered bus's scheduled active injection less its estimate, 0 at other buses, and the variances."""
+    region = search.scorer.region
     injections = slice(region.bus_count, 2 * region.bus_count)
     powers = analysis.assumptions.measured[injections, 0] - analysis.residuals[injections, 0]
     is_free = analysis.weights[injections, 0] == 0
-    is_free[layout.constrained_buses] = False
-    departures = np.abs(powers - region.scheduled_powers) * is_free
-    is_near = region.hop_counts[layout.constrained_buses] <= parameters.CLUSTER_HOP_COUNT
-    return np.asarray((departures * is_near).max(axis=1, initial=0.0))
+    is_free[region.layout.constrained_buses] = False
+    schedule_sigmas = LOAD_ERROR_FRACTION / parameters.RIVAL_SIGMAS * region.scheduled_powers
+    return (region.scheduled_powers - powers) * is_free, analysis.variances[injections, 0] + schedule_sigmas**2
 
 
 def _find_near_branches(search: Search, is_near: BoolArray) -> BoolArray:
