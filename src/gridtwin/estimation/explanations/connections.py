@@ -187,4 +187,4 @@ def _find_opposite_imbalances(search: Search, analysis: Analysis, imbalances: _I
     )
     is_scheduled &= ~np.isin(imbalances.buses, region.layout.constrained_buses)
     powers[imbalances.buses] = sizes * (is_opposite.any(axis=1) | is_receiving.any(axis=1) | is_scheduled)
-    return np.maximum(powers, (sizes[:, None] * is_receiving).max(axis=0, initial=0.0))
+    return np.asarray(np.maximum(powers, (sizes[:, None] * is_receiving).max(axis=0, initial=0.0)))
