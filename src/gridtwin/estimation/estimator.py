@@ -113,6 +113,10 @@ class Estimator:
         for area in areas:
             self.get_area(int(area)).prepare_structures()
 
+    def prepare_searches(self, areas: Iterable[int]) -> None:
+        """Build the regions of `areas`. Otherwise the first search of each starts with a step that delays a version."""
+        self._regions.prepare_regions(map(int, areas))
+
     def adopt(self, area: int, state: State) -> None:
         """Seed the warm start of `area` from its last published state."""
         self.get_area(area).adopt_state(state)

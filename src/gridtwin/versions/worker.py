@@ -288,6 +288,7 @@ async def run_node(context: NodeContext) -> None:
     freeze_heap()
     estimator = Estimator(system)
     estimator.prepare([*_find_home_areas(context, system, 0), *_find_home_areas(context, system, 1)])
+    estimator.prepare_searches(_find_home_areas(context, system, 0))
     shard_client = ShardClient(context)
     overruler = Overruler(partial(TelemetryQueries, shard_client=shard_client))
     worker = Worker(context, estimator, FrameClient(shard_client), BlobStore(shard_client), overruler)

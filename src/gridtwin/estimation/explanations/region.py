@@ -10,7 +10,7 @@ the branches that leave the region come last.
 """
 
 from collections import OrderedDict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from functools import cached_property
 from typing import NamedTuple
 
@@ -215,6 +215,7 @@ class RegionBuilder:
         is_current = quantities.kind == SensorKind.CURRENT_KA
         self.has_current[2 * quantities.element_index[is_current] + quantities.side[is_current]] = True
         self._buses: dict[tuple[int, int], Int64Array] = {}
+        self._source_areas: dict[tuple[int, int], list[int]] = {}
         self._regions: OrderedDict[tuple[int, int], Region] = OrderedDict()
 
     @cached_property
@@ -236,7 +237,19 @@ class RegionBuilder:
         return self._buses[area, extent]
 
     def get_source_areas(self, area: int, extent: int) -> list[int]:
-        return list(np.unique(self.bus_area[self._get_buses(area, extent)]).tolist())
+        if (area, extent) not in self._source_areas:
+            self._source_areas[area, extent] = np.unique(self.bus_area[self._get_buses(area, extent)]).tolist()
+        return self._source_areas[area, extent]
+
+    def prepare_regions(self, areas: Iterable[int]) -> None:
+        """Build the smallest regions of as many of `areas` as the cache holds."""
+        bus_count = 0
+        for area in areas:
+            bus_count += len(self._get_buses(area, 0))
+            if bus_count > MAX_CACHED_BUS_COUNT:
+                return
+            self.get_region(area, 0)
+            self.get_source_areas(area, 0)
 
     def get_region(self, area: int, extent: int) -> Region:
         key = area, extent
