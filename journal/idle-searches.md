@@ -1,0 +1,78 @@
+# Searches in idle time, and local rounds
+
+With [the search among explanations](searches-at-full-size.md), the storm's p99 freshness was 700 ms against 450 for release 0.2.0, although
+workers were idle for 45% of the time. The replay did not explain that.
+
+*Cluster* figures are single runs of `scenarios/storm.toml --seed 7` on an otherwise unused virtual machine with 32 hardware threads, traced by
+`experiments/attempt_trace`. *Replay* figures are from stored frames of the same seed, with 8 workers on virtual clocks that advance by CPU time.
+That machine was loaded, so its counts are exact and its times vary by 30%.
+
+## Where the time went
+
+The slowest worker's milliseconds in the median attempt. The host withheld 1.8 cores in the first run, and 0.07 in the second.
+
+| Phase | Searches inside attempts (`8e8d763`) | Idle searches, local rounds | 0.2.0 |
+|---|---|---|---|
+| Frames | 32 | 21 | 16 |
+| Load and screen | 19 | 23 | |
+| Searches inside the attempt | **69** | 0 | |
+| Condense | 16 | 10 | |
+| Merge tree, with waiting | 46 | 35 | |
+| Review | 17 | 13 | |
+| Label | 14 | 10 | |
+| Solve, p50 / p99 | 205 / 641 | 113 / 241 | 78 / 110 |
+| Attempts with a second round | 11% | 1% | |
+| Versions | 155 | 322 | 504 |
+
+The replay had missed a feedback. It granted 30 steps between attempts, and a real worker did 5.7. A deferred search that was 250 ms old moved
+into the attempt, which lengthened it, so that all deferred searches became that old. Garbage collection (0.2 ms in the mean), new regions and new
+matrix structures (under 1 ms) were wrong guesses.
+
+The second run's p99 of 794 ms had another cause: one stall of 436 ms. A profile of a log node showed Numba compiling. When the replay rate fell
+to its floor, a credit became an integer, and the admission kernel was compiled for that type while the node served nothing.
+
+## What each change gained
+
+| Change | Gain |
+|---|---|
+| All live searches run when the event loop is idle | Cluster: the 69 ms above. Replay: 1 of 2,320 steps misses its first version. 120 instances: 6 with a false value against 5, 15 coverage misses against 16. |
+| Requests for evidence travel with the summaries | One barrier fewer. Not measured apart. |
+| Local rounds | Attempts with a second round in the replay: storm 10% to 0; `field_activsg10k` 99% to 14%; `field_storm` 100% to 26 to 47% |
+| Each shard's frames are loaded as they arrive, and the next are requested before encoding | Only measured together with the rows below |
+| The admission kernel gets a float | The stall of 436 ms |
+| Gateway shares decay in a kernel | It was 1.4% of a log node's samples; not measured again |
+| etcd members compare their hashes less often in a large store | etcd took 1.02 cores against 0.58; see the last section |
+| A worker builds its regions when it starts | 10% of the searches' CPU in the first 10 s, in steps of 5 to 15 ms |
+| The list of parameters is reused | It was 4 to 5% of an attempt in `field_storm` |
+
+The price of idle searches is one version. A reading that is over 12 sigma off makes its pocket unknown for that long, where the search used to
+settle it at once. A moved area therefore takes its rejected sensors along, instead of withholding their surroundings again.
+
+### Local rounds
+
+Nearly every second round was for a branch that [the observability test](observability.md) had just relaxed, or for a poor linearization point
+inside one area. The area now solves again with the boundary's solution held. With the old covariance C of its boundary and the change dS of its
+Schur complement, (I + C dS)^-1 C is the covariance that a real round would give, so the area knows what it has neglected. In the storm, 24 of 25
+local rounds moved no boundary value by one sigma.
+
+The first measure of that was the Mahalanobis distance. It asked for a round in 35% of the attempts of `field_activsg10k`, probably because a zero
+injection has 1% of a sensor's sigma. The shifts of single unknowns and of their differences are closer to what is published.
+
+A test with pockets also showed that a subtree kept a stale covariance when only differences of its boundary voltages had changed: flows' sigmas
+were 17% too large until the next event. The tolerance now covers differences.
+
+## What failed
+
+- **Ending a covariance path where it stops mattering** (`experiments/gated_covariances.patch`). Covariances take 12 of the tree's 18 ms of
+  computation on the slowest worker, because about 24 areas lose weight to noise in every attempt. The diagonal of C S should have shown which
+  subtrees had changed. It is dominated by the basis: its median change was 1.8 at the lowest nodes and 7 at the root, although with a limit of 1.5,
+  99.98% of the sigmas stayed within 7%. The limits of 0.3 and 0.6 saved nothing, and 1.5 saved 8%, within the noise. About three areas change
+  their topology or rank in most attempts, and need the root anyway.
+- **A pause of 0.4 or 0.7 s between an area's searches without a residual.** 12.1 steps for each worker and attempt became 12.0. The storm's
+  135 searches a second are spread over many areas: 26% of their CPU is for refreshes, 25% for wakes, 16% for residuals and 15% for challenges.
+
+## Rejected on paper
+
+- **A search process beside each worker.** The kernel would preempt it at once, where a message now waits for up to one step of 1.4 ms at each
+  of about eight hops. It costs a second copy of the model and the kernels, and a format for every conclusion.
+- **Starting the next attempt before labelling.** About 30 ms of freshness, for 25% more versions and so 1.5 cores.
