@@ -34,9 +34,8 @@ def test_a_trip_between_silent_gateways_invents_no_flow_and_blames_no_sensor(bra
     assert (flatten_state(state, "reason") != Reason.NOT_CONVERGED).all()
     assert get_coverage(state) > 0.97
     assert len(state.rejections) == 0
-    for time_s in (0.1, 1.0):  # A neighbouring area learns of the return when it scores its conclusion again.
-        state = create_case(system, time_s=time_s).estimate(estimator, is_live)
-    assert get_coverage(state) > 0.999
+    case = create_case(system, time_s=0.1)
+    assert get_coverage(case.estimate_after_search(estimator) if is_live else case.estimate(estimator)) > 0.999
 
 
 def test_one_faulty_sensor_does_not_expire_a_gateway_whose_readings_are_older():

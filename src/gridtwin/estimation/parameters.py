@@ -148,6 +148,8 @@ class ChangeProfile(NamedTuple):
 
 EVENT_SPREAD_US = 340_000
 """Derived: the reports of one event spread over 300 ms, and clocks are tens of milliseconds off."""
+MAX_PROMPT_AGE_US = 2 * EVENT_SPREAD_US
+"""Derived: a reading that is confirmed up to this age has a gateway that is at most one such spread behind."""
 CHANGE_PROFILES = (
     ChangeProfile(0.0, 0.0, 1.0, 0.7, 0, is_one_event=True, trusts_silence=True, has_lone_steps=False),
     ChangeProfile(

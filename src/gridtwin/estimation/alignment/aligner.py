@@ -14,7 +14,7 @@ from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
 from gridtwin.estimation.measurements.readings import MIN_VOLTAGE_PU
 from gridtwin.estimation.network.layout import DOUBT_DTYPE, OPEN
-from gridtwin.estimation.parameters import EVENT_SPREAD_US, STEP_MEMORY_US
+from gridtwin.estimation.parameters import EVENT_SPREAD_US, MAX_PROMPT_AGE_US, STEP_MEMORY_US
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.system import System
 
@@ -67,7 +67,7 @@ def _create_rows(model: Sensitivities, readings: RecordArray, is_usable: BoolArr
     rows["newest_us"] = np.maximum(rows["confirmed_us"], (latest_us - readings["newest_age_us"]) * is_mixed)
     rows["has_reading"], is_suspect = (
         has_reading,
-        readings["is_zero"] | readings["is_transformed"] | readings["is_repeated"],
+        readings["is_zero"] | readings["is_transformed"] | readings["is_repeated"] | readings["is_discordant"],
     )
     rows["is_witness"] = has_reading & (model.quantities != CURRENT) & ~is_suspect
     return rows
@@ -115,7 +115,7 @@ class Aligner:
         readings, region_steps = evidence.readings, _gather_steps(region, area_evidence)
         oldest_us = readings["confirmed_age_us"][np.isfinite(readings["variance"])].max(initial=0)
         ages_us = region_steps["end_age_us"], evidence.ends["change_age_us"]
-        if oldest_us <= max(min(column.min(initial=NO_AGE_US) for column in ages_us), 2 * EVENT_SPREAD_US):
+        if oldest_us <= max(min(column.min(initial=NO_AGE_US) for column in ages_us), MAX_PROMPT_AGE_US):
             return None
         shifts = np.zeros(area_evidence[region.own.area].readings.shape, SHIFT_DTYPE)
         return self._align_evidence(region, evidence, region_steps, shifts, as_of_us, int(oldest_us))
@@ -142,6 +142,8 @@ class Aligner:
             self._model = model
         model, is_usable = self._model, is_live[region.element_bus]
         region_steps = region_steps[is_usable[region_steps["row"] // 2]]
+        is_failed = readings["is_discordant"] & ~readings["is_repeated"]  # A frozen gateway's earlier steps were real.
+        region_steps["is_suspect"] |= is_failed.ravel()[region_steps["row"]]
         rows = _create_rows(model, readings[model.elements].ravel(), is_usable[model.elements].repeat(2), as_of_us)
         steps = _create_steps(model, rows, region_steps, as_of_us)
         fit = EventFit(model, rows, steps, as_of_us)

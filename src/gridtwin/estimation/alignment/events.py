@@ -276,11 +276,7 @@ class EventFit:
             time_us = int(times_us[np.argmax(_compute_shares(scores))])
             observations = self._observe(time_us, since_us, seed_row)[0]
 
-        # One fault of a gateway explains all its steps, and one explains why it has shown none.
-        gains = np.zeros(len(observations))
-        likelihood.compute_gains(observations, best, gains)
-        sums = np.bincount(self._model.gateways[observations["row"]], gains)
-        excess = (sums - np.clip(sums, -parameters.GATEWAY_COST, parameters.GATEWAY_COST)).sum()
+        excess = self._measure_excess_gain(observations, best)
         plausible = order[fits.costs[order] < fits.costs[order[0]] + MARGIN]
         shares = np.exp((fits.costs[order[0]] - fits.costs[plausible]) / 2)
         probability = float(expit(np.log(shares.sum()) - (fits.costs[order[0]] + excess) / 2))
@@ -300,12 +296,28 @@ class EventFit:
             int(np.argmax(np.abs(best))),
         )
 
+    def _measure_excess_gain(self, observations: RecordArray, effects: FloatArray) -> float:
+        """Return the part of an event's gain that faults of whole gateways would have too.
+
+        One fault explains all of a gateway's steps, and one explains why it has shown none. If the event's main
+        witness has other steps at that time, its fault is no additional cost.
+        """
+        gains, gateways = np.zeros(len(observations)), self._model.gateways[observations["row"]]
+        likelihood.compute_gains(observations, effects, gains)
+        sums = np.bincount(gateways, gains, 1)
+        limits, main = np.full(len(sums), parameters.GATEWAY_COST), np.argmax(sums)
+        steps = observations[(gateways == main) & (observations["threshold"] == 0)]
+        variances = steps["variance"] + (parameters.MODEL_ERROR * steps["change"]) ** 2
+        open_count = np.count_nonzero((steps["change"] - effects[steps["row"]]) ** 2 > STEP_SIGMAS**2 * variances)
+        limits[main] = max(parameters.GATEWAY_COST - parameters.OPEN_STEP_COST * open_count, 0.0)
+        return float((sums - np.clip(sums, -parameters.GATEWAY_COST, limits)).sum())
+
     def _mix_effects(self, predictions: FloatArray, shares: FloatArray) -> FloatArray:
         """Return `Event.effects` from those of the plausible locations."""
         effects, variances = predictions
         mean = shares @ effects
         deviations = (effects - mean) ** 2
-        spread = np.maximum(shares @ deviations, deviations.max(axis=0) / (2 * RIVAL_SIGMAS) ** 2)
+        spread = np.maximum(shares @ deviations, deviations.max(axis=0) / RIVAL_SIGMAS**2)
         couplings = self._rows["absence"]["partner_error"] * mean.reshape(-1, 2)[:, ::-1].ravel()
         variance = shares @ variances + (parameters.MODEL_ERROR * mean) ** 2 + couplings**2
         # A current is the magnitude of a flow, and is only discounted.

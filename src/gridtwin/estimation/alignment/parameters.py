@@ -23,6 +23,8 @@ OPERATION_GAIN = 4.0
 """Fitted: a reported operation is real in about nine of ten cases."""
 GATEWAY_COST = 28.0
 """Derived: that of a reversed gateway. One gateway's readings weigh no more, for or against an event."""
+OPEN_STEP_COST = 8.0
+"""Derived: the Student misfit of a step of STEP_SIGMAS."""
 SIZE_RATIO = 1.5
 """Fitted: the prior sigma of an event, relative to the largest step that it must explain."""
 REACTIVE_RATIO = 0.5

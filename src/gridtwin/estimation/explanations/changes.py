@@ -99,7 +99,7 @@ class Changes:
     @property
     def has_lasting_effect(self) -> bool:
         """Whether the known change concerns readings that are not about to be reported."""
-        is_slow = self._readings["confirmed_age_us"] > 2 * parameters.EVENT_SPREAD_US
+        is_slow = self._readings["confirmed_age_us"] > parameters.MAX_PROMPT_AGE_US
         return bool(self.get_variances(0)[is_slow].any())
 
     @cached_property
@@ -177,6 +177,10 @@ class Changes:
         )
         step_ages_us = (self._event_ages_us[is_used] if profile.is_one_event else step_ages_us) - profile.spread_us
         ages_us = np.where(self._has_reading, readings["confirmed_age_us" if profile.trusts_silence else "age_us"], -1)
+        if (
+            profile.cost == 0
+        ):  # A prompt sensor's report is about to arrive, so only a misfit puts its reading in doubt.
+            ages_us[ages_us <= parameters.MAX_PROMPT_AGE_US] = -1
         elements, parts = np.nonzero(ages_us > step_ages_us.min())
         impedances = np.full(bus_count, 1.0)
         np.minimum.at(impedances, region.layout.end_bus, np.maximum(np.abs(self._evidence.ends["impedance"]), 0.01))

@@ -74,7 +74,7 @@ def record_facts(
             step = tables.steps[tables.step_count[0] % len(tables.steps)]
             step.row, step.change, step.variance = target.row, value - fact.value, variance + fact.variance
             step.is_suspect = fact.is_transformed or was_transformed or (fact.flags | quantity.flags) & _ZERO != 0
-            step.start_us, oldest_time_us = fact.time_us, as_of_us - quantity.oldest_age_us
+            step.start_us, oldest_time_us = fact.time_us - fact.span_us, as_of_us - quantity.oldest_age_us
             step.end_us = oldest_time_us if oldest_time_us > fact.time_us else time_us
             if quantity.flags & _SCANNED == 0:
                 reported_us = min(tables.reported_times_us[target.gateway], step.end_us) - EVENT_SPREAD_US
@@ -90,6 +90,7 @@ def record_facts(
             spread = variance + tables.rows[target.row].variance
             has_returned |= (value - tables.estimates[target.row]) ** 2 < STEP_SIGMAS**2 * spread
         fact.value, fact.variance, fact.time_us = value, variance, time_us
+        fact.span_us = quantity.oldest_age_us - quantity.newest_age_us
         fact.oldest_age_us, fact.fingerprint, fact.flags = quantity.oldest_age_us, quantity.fingerprint, quantity.flags
         step_time_us = max(step_time_us, fact.step_time_us)
         step_count += as_of_us - fact.step_time_us < EARLIER_FRAME_AGE_US

@@ -207,6 +207,7 @@ FACT_DTYPE = np.dtype(
         ("variance", "f4"),
         ("step_size", "f4"),
         ("oldest_age_us", "i4"),
+        ("span_us", "i4"),  # From the oldest of the fused readings to the newest.
         ("fingerprint", "u2"),
         ("flags", "u1"),
         ("is_present", "?"),
