@@ -465,6 +465,10 @@ MIN_EFFECT_SIGMAS = 0.1
 
 ROUNDING_RATIO = 1e-13
 """Derived: a pivot below this share of the largest entry that was cancelled in it is within 500 rounding errors."""
+MIN_PIVOT = 1e-4
+"""Derived: a sigma of 100 per unit. A region's smaller pivot may be the rounding error of exact equations."""
+MIN_WEIGHT = 1e-20
+"""Derived: far below MIN_PIVOT. With it added, an unused element's multiplier still gives its variance."""
 MAX_CONDITIONAL_SIGMA = 0.03
 """Fitted: the scale of a voltage or angle that damping and the rank threshold refer to."""
 

@@ -18,13 +18,8 @@ from gridtwin.estimation.compilation import (
     make_unsigned,
     widen_integer,
 )
-from gridtwin.estimation.parameters import ROUNDING_RATIO
+from gridtwin.estimation.parameters import MIN_PIVOT, MIN_WEIGHT, ROUNDING_RATIO
 from gridtwin.estimation.solver.patterns import Pattern
-
-MIN_PIVOT = 1e-4
-"""A sigma of 100 per unit. A smaller pivot may be the rounding error of the weights of exact equations."""
-MIN_WEIGHT = 1e-20
-"""Added to every weight, so that an unused element's multiplier still gives its variance."""
 
 
 class LeastSquares(NamedTuple):
