@@ -13,7 +13,7 @@ from gridtwin.estimation.explanations.region import RegionBuilder
 from gridtwin.estimation.explanations.screening import Screening
 from gridtwin.estimation.measurements import facts, readings, steps
 from gridtwin.estimation.measurements.bursts import BurstFilter
-from gridtwin.estimation.measurements.expiry import expire_silent_gateways
+from gridtwin.estimation.measurements.expiry import discount_expired_gateways, expire_silent_gateways
 from gridtwin.estimation.measurements.failures import FailureDetector
 from gridtwin.estimation.measurements.frames import normalize_frame
 from gridtwin.estimation.measurements.settings import ReportedSettings
@@ -183,6 +183,7 @@ class Area:
         reports.void_doubted_reports(tables, frame.breakers, as_of_us, self._is_cold)
         cuts.void_possible_cuts(tables, tie_table, self._is_cold)
         steps.discount_hidden_steps(tables, tie_table, max(elapsed_us, 0))
+        discount_expired_gateways(tables, frame.gateway_age_us)
         was_unresolved = self.explainer.is_unresolved
         is_concluded = self.explainer.start_attempt(as_of_us)
         if is_concluded and was_unresolved and not self.explainer.is_unresolved:

@@ -257,6 +257,8 @@ MAX_CONFIRMATION_DELAY_US = 2_350_000
 """Derived: the slowest flush takes 2 s, and its link and clock 350 ms more."""
 OPENING_SIGMAS = 4.0
 """Fitted: so many sigmas cover an unreported opening: fewer than PROTECTION_SIGMAS, since it is linearized."""
+TRIP_VOLTAGE_CHANGE = 0.06
+"""Fitted: in per unit or radians. A trip that leaves a bus energized seldom moves its voltage by more."""
 MIN_LINK_SHARE = 0.1
 """Fitted: where a branch's flow takes up less of a voltage mismatch, its opening is too large a change to linearize."""
 MAX_BOUNDED_FLOW_SIGMAS = 100.0

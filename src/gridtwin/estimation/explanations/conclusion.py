@@ -106,6 +106,7 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     analysis, positions = search.get_analysis(shared), np.zeros(region.branch_count, np.uint8)
     if analysis is None or not analysis.fit.is_converged or len(plausible) > 1 or not reports.all() or is_reversed:
         analysis, positions = yield from _resolve_positions(search, assumptions, reports)
+    positions[_find_overruled_branches(search, positions)] |= BOTH_CLOSED
     is_unexplained = _find_unexplained_buses(search, analysis)
     connections = yield from find_connection_doubts(search)
     if connections.is_misconnected.any():  # Parameters must not be fitted to what wrong connections would explain.
@@ -210,6 +211,18 @@ def _select_reports(
     is_near_branch = is_near[layout.end_bus[: 2 * region.branch_count : 2], None]
     reports[(reports == CLOSED) & (reports[:, ::-1] == OPEN) & is_near_branch] = UNREPORTED
     return reports
+
+
+def _find_overruled_branches(search: Search, positions: ByteArray) -> BoolArray:
+    """Return the branches that are open only if a gateway without any sign of failure reports wrongly."""
+    hypotheses, ends = search.hypotheses, search.hypotheses.branch_ends
+    gateways = [
+        item.subject
+        for item in search.best
+        if item.kind == Kind.FAILED_GATEWAY and hypotheses.get_prior_cost(item) > parameters.LATE_GATEWAY_COST
+    ]
+    is_blamed = np.isin(ends["gateway"], gateways).any(axis=1) & (ends["report"] == CLOSED).all(axis=1)
+    return np.asarray(is_blamed & (positions > 0))
 
 
 def _find_hidden_faults(search: Search, shared: Explanation) -> Explanation:

@@ -186,8 +186,8 @@ class Hypotheses:
         return float(np.median(self.evidence.readings["age_us"][self.has_reading]))
 
     def has_missed_change(self, gateway: int) -> bool:
-        """Return whether several meters near the gateway have stepped, by no known event, since its last change."""
-        return np.unique(self._list_missed_steps(gateway) // 2).size > 1
+        """Return whether several readings near the gateway have stepped, by no known event, since its last change."""
+        return len(self._list_missed_steps(gateway)) > 1
 
     def has_reported_since_change(self, gateway: int) -> bool:
         """Return whether the gateway has sent readings that are newer than the largest step that it has missed."""

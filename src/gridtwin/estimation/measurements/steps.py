@@ -29,7 +29,8 @@ def _discount_end(tables: Tables, index: int) -> None:
         if row.reading_weight > 0 and past.oldest_age_us > end.step_age_us:
             stale_share = min((past.oldest_age_us - end.step_age_us) / (past.oldest_age_us - row.age_us + 1), 1.0)
             hidden = stale_share * min(end.step_size, REPORTED_CHANGE_SIGMAS * past.sensor_sigma)
-            past.hidden_variance = (hidden * (REACTIVE_RATIO if row_index == flow_row + 1 else 1.0)) ** 2
+            hidden *= REACTIVE_RATIO if row_index == flow_row + 1 else 1.0
+            past.hidden_variance = max(past.hidden_variance, hidden**2)
             update_reading_weight(row, past)
 
 

@@ -114,6 +114,7 @@ END_DTYPE = np.dtype(
         ("cut_evidence", "u1"),  # While it lies there, a code for what the readings say about its two buses.
         ("has_been_closed", "?"),  # In the model, or by a report.
         ("is_distrusted", "?"),  # The conclusion doubts all statuses of its gateway.
+        ("is_refuted", "?"),  # Its sensor says open, and flows have refuted that, so `report` is UNREPORTED.
         ("is_own", "?"),
         # Closed at both ends: S = self_term * |V|^2 + mutual_term * V * conj(V_far).
         ("self_term", "c16"),
@@ -127,6 +128,7 @@ END_DTYPE = np.dtype(
         ("change_age_us", "i4"),  # Since the breaker last operated.
         ("switched_flow", "f4"),  # The estimated flow before that.
         ("opened_at_us", "i8"),  # 0 while it is closed.
+        ("refuted_at_us", "i8"),
         ("confirmed_at_us", "i8"),  # When readings last showed it closed after a doubt.
         ("silence_us", "i4"),  # The age of its report if its gateway is silent; otherwise 0.
         ("step_size", "f4"),  # Of the latest step in an injection nearby; 0 without one.

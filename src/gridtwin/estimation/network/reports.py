@@ -45,6 +45,7 @@ from gridtwin.estimation.parameters import (
     MIN_DROP_SIGMAS,
     RIVAL_SIGMAS,
     STEP_MEMORY_US,
+    TRANSIENT_REFRESH_US,
 )
 from gridtwin.model.frame import NO_AGE_US, QuantityFlag
 
@@ -54,7 +55,7 @@ _SCANNED = int(QuantityFlag.SCANNED)
 @compile_helper
 def is_presumed_closed(end: RecordArray) -> bool:
     """A present report of an opening does not count, because a search decides whether to believe it."""
-    is_unchanged = end["opened_at_us"] == 0 or end["report"] == OPEN
+    is_unchanged = end["opened_at_us"] == 0 or end["report"] == OPEN or end["is_refuted"]
     return bool(end["has_been_closed"] and is_unchanged and not (end["is_doubted"] or end["may_be_cut"]))
 
 
@@ -133,14 +134,53 @@ def _has_operated(tables: Tables, index: int) -> bool:
     return bool(end.report == OPEN or end.is_override or end.change_age_us < NO_AGE_US or has_reclosed)
 
 
+@compile_allocating_helper
+def _may_be_stuck(tables: Tables, index: int, as_of_us: int) -> bool:
+    """Return whether end `index`, which is doubted or reports closed, may have missed the opening of its branch."""
+    end, far_end, buses = tables.ends[index], tables.ends[index ^ 1], tables.buses
+    if buses[end.bus].energization == buses[end.far_bus].energization == DEAD:
+        return False  # Nothing trips there, and crews operate one end at a time.
+    if far_end.report == OPEN:
+        is_standing = end.is_doubted and as_of_us - far_end.opened_at_us > MAX_CONFIRMATION_DELAY_US
+        return bool(is_standing or far_end.change_age_us < min(end.change_age_us, as_of_us - end.confirmed_at_us))
+    if far_end.report == UNREPORTED and _has_opened_unreported(tables.branches[index // 2], far_end):
+        return True
+    since_us = max(as_of_us - STEP_MEMORY_US, end.confirmed_at_us)
+    near = index if _has_dropped(tables, index, since_us) else index ^ 1
+    if not _has_dropped(tables, near, since_us):
+        return bool(end.is_doubted)
+    # What explains a drop may be reported after it, so this is decided again for as long as the step is remembered.
+    return not (
+        _is_drop_explained(tables, near, widen_integer(end.bus), as_of_us)
+        or _is_drop_explained(tables, near, widen_integer(end.far_bus), as_of_us)
+    )
+
+
+@compile_helper
+def _track_refutation(tables: Tables, index: int, as_of_us: int) -> None:
+    """Keep the refutation of a report that end `index` is open, which noise or a change nearby could hide later."""
+    end, accepted = tables.ends[index], tables.branches[index // 2].accepted
+    if end.report == CLOSED or end.is_override:
+        end.is_refuted, end.refuted_at_us = False, 0
+    elif end.is_refuted:
+        has_ended = _has_dropped(tables, index, end.refuted_at_us) or _has_dropped(tables, index ^ 1, end.refuted_at_us)
+        if has_ended or accepted < BOTH_CLOSED:
+            end.is_refuted, end.refuted_at_us = False, 0
+    elif end.report == OPEN and accepted == BOTH_CLOSED and end.opened_at_us < as_of_us - MAX_CONFIRMATION_DELAY_US:
+        end.refuted_at_us = end.refuted_at_us or as_of_us
+        end.is_refuted = as_of_us - end.refuted_at_us > TRANSIENT_REFRESH_US
+    else:
+        end.refuted_at_us = 0
+
+
 @compile_allocating
 def void_doubted_reports(tables: Tables, breakers: RecordArray, as_of_us: int, is_first: bool) -> None:
-    """Make UNREPORTED each report of a closed breaker that may have stuck while its branch opened.
+    """Make UNREPORTED each report of a closed breaker that may be stuck, and each refuted report of an open one.
 
-    That is suspected when the far end opens, or when the flow ends for no reported reason, and until the readings show
-    the breaker closed or the branch operates again. `is_first` is set for a frame without a predecessor.
+    A doubt lasts until the readings confirm the report or the branch operates again. `is_first` is set for a frame
+    without a predecessor.
     """
-    ends, buses = tables.ends, tables.buses
+    ends = tables.ends
     for end in ends:
         if end.report == CLOSED:
             end.opened_at_us, end.has_been_closed = 0, True
@@ -149,29 +189,17 @@ def void_doubted_reports(tables: Tables, breakers: RecordArray, as_of_us: int, i
         elif end.report == OPEN and end.opened_at_us == 0:
             end.opened_at_us = as_of_us - (end.change_age_us if end.change_age_us < NO_AGE_US or is_first else 0)
     for index in range(len(ends)):
-        end, far_end, branch = ends[index], ends[index ^ 1], tables.branches[index // 2]
+        end = ends[index]
         if end.breaker < 0:
             continue
-        if end.is_doubted and branch.accepted & ~(TO_CLOSED if index % 2 else FROM_CLOSED) == 0:
+        _track_refutation(tables, index, as_of_us)
+        if end.is_doubted and tables.branches[index // 2].accepted & ~(TO_CLOSED if index % 2 else FROM_CLOSED) == 0:
             end.is_doubted, end.confirmed_at_us = False, as_of_us
-        if not (end.is_doubted or end.report == CLOSED):
-            continue
-        since_us = max(as_of_us - STEP_MEMORY_US, end.confirmed_at_us)
-        near = index if _has_dropped(tables, index, since_us) else index ^ 1
-        is_suspected = end.is_doubted
-        if far_end.report == OPEN:
-            is_suspected &= as_of_us - far_end.opened_at_us > MAX_CONFIRMATION_DELAY_US
-            is_suspected |= far_end.change_age_us < min(end.change_age_us, as_of_us - end.confirmed_at_us)
-        elif buses[end.bus].energization == buses[end.far_bus].energization == DEAD:
-            is_suspected = False
-        elif far_end.report == UNREPORTED and _has_opened_unreported(branch, far_end):
-            is_suspected = True
-        elif _has_dropped(tables, near, since_us):  # What explains a drop may be reported after it.
-            is_suspected = not _is_drop_explained(tables, near, widen_integer(end.bus), as_of_us)
-            is_suspected &= not _is_drop_explained(tables, near, widen_integer(end.far_bus), as_of_us)
-        end.is_doubted = is_suspected and not _has_operated(tables, index) and _may_be_open(tables, index)
+        if end.is_doubted or end.report == CLOSED:
+            is_suspected = _may_be_stuck(tables, index, as_of_us)
+            end.is_doubted = is_suspected and not _has_operated(tables, index) and _may_be_open(tables, index)
     for end in ends:
-        if end.is_doubted:
+        if end.is_doubted or end.is_refuted:
             end.report, end.change_age_us = UNREPORTED, NO_AGE_US
 
 

@@ -320,6 +320,7 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
         closed_here = TO_CLOSED if index % 2 else FROM_CLOSED
         may_be_closed, may_be_open = published & closed_here != 0, published & ~closed_here != 0
         reported = CLOSED if end.is_doubted or end.may_be_cut else end.report
+        reported = OPEN if end.is_refuted and report.evidence == _FRESH else reported
         is_inferred = (CLOSED if may_be_closed else OPEN) != reported
         if (
             may_be_closed == may_be_open
@@ -334,7 +335,7 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
             or (is_inferred and tables.buses[end.bus].is_unsettled)
         ):
             is_refuted = published & select_hypotheses(ends, index // 2, ALL_HYPOTHESES) == 0
-            is_refuted |= end.may_be_cut and published & layout.BOTH_CLOSED == 0
+            is_refuted |= end.is_refuted or (end.may_be_cut and published & layout.BOTH_CLOSED == 0)
             is_refuted |= end.is_doubted and far_end.report != OPEN  # Its flow has ended for no reported reason.
             target.reason = _NO_EVIDENCE if reported == UNREPORTED else _CONTRADICTED
             target.flags = _CONFLICT * (
