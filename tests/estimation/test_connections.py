@@ -24,3 +24,9 @@ async def test_an_ambiguous_fault_gives_no_false_value(fault, seed):
     result, _ = judge_states(fault, seed, field, *await replay_field(field))
     assert set(result.list_failures()) <= {"coverage"}, result.examples
     assert result.coverage > 0.8
+
+
+async def test_a_gateway_that_is_blamed_for_a_wrong_connection_has_no_breaker_shown_open():
+    field = create_field("wrong_connection", 14)
+    result, _ = judge_states("wrong_connection", 14, field, *await replay_field(field))
+    assert "wrong_breaker" not in result.list_failures(), result.examples

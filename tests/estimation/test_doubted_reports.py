@@ -5,8 +5,9 @@ import pytest
 
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
+from gridtwin.model.frame import QuantityFlag
 from gridtwin.model.grid import get_end_buses
-from gridtwin.model.sensors import Position, SensorKind
+from gridtwin.model.sensors import MAX_READING_AGE_US, Position, SensorKind
 from gridtwin.model.state import Label
 from tests.estimation.support import (
     POWER_KINDS,
@@ -110,6 +111,46 @@ def test_a_false_opening_of_a_line_without_flow_sensors_shows_no_flow_of_zero(sy
     assert get_coverage(state) > 0.99
     position = state.breakers["position"][case.find_breaker(branch, 0)]
     assert position == (Position.OPEN if is_live else 0)  # A live version does not wait for the confirmation.
+
+
+@pytest.mark.parametrize("branch", [5, 10, 20])
+def test_an_opening_is_not_shown_while_the_feeder_behind_it_has_a_voltage_and_no_source(branch):
+    system = create_system("case69", 1)
+    estimator = Estimator(system)
+    create_case(system).estimate(estimator)
+    for step in range(1, 8):
+        case = create_case(system, step, time_s=step)
+        case.value[case.find_sensors(SensorKind.BREAKER, branch, 0)] = Position.OPEN
+        assert_no_wrong_position(case, estimate_after_operation(case, [(branch, 0)], step - 0.5, estimator))
+
+
+def test_a_refuted_opening_is_not_believed_when_the_readings_that_refuted_it_expire(system):
+    estimator, (_, branch, _) = Estimator(system), find_leaf(create_case(system), [SensorKind.P_FLOW_MW])
+    buses = get_end_buses(system.grid)[branch]
+    for step in range(12):
+        case = create_case(system, step, time_s=0.5 * step)
+        if step > 0:
+            case.value[case.find_sensors(SensorKind.BREAKER, branch, 0)] = Position.OPEN
+        if step > 8:
+            remove_analog_readings(case, buses)
+        state = estimate_after_operation(case, [(branch, 0)], 0.5 * step - 0.4 if step else 5, estimator)
+        if step > 6:
+            assert_no_wrong_position(case, state)
+            assert_no_wrong_energization(case, state)
+
+
+@pytest.mark.parametrize("age_us", [3_000_000, 6_000_000])
+def test_a_scanned_reading_loses_weight_once_its_gateway_has_expired(system, age_us):
+    case = create_case(system)
+    bus, _, _ = find_leaf(case, [SensorKind.P_FLOW_MW])
+    frames = case.get_frames()
+    for frame in frames:
+        frame.quantities["flags"] |= np.uint8(QuantityFlag.SCANNED)
+    before = estimate_frames(system, frames, case.as_of_us).buses["sigma"][bus, 2]
+    for frame in frames:
+        frame.gateway_age_us[:] = age_us
+    after = estimate_frames(system, frames, case.as_of_us).buses["sigma"][bus, 2]
+    assert (after > 5 * before) == (age_us > MAX_READING_AGE_US)
 
 
 def test_a_frozen_gateway_is_distrusted_although_its_readings_fit(system):

@@ -288,6 +288,7 @@ def resolve_islands(
         # A slowly scanned reading may precede the loss of supply that another part of the group shows.
         if island.energization == LIVE and has_dead_part[group] and total.live_age_us > MAX_CONFIRMATION_DELAY_US:
             island.energization = DISPUTED
+        island.sourceless_age_us = NO_AGE_US if has_source[group] else total.live_age_us
         island.is_solved = total.has_readings and island.energization in (LIVE, UNDETERMINED)
         # Angles of different times can be combined only at a known frequency. An island that has just lost its slack
         # bus has a new one; with a slack bus, it is nominal unless the readings agree that it is not.

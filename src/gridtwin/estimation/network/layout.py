@@ -80,6 +80,7 @@ BUS_DTYPE = np.dtype(
         ("gateway", "i4"),  # Of its analog sensors, within the area; -1 without any.
         ("step_size", "f4"),  # Of a step in its injection or flows that this frame shows first; otherwise 0.
         ("step_age_us", "i4"),
+        ("sourceless_age_us", "i4"),  # As its island's.
         ("is_slack", "?"),
         ("is_source", "?"),
         ("reading", "u1"),  # The energization that the bus's own readings indicate.
@@ -326,6 +327,7 @@ ISLAND_DTYPE = np.dtype(
     [
         ("rotation", "f8"),  # Aligns the component's angles with its island's.
         ("rate", "f4"),  # At which its angles rotate, per second.
+        ("sourceless_age_us", "i4"),  # Of a live reading, if no source can supply the island; otherwise NO_AGE_US.
         ("has_slack", "?"),
         ("energization", "u1"),
         ("is_solved", "?"),

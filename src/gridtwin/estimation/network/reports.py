@@ -166,9 +166,10 @@ def _track_refutation(tables: Tables, index: int, as_of_us: int) -> None:
         has_ended = _has_dropped(tables, index, end.refuted_at_us) or _has_dropped(tables, index ^ 1, end.refuted_at_us)
         if has_ended or accepted < BOTH_CLOSED:
             end.is_refuted, end.refuted_at_us = False, 0
-    elif end.report == OPEN and accepted == BOTH_CLOSED and end.opened_at_us < as_of_us - MAX_CONFIRMATION_DELAY_US:
+    elif end.report == OPEN and accepted == BOTH_CLOSED and not end.is_distrusted:  # It is evidence against a gateway.
         end.refuted_at_us = end.refuted_at_us or as_of_us
-        end.is_refuted = as_of_us - end.refuted_at_us > TRANSIENT_REFRESH_US
+        is_overdue = as_of_us - end.opened_at_us > MAX_CONFIRMATION_DELAY_US
+        end.is_refuted = is_overdue and as_of_us - end.refuted_at_us > TRANSIENT_REFRESH_US
     else:
         end.refuted_at_us = 0
 

@@ -152,6 +152,7 @@ def apply_islands(
         # A claim about energization needs every reading of the bus's voltage on its side.
         if (bus.has_live_reading and bus.energization == DEAD) or (bus.dead_sensor_count and bus.energization == LIVE):
             bus.energization = DISPUTED
+        bus.sourceless_age_us = island.sourceless_age_us
         bus.uses_angles, bus.has_reference = island.uses_angles, island.has_reference
         bus.is_reference = island.is_reference and components[bus.component].reference_bus == index
         if bus.had_slack and not island.has_slack:

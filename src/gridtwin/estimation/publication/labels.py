@@ -278,9 +278,9 @@ def label_branches(tables: Tables, tie_table: RecordArray, base_mva: float, valu
 
 @compile_helper
 def _is_opening_disputed(tables: Tables, index: int) -> bool:
-    """Return whether only end `index` cuts off a bus that has shown a voltage or a flow since it reported open."""
+    """Return whether only end `index` cuts off buses that have shown a voltage or a flow since it reported open."""
     end = tables.ends[index]
-    if end.report != OPEN or tables.ends[index ^ 1].report != CLOSED:
+    if end.report != OPEN or tables.ends[index ^ 1].report == OPEN:
         return False
     is_disputed = False
     for end_index in (index, index ^ 1):
@@ -288,6 +288,7 @@ def _is_opening_disputed(tables: Tables, index: int) -> bool:
         bus, voltage = tables.buses[bus_index], tables.rows[2 * bus_index + 1]
         age_us = voltage.age_us if voltage.reading_weight > 0 else get_evidence_age(tables, end_index)
         is_disputed |= bus.energization == DISPUTED and bus.reading == LIVE and age_us <= end.change_age_us
+        is_disputed |= bus_index < tables.own_count and bus.sourceless_age_us < end.change_age_us - EVENT_SPREAD_US
     return is_disputed
 
 
