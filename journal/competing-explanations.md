@@ -118,4 +118,5 @@ for over 5 s, and 28 miss the coverage limit. Mean coverage is 0.981.
   a capacitor step between unmeasured flows.
 - At low redundancy, errors in all parameters can look like one wrong reactance.
 - Under slow scans, a fault that looks like a change is believed until its neighbours have been scanned.
-- The level of the model hypothesis is estimated for each region, not for the whole grid.
+
+[Protection levels](protection-levels.md) and [one level of line errors for the whole grid](line-parameter-errors.md) have since addressed the first two.

@@ -264,7 +264,9 @@ def _divide_variances(
     lasting, obsolete = np.zeros((2, *hypotheses.gateways.shape))
     is_rejected = np.zeros(lasting.shape, np.bool_)
     limit = search.costs[search.best] + parameters.TIE_MARGIN
-    likeliest = frozenset[Hypothesis]().union(*(item for item in plausible if search.costs[item] < limit))
+    # Of two readings that only check each other, both are listed. One that only ties with a parameter is not.
+    ties = (item for item in plausible if search.costs[item] < limit)
+    likeliest = search.best.union(*(item for item in ties if any(h.kind in SENSOR_KINDS for h in search.best - item)))
     # Next to a gateway that has missed a change, a misfit is no evidence against a sensor.
     late = (
         item for item in search.best if item.kind == Kind.FAILED_GATEWAY and hypotheses.is_gateway_excused(item.subject)
