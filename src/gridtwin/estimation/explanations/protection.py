@@ -14,6 +14,7 @@ from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.score import MIN_REDUNDANCY, Analysis
 from gridtwin.estimation.explanations.search import Search, Steps
 from gridtwin.estimation.measurements.steps import REACTIVE_RATIO
+from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.generation import LOAD_ERROR_FRACTION
 
 
@@ -65,13 +66,23 @@ def measure_protection_variances(
 
 
 def _find_reactive_events(search: Search) -> BoolArray:
-    """Return the buses near a step of a voltage, or of Q more than P. Taps and shunts cause such steps."""
-    region, steps = (
-        search.scorer.region,
-        search.scorer.evidence.readings["step_size"][: search.scorer.region.layout.current_start],
-    )
-    buses = region.element_bus[np.flatnonzero(steps[:, 1] > steps[:, 0])]
-    return np.asarray(region.hop_counts[buses].min(axis=0, initial=99) <= parameters.CLUSTER_HOP_COUNT)
+    """Return the buses near steps that a tap or shunt may have caused: of voltages or Q, with no other cause."""
+    region, evidence = search.scorer.region, search.scorer.evidence
+    readings = evidence.readings[: region.layout.current_start]
+    steps, buses = readings["step_size"], region.element_bus[: len(readings)]
+    elements = np.flatnonzero(steps[:, 1] > steps[:, 0])
+    if len(elements) == 0:
+        return np.zeros(region.bus_count, np.bool_)
+    stepped, operated_ages_us = readings[elements, 1], evidence.ends["change_age_us"]
+    operated_ages_us = operated_ages_us[operated_ages_us < NO_AGE_US, None]
+    is_switched = operated_ages_us > stepped["step_age_us"] - parameters.EVENT_SPREAD_US
+    is_switched &= operated_ages_us < stepped["step_window_us"] + parameters.EVENT_SPREAD_US
+    elements = elements[~is_switched.any(axis=0)]
+    # A load or a generator moves P more than Q.
+    is_near = region.hop_counts[buses[elements]] <= parameters.CLUSTER_HOP_COUNT
+    powers = region.bus_count + np.flatnonzero(steps[region.bus_count :].any(axis=1))
+    largest = (is_near[:, buses[powers], None] * steps[powers]).max(axis=1, initial=0.0)
+    return np.asarray(is_near[largest[:, 1] >= largest[:, 0]].any(axis=0))
 
 
 def _bound_errors(weights: FloatArray, gradients: FloatArray, variances: FloatArray) -> FloatArray:
