@@ -43,8 +43,6 @@ per bus. They also use case_ieee30, case24_ieee_rts and, in the first table, cas
 | Without loads | 6 | 6 | 0.921 |
 | Without impedances | 5 | 7 | 0.914 |
 
-ABLATION
-
 ## What failed
 
 - **A hidden load of the typical size.** In case39 that is 500 MW, and one instance without any load fault went from a coverage of 0.996 to 0.903.
@@ -64,7 +62,8 @@ ABLATION
   wrong impedances for 8 s. No single move reaches that explanation. A challenge now also solves the up to four stepped readings beside it.
 - **A reversed or tenfold reading is never used.** It had been used where its redundancy was over 0.1, but older readings that an event had
   advanced counted as checks.
-- **A step of a voltage, or of Q more than P,** makes the taps and shunts within two branches suspects without any conflict.
+- **A step of a voltage, or of Q more than P,** makes the taps and shunts within two branches suspects without any conflict. At first
+  every reclosure did too, so steps that an operation or a larger step of P explains are left out.
 - **A missing line** looked like one bad meter if nothing checked its other end. It now counts as plausible if an unmetered bus departs from its
   schedule by the opposite power, or if the refuted reading agrees with its own schedule. Of 30 cases of `python -m benchmarks.outside --faults
   missing_line --first-seed 20`, from which this was derived, 4 had a false value before and none after; coverage went from 0.970 to 0.968.
