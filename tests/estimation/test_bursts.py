@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 
 from gridtwin.estimation.estimator import Estimator
+from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.sensors import SensorKind
+from gridtwin.model.state import Label
 from tests.estimation.support import create_case, create_system, get_coverage, get_errors
 
 
@@ -77,3 +79,16 @@ def test_a_load_step_is_not_taken_for_a_burst_in_a_grid_that_has_bursts(system):
     for _ in range(5):
         state = field.run_attempts(1)
         assert ((case.bus_truth[buses, 2] - state.buses["value"][buses, 2]) / step_mw[buses]).min() > 0.8
+
+
+def test_analog_values_stay_with_wider_sigmas_while_every_gateway_is_silent(system):
+    field = Field(system)
+    field.case.as_of_us += 2_900_000
+    frames = field.case.get_frames()
+    for frame in frames:
+        frame.gateway_age_us[:] = 2_900_000
+    state = estimate_frames(system, frames, field.case.as_of_us, field.estimator, is_live=True)
+    assert (state.buses["label"][:, 0] != Label.UNKNOWN).all()
+    assert (state.buses["sigma"][:, 0] > 2 * field.clean_state.buses["sigma"][:, 0]).all()
+    assert (state.energized["label"] == Label.UNKNOWN).mean() > 0.9
+    assert (state.breakers["label"] == Label.UNKNOWN).all()

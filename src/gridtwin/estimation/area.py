@@ -534,6 +534,7 @@ class Area:
         relaxation.count_evidence(tables, tie_table)
         relaxation.count_undetermined_rows(tables)
         relaxation.exclude_weak_rows(tables)
+        self._states.load_fault_kernels()
         relaxation.relax_unmeasured_branches(tables, np.zeros(self._gateway_count, np.bool_))
         critical.add_critical_errors(tables, structure, np.zeros(len(tables.rows)))
         critical.mark_dependent_rows(tables, structure, np.zeros(len(tables.rows)))
@@ -579,7 +580,8 @@ class Area:
             self.explainer.drop_tentative_search()
         self.explainer.relax_extent()
         self._variances.finish_attempt(self._structure)
-        state = self._states.create_state(frame, breaker_states, tie_table, is_live)
+        has_discounts = self.explainer.has_discounts and not self.explainer.has_slow_sensors
+        state = self._states.create_state(frame, breaker_states, tie_table, is_live, has_discounts)
         if is_distorted:
             tables.estimate_point[:] = tables.point
         parameters = self._states.list_parameters(self.explainer.findings)

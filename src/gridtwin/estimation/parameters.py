@@ -317,6 +317,11 @@ CRITICAL_REDUNDANCY = 1e-3
 """Derived: with less, an error of 180 sigma, which is more than a typical value, starts no search."""
 MIN_CONSTRAINT_REDUNDANCY = 1e-5
 """Derived: the same for a zero injection, whose sigma is a tenth of a sensor's or less."""
+MAX_DISCOUNT_SIGMAS = 25.0
+MIN_WITHHELD_SIGMA_MW = 5.0
+"""Fitted: a power is withheld if a change has raised its sigma over this many of its sensor's, and over this."""
+MAX_DISCOUNTED_VOLTAGE_SIGMA = 0.02
+"""Derived: the same for a voltage. Two such sigmas are most of the operating band."""
 MAX_SCAN_SKEW_US = 1_000_000
 """Fitted: a gateway scans the redundant sensors of one quantity within this time."""
 MAX_OUTLIERS_PER_PASS = 24
@@ -360,6 +365,8 @@ SLOW_LIMIT_GAIN_PER_S = 30.0
 SLOW_VARIANCE_GAIN_PER_S = 2.5
 """Fitted. Older readings come from slow scans or flushes, which delay larger changes too. Those count as volatility,
 and add to the tails of angles and active flows."""
+SILENCE_GAIN_PER_S2 = 1.5
+"""Fitted: while none of an area's gateways reports, its estimates show no volatility, but its loads still change."""
 MAX_ANGLE_CHANGE_RAD = 0.01
 """Fitted: a larger change between two estimates comes from a new reference or a switching event."""
 FAULT_VARIANCE_RATIO = 0.7

@@ -157,6 +157,10 @@ class Explainer:
         )
 
     @property
+    def has_discounts(self) -> bool:
+        return self.conclusion is not None or self._awaits_reports
+
+    @property
     def has_distrusted_gateways(self) -> bool:
         return self.conclusion is not None and len(self.conclusion.distrusted_gateways) > 0
 

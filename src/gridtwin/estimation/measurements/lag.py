@@ -29,6 +29,7 @@ from gridtwin.estimation.parameters import (
     NOISE_MARGINS,
     PROMPT_AGE_S,
     SATURATING_REJECTED_SHARE,
+    SILENCE_GAIN_PER_S2,
     SLOW_LIMIT_GAIN_PER_S,
     SLOW_VARIANCE_GAIN_PER_S,
     TYPICAL_VOLTAGE_SIGMA,
@@ -80,13 +81,13 @@ def measure_misfit(tables: Tables) -> float:
 
 @compile_allocating
 def update_lag_variances(
-    tables: Tables, interval_s: float, history_s: float, rejected_share: float, misfit: float
+    tables: Tables, interval_s: float, history_s: float, rejected_share: float, misfit: float, silence_s: float
 ) -> None:
     """Add the current estimate to each row's trend, and set its `lag_variance`.
 
     `interval_s` is the time since the previous estimate, and `history_s` the length of the record, 0 at first.
     `rejected_share` is the share of the area's sensors that are listed as rejected, and `misfit` the recent mean of
-    `measure_misfit`.
+    `measure_misfit`. `silence_s` is the time for which all of the area's gateways have been overdue.
     """
     rows, trends, estimates = tables.rows, tables.trends, tables.estimates
     age_s = tables.reading_age_s[0]
@@ -129,6 +130,7 @@ def update_lag_variances(
         trend.lag_variance += age_s * AREA_GAINS_PER_S[kind] * area_ratios[group] * variance
         factor = 1 + min(MISFIT_GAINS[group // 2] * max(misfit, 0.0), MAX_MISFIT_FACTOR)
         factor += SLOW_VARIANCE_GAIN_PER_S * max(age_s - PROMPT_AGE_S, 0.0) * (kind != 1 and history_s > 0)
+        factor += SILENCE_GAIN_PER_S2 * silence_s**2
         trend.lag_variance = factor * (1 + fault_factor) * (variance + trend.lag_variance) - variance
         if kind != 0:
             sigma = max(_get_sensor_sigma(tables, index), TYPICAL_VOLTAGE_SIGMA if group == 1 else tables.typical_sigma)

@@ -80,13 +80,17 @@ def withhold_unconfirmed_values(
     is_superseded = np.zeros(len(gateway_age_us), np.bool_)
     _find_superseded_gateways(tables, gateway_age_us, is_superseded)
     is_withheld = is_overdue & (is_superseded | (gateway_status == _SILENT))
+    # Without any newer reading, the analog values are those of one recent state.
+    is_synchronous = is_overdue.all() and not is_superseded.any()
     for index in range(tables.own_count):
         bus = tables.buses[index]
         if bus.gateway < 0 or not is_withheld[bus.gateway]:
             continue
+        energized[index].value, energized[index].label, energized[index].reason = 0, _UNKNOWN, _NO_EVIDENCE
+        if is_synchronous and buses[index, 0].value != 0:
+            continue
         for column in range(2):
             _withhold_value(buses[index, column])
-        energized[index].value, energized[index].label, energized[index].reason = 0, _UNKNOWN, _NO_EVIDENCE
         _withhold_inferred_powers(tables, index, buses, branches)
         # A neighbour's injection can be the sum of this gateway's old flow and of newer ones.
         for position in range(bus.incident_start, bus.incident_stop if is_superseded[bus.gateway] else 0):

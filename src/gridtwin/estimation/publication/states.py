@@ -11,11 +11,12 @@ from gridtwin.estimation.network.corrections import list_corrected_ties
 from gridtwin.estimation.network.layout import Tables
 from gridtwin.estimation.network.tables import TableBuilder
 from gridtwin.estimation.parameters import MISFIT_TIME_S, VOLATILITY_TIME_S
-from gridtwin.estimation.publication import agreement, labels, silence
+from gridtwin.estimation.publication import agreement, discounts, labels, silence
 from gridtwin.estimation.publication.rejections import SensorIndex, list_rejections
 from gridtwin.estimation.publication.settings import NO_PARAMETERS
 from gridtwin.model.frame import Frame
-from gridtwin.model.gateways import GatewayMonitor
+from gridtwin.model.gateways import GatewayMonitor, GatewayStatus
+from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import (
     ANALOG_DTYPE,
     BRANCH_COLUMNS,
@@ -32,6 +33,8 @@ from gridtwin.model.state import (
 )
 from gridtwin.model.system import System
 from gridtwin.model.tables import compute_group_starts
+
+_CURRENT = int(GatewayStatus.CURRENT)
 
 
 class StateBuilder:
@@ -57,7 +60,7 @@ class StateBuilder:
     def clear_history(self) -> None:
         self._gateways = GatewayMonitor(self._flush_interval_s)
         self._rejections = np.zeros(0, REJECTION_DTYPE)
-        self._history_s, self._published_at_us, self._misfit = 0.0, 0, 0.0
+        self._history_s, self._published_at_us, self._misfit, self._silence_s = 0.0, 0, 0.0, 0.0
 
     def adopt_state(self, state: State) -> None:
         """Continue the sigmas and the list of rejections of a state that another worker published."""
@@ -77,6 +80,8 @@ class StateBuilder:
         """Update the list of rejected sensors, and return the labelled breakers."""
         tables = self._tables
         self._gateways.update_status(as_of_us, frame.gateway_age_us)
+        is_silent = len(frame.gateway_age_us) > 0 and _CURRENT not in self._gateways.status.tobytes()
+        self._silence_s = 1e-6 * min(int(frame.gateway_age_us.min()), MAX_READING_AGE_US) if is_silent else 0.0
         breaker_states = np.zeros(self._breaker_count, BREAKER_DTYPE)
         labels.label_breakers(tables, tie_table, frame.breakers, breaker_states)
         self._rejections = list_rejections(
@@ -141,9 +146,17 @@ class StateBuilder:
         rejected_share = len(self._rejections) / max(len(self._sensor_index.sensor_quantity), 1) if is_live else 0.0
         interval_s = interval_s if is_continued else 0.0
         self._misfit -= math.expm1(-interval_s / MISFIT_TIME_S) * (lag.measure_misfit(self._tables) - self._misfit)
-        lag.update_lag_variances(self._tables, interval_s, self._history_s, rejected_share, self._misfit * is_live)
+        misfit, silence_s = self._misfit * is_live, self._silence_s * is_live
+        lag.update_lag_variances(self._tables, interval_s, self._history_s, rejected_share, misfit, silence_s)
 
-    def create_state(self, frame: Frame, breaker_states: RecordArray, tie_table: RecordArray, is_live: bool) -> State:
+    def load_fault_kernels(self) -> None:
+        state = create_unknown_state(*self.row_counts)
+        discounts.withhold_discounted_values(self._tables, self._base_mva, state.buses, state.branches)
+
+    def create_state(
+        self, frame: Frame, breaker_states: RecordArray, tie_table: RecordArray, is_live: bool, has_discounts: bool
+    ) -> State:
+        """`has_discounts` if a change may have discounted readings that are about to be replaced."""
         tables = self._tables
         buses = np.zeros((tables.own_count, len(BUS_COLUMNS)), ANALOG_DTYPE)
         energized = np.zeros(tables.own_count, ENERGIZED_DTYPE)
@@ -151,6 +164,8 @@ class StateBuilder:
         labels.label_buses(tables, self._base_mva, buses, energized)
         labels.label_branches(tables, tie_table, self._base_mva, branches)
         agreement.withhold_disagreeing_ties(tables, tie_table, self._base_mva, branches)
+        if has_discounts:
+            discounts.withhold_discounted_values(tables, self._base_mva, buses, branches)
         if is_live:
             silence.withhold_unconfirmed_values(
                 tables, self._gateways.status, frame.gateway_age_us, buses, energized, breaker_states, branches
