@@ -7,7 +7,8 @@ from pathlib import Path
 
 PATTERN = (
     r"^(breaker_)?freshness_p|freshness_tail|^stage|^role_[a-z]+_cores|server_(cores|memory_gib)|stolen|gap|^version_count"
-    r"|^error_ratio|^coverage|false_value_max|wrong_.*max|violation_count|history_p95|first_version_p99"
+    r"|^error_ratio|^coverage|false_value_max|wrong_.*max|violation_count"
+    r"|history_p95|first_version_p99|version_age_p|three_sigma_fraction$"
 )
 report = json.loads(Path(sys.argv[1]).read_text())
 for key, value in report.items():
