@@ -68,6 +68,8 @@ were 17% too large until the next event. The tolerance now covers differences.
   subtrees had changed. It is dominated by the basis: its median change was 1.8 at the lowest nodes and 7 at the root, although with a limit of 1.5,
   99.98% of the sigmas stayed within 7%. The limits of 0.3 and 0.6 saved nothing, and 1.5 saved 8%, within the noise. About three areas change
   their topology or rank in most attempts, and need the root anyway.
+- **Asking for covariances only if the area's own would change** (counted, not built). Of 16 requests in an attempt outside the batches, 1.2 would raise a
+  boundary variance by 60%. But 56% of those attempts have one, so only a quarter of all attempts would spare the root.
 - **A pause of 0.4 or 0.7 s between an area's searches without a residual.** 12.1 steps for each worker and attempt became 12.0. The storm's
   135 searches a second are spread over many areas: 26% of their CPU is for refreshes, 25% for wakes, 16% for residuals and 15% for challenges.
 
