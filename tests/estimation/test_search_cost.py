@@ -9,7 +9,7 @@ from gridtwin.estimation.explanations.search import Search
 from gridtwin.estimation.solver.patterns import create_pattern
 from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.state import Label
-from tests.estimation.support import create_case, create_system, find_meshed_branches, get_coverage, get_errors
+from tests.estimation.support import create_case, create_system, find_meshed_branches, get_errors
 
 
 @pytest.fixture
@@ -59,14 +59,17 @@ def test_only_a_small_error_that_lasts_wakes_the_neighbours(estimator, monkeypat
     assert bool(wakes) == is_woken
 
 
-def test_the_surroundings_of_a_discarded_reading_are_withheld_while_its_refresh_is_overdue(estimator, monkeypatch):
-    coverages = [get_coverage(estimate_with_error(estimator, step, 40)) for step in range(1, 6)]
+def test_a_worker_reports_a_backlog_until_its_searches_have_caught_up(estimator, monkeypatch):
+    system, backlogs = estimator.system, []
     monkeypatch.setattr(Estimator, "advance_deferred_search", lambda _: False)
-    coverages += [get_coverage(estimate_with_error(estimator, step, 40)) for step in range(6, 24)]
-    assert coverages[4:12] == [1] * 8
-    assert 0.95 < coverages[-1] < 1
-    monkeypatch.undo()
-    assert [get_coverage(estimate_with_error(estimator, step, 40)) for step in range(24, 27)][-1] == 1
+    for step in range(1, 13):
+        if step == 8:
+            monkeypatch.undo()
+        case = create_case(system, time_s=0.1 * step)
+        case.value[(system.sensors.kind == SensorKind.P_FLOW_MW) & (system.sensors.element_index % 150 == 0)] += 80
+        case.estimate(estimator, is_live=True)
+        backlogs.append(estimator.has_search_backlog)
+    assert np.flatnonzero(backlogs).tolist() == [5, 6]
 
 
 def test_an_opening_is_not_believed_while_the_search_beside_it_is_overdue(estimator, monkeypatch):

@@ -176,6 +176,10 @@ class TracingEstimator:
     def preload_frames(self, as_of_us, frames):
         assert all(frame.as_of_us == as_of_us for frame in frames.values())
 
+    @property
+    def has_search_backlog(self):
+        return self.name in self.world.backlogged_workers
+
     def advance_deferred_search(self):
         return False
 
@@ -204,6 +208,7 @@ class World:
         self.config = ClusterConfig(1, tuple(nodes))
         self.processes = {STORES: Process(self, STORES)}
         self.blocked_links, self.lost_shards, self.solve_duration_s = set(), set(), {}
+        self.backlogged_workers = set()
         self.delivery_time_s = defaultdict(float)
         self.blobs, self.head, self.frame_delay_s = {}, None, 0.0
         self.read_delay_s, self.arrival_delay_us, self.avoided_hosts = 0.0, 0, set()

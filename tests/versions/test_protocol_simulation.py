@@ -160,6 +160,23 @@ def test_slow_log_costs_neither_a_frame_nor_a_worker():
         assert all(frame_time_ms for frame_time_ms, _ in read_areas(world, manifest).values())
 
 
+def test_attempts_leave_more_idle_time_while_searches_are_behind():
+    async def run_scenario(world):
+        await asyncio.sleep(2)
+        world.backlogged_workers.add(WORKERS[1])
+        await asyncio.sleep(2)
+        world.inject_fault("crash", WORKERS[0])
+        await asyncio.sleep(2)
+        world.backlogged_workers.clear()
+        await asyncio.sleep(7)
+
+    world = run_simulation(run_scenario, 0)
+    check_safety(world)
+    assert 4 <= sum(3 < time_s < 4 for time_s, _ in world.commits) <= 5
+    assert get_max_gap_s(world, 1.5) <= 1.0
+    assert get_max_gap_s(world, 11) < 0.15
+
+
 def test_slow_first_attempt_after_a_lost_worker_is_not_abandoned():
     async def run_scenario(world):
         await asyncio.sleep(2)

@@ -228,6 +228,10 @@ class Estimator:
         searches.sort_searches()
         return states
 
+    @property
+    def has_search_backlog(self) -> bool:
+        return self._searches is not None and self._searches.has_backlog
+
     def advance_deferred_search(self) -> bool:
         """Do one short step of the live searches. Return False if none is left until a message or an attempt arrives.
 

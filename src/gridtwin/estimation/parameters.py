@@ -303,6 +303,9 @@ SEARCH_SLACK_US = 100_000
 """Fitted: what each lower urgency adds to the deadline by which a worker orders its searches."""
 MISFIT_RETRY_US = 3_000_000
 """Fitted: between searches for a misfit that no single reading shows."""
+BACKLOG_WAIT_US = 400_000
+BACKLOG_SHARE = 0.2
+"""Fitted: a worker needs more idle time if this share of its areas has waited this long for their searches."""
 SHORT_SEARCH_US = 12_000
 MIN_NEW_SEARCH_COUNT = 12
 """Fitted: a worker fetches the evidence of as many searches as may end before the next version, and of this many."""

@@ -11,7 +11,7 @@ from gridtwin.estimation.boundary.exchange import Payload, create_tag, gather_al
 from gridtwin.estimation.explanations.evidence import Evidence, decode_evidence, encode_evidence
 from gridtwin.estimation.explanations.explainer import Budget
 from gridtwin.estimation.explanations.region import RegionBuilder
-from gridtwin.estimation.parameters import MIN_NEW_SEARCH_COUNT, SHORT_SEARCH_US
+from gridtwin.estimation.parameters import BACKLOG_SHARE, BACKLOG_WAIT_US, MIN_NEW_SEARCH_COUNT, SHORT_SEARCH_US
 
 _EVIDENCE_ROUND_OFFSET = 1 << 10
 
@@ -29,6 +29,12 @@ class SearchScheduler:
         self._evidence: dict[int, Evidence] = {}
         self._outgoing: deque[tuple[int, int]] = deque()
         """Pairs of a worker and an area whose evidence it awaits."""
+
+    @property
+    def has_backlog(self) -> bool:
+        """Whether many searches have waited for long. One slow search is no reason to delay the grid's versions."""
+        late_count = sum(area.explainer.waited_us > BACKLOG_WAIT_US for area in self._queue)
+        return late_count > max(BACKLOG_SHARE * len(self._areas), 1)
 
     def sort_searches(self) -> None:
         busy = (area for area in self._areas.values() if area.needs_evidence or area.explainer.is_running)

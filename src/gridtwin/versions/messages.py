@@ -63,6 +63,7 @@ class AttemptResult(msgspec.Struct):
     """From `LatenessMeter.count_gateways`."""
     arrival_delay_us: int = 0
     """The largest of its shards, from `ArrivalMeter`."""
+    has_search_backlog: bool = False
 
 
 class AttemptSolved(msgspec.Struct):

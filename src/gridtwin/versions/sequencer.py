@@ -49,6 +49,10 @@ INITIAL_DURATION_S = 0.3
 MAX_OPEN_ATTEMPTS = 3
 FAILURE_BACKOFF_S = 0.25
 """Between generations once several in a row have committed nothing, as when the whole log is down."""
+BACKLOG_INTERVAL_S = 0.22
+"""Between attempts while searches are behind, since those get only the workers' idle time. Attempts that are over
+250 ms apart take more rounds."""
+BACKLOG_HOLD_S = 4.0
 LINK_CHECK_INTERVAL_S = 0.25
 STALL_TIMEOUT_S = 0.2
 """A leader that hears no worker, or cannot commit, for this long stops its heartbeats and so yields to a standby."""
@@ -110,6 +114,7 @@ class Sequencer:
         self._attempts: deque[_Attempt] = deque()
         self._attempt_number = 0
         self._attempt_durations_s: deque[float] = deque(maxlen=21)
+        self._backlog_reported_at_s = -math.inf
         self._abandoned_count = 0
         self._placement: dict[str, int] = {}
         self.changes = ChangeTracker()
@@ -273,7 +278,8 @@ class Sequencer:
                 client = self._context.peers.get(self._addresses[name])
                 reply = client.send_request(request, AttemptResult, MAX_ATTEMPT_TIMEOUT_S)
                 reply.add_done_callback(partial(self._handle_result, attempt, name))
-            await asyncio.sleep(settings.version_interval_ms / 1000)
+            has_backlog = self._running_s - self._backlog_reported_at_s < BACKLOG_HOLD_S
+            await asyncio.sleep(max(settings.version_interval_ms / 1000, BACKLOG_INTERVAL_S * has_backlog))
             while not attempt.is_solved or len(self._attempts) >= MAX_OPEN_ATTEMPTS:
                 await self._wait_for_change()
 
@@ -369,6 +375,8 @@ class Sequencer:
             attempt.results[name] = reply.result()
             attempt.pending.discard(name)
             attempt.is_solved = True
+            if attempt.results[name].has_search_backlog:
+                self._backlog_reported_at_s = self._running_s
         except GridtwinError as error:
             if attempt.failed_worker is None and self._is_leader and any(item is attempt for item in self._attempts):
                 logger.warning("attempt_failed", worker=name, error=str(error))

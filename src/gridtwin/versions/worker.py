@@ -231,6 +231,7 @@ class Worker:
                         request.as_of_us, frames, generation.area_worker, index, exchange
                     )
                     generation.storing, generation.model.states = asyncio.current_task(), states
+                    has_backlog = generation.model.estimator.has_search_backlog
                     self._searches.wake()
                 solved_at_s = time.monotonic()
                 sequencer.notify(AttemptSolved(request.attempt))
@@ -248,7 +249,7 @@ class Worker:
             "store": time.monotonic() - solved_at_s,
         }
         lateness_counts = generation.model.lateness_meter.count_gateways(request.as_of_us, frames)
-        return AttemptResult(part, durations_s, lateness_counts, arrival_delay_us)
+        return AttemptResult(part, durations_s, lateness_counts, arrival_delay_us, has_backlog)
 
     async def _adopt_base(self, generation: _Generation) -> None:
         """Load the warm starts and verdicts of the areas that another worker published last."""

@@ -10,15 +10,15 @@ from gridtwin.estimation.parameters import MAX_CONFLICT_US
 def find_unsearched_rows(tables: Tables, is_waking_end: BoolArray, since_us: int, due_us: int) -> BoolArray:
     """Return the rows around which only a search could show an error, because it would leave no residual.
 
-    They have stepped between `since_us` and `due_us`, or the conclusion ignores them or their
-    breakers, or a neighbour's conclusion concerns them.
+    They have stepped between `since_us` and `due_us` to a value that no known event predicts, or a neighbour's
+    conclusion concerns them.
     """
-    step_times_us = tables.facts["step_time_us"]
-    is_unsearched = np.zeros(len(tables.rows), np.bool_)
-    is_unsearched[: len(step_times_us)] = (since_us < step_times_us) & (step_times_us <= due_us)
-    is_unsearched[: len(tables.doubts)] |= tables.doubts["added_variance"] == np.inf
-    is_freed = tables.branches["plausible"].repeat(2) != 0
-    is_unsearched[2 * tables.flow_start : 2 * tables.current_start : 2] |= is_waking_end | is_freed
+    facts, is_unsearched = tables.facts, np.zeros(len(tables.rows), np.bool_)
+    stepped = np.flatnonzero((since_us < facts["step_time_us"]) & (facts["step_time_us"] <= due_us))
+    predictions = tables.doubts["aligned_value"][stepped]
+    is_predicted = np.abs(facts["value"][stepped] - predictions) < facts["step_size"][stepped] / 2
+    is_unsearched[stepped] = ~is_predicted | (predictions == 0)
+    is_unsearched[2 * tables.flow_start : 2 * tables.current_start : 2] |= is_waking_end
     return is_unsearched
 
 

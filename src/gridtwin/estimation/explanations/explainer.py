@@ -189,10 +189,14 @@ class Explainer:
     @property
     def is_overdue(self) -> bool:
         """Whether a search that an earlier attempt has requested would be too late by the next version."""
+        return self.waited_us > 0 and self.waited_us + self.interval_us >= parameters.MAX_CONFLICT_US
+
+    @property
+    def waited_us(self) -> int:
+        """For how long values have depended on a search that has not ended."""
         if self._urgency <= (Urgency.TENTATIVE if self._running is None else Urgency.SURVEY):
-            return False
-        waited_us = self._as_of_us - self._get_request_time_us()
-        return waited_us > 0 and waited_us + self.interval_us >= parameters.MAX_CONFLICT_US
+            return 0
+        return self._as_of_us - self._get_request_time_us()
 
     def get_priority(self) -> tuple[bool, int]:
         """Return a key that sorts running searches before requests, and then by deadline, so that none starves."""
