@@ -256,7 +256,9 @@ class World:
             clock=SimpleNamespace(get_time_us=lambda: int((self.loop.time() + 1) * 1e6)),
             metadata=process,
             server=process,
-            peers=SimpleNamespace(get=lambda address: Link(process, address.host), find_clients=lambda addresses: []),
+            peers=SimpleNamespace(
+                get=lambda address, channel="": Link(process, address.host), find_clients=lambda addresses: []
+            ),
             add_status=lambda name, get_status: None,
             set_ready=lambda: None,
         )
@@ -272,7 +274,7 @@ class World:
             worker = Worker(context, TracingEstimator(self, name), process, process, Mock())
             await asyncio.gather(
                 *(
-                    send_heartbeats(Link(process, to), worker.create_heartbeat, HEARTBEAT_INTERVAL_S)
+                    send_heartbeats([Link(process, to)] * 2, worker.create_heartbeat, HEARTBEAT_INTERVAL_S)
                     for to in SEQUENCERS
                 )
             )

@@ -2,7 +2,7 @@
 
 import asyncio
 import struct
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
 import numpy as np
@@ -126,6 +126,12 @@ class Estimator:
         self._searches, self.model_sigma = None, 0.0
         for area in self._areas.values():
             area.reset()
+
+    def release_areas(self) -> Iterator[None]:
+        """Free one area's memory in each step. The estimator is unusable afterwards."""
+        while self._areas:
+            vars(self._areas.popitem()[1]).clear()  # An area has reference cycles.
+            yield
 
     def get_area(self, index: int) -> Area:
         if index not in self._areas:

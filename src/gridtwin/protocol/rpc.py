@@ -41,6 +41,10 @@ MAX_QUEUED_BYTES = 32 << 20
 UNACKNOWLEDGED_DATA_TIMEOUT_MS = 4000
 """After a partition, a new connection is faster than TCP's retransmission backoff."""
 KEEPALIVE_INTERVAL_S = 10
+TCP_RTO_MIN_US = 45
+"""An option of Linux 6.15 and later, which Python does not name."""
+MIN_RETRANSMISSION_TIMEOUT_US = 50_000
+"""The default of 200 ms is longer than an attempt, in which every worker waits for the one lost packet."""
 
 logger = structlog.get_logger()
 _encode = msgspec.msgpack.Encoder().encode
@@ -92,6 +96,8 @@ class _Connection(asyncio.Protocol):
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_INTERVAL_S)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MS)
+            with contextlib.suppress(OSError):
+                connection.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MIN_US, MIN_RETRANSMISSION_TIMEOUT_US)
 
     def data_received(self, data: bytes) -> None:
         try:

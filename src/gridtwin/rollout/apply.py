@@ -9,7 +9,7 @@ from typing import TypeVar
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.model.storage import encode_system
 from gridtwin.model.system import System
-from gridtwin.rollout.records import ActivateModel, ModelChange, PrepareModel
+from gridtwin.rollout.records import ActivateModel, FollowHead, ModelChange, PrepareModel
 from gridtwin.runtime.config import NodeConfig
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.status import fetch_node_status
@@ -156,6 +156,7 @@ class ModelRollout:
         """A node notices the activation a moment later, and only then accepts a new gateway."""
         deadline_s = time.monotonic() + FOLLOW_TIMEOUT_S
         while time.monotonic() < deadline_s and self._progress.get(node) != "unreachable":
+            self._context.peers.get(node.rpc_address).notify(FollowHead())
             process = (await fetch_node_status(node, self._context.peers, REQUEST_TIMEOUT_S)).process
             if process is None or process.details.get("model_hash") == change.model_hash:
                 return

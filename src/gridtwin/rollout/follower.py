@@ -22,7 +22,7 @@ from gridtwin.metadata.polling import get_poll_factor
 from gridtwin.model.storage import ModelLocation, load_system, read_content_hash
 from gridtwin.model.system import System
 from gridtwin.rollout.per_model import SPARE_LIFETIME_S, PerModel
-from gridtwin.rollout.records import ModelChange, PrepareModel, Progress
+from gridtwin.rollout.records import FollowHead, ModelChange, PrepareModel, Progress
 from gridtwin.rollout.store import ModelStore, record_use
 from gridtwin.runtime.files import read_checked_json, write_checked_json
 from gridtwin.runtime.process import release_freed_memory
@@ -166,6 +166,7 @@ class ModelFollower:
     async def run(self) -> None:
         await self._start()
         self._context.server.register(PrepareModel, self._prepare_candidate)
+        self._context.server.register(FollowHead, lambda _: self.request_poll())
         self._context.add_status("model_hash", lambda: self.system.content_hash)
         self.is_started.set()
         while True:
@@ -176,9 +177,9 @@ class ModelFollower:
                 if self._incoming_hash is not None:
                     logger.warning("model_unavailable", model_hash=self._incoming_hash, error=str(error))
             await asyncio.sleep(CHANGE_POLL_INTERVAL_S * self._poll_factor)
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._needs_poll.wait(), POLL_INTERVAL_S * self._poll_factor)
             if self._candidate is None:
-                with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self._needs_poll.wait(), POLL_INTERVAL_S * self._poll_factor)
                 await self._release_memory()
 
     async def _start(self) -> None:

@@ -34,6 +34,10 @@ class PrepareModel(msgspec.Struct, frozen=True):
     change: ModelChange
 
 
+class FollowHead(msgspec.Struct, frozen=True):
+    """Tells a node that a version has activated a model, which it would otherwise find with its next poll."""
+
+
 class ActivateModel(msgspec.Struct, frozen=True):
     """Makes the leading sequencer use `change` for its next version. Answered with None; the head tells the result."""
 

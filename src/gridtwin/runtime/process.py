@@ -22,8 +22,11 @@ HISTORY_NICENESS = 6
 """A fifth of a busy core. BACKGROUND_NICENESS would leave 3%, in which no history query is answered."""
 MAX_OPEN_FILE_COUNT = 1 << 20
 M_TRIM_THRESHOLD = -1
+M_TOP_PAD = -2
 M_MMAP_THRESHOLD = -3
 M_ARENA_MAX = -8
+MIN_MAPPED_BYTES = 4 << 20
+MIN_MAPPED_LASTING_BYTES = 24 << 10
 CLOCK_OFFSET_VARIABLE = "GRIDTWIN_FAULT_CLOCK_OFFSET_S"
 """For fault tests: seconds that a node adds to its wall clock."""
 
@@ -51,9 +54,28 @@ def raise_open_file_limit() -> int:
 def retain_freed_memory() -> None:
     """Make glibc keep up to 32 MiB of freed memory, instead of returning it and faulting it in for the next buffer."""
     with contextlib.suppress(AttributeError, OSError):
+        ctypes.CDLL(None).mallopt(M_TRIM_THRESHOLD, 32 << 20)
+    _set_mapping_threshold(MIN_MAPPED_BYTES)
+
+
+@contextlib.contextmanager
+def map_lasting_arrays() -> Iterator[None]:
+    """After `retain_freed_memory`: give even small arrays their own mappings, which return to the system when freed.
+
+    In the heap they would leave holes that only `release_freed_memory` returns, while it blocks every allocation.
+    """
+    _set_mapping_threshold(MIN_MAPPED_LASTING_BYTES)
+    try:
+        yield
+    finally:
+        _set_mapping_threshold(MIN_MAPPED_BYTES)
+
+
+def _set_mapping_threshold(size_bytes: int) -> None:
+    with contextlib.suppress(AttributeError, OSError):
         set_option = ctypes.CDLL(None).mallopt
-        set_option(M_TRIM_THRESHOLD, 32 << 20)
-        set_option(M_MMAP_THRESHOLD, 4 << 20)
+        set_option(M_MMAP_THRESHOLD, size_bytes)
+        set_option(M_TOP_PAD, min(size_bytes // 2, 128 << 10))  # An array that fits the padding is never mapped.
 
 
 def use_one_heap() -> None:

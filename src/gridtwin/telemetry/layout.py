@@ -1,16 +1,17 @@
 """The arrays of a latest-value table, and the sensor groupings through which its kernels read them."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array, RecordArray
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, RecordArray
 from gridtwin.model.catalog import PointCatalog
 from gridtwin.model.frame import QuantityFlag
 from gridtwin.model.sensors import MAX_READING_AGE_US, Quality, SensorKind, Sensors, compute_max_reading_age_us
-from gridtwin.model.system import System, get_gateway_areas
+from gridtwin.model.system import System, get_gateway_areas, list_area_rows
 from gridtwin.model.validation import compute_unit_scales
 from gridtwin.protocol.batch import INTEGRITY_INTERVAL_US, MAX_CLOCK_LEAD_US, MAX_READING_COUNT
 from gridtwin.protocol.packing import create_scratch
@@ -84,21 +85,29 @@ class Groups:
 class TableLayout:
     """What all tables of one system share. Its arrays are writable copies, so that kernels have one signature."""
 
-    def __init__(self, system: System) -> None:
+    def __init__(self, system: System, areas: Sequence[int] | None = None) -> None:
+        """With `areas`, it serves only tables of those, and costs that much less."""
         sensors, partition = system.sensors, system.partition
+        sensor_start = system.gateway_sensor_start[partition.gateway_start]
+        rows = list_area_rows(sensor_start, areas) if areas else np.arange(len(sensors), dtype=np.int32)
         self.system = system
         self.catalog = PointCatalog(system)
         self.translator = Translator(self.catalog)
         """Every stored entry must pass through it before it reaches a table."""
         self.is_breaker: BoolArray = np.array(sensors.kind == SensorKind.BREAKER)
         self.is_on_change: BoolArray = np.array(sensors.is_on_change, np.bool_)
-        self.timing = _create_timing(sensors)
-        self.is_long_lived: BoolArray = self.is_breaker | (self.get_lookback_us(slice(None)) > MAX_READING_AGE_US)
-        self.analog_lookback_us = int(self.get_lookback_us(~self.is_breaker).max(initial=MAX_READING_AGE_US))
+        self.timing = np.zeros(len(sensors), TIMING_DTYPE)
+        self.timing[rows] = _create_timing(sensors, rows)
+        breaker_rows, analog_rows = rows[self.is_breaker[rows]], rows[~self.is_breaker[rows]]
+        analog_lookback_us = self.get_lookback_us(analog_rows)
+        self.is_long_lived: BoolArray = self.is_breaker.copy()
+        self.is_long_lived[analog_rows] = analog_lookback_us > MAX_READING_AGE_US
+        self.analog_lookback_us = int(analog_lookback_us.max(initial=MAX_READING_AGE_US))
         self.lookback_us = max(self.analog_lookback_us, STATUS_LOOKBACK_US)
         """The entries that overlap this much event time before an as-of time contain all of its usable readings."""
         self.is_angle: BoolArray = np.array(system.quantities.kind == SensorKind.ANGLE_DEG)
-        self.status_index = np.where(self.is_breaker, np.cumsum(self.is_breaker) - 1, -1).astype(np.int32)
+        self.status_index = np.full(len(sensors), -1, np.int32)
+        self.status_index[breaker_rows] = np.arange(len(breaker_rows))
         self.sensor_gateway = np.array(sensors.gateway_index, np.int32)
         self.gateway_sensor_start = np.array(system.gateway_sensor_start, np.int32)
         self.gateway_start = np.array(partition.gateway_start, np.int32)
@@ -106,11 +115,15 @@ class TableLayout:
         self.breaker_start = np.array(partition.breaker_start, np.int32)
         self.sensor_start = self.gateway_sensor_start[self.gateway_start]
         self.gateway_area = get_gateway_areas(system)
-        self.quantity_groups = _group_sensors(system, ~self.is_breaker, len(system.quantities))
-        self.breaker_groups = _group_sensors(system, self.is_breaker, len(system.breakers))
-        first_members = self.quantity_groups.members[self.quantity_groups.start[:-1]]
-        self.quantity_gateway: IndexArray = self.sensor_gateway[first_members["sensor_index"]]
+        scales = compute_unit_scales(system.grid, sensors) if len(rows) else np.zeros(0)
+        self.quantity_groups = groups = _group_sensors(system, analog_rows, scales, len(system.quantities))
+        self.breaker_groups = _group_sensors(system, breaker_rows, scales, len(system.breakers))
+        self.quantity_gateway: IndexArray = np.zeros(len(system.quantities), np.int32)
         """The gateway of each quantity's first sensor."""
+        quantities = np.flatnonzero(np.diff(groups.start))
+        self.quantity_gateway[quantities] = self.sensor_gateway[
+            groups.members["sensor_index"][groups.start[quantities]]
+        ]
         self.max_group_size = int(np.diff(self.quantity_groups.start).max(initial=1))
 
     def get_lookback_us(self, sensors: NDArray[Any] | slice) -> Int64Array:
@@ -138,22 +151,21 @@ class TableLayout:
         )
 
 
-def _create_timing(sensors: Sensors) -> RecordArray:
-    timing = np.zeros(len(sensors), TIMING_DTYPE)
-    timing["max_age_ms"] = compute_max_reading_age_us(sensors) // 1000
-    is_analog = sensors.kind != SensorKind.BREAKER
-    timing["flags"][is_analog & (sensors.scan_period_s > 0)] = QuantityFlag.SCANNED
-    timing["flags"][is_analog & (sensors.is_on_change != 0)] = QuantityFlag.ON_CHANGE
+def _create_timing(sensors: Sensors, rows: IndexArray) -> RecordArray:
+    timing = np.zeros(len(rows), TIMING_DTYPE)
+    timing["max_age_ms"] = compute_max_reading_age_us(sensors, rows) // 1000
+    is_analog = sensors.kind[rows] != SensorKind.BREAKER
+    timing["flags"][is_analog & (sensors.scan_period_s[rows] > 0)] = QuantityFlag.SCANNED
+    timing["flags"][is_analog & (sensors.is_on_change[rows] != 0)] = QuantityFlag.ON_CHANGE
     return timing
 
 
-def _group_sensors(system: System, is_member: BoolArray, group_count: int) -> Groups:
-    sensor_index = np.flatnonzero(is_member)
+def _group_sensors(system: System, sensor_index: IndexArray, scales: FloatArray, group_count: int) -> Groups:
     group_index = system.sensor_target_index[sensor_index]
     members = np.empty(len(sensor_index), MEMBER_DTYPE)
     members["sensor_index"] = sensor_index[np.argsort(group_index, kind="stable")]
     sigma, deadband = (column[members["sensor_index"]] for column in (system.sensors.sigma, system.sensors.deadband))
-    members["scale"] = compute_unit_scales(system.grid, system.sensors)[members["sensor_index"]] if len(members) else 1
+    members["scale"] = scales[members["sensor_index"]]
     members["weight"] = (
         np.clip(members["scale"] * np.hypot(sigma, np.nan_to_num(deadband) / np.sqrt(3)), 1e-18, 1e18) ** -2.0
     )

@@ -78,7 +78,7 @@ class FrameService:
         self._replica = replica
         self._areas = list(range(replica.shard, area_count, context.config.shard_count))
         self._area_set = frozenset(self._areas)
-        table = LiveTable(TableLayout(context.system), self._areas)
+        table = LiveTable(TableLayout(context.system, self._areas), self._areas)
         self.models = PerModel(context.system, table, self._prepare_table, on_release=self._release_table)
         self._tables = [table]
         """Those of `models`, and the one that is being prepared."""
@@ -154,7 +154,7 @@ class FrameService:
 
     async def _prepare_table(self, system: System) -> LiveTable:
         await self.ready.wait()
-        layout = await asyncio.to_thread(TableLayout, system)
+        layout = await asyncio.to_thread(TableLayout, system, self._areas)
         active = self.models.active
         is_successor = self._context.models.is_proposed(system, active.layout.system)
         table = LiveTable(layout, self._areas, active.table if is_successor else None)

@@ -2,7 +2,8 @@
 
 import asyncio
 import threading
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Sequence
 from types import NoneType
 
 import structlog
@@ -11,7 +12,7 @@ from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.protocol.rpc import RpcClient
 from gridtwin.runtime.context import NodeContext
 from gridtwin.versions.membership import get_heartbeat_interval_s
-from gridtwin.versions.messages import WorkerHeartbeat
+from gridtwin.versions.messages import HEARTBEAT_CHANNELS, WorkerHeartbeat
 
 REPLY_TIMEOUT_S = 1.0
 
@@ -19,10 +20,15 @@ logger = structlog.get_logger()
 
 
 async def send_heartbeats(
-    client: RpcClient, create_heartbeat: Callable[[], WorkerHeartbeat], interval_s: float
+    clients: Sequence[RpcClient], create_heartbeat: Callable[[], WorkerHeartbeat], interval_s: float
 ) -> None:
-    """Await each reply, so that a partition in either direction silences the worker."""
-    while True:
+    """Use the connections to one sequencer in turn, so that a retransmission on one does not silence the worker.
+
+    Each awaits its reply, so that a partition in either direction does.
+    """
+    idle_clients = deque(clients)
+
+    async def send_heartbeat(client: RpcClient) -> None:
         try:
             await client.call(create_heartbeat(), NoneType, REPLY_TIMEOUT_S)
         except UnavailableError:
@@ -30,13 +36,20 @@ async def send_heartbeats(
         except GridtwinError as error:
             logger.error("heartbeat_rejected", sequencer=str(client.address), error=str(error))
             await asyncio.sleep(5)
-        await asyncio.sleep(interval_s)
+        idle_clients.append(client)
+
+    async with asyncio.TaskGroup() as tasks:
+        while True:
+            if idle_clients:
+                tasks.create_task(send_heartbeat(idle_clients.popleft()))
+            await asyncio.sleep(interval_s)
 
 
 def start_heartbeat_thread(context: NodeContext, create_heartbeat: Callable[[], WorkerHeartbeat]) -> None:
     async def send_to_sequencers() -> None:
-        clients = [RpcClient(node.rpc_address, context.security) for node in context.config.get_nodes("sequencer")]
+        addresses = [node.rpc_address for node in context.config.get_nodes("sequencer")]
+        groups = [[RpcClient(address, context.security) for _ in HEARTBEAT_CHANNELS] for address in addresses]
         interval_s = get_heartbeat_interval_s(len(context.config.get_nodes("worker")))
-        await asyncio.gather(*(send_heartbeats(client, create_heartbeat, interval_s) for client in clients))
+        await asyncio.gather(*(send_heartbeats(clients, create_heartbeat, interval_s) for clients in groups))
 
     threading.Thread(target=asyncio.run, args=(send_to_sequencers(),), name="heartbeat", daemon=True).start()

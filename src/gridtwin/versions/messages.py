@@ -8,6 +8,7 @@ from gridtwin.log.blobs import BlobRef
 from gridtwin.versions.manifest import Manifest, PartRef
 
 HEARTBEAT_INTERVAL_S = 0.05
+HEARTBEAT_CHANNELS = ("heartbeat-0", "heartbeat-1")
 MAX_ATTEMPT_TIMEOUT_S = 30.0
 FRAME_TIMEOUT_S = 0.55
 """Then a shard's areas are left out. Long enough for two saturated replicas, and short enough for a gap below 1 s."""

@@ -1,6 +1,7 @@
 """The sequencer role: starts attempts, commits them in order, and takes over from a silent leader."""
 
 import asyncio
+import itertools
 import math
 import random
 import statistics
@@ -26,6 +27,7 @@ from gridtwin.versions.manifest import Manifest
 from gridtwin.versions.membership import PROBATION_S, WorkerMonitor, place_areas
 from gridtwin.versions.messages import (
     FRAME_TIMEOUT_S,
+    HEARTBEAT_CHANNELS,
     HEARTBEAT_INTERVAL_S,
     MAX_ATTEMPT_TIMEOUT_S,
     AttemptId,
@@ -149,7 +151,7 @@ class Sequencer:
 
     async def _run_ticks(self) -> None:
         peers = [node.rpc_address for node in self._context.config.get_nodes("sequencer") if node != self._context.node]
-        heartbeat_at_s = 0.0
+        heartbeat_at_s, channels = 0.0, itertools.cycle(HEARTBEAT_CHANNELS)
         while True:
             before_s = self._get_time_s()
             await asyncio.sleep(TICK_S)
@@ -157,14 +159,14 @@ class Sequencer:
             self._changed.set()
             is_stalled = self._running_s - min(self._commit_started_at_s, self._worker_heard_at_s) > STALL_TIMEOUT_S
             if self._is_leader and self._running_s - heartbeat_at_s >= HEARTBEAT_INTERVAL_S:
-                heartbeat_at_s = self._running_s
+                heartbeat_at_s, channel = self._running_s, next(channels)
                 lag_us, duration_s = (
                     min(self._used_lag_us, self._lag_controller.extra_lag_us),
                     self._get_usual_duration_s(),
                 )
                 heartbeat = SequencerHeartbeat(self._writer.head.term, self._witness.version, lag_us, duration_s)
                 for address in peers:
-                    self._context.peers.get(address).notify(SequencerStalled() if is_stalled else heartbeat)
+                    self._context.peers.get(address, channel).notify(SequencerStalled() if is_stalled else heartbeat)
 
     async def _check_returning_workers(self) -> None:
         """A standby checks too, so that it starts its term with the same workers."""
@@ -217,7 +219,8 @@ class Sequencer:
             generation += 1
             self._attempts.clear()
             revision = self._writer.revision
-            self._change = self._find_change(workers)
+            # The first version after a failure is already late, and a new model would delay it further.
+            self._change = None if self._abandoned_count else self._find_change(workers)
             model_hash = self._change.model_hash if self._change else self._get_model_hash()
             starter = asyncio.create_task(self._start_attempts(generation, workers, model_hash))
             try:

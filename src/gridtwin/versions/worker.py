@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+import itertools
 import time
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -23,7 +24,7 @@ from gridtwin.model.system import System
 from gridtwin.rollout.per_model import PerModel
 from gridtwin.rollout.states import move_state
 from gridtwin.runtime.context import NodeContext
-from gridtwin.runtime.process import freeze_heap, retain_freed_memory
+from gridtwin.runtime.process import freeze_heap, map_lasting_arrays, retain_freed_memory
 from gridtwin.telemetry.client import FrameClient
 from gridtwin.telemetry.queries import TelemetryQueries
 from gridtwin.versions.exchange import MessageRouter, SocketExchange
@@ -99,7 +100,14 @@ class Worker:
         self._context = context
         self._frame_client = frame_client
         model = self._create_model(context.system, estimator)
-        self.models = PerModel(context.system, model, self._prepare_model, on_activation=self._prepare_adjacent_areas)
+        self.models = PerModel(
+            context.system,
+            model,
+            self._prepare_model,
+            on_activation=self._finish_preparation,
+            on_release=self._release_model,
+        )
+        self._releases: set[asyncio.Task[None]] = set()
         self._preparing: asyncio.Task[None] | None = None
         self._blob_store = blob_store
         self._overruler = overruler
@@ -125,32 +133,39 @@ class Worker:
     async def _prepare_model(self, system: System) -> WorkerModel:
         estimator = await asyncio.to_thread(Estimator, system)
         present_areas = self._generation.cuts if self._generation else ()
-        await self._prepare_areas(estimator, {*_find_home_areas(self._context, system, 0), *present_areas})
+        areas = {*_find_home_areas(self._context, system, 0), *present_areas}
+        await self._run_between_attempts(map(estimator.prepare, ([area] for area in areas)))
         return self._create_model(system, estimator)
 
-    def _prepare_adjacent_areas(self, model: WorkerModel) -> None:
-        """Only a neighbour's failure needs these areas, so no change of the model waits for them."""
+    def _finish_preparation(self, model: WorkerModel) -> None:
+        """Build what only a neighbour's failure or a search needs. No change of the model waits for it."""
         if self._preparing is not None:
             self._preparing.cancel()
-        areas = _find_home_areas(self._context, model.system, 1)
-        self._preparing = asyncio.create_task(self._prepare_areas(model.estimator, areas))
+        own, adjacent = ([[area] for area in _find_home_areas(self._context, model.system, d)] for d in (0, 1))
+        steps = itertools.chain(map(model.estimator.prepare, adjacent), map(model.estimator.prepare_searches, own))
+        self._preparing = asyncio.create_task(self._run_between_attempts(steps))
 
-    async def _prepare_areas(self, estimator: Estimator, area_indices: Iterable[int]) -> None:
-        """Build the tables of the areas between attempts.
+    async def _release_areas(self, estimator: Estimator) -> None:
+        await self._run_between_attempts(estimator.release_areas())
+        self.models.has_released = True
 
-        All workers wait for each slice, so it is a fixed share of the time since the last one.
-        """
-        areas = deque(area_indices)
-        while areas:
+    def _release_model(self, model: WorkerModel) -> None:
+        if self._generation is None or self._generation.model is not model:
+            task = asyncio.create_task(self._release_areas(model.estimator))
+            self._releases.add(task)
+            task.add_done_callback(self._releases.discard)
+
+    async def _run_between_attempts(self, steps: Iterator[object]) -> None:
+        """All workers wait for each slice of `steps`, so it is a fixed share of the time since the last one."""
+        while True:
             paused_at_s = time.monotonic()
             await asyncio.sleep(PREPARATION_PAUSE_S)
             async with self._solve_lock:
                 now_s = time.monotonic()
                 deadline_s = now_s + min(PREPARATION_SHARE * (now_s - paused_at_s), MAX_PREPARATION_SLICE_S)
-                while areas:
-                    estimator.get_area(areas.popleft()).prepare_structures()
-                    if time.monotonic() >= deadline_s:
-                        break
+                with map_lasting_arrays():
+                    if not any(time.monotonic() >= deadline_s for _ in steps):
+                        return
 
     def _deliver_message(self, message: BoundaryMessage) -> None:
         self._router.deliver_message(message)
@@ -288,7 +303,8 @@ async def run_node(context: NodeContext) -> None:
     estimation_warmup.warm_up_kernels()
     freeze_heap()
     estimator = Estimator(system)
-    estimator.prepare([*_find_home_areas(context, system, 0), *_find_home_areas(context, system, 1)])
+    with map_lasting_arrays():
+        estimator.prepare([*_find_home_areas(context, system, 0), *_find_home_areas(context, system, 1)])
     estimator.prepare_searches(_find_home_areas(context, system, 0))
     shard_client = ShardClient(context)
     overruler = Overruler(partial(TelemetryQueries, shard_client=shard_client))
