@@ -40,8 +40,8 @@ class Urgency(IntEnum):
     """The order in which a worker runs its searches."""
 
     NONE = 0
-    SURVEY = 1
-    """No value depends on it."""
+    ROUTINE = 1
+    """No new evidence asks for it, so nothing is withheld while it waits."""
     TENTATIVE = 2
     """As DEFERRABLE, if the next solve still has a large residual. A noisy reading is usually replaced by then."""
     DEFERRABLE = 3
@@ -194,12 +194,14 @@ class Explainer:
     @property
     def waited_us(self) -> int:
         """For how long values have depended on a search that has not ended."""
-        if self._urgency <= (Urgency.TENTATIVE if self._running is None else Urgency.SURVEY):
+        if self._urgency <= (Urgency.TENTATIVE if self._running is None else Urgency.ROUTINE):
             return 0
         return self._as_of_us - self._get_request_time_us()
 
     def get_priority(self) -> tuple[bool, int]:
         """Return a key that sorts running searches before requests, and then by deadline, so that none starves."""
+        if self._running is None and self._request == Urgency.ROUTINE:
+            return True, (self._refresh_at_us or self._as_of_us) + parameters.REFRESH_US
         slack_us = (Urgency.URGENT - self._urgency) * parameters.SEARCH_SLACK_US
         return self._running is None or self.wants_evidence, self._get_request_time_us() + slack_us
 
@@ -215,7 +217,7 @@ class Explainer:
         """Return whether the conclusion of a deferred search has changed the tables."""
         interval_us, self._as_of_us = max(as_of_us - self._as_of_us, 0), as_of_us
         self.interval_us = min(interval_us, parameters.MAX_CONFLICT_US)
-        self._idle_at_us = self._idle_at_us if self._request > Urgency.SURVEY and self._idle_at_us else as_of_us
+        self._idle_at_us = self._idle_at_us if self._request > Urgency.ROUTINE and self._idle_at_us else as_of_us
         self._attempts_since_conclusion += 1
         self._attempts_since_conflict += 1
         is_concluded = self.advance_search(Budget(0))
@@ -228,7 +230,7 @@ class Explainer:
         # A deferred search takes effect one attempt later, so it starts one attempt earlier.
         is_due = not self._concluded_as_of_us <= as_of_us < self._refresh_at_us - interval_us
         if self.conclusion is not None and self._running is None and is_due:
-            self._request = max(self._request, Urgency.DEFERRABLE)
+            self._request = max(self._request, Urgency.DEFERRABLE if self._announcer.unconfirmed else Urgency.ROUTINE)
         if self._awaits_reports and as_of_us - self._concluded_as_of_us >= parameters.TRANSIENT_REFRESH_US:
             # A sensor that has not reported the change by now has not seen it, which may refute the change.
             self._tables.doubts["obsolete_variance"], self._awaits_reports = 0.0, False
@@ -288,7 +290,7 @@ class Explainer:
     def request_survey(self) -> None:
         """Have `model_costs` scored, unless they have been. Small errors of all lines start no search themselves."""
         if self._concluded_as_of_us == 0 and self._running is None:
-            self._request = max(self._request, Urgency.SURVEY)
+            self._request = max(self._request, Urgency.ROUTINE)
 
     def report_misfit(self) -> None:
         """The residuals are too large on the whole, although none is by itself."""

@@ -82,6 +82,7 @@ class Hypotheses:
         self._change_effects: dict[tuple[int, Changes], tuple[Int64Array, FloatArray]] = {}
         self._effects: dict[Hypothesis, tuple[Int64Array, FloatArray | float]] = {}
         self._costs: dict[Hypothesis, float] = {}
+        self._reported_models: dict[Explanation, tuple[ByteArray, Int64Array, Int64Array, FloatArray]] = {}
 
     def get_changes(self, explanation: Explanation) -> Changes:
         """Return the changes that the steps show, without those of the sensors that `explanation` blames."""
@@ -107,7 +108,8 @@ class Hypotheses:
     @cached_property
     def _gateway_signatures(self) -> tuple[list[int], list[int]]:
         is_present = np.isfinite(self.evidence.readings["variance"])
-        gateways, readings = self.gateways[is_present], self.evidence.readings[is_present]
+        gateways, names = self.gateways[is_present], ("is_zero", "is_repeated", "is_discordant")
+        readings = {name: self.evidence.readings[name][is_present] for name in names}  # Whole records copy slowly.
         counts, zero_counts = np.bincount(gateways), np.bincount(gateways, readings["is_zero"])
         # A gateway that has restarted replaces its readings one by one, so the zeros need not be complete.
         voltages = self.evidence.readings[: self.region.bus_count, 1]
@@ -118,7 +120,7 @@ class Hypotheses:
             zero_counts >= parameters.MIN_ZERO_COUNT
         )
         # Where most readings repeat, the feed has no noise, and a gateway that repeats its readings is not frozen.
-        is_static = 2 * np.count_nonzero(readings["is_repeated"]) > len(readings)
+        is_static = 2 * np.count_nonzero(readings["is_repeated"]) > len(gateways)
         has_repeats = np.bincount(gateways, readings["is_repeated"] & ~readings["is_zero"]) > 0
         has_failed |= (np.bincount(gateways, readings["is_discordant"]) > 0) & ~(is_static & has_repeats)
         is_marked = (2 * np.bincount(gateways, readings["is_zero"] | readings["is_repeated"]) > counts) & (counts > 1)
@@ -330,12 +332,12 @@ class Hypotheses:
         return reports
 
     def create_assumptions(self, explanation: Explanation) -> Assumptions:
-        measured, added = self._scorer.measured, np.zeros_like(self._scorer.measured)
+        measured, added = self._scorer.measured, np.zeros(self._scorer.measured.size)
         impedance_sigmas, bus_count = np.full(self.region.branch_count, self.model_sigma), self.region.bus_count
         for hypothesis in explanation:
             kind, subject, level = hypothesis
             rows, variances = self.get_effect(hypothesis, explanation)
-            added.flat[rows] = np.maximum(added.flat[rows], variances)
+            added[rows] = np.maximum(added[rows], variances)
             if kind == Kind.IMPEDANCE:
                 impedance_sigmas[subject] = parameters.IMPEDANCE_SIGMA
             elif kind == Kind.MODEL:
@@ -344,23 +346,25 @@ class Hypotheses:
                 measured = measured.copy()
                 powers = slice(bus_count, self.region.layout.current_start)
                 measured[powers][self.gateways[powers] == subject] *= -1
-        models = self._derive_models(self.get_trusted_reports(explanation), added)
+        models = self._derive_models(explanation, added)
         for kind, subject, level in explanation:
             if kind == Kind.POSITION:
                 models[subject] = level
-        return Assumptions(measured, added, models, impedance_sigmas)
+        return Assumptions(measured, added.reshape(-1, 2), models, impedance_sigmas)
 
-    def _derive_models(self, reports: ByteArray, added: FloatArray) -> ByteArray:
+    def _derive_models(self, explanation: Explanation, added: FloatArray) -> ByteArray:
         """A branch without both reports is closed if a reading shows active power on it, and otherwise left free."""
-        first, second = reports[:, 0], reports[:, 1]
-        models = ((first == CLOSED) + 2 * (second == CLOSED)).astype(np.uint8)
-        unreported = np.flatnonzero((first == UNREPORTED) | (second == UNREPORTED))
-        if len(unreported):
-            elements = 2 * self.region.bus_count + 2 * unreported[:, None] + np.arange(2)
-            variances = self._scorer.variances[elements, 0] + added[elements, 0]
-            is_loaded = (self._scorer.measured[elements, 0] ** 2 > parameters.REFUTATION_SIGMAS**2 * variances).any(
-                axis=1
-            )
-            is_open = (reports[unreported] == OPEN).any(axis=1)
-            models[unreported] = np.where(is_open, ANY_END_OPEN, np.where(is_loaded, CLOSED_BRANCH, ANY_POSITION))
-        return np.asarray(models)
+        distrusted = frozenset(item for item in explanation if item.kind in STATUS_KINDS)
+        if distrusted not in self._reported_models:
+            first, second = self.get_trusted_reports(distrusted).T
+            models = ((first == CLOSED) + 2 * (second == CLOSED)).astype(np.uint8)
+            is_unreported, is_open = (first == UNREPORTED) | (second == UNREPORTED), (first == OPEN) | (second == OPEN)
+            models[is_unreported] = np.where(is_open[is_unreported], ANY_END_OPEN, ANY_POSITION)
+            ends = np.flatnonzero((models == ANY_POSITION).repeat(2))
+            rows, scorer = 2 * (2 * self.region.bus_count + ends), self._scorer
+            limits = (scorer.measured.flat[rows] / parameters.REFUTATION_SIGMAS) ** 2 - scorer.variances.flat[rows]
+            self._reported_models[distrusted] = models, ends // 2, rows, limits
+        models, branches, rows, limits = self._reported_models[distrusted]
+        models = models.copy()
+        models[branches[added[rows] < limits]] = CLOSED_BRANCH
+        return models

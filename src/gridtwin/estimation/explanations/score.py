@@ -113,7 +113,7 @@ class Scorer:
         self._flow_limits = np.minimum(
             parameters.MAX_DROP_PU / np.maximum(np.abs(evidence.ends["impedance"]), 1e-3), supply
         )
-        self._reading_count = np.count_nonzero(np.isfinite(self.variances[: len(readings)]))
+        self._reading_count = int(np.count_nonzero(np.isfinite(self.variances[: len(readings)])))
         self.solve_count = 0
         self._rows = incremental.allocate_problem(region.pattern)
         self._problem = equations.Problem(
@@ -168,7 +168,7 @@ class Scorer:
                 return Fit(np.inf, start, False)
             if error < 0.5:
                 self._near_points.append(point)
-            misfit, excess = (math.sqrt(max(squares - limit, 0.0)) for limit in (self._reading_count, cutoff))
+            misfit, excess = math.sqrt(max(squares - self._reading_count, 0.0)), math.sqrt(max(squares - cutoff, 0.0))
             is_refuted = squares > linear_cutoff and error < np.inf
             if is_refuted or error < max(0.5, 0.05 * misfit, CUTOFF_TOLERANCE * excess):
                 return Fit(squares, point, True)
