@@ -145,5 +145,9 @@ On the 22 cases of 1,500 to 14,000 buses, five estimates with injections only we
 converged elsewhere. It now waits. One more, case2869pegase in 179 areas, published sigmas of 0: a front with multipliers of 1e4 amplified the rounding errors of
 its covariance until it was indefinite. A negative variance now counts with its magnitude; errors of 10 sigma remain there. Pivoting in the fronts would be the cure.
 
-Open: ACTIVSg70k with injections only, in 546 areas, diverges from a flat start after the third round. Half of its determined values are withheld and 363 good
-sensors rejected, without a wrong value. The survey of the three largest cases did not finish.
+ACTIVSg70k with injections only, in 546 areas, diverged from a flat start after the third round: half of its determined values were withheld and 363 good
+sensors rejected. The first guesses were wrong. No pivot of the merge tree was fixed, and a new base for the boundary did not help by itself. The cause was the half
+step that an area takes when its error stops falling. While a flat start approaches, that leaves the two ends of a tie with different linearizations, and without flow
+readings nothing absorbs the mismatch. Half steps now wait until the grid is near its solution. It converges in 8 rounds, with no value unknown and the largest
+error at 4.7 sigma, as it does in 8 areas. The survey of the 75 cases of up to 14,000 buses withholds nothing with any of the three plans. On the three largest cases
+its reference does not finish.

@@ -1,5 +1,7 @@
 """Bursts of noise in sensors without redundancy, which only their successive readings show."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -92,3 +94,23 @@ def test_analog_values_stay_with_wider_sigmas_while_every_gateway_is_silent(syst
     assert (state.buses["sigma"][:, 0] > 2 * field.clean_state.buses["sigma"][:, 0]).all()
     assert (state.energized["label"] == Label.UNKNOWN).mean() > 0.9
     assert (state.breakers["label"] == Label.UNKNOWN).all()
+
+
+def test_a_change_between_the_scans_of_redundant_sensors_lists_none_of_them():
+    system = create_system(300, 2)
+    sensors = system.sensors
+    periods_s = np.where(sensors.kind < SensorKind.BREAKER, 4.0, sensors.scan_period_s)
+    system = replace(system, sensors=replace(sensors, scan_period_s=periods_s))
+    estimator, case = Estimator(system), create_case(system)
+    case.estimate(estimator)
+    flows = np.flatnonzero(sensors.kind == SensorKind.P_FLOW_MW)
+    targets = system.sensor_target_index[flows]
+    first = flows[np.bincount(targets)[targets] > 2][0]
+    case.value[first] += 40 * sensors.sigma[first]
+    case.time_us[:] = case.as_of_us = case.as_of_us + 2_000_000
+    frames = case.get_frames()
+    for age_us, expected in ((200_000, []), (1_200_000, [first])):
+        for frame in frames:
+            frame.excluded["age_us"] = age_us
+        state = estimate_frames(system, frames, case.as_of_us + age_us, estimator, is_live=True)
+        assert state.rejections["sensor_index"].tolist() == expected
