@@ -85,6 +85,7 @@ Three wrong guesses:
 
 ## What still fails
 
+This table is from before the [protection levels](protection-levels.md), which cover the first row.
 Each case is `python -m benchmarks.outside --faults FAULT --show SEED`.
 
 | Class | Cases | Why |
