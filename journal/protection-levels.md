@@ -43,6 +43,13 @@ per bus. They also use case_ieee30, case24_ieee_rts and, in the first table, cas
 | Without loads | 6 | 6 | 0.921 |
 | Without impedances | 5 | 7 | 0.914 |
 
+The final form, on 260 instances that had not been run before, with everything else equal:
+
+| | False value over 1 s | Error in a past state | Coverage under 0.95 | Mean coverage | Within 3 sigma | CPU-seconds each |
+|---|---|---|---|---|---|---|
+| Without protection levels | 18 | 10 | 20 | 0.993 | 99.4% | 1.92 |
+| With them | 3 | 2 | 23 | 0.991 | 99.6% | 2.00 |
+
 ## What failed
 
 - **A hidden load of the typical size.** In case39 that is 500 MW, and one instance without any load fault went from a coverage of 0.996 to 0.903.

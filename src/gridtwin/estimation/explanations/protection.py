@@ -33,12 +33,7 @@ def measure_protection_variances(
     bounds = _bound_errors(analysis.weights, analysis.weights * analysis.residuals, analysis.variances)
     shunt_errors = _bound_shunt_errors(search, analysis) * may_have_moved
     errors = _bound_row_errors(search, analysis, bounds, is_near, shunt_errors)
-    constrained = scorer.region.layout.constrained_buses
-    balances = np.concatenate(
-        [bus_count + np.arange(bus_count), scorer.region.layout.constraint_start + np.arange(len(constrained))]
-    )
-    powers = np.minimum(bounds[balances, 0], np.concatenate([line_powers, line_powers[constrained]]))
-    errors[balances] = np.maximum(errors[balances], np.minimum(bounds[balances], powers[:, None]))
+    _add_missing_lines(search, bounds, line_powers, errors)
     links = slice(scorer.region.layout.link_start, scorer.region.layout.balance_start)
     is_movable = scorer.region.is_transformer & _find_near_branches(search, may_have_moved)
     errors[links, 1] = np.minimum(bounds[links, 1], parameters.TAP_SIGMA) * is_movable
@@ -103,6 +98,14 @@ def _bound_shunt_errors(search: Search, analysis: Analysis) -> FloatArray:
     gradients[region.bus_count + layout.constrained_buses] += gradients[constraints]
     bounds = _bound_errors(weights, gradients[injections], analysis.variances[injections, 1])
     return np.asarray(np.minimum(bounds, np.sqrt(search.hypotheses.shunt_variances)) * region.has_shunt)
+
+
+def _add_missing_lines(search: Search, bounds: FloatArray, line_powers: FloatArray, errors: FloatArray) -> None:
+    """Raise the `errors` of injection readings and zero injections to `line_powers`, within their `bounds`."""
+    count, layout = search.scorer.region.bus_count, search.scorer.region.layout
+    balances = np.r_[count : 2 * count, layout.constraint_start : layout.prior_start]
+    powers = np.minimum(bounds[balances, 0], np.concatenate([line_powers, line_powers[layout.constrained_buses]]))
+    errors[balances] = np.maximum(errors[balances], np.minimum(bounds[balances], powers[:, None]))
 
 
 def _bound_missing_loads(search: Search, analysis: Analysis) -> FloatArray:
