@@ -1,0 +1,75 @@
+# Readings of mixed ages: events instead of profiles
+
+## Problem
+
+Of 900 development instances, the timings `scan`, `mixed` and `slow_flush` had 25 of the 29 false values over 1 s and 89 of the
+110 coverage misses. A change of the grid added independent variances to older readings, by a profile that fell with the hop count.
+In the failing instances nearly every conclusion contained that change all the time. Its wide variances then made statuses
+doubtful, flows too weak to publish and taps unchecked, and they hid faults. Where the flow really went was not in the profile.
+
+## Decision
+
+Before a search, the steps of the region's sensors are fitted by physical events, and each reading from before an event is advanced
+by the event's effect. The search then sees one time. Only differences between a sensor's successive readings enter the fit, so a
+bias, a wrong parameter or a stuck status cannot distort it, and no verdict or previous estimate does, except as operating point.
+
+- **Sensitivities** are the linearized AC power flow of the region, 200 buses around it, and one node for each part of the rest.
+  Grounding the outgoing branches instead would let a radial feeder supply power. By the compensation theorem one set of injection
+  columns serves loads, generators, shunts, taps, trips and reclosings, whether or not the statuses are right.
+- **Evidence** is each step with its interval, and each absence of a step where a sensor would have shown one. Misfits have Student
+  tails, so that another event or a faulty sensor costs a bounded amount.
+- **An event is a mixture** over its location, its time, and being a fault instead. Old readings move by the mean and gain the
+  variance. While a fault is plausible and old readings would decide, the stepped readings gain variance too, so both are covered.
+- **An opening and its reclosing are one event.** A 4 s scan often steps over both, and its silence had refuted each. That took one
+  restoration from a coverage of 0.20 to 0.996.
+- It runs only where a point list declares scans or slow flushes, because a region's sensitivities take about 10 ms to build.
+  The profile remains for other systems' late gateways, for de-energized parts, and as a costed hypothesis for unexplained steps.
+
+Advanced readings keep a median of 8% of their error for P after a trip, 15% for Q and 12% for voltages; after a generator trip,
+which is less linear, 8%, 25% and 21%.
+
+## What each change gained
+
+`python -m benchmarks.replay.instances --timings scan,mixed,slow_flush,mixed,scan --first-seed 3000`. Other parts of the estimator changed
+between the groups of rows, so only rows of one group compare. Differences of two or three instances are within chance.
+
+| Variant | Instances | False value over 1 s | Coverage misses | Mean coverage |
+|---|---|---|---|---|
+| Profiles | 120 | 6 | 26 | 0.977 |
+| Events; profiles for unexplained steps and in the wider hypotheses | 120 | 3 | 20 | 0.980 |
+| | | | | |
+| The same | 200 | 7 | 28 | 0.982 |
+| The wider hypotheses scale the events' variances instead | 200 | 8 | 23 | 0.986 |
+| | | | | |
+| Also events kept between fits, and profiles of the steps' remainders | 200 | 4 | 23 | 0.985 |
+| Also no profile of unexplained steps in every explanation | 200 | 4 | 22 | 0.987 |
+
+In `field_small` the profile of unexplained steps had discounted 12 to 16% of all readings, and only one in nine of those was wrong.
+Dropping it raised the coverage from 0.949 to 0.956.
+
+**Prompt readings keep their weight.** For 0.4 s after a step, every explanation had discounted the prompt readings around it, whose
+reports might be on their way. On clean data (`normal` at a fifth of its size) that gave a worst error ratio of 2.41; without it, 1.03.
+114 instances with prompt, spread and deadband timings had the same failures either way.
+
+## What failed
+
+- **Capping each gateway's evidence at the cost of its fault** was not enough. A gateway whose flows all halved passed as three events
+  with probabilities over 0.98, and the result was 343 MW off. Each event explained a few steps and ignored the others. Now the steps
+  that an event leaves open in its main witness count against it.
+- **Covering a rival location at six sigmas.** A tap before a generator looks like a new setpoint, except at one old voltage reading.
+  That voltage was then false for 1.4 s. Rivals are covered at three sigmas, as elsewhere.
+- **A generator's output as the prior size of its event** was meant to find a trip sooner. It gained nothing there, and on instances
+  without a trip it raised the share of advanced readings that were beyond three sigmas from 4% to 18%.
+- **Fitting every event again in every search** took two thirds of the searches' CPU in `field_small`. Keeping an event until its
+  gain changed hardly helped, because some new step always concerned it. Its checks are now spaced by its age.
+- **Dropping the steps older than the oldest reading** removed the witnesses of an event's time, and events moved into the present.
+- **Starting a fused reading's step at its newest previous reading** gave intervals of 0.1 s that missed the event. Redundant scanned
+  sensors report one by one, so the interval starts at the oldest.
+
+## What remains
+
+- An event that no sensor has shown yet is unknown. Behind a 10 s scan it can make a value false after 5 s.
+- Events are fitted one after the other. A large one outside the region, or two generator trips at once, become several small ones,
+  and 6 to 10% of the advanced readings are beyond three of their sigmas. A joint fit, and candidates in the surroundings, are untried.
+- The reference may use a failed gateway's last good scans, and we discard them. That is about a third of the remaining coverage misses.
+- An operation is linear only while both sides stay energized. Readings in a part that goes dead or returns are discounted, not advanced.
