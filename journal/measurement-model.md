@@ -78,6 +78,7 @@ The times are from a loaded machine. Clean frames went from 1.3 to 1.6 ms, for t
 
 A second detector on innovations, for sensors without redundancy, was designed and dropped. With staggered scans a generator trip looks
 exactly like a burst, and inflating its readings would have hidden them. A noisy gateway is one of the competing explanations instead.
+[A later detector](noise-bursts.md) separates the two by loads and voltages.
 
 ## Crew reports
 

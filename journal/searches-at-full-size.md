@@ -57,5 +57,6 @@ Each p99 above 1 s came with version gaps near the 40th second, in both releases
   error from 0.000126 to 0.000117 (seed 1, 24 s, 200 ms apart). A tap cost of 40 gives 0.000109, but then would miss real taps. A tap
   that is believed only after a second reading would remove the rest.
   With the challenge, a replay of seed 7 at 170 ms has error ratios of 1.19 to 1.44 in five samples, and no false value over 0.21 s.
+  [Bursts of noise](noise-bursts.md) has the other causes, and the remedies.
 
 [Searches in idle time](idle-searches.md) has the timing on real workers, and what followed from it.
