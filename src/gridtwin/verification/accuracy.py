@@ -1,8 +1,11 @@
 """Compares one published version with ground truth and with the reference estimate."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array
+from gridtwin.model.grid import Grid
 from gridtwin.model.sensors import SensorKind, Sensors
 from gridtwin.model.state import Label
 from gridtwin.model.tables import select_rows
@@ -81,10 +84,10 @@ class SampleEvaluation:
         self._is_in_limit = (self.reference.sigma <= SIGMA_LIMITS[self._kind]) & ~self.reference.needs_current
         self._error = self._compute_errors(self._value)
 
-    def _estimate(self, sensor_index: IndexArray, value: FloatArray) -> ReferenceEstimate:
+    def _estimate(self, sensor_index: IndexArray, value: FloatArray, grid: Grid | None = None) -> ReferenceEstimate:
         truth = self._true_state
         return estimate_reference(
-            self._grid,
+            grid or self._grid,
             self._sensors,
             truth.is_closed,
             sensor_index,
@@ -97,13 +100,15 @@ class SampleEvaluation:
         """Return the inferred values that the system's sensors do not determine at the true state.
 
         Noisy readings cannot decide that: where they admit no real solution for a flow that only its loss determines,
-        the reference converges to a singular Jacobian.
+        the reference converges to a singular Jacobian. The zero injections are the model's: where one of them
+        determines a value, no reading can show that its bus has a load.
         """
         is_invented: BoolArray = (self._label == Label.INFERRED) & np.isnan(self.reference.value)
         if is_invented.any():
             used = np.union1d(self.delivered.sensor_index[self._is_analog], self.readings.sensor_index)
             true_value = self._truth[get_sensor_rows(self._grid, self._sensors, used)]
-            is_invented &= np.isnan(self._estimate(used, true_value).value)
+            buses = replace(self._grid.buses, is_zero_injection=self._field.system.grid.buses.is_zero_injection)
+            is_invented &= np.isnan(self._estimate(used, true_value, replace(self._grid, buses=buses)).value)
         return is_invented
 
     def _exempt_undetectable_biases(self) -> None:

@@ -179,7 +179,7 @@ class Pocket:
         ends = system.breakers.branch_index[breakers], system.breakers.side[breakers]
         is_closed[ends] = self._is_closed[ends]
         np.logical_and.at(is_closed, ends, self._statuses.value == Position.CLOSED)
-        island = find_components(self._subgrid, is_closed[self._branches].all(axis=1))
+        island = find_components(self._subgrid, (is_closed[:, 0] & is_closed[:, 1])[self._branches])
         is_live = np.zeros(len(system.grid.buses), bool)
         is_live[self._buses] = np.isin(island, island[self.value[self._buses] > MIN_ENERGIZED_VOLTAGE_PU])
         return is_live
