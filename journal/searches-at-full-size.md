@@ -50,7 +50,7 @@ Each p99 above 1 s came with version gaps near the 40th second, in both releases
   steps between attempts, and a real worker probably has fewer. Workers are idle for 45% of the time, mostly inside attempts, where a
   deferred search could also run. Next: time each phase on the workers.
 - `field_storm` needs about five times the solves that 8 workers have. All 300 areas ask for a search all the time, a search takes 65
-  solves because it challenges every hypothesis of its region again, and every attempt takes three rounds.
+  solves because it challenges every hypothesis of its region again, and every attempt takes three rounds. See [what was done about it](search-cost.md).
 - One noisy voltage reading behind a transformer is explained as its tap, which costs less than a sensor. The voltages there then
   follow that reading, with honest sigmas but errors 100 times the reference's, so one such area can double the error ratio (2.3 on the
   cluster). The tap also fitted the next readings, and so stayed. Challenging a new parameter every 250 ms for 2 s took the RMS voltage

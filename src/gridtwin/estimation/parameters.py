@@ -266,6 +266,47 @@ MAX_BOUNDED_FLOW_SIGMAS = 100.0
 UNEXPLAINED_SIGMAS = 6.5
 """Derived: above the 5 sigma that any explanation may leave, by the effect of granting other freedoms."""
 
+# The steps of a search. See journal/search-cost.md.
+
+MAX_HYPOTHESIS_COUNT = 32
+MAX_LOCAL_STEP_COUNT = 6
+MAX_GROUP_STEP_COUNT = 12
+MAX_LOCAL_TRIAL_COUNT = 2
+"""Fitted: these bound the work of a descent."""
+MAX_PREDICTED_GAIN = 1e8
+"""Derived: the rounding error of a larger gain exceeds the margin."""
+MAX_SOLVE_COUNT = 300
+"""Fitted: past this, the search ends with the explanations that it has."""
+MAX_PLAUSIBLE_START_SQUARES = 3_000.0
+"""Fitted: a worse fit is so distorted that the readings themselves are the better starting point."""
+REFUTING_EXCESS = 100.0
+"""Fitted: of 3,500 trials this far outside the margin at a good fit's point, iterations brought one inside it."""
+CHANCE_GAIN = 8.0
+"""Fitted: what a hypothesis may take off the squares of a consistent fit by chance."""
+MODEL_LEVEL_COST = 15.0
+"""Fitted: the least that each level of the model hypothesis costs where the parameters are right."""
+CUTOFF_TOLERANCE = 0.25
+"""Derived: an error of e sigmas changes an excess of x over the cutoff by about 2 e sqrt(x), so half of it remains."""
+MIN_GAIN_RATIO = 0.6
+"""Fitted: a hypothesis is proposed only if it may gain this share of its cost."""
+MIN_POSITION_GAIN_SHARE = 0.25
+"""Fitted: of the largest gain of any row. A position that gains less waits for a later step."""
+MAX_LOCAL_COUNT = 60
+MAX_GATEWAY_COUNT = 3
+MAX_POSITION_MOVE_COUNT = 4
+MAX_UNMEASURED_BRANCH_COUNT = 12
+"""Fitted: these bound the proposals of one step."""
+MIN_EQUATION_VOLTAGE_PU = 0.5
+"""Derived: drops and losses are evaluated at no less than this, so that a de-energized part is a regular solution."""
+MAX_CHARGING_RATIO = 0.6
+"""Derived: the sigma of a flow that is either 0 or a line's charging power, relative to that power."""
+MIN_DIRECTION_SIGMAS = 4.0
+"""Fitted: a flow's readings choose between the two solutions of its current if they are this precise beside it."""
+MAX_LOSS_RATIO = 0.1
+"""Fitted: the sigma of the balance of a branch whose position is open to doubt, relative to its loss."""
+CHANGED_ANGLE_SIGMA_RAD = 0.02
+"""Fitted: what a change nearby may have done to an older angle reading."""
+
 # When an area searches.
 
 DRIFT_VARIANCE_PER_S = 0.4

@@ -7,7 +7,13 @@ from typing import NamedTuple
 from gridtwin.arrays import ByteArray, FloatArray, IndexArray, RecordArray
 from gridtwin.estimation.compilation import compile_entry, compile_inline, make_unsigned, widen_integer
 from gridtwin.estimation.explanations.region import RegionLayout
-from gridtwin.estimation.parameters import EQUATION_TOLERANCE_RATIO
+from gridtwin.estimation.parameters import (
+    EQUATION_TOLERANCE_RATIO,
+    MAX_CHARGING_RATIO,
+    MAX_LOSS_RATIO,
+    MIN_DIRECTION_SIGMAS,
+    MIN_EQUATION_VOLTAGE_PU,
+)
 from gridtwin.estimation.solver.incremental import LeastSquares, load_pair, store_block, store_pair
 from gridtwin.estimation.solver.patterns import Pattern
 
@@ -18,14 +24,6 @@ TO_CLOSED_ONLY = 2
 CLOSED_BRANCH = 3
 ANY_END_OPEN = 4
 ANY_POSITION = 5
-
-MIN_EQUATION_VOLTAGE_PU = 0.5
-"""Drops and losses are evaluated at no less than this, so that a de-energized part is a regular solution."""
-MAX_CHARGING_RATIO = 0.6
-"""The sigma of a flow that is either 0 or a line's charging power, relative to that power."""
-MIN_DIRECTION_SIGMAS = 4.0
-MAX_LOSS_RATIO = 0.1
-"""The sigma of the balance of a branch whose position is open to doubt, relative to its loss."""
 
 
 class Problem(NamedTuple):

@@ -23,9 +23,9 @@ from gridtwin.estimation.explanations.wakes import Announcer, is_weak
 from gridtwin.estimation.measurements.readings import MIN_VOLTAGE_PU
 from gridtwin.estimation.network import corrections
 from gridtwin.estimation.network.layout import DEAD, Tables
+from gridtwin.estimation.parameters import CHANGED_ANGLE_SIGMA_RAD
 from gridtwin.model.frame import NO_AGE_US
 
-CHANGED_ANGLE_SIGMA_RAD = 0.02
 STEP_SOLVE_COUNT = 2
 
 

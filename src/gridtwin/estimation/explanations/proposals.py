@@ -11,15 +11,14 @@ from gridtwin.estimation.explanations.equations import ANY_END_OPEN, ANY_POSITIO
 from gridtwin.estimation.explanations.hypotheses import Explanation, Hypotheses, Hypothesis, Kind
 from gridtwin.estimation.explanations.region import RegionLayout
 from gridtwin.estimation.explanations.score import MIN_REDUNDANCY, Analysis, Scorer
+from gridtwin.estimation.parameters import (
+    MAX_GATEWAY_COUNT,
+    MAX_LOCAL_COUNT,
+    MAX_UNMEASURED_BRANCH_COUNT,
+    MIN_GAIN_RATIO,
+    MIN_POSITION_GAIN_SHARE,
+)
 
-MIN_GAIN_RATIO = 0.6
-"""A hypothesis is proposed only if it may gain this share of its cost."""
-MIN_POSITION_GAIN_SHARE = 0.25
-"""Of the largest gain of any row. A position that gains less waits for a later step."""
-MAX_LOCAL_COUNT = 60
-MAX_GATEWAY_COUNT = 3
-MAX_POSITION_COUNT = 4
-MAX_UNMEASURED_BRANCH_COUNT = 12
 RANKED_DTYPE = np.dtype([("change", "f8"), ("kind", "i8"), ("subject", "i8")])
 _KINDS = {int(kind): kind for kind in Kind}
 _SENSOR, _METER, _SHUNT, _LOAD = map(int, (Kind.SENSOR, Kind.METER, Kind.SHUNT, Kind.LOAD))
@@ -168,7 +167,7 @@ def propose_positions(hypotheses: Hypotheses, scorer: Scorer, analysis: Analysis
             cost = _predict_opening_cost(scorer, analysis, branch) if is_due else np.inf
         if cost < parameters.REFUTATION_SIGMAS**2 + (0.02 if is_measured[row] else 0.3) * gain:
             ranked.append((cost - gain, Hypothesis(Kind.POSITION, branch, ANY_END_OPEN)))
-    return [hypothesis for _, hypothesis in sorted(ranked)[:MAX_POSITION_COUNT]]
+    return [hypothesis for _, hypothesis in sorted(ranked)[: parameters.MAX_POSITION_MOVE_COUNT]]
 
 
 def _list_marked_gateways(hypotheses: Hypotheses, analysis: Analysis) -> list[int]:

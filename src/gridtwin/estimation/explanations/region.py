@@ -28,8 +28,8 @@ from gridtwin.model.grid import BranchKind
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.system import System
 
-MAX_CACHED_BUS_COUNT = 8_000
-"""A region takes about 8 kB for each bus."""
+MAX_CACHED_BUS_COUNT = 16_000
+"""A region takes about 2.5 kB for each bus."""
 MAX_HOP_COUNT = 99
 
 

@@ -13,13 +13,12 @@ from gridtwin.estimation.explanations import equations
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region
 from gridtwin.estimation.measurements.readings import LINEAR_CURRENT_SIGMAS
+from gridtwin.estimation.parameters import CUTOFF_TOLERANCE
 from gridtwin.estimation.solver import incremental
 
 MAX_ITERATION_COUNT = 6
 MIN_REDUNDANCY = 1e-6
 """Below this, 1 - weight * variance is a rounding error."""
-CUTOFF_TOLERANCE = 0.25
-"""An error of e sigmas changes an excess of x over the cutoff by about 2 e sqrt(x), so this leaves half of it."""
 
 
 @dataclass(frozen=True)

@@ -24,26 +24,22 @@ from gridtwin.estimation.explanations.hypotheses import (
     is_covered,
 )
 from gridtwin.estimation.explanations.score import MAX_ITERATION_COUNT, Analysis, Assumptions, Fit, Scorer
+from gridtwin.estimation.parameters import (
+    CHANCE_GAIN,
+    MAX_GROUP_STEP_COUNT,
+    MAX_HYPOTHESIS_COUNT,
+    MAX_LOCAL_STEP_COUNT,
+    MAX_LOCAL_TRIAL_COUNT,
+    MAX_PLAUSIBLE_START_SQUARES,
+    MAX_PREDICTED_GAIN,
+    MAX_SOLVE_COUNT,
+    MODEL_LEVEL_COST,
+    REFUTING_EXCESS,
+)
 
 Result = TypeVar("Result")
 Steps: TypeAlias = Generator[None, None, Result]
 
-MAX_HYPOTHESIS_COUNT = 32
-MAX_LOCAL_STEP_COUNT = 6
-MAX_GROUP_STEP_COUNT = 12
-MAX_LOCAL_TRIAL_COUNT = 2
-MAX_PREDICTED_GAIN = 1e8
-"""The rounding error of a larger gain exceeds the margin."""
-MAX_SOLVE_COUNT = 300
-"""Past this, the search ends with the explanations that it has."""
-MAX_PLAUSIBLE_START_SQUARES = 3_000.0
-"""A worse fit is so distorted that the readings themselves are the better starting point."""
-REFUTING_EXCESS = 100.0
-"""Of 3,500 trials that were this far outside the margin at a good fit's point, iterations brought one inside it."""
-CHANCE_GAIN = 8.0
-"""What a hypothesis may take off the squares of a consistent fit by chance."""
-MODEL_LEVEL_COST = 15.0
-"""The least that each level of the model hypothesis costs where the parameters are right."""
 EMPTY: Explanation = frozenset()
 
 
