@@ -124,6 +124,19 @@ def test_an_opening_is_not_shown_while_the_feeder_behind_it_has_a_voltage_and_no
         assert_no_wrong_position(case, estimate_after_operation(case, [(branch, 0)], step - 0.5, estimator))
 
 
+def test_an_opening_at_one_end_is_withheld_while_its_rejected_meter_shows_the_earlier_flow(system):
+    (branch,), estimator = find_meshed_branches(system, False, 1), Estimator(system)
+    create_case(system).estimate(estimator)
+    for step in range(1, 9):
+        case = create_case(system, step, [(branch, 0)], time_s=step)
+        meter = case.find_sensors(FLOW_KINDS[:-1], branch, 0)
+        case.value[meter] = create_case(system, step).value[meter]
+        case.is_present[case.find_sensors(FLOW_KINDS, branch, 1)] = False
+        state = estimate_after_operation(case, [(branch, 0)], step - 0.5, estimator)
+        assert step < 3 or state.breakers["label"][case.find_breaker(branch, 0)] == Label.UNKNOWN
+    assert get_errors(case, state).max() < 6
+
+
 def test_a_refuted_opening_is_not_believed_when_the_readings_that_refuted_it_expire(system):
     estimator, (_, branch, _) = Estimator(system), find_leaf(create_case(system), [SensorKind.P_FLOW_MW])
     buses = get_end_buses(system.grid)[branch]

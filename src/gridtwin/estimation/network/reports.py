@@ -16,7 +16,7 @@ from gridtwin.estimation.compilation import (
     compile_helper,
     widen_integer,
 )
-from gridtwin.estimation.measurements.readings import is_determined, is_usable
+from gridtwin.estimation.measurements.readings import is_determined, is_rejected, is_usable
 from gridtwin.estimation.network.breakers import (
     Flow,
     check_flows,
@@ -237,17 +237,33 @@ def _shows_opening(tables: Tables, flow: Flow) -> bool:
 
 
 @compile_helper
+def _has_rejected_flow(tables: Tables, index: int, change_age_us: int) -> bool:
+    """Return whether the readings of branch `index` since `change_age_us` all show a flow, and are rejected."""
+    has_flow = False
+    for row_index in (2 * (tables.flow_start + 2 * index), 2 * (tables.flow_start + 2 * index + 1)):
+        row, past = tables.rows[row_index], tables.history[row_index]
+        if row.reading_weight == 0 or row.age_us > change_age_us or tables.facts[row_index].is_repeated:
+            continue
+        if not (is_rejected(row) and is_refuted(row.measured, past.variance, 0.0)):
+            return False
+        has_flow = True
+    return has_flow
+
+
+@compile_helper
 def _test_opening(tables: Tables, index: int) -> tuple[bool, bool]:
     """Return whether branch `index` has just reported open and no reading confirms that, and whether any could."""
     first, second = tables.ends[2 * index], tables.ends[2 * index + 1]
     change_age_us, is_loaded, is_measured = min(first.change_age_us, second.change_age_us), False, False
     is_refuted_by_search = tables.branches[index].plausible == BOTH_CLOSED
     is_disputed = first.is_doubted or second.is_doubted  # The far end has not followed, and either may be wrong.
-    if (
-        (change_age_us == NO_AGE_US and not is_disputed)
-        or OPEN not in (first.report, second.report)
-        or is_refuted_by_search
-    ):
+    if OPEN not in (first.report, second.report) or is_refuted_by_search:
+        return False, False
+    # A meter would have had to fail at the moment of the opening. No explanation's cost includes that coincidence.
+    is_pending = change_age_us < NO_AGE_US or tables.branches[index].is_unconfirmed
+    if is_pending and not _has_two_sources(first, second) and _has_rejected_flow(tables, index, change_age_us):
+        return True, True
+    if change_age_us == NO_AGE_US and not is_disputed:
         return False, False
     for end_index in (2 * index, 2 * index + 1):
         row_index = 2 * (tables.flow_start + end_index)
