@@ -63,8 +63,8 @@ def _create_rows(model: Sensitivities, readings: RecordArray, is_usable: BoolArr
         np.int64(as_of_us) - readings["first_age_us"],
         latest_us - readings["confirmed_age_us"],
     )
-    is_mixed = readings["newest_age_us"] < readings["age_us"] - EVENT_SPREAD_US
-    rows["newest_us"] = np.maximum(rows["confirmed_us"], (latest_us - readings["newest_age_us"]) * is_mixed)
+    newest_us = np.int64(as_of_us + parameters.CLOCK_TOLERANCE_US) - readings["newest_age_us"]
+    rows["newest_us"] = np.maximum(rows["confirmed_us"], newest_us)
     rows["has_reading"], is_suspect = (
         has_reading,
         readings["is_zero"] | readings["is_transformed"] | readings["is_repeated"] | readings["is_discordant"],

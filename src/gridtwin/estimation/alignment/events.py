@@ -283,6 +283,13 @@ class EventFit:
         effects = np.zeros((3, len(self._rows)))
         if probability >= parameters.MIN_PROBABILITY:
             effects = self._mix_effects(self._predict_effects(candidates, fits, plausible), shares / shares.sum())
+            error = self._measure_relative_error(observations, best)
+            # Any flow around a loop looks like the opening of one of its lines, until that line's own readings show it.
+            is_line = candidates.prior_costs[order[0]] == parameters.BRANCH_COST
+            own_rows = candidates.patterns["own_rows"][order[0], 0, :2]
+            if is_line and not np.isin(own_rows, observations["row"][observations["threshold"] == 0]).any():
+                error = max(error, parameters.UNCONFIRMED_LINE_ERROR)
+            effects[1] += max(error**2 - parameters.MODEL_ERROR**2, 0.0) * effects[0] ** 2
         scores = self._score_times(effects[0], times_us, since_us)
         is_plausible = np.flatnonzero(scores >= scores.max() - 2 * MARGIN)
         kept = slice(is_plausible[0], is_plausible[-1] + 1)
@@ -311,6 +318,15 @@ class EventFit:
         open_count = np.count_nonzero((steps["change"] - effects[steps["row"]]) ** 2 > STEP_SIGMAS**2 * variances)
         limits[main] = max(parameters.GATEWAY_COST - parameters.OPEN_STEP_COST * open_count, 0.0)
         return float((sums - np.clip(sums, -parameters.GATEWAY_COST, limits)).sum())
+
+    @staticmethod
+    def _measure_relative_error(observations: RecordArray, effects: FloatArray) -> float:
+        """Return the root mean square of the relative errors of an event's significant effects, each at most 1."""
+        predicted = effects[observations["row"]]
+        is_significant = predicted**2 > STEP_SIGMAS**2 * observations["variance"]
+        errors = np.maximum(np.abs(observations["change"] - predicted) - observations["threshold"], 0.0)
+        squares = (errors**2 - observations["variance"])[is_significant] / predicted[is_significant] ** 2
+        return float(np.sqrt(np.clip(squares, 0.0, 1.0).sum() / max(len(squares), 1)))
 
     def _mix_effects(self, predictions: FloatArray, shares: FloatArray) -> FloatArray:
         """Return `Event.effects` from those of the plausible locations."""

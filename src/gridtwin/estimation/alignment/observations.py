@@ -13,7 +13,7 @@ ROW_DTYPE = np.dtype(
         ("noise", "f8"),  # The variance of one reading.
         ("first_us", "i8"),  # Its steps are known from this time on.
         ("confirmed_us", "i8"),  # It would have shown an earlier event.
-        ("newest_us", "i8"),  # One of its fused sensors would have.
+        ("newest_us", "i8"),  # It cannot contain a later one.
         ("has_reading", "?"),
         ("is_witness", "?"),  # It can show the absence of a step.
         # The results.
@@ -35,6 +35,8 @@ STEP_DTYPE = np.dtype(
     ],
     align=True,
 )
+MAX_UNSEEN_RATIO = 2.0
+"""Of a reading's threshold. Whatever the errors of its prediction, a larger effect would have been a step."""
 MIN_VARIANCE_SHARE = 0.1
 """Of a reading's variance. A smaller effect is ignored."""
 
@@ -147,9 +149,11 @@ def apply_event(
             or row.confirmed_us > times_us[-1]
         ):
             continue
-        # A fused reading has the part of a small change that its newer sensors have seen.
+        # A change that is too small for a step may already be in a reading that is not certainly older.
         share = later_shares[np.searchsorted(times_us, row.confirmed_us)]
-        share = probability * (share + later_shares[np.searchsorted(times_us, row.newest_us)]) / 2
+        if square < (MAX_UNSEEN_RATIO * row.absence.threshold) ** 2:
+            share = (share + later_shares[np.searchsorted(times_us, row.newest_us)]) / 2
+        share *= probability
         if share * (square + variance[index] + spread[index]) > MIN_VARIANCE_SHARE * row.noise:
             row.shift += share * mean[index]
             row.variance += share * variance[index]

@@ -8,6 +8,8 @@ CONTRACTED_IMPEDANCE_RATIO = 3.0
 """Fitted: a branch into the contracted rest stands for a path of this many."""
 MODEL_ERROR = 0.1
 """Fitted: the relative error of a predicted effect, from the linearization, the parameters and the controls."""
+UNCONFIRMED_LINE_ERROR = 0.6
+"""Fitted: the same for the opening of a line that neither its statuses nor its own flow readings have shown."""
 COUPLING_ERROR = 0.06
 """Fitted: the share of an effect on P that may appear in Q through the losses, and the reverse."""
 COLLAPSE_PU = 0.5
