@@ -366,3 +366,26 @@ def test_new_blocks_are_summarized_although_scans_displace_the_requests_for_it(l
         scanner.run_job(ScanJob(ScanFrames(earlier_cuts, get_time_us(7), []), log.store.list_open_segments()))
         scanner.run_background_work(lambda: True)
     assert [block for _, block in log.summaries._summaries] == [range(3), range(3, 6)]
+
+
+@pytest.mark.usefixtures("small_blocks")
+@pytest.mark.parametrize("damage", [None, "truncated", "empty", "other release", "other entries"])
+def test_a_new_scanner_uses_the_intact_summaries_of_its_predecessor(log, monkeypatch, damage):
+    for step in range(6):
+        log.append_readings("gw-far", [("v-far", step, 1.0 + step / 100)])
+    log.index_segments()
+
+    def read_slots(cache):
+        return read_past_table(get_layout(), log.view, cache, log.get_cuts(), get_time_us(4.5)).arrays.slots.tobytes()
+
+    expected, path = read_slots(log.summaries), next(iter(log.summaries._summaries.values())).path
+    if damage in ("truncated", "empty"):
+        path.write_bytes(path.read_bytes()[: -1 if damage == "truncated" else 0])
+    elif damage == "other release":
+        monkeypatch.setattr("gridtwin.history.summary_files._RELEASE", "0.0.0")
+    elif damage == "other entries":
+        monkeypatch.setattr(summaries, "_compute_fingerprint", lambda *_: 0)
+    successor = summaries.SummaryCache(get_layout(), log.view, [0, 1])
+    assert read_slots(successor) == expected
+    assert len(successor.missed_blocks) == {None: 0, "truncated": 1, "empty": 1}.get(damage, 2)
+    assert path.exists() == (damage is None)

@@ -44,7 +44,7 @@ QUERY_INDEX_TIME_S = 1.0
 """After this time, a request for breaker events lets other scans run."""
 INDEX_REQUEST_LIFETIME_S = 60.0
 """The log node drops such requests while scans are queued."""
-MAX_MODEL_COUNT = 8
+MAX_MODEL_COUNT = 6
 """At 38,000 buses, a layout takes 40 MiB, and as long to build as a scan takes."""
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 import time
 
 import msgspec
@@ -10,6 +11,7 @@ from prometheus_client import Histogram
 from gridtwin.errors import DataDeletedError, UnavailableError, create_error
 from gridtwin.history import messages
 from gridtwin.history.scanner_process import ScanJob, ScannerProcess, ScannerSettings, ScanResult
+from gridtwin.history.summary_files import SUMMARY_DIRECTORY_NAME
 from gridtwin.log.replica import Replica
 from gridtwin.model.storage import ModelLocation
 from gridtwin.runtime.context import NodeContext
@@ -18,7 +20,7 @@ MAX_OPEN_SCAN_COUNT = 16
 CUT_TIMEOUT_S = 1.0
 SCAN_TIMEOUT_S = 120.0
 IDLE_TIMEOUT_S = 60.0
-"""The scanner exits after this long without a request, which happens on the replicas that are not preferred."""
+"""After this long without a request, as on a replica that is not preferred, the scanner and its summaries go."""
 
 SCAN_SECONDS = Histogram("gridtwin_history_scan_seconds", "Time that the scanner spent on one request", ["scan"])
 
@@ -30,7 +32,7 @@ class ShardHistory:
         self._process: ScannerProcess | None = None
         self._lock = asyncio.Lock()
         self._open_scan_count = 0
-        self._used_at_s = 0.0
+        self._used_at_s = time.monotonic()
 
     async def run(self) -> None:
         server = self._context.server
@@ -45,6 +47,9 @@ class ShardHistory:
                 await asyncio.sleep(IDLE_TIMEOUT_S / 4)
                 if not self._open_scan_count and time.monotonic() > self._used_at_s + IDLE_TIMEOUT_S:
                     self._stop_process()
+                    async with self._lock:
+                        directory = self._replica.store.directory / SUMMARY_DIRECTORY_NAME
+                        await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)
         finally:
             self._stop_process()
 

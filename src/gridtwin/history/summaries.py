@@ -1,17 +1,12 @@
 """A cache of summaries of blocks of entries, from which a past table is built without reading most of the log.
 
 A summary replaces its block for whole periods before the as-of time. For the period that contains that time, it lists
-the byte ranges of the segment's file that have to be read. Summaries are unnamed temporary files, so they end with the
-scanner process.
+the byte ranges of the segment's file that have to be read.
 """
 
 import contextlib
-import os
 import shutil
-import tempfile
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
-from typing import IO, NamedTuple
 
 import msgspec
 import numpy as np
@@ -23,6 +18,14 @@ from gridtwin.history import summary_kernels as kernels
 from gridtwin.history.claims import merge_claims
 from gridtwin.history.log_view import LogView, prefetch_ranges
 from gridtwin.history.point_layout import PointLayout
+from gridtwin.history.summary_files import (
+    SUMMARY_DIRECTORY_NAME,
+    Summary,
+    SummaryIndex,
+    create_summary_file,
+    load_summaries,
+    read_section,
+)
 from gridtwin.log.entries import Entry, StreamKind, get_stream_kind
 from gridtwin.log.segment import HEADER_BYTES, Segment, SegmentFormat
 from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_CLOCK_LEAD_US
@@ -56,37 +59,11 @@ class _UnknownPointError(Exception):
     """An entry is of a model that this process has not seen yet."""
 
 
-class Section(NamedTuple):
-    offset: int
-    size: int
-    checksum: int
-
-
-def _read_section(descriptor: int, offset: int, size: int, checksum: int) -> bytes:
-    data = os.pread(descriptor, size, offset)
-    if xxh3_64_intdigest(data) != checksum:
-        raise OSError(f"{size} bytes at offset={offset} fail their checksum")
-    return data
-
-
-@dataclass
-class Summary:
-    file: IO[bytes]
-    first_period: int
-    size_bytes: int = 0
-    override_indexes: list[int] = field(default_factory=list)
-    sections: dict[tuple[str, int], Section] = field(default_factory=dict)
-    """By name and period."""
-
-    def write_section(self, name: str, period: int, data: memoryview) -> None:
-        if len(data):
-            self.file.write(data)
-            self.sections[name, period] = Section(self.size_bytes, len(data), xxh3_64_intdigest(data))
-            self.size_bytes += len(data)
-
-    def read_section(self, name: str, period: int = 0) -> bytes:
-        section = self.sections.get((name, period))
-        return b"" if section is None else _read_section(self.file.fileno(), *section)
+def _compute_fingerprint(segment: Segment, block: range) -> int:
+    locations = segment.locations[block.start - segment.first_index : block.stop - segment.first_index]
+    return xxh3_64_intdigest(
+        msgspec.msgpack.encode([(item.offset, item.min_event_us, item.max_event_us) for item in locations])
+    )
 
 
 class SummaryCache:
@@ -97,9 +74,12 @@ class SummaryCache:
         self._max_bytes = max_bytes
         self._areas = areas
         self._workspace: kernels.Workspace | None = None
-        self._summaries: dict[tuple[int, range], Summary] = {}
+        self._directory = view.directory / SUMMARY_DIRECTORY_NAME
+        self._summaries = {
+            (item.index.stream_id, range(*item.index.block)): item for item in load_summaries(self._directory)
+        }
         self._packer = BatchPacker()
-        self._size_bytes = 0
+        self._size_bytes = sum(item.size_bytes for item in self._summaries.values())
         self.missed_blocks: list[tuple[Segment, range]] = []
         """The blocks that were read without a summary. The caller clears it."""
 
@@ -115,7 +95,7 @@ class SummaryCache:
         `indexes` are all of the block's entries that overlap the lookback.
         """
         block = get_block(segment, indexes[0])
-        if (summary := self._summaries.get((segment.stream_id, block))) is None:
+        if (summary := self._find_summary(segment, block)) is None:
             self.missed_blocks.append((segment, block))
         else:
             try:
@@ -123,7 +103,7 @@ class SummaryCache:
                     yield Entry(
                         segment.stream_id, block.start, 0, 0, self._layout.translator.translate_batches(payload)
                     )
-                indexes = [index for index in summary.override_indexes if index in indexes]
+                indexes = [index for index in summary.index.override_indexes if index in indexes]
             except OSError:
                 # Applying a reading twice changes nothing, so the log itself can take over at any point.
                 self._remove_summary((segment.stream_id, block))
@@ -131,7 +111,7 @@ class SummaryCache:
 
     def create_summary(self, segment: Segment, block: range) -> None:
         """Summarize the complete `block`, unless that would gain nothing."""
-        is_missing = _is_summarizable(segment) and (segment.stream_id, block) not in self._summaries
+        is_missing = _is_summarizable(segment) and self._find_summary(segment, block) is None
         if not is_missing or get_block_bytes(segment, block) < MIN_BLOCK_BYTES:
             return
         # An override or a wrong clock stretches the bounds of a few entries.
@@ -141,9 +121,13 @@ class SummaryCache:
             return
         first_period = ((newest_us + 2 * MAX_CLOCK_LEAD_US) >> BUCKET_SHIFT) + 1 - kernels.PERIOD_COUNT
         with contextlib.suppress(OSError, _UnknownPointError), contextlib.ExitStack() as stack:
-            summary = Summary(stack.enter_context(tempfile.TemporaryFile(dir=self._view.directory)), first_period)
+            index = SummaryIndex(
+                segment.stream_id, (block.start, block.stop), _compute_fingerprint(segment, block), first_period
+            )
+            summary = create_summary_file(self._directory, index)
+            stack.callback(summary.delete_file)
             self._write_summary(segment, block, summary)
-            summary.file.flush()
+            summary.write_index()
             stack.pop_all()
             self._summaries[segment.stream_id, block] = summary
             self._size_bytes += summary.size_bytes
@@ -158,14 +142,20 @@ class SummaryCache:
                     return
             self._remove_summary((stream_id, block))
 
+    def _find_summary(self, segment: Segment, block: range) -> Summary | None:
+        key = segment.stream_id, block
+        if key in self._summaries and self._summaries[key].index.fingerprint != _compute_fingerprint(segment, block):
+            self._remove_summary(key)
+        return self._summaries.get(key)
+
     def _remove_summary(self, key: tuple[int, range]) -> None:
         summary = self._summaries.pop(key)
         self._size_bytes -= summary.size_bytes
-        summary.file.close()
+        summary.delete_file()
 
     def _read_summary(self, segment: Segment, summary: Summary, time_us: int, indexes: list[int]) -> Iterator[bytes]:
         period, analog_period, status_period = (
-            ((time_us - age_us) >> BUCKET_SHIFT) - summary.first_period
+            ((time_us - age_us) >> BUCKET_SHIFT) - summary.index.first_period
             for age_us in (0, self._layout.analog_lookback_us, self._layout.lookback_us)
         )
         spans = np.frombuffer(summary.read_section("spans"), kernels.SPAN_DTYPE)
@@ -186,18 +176,18 @@ class SummaryCache:
         with self._view.open_raw_file(segment) as file:
             sections = spans[["offset", "size", "checksum"]][::-1].tolist()
             for position in prefetch_ranges(file.fileno(), [section[:2] for section in sections]):
-                yield _read_section(file.fileno(), *sections[position])
+                yield read_section(file.fileno(), *sections[position])
 
     def _write_summary(self, segment: Segment, block: range, summary: Summary) -> None:
         # After an error, the workspace is not empty and is not reused.
         workspace, self._workspace = self._workspace or kernels.Workspace(self._points, self._areas), None
-        accumulator = workspace.create_accumulator(summary.first_period)
+        accumulator = workspace.create_accumulator(summary.index.first_period)
         max_batch_count = get_block_bytes(segment, block) // HEADER_SIZE
         spans, claims = np.empty(max_batch_count, kernels.SPAN_DTYPE), np.empty(max_batch_count, kernels.CLAIM_DTYPE)
         span_count = claim_count = 0
         for entry in self._view.read_segment(segment, block):
             if is_override(entry.payload):
-                summary.override_indexes.append(entry.index)
+                summary.index.override_indexes.append(entry.index)
                 continue
             if self._points.filter.translate_batches(entry.payload) is not entry.payload:
                 raise _UnknownPointError
