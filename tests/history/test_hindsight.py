@@ -92,3 +92,12 @@ def test_a_bus_is_not_de_energized_if_a_later_version_contradicts_it(small_syste
         == past.buses["label"][bus, 0]
         == (Label.UNKNOWN if is_contradicted else Label.OBSERVED)
     )
+
+
+@pytest.mark.parametrize("is_later_settled", [False, True])
+def test_a_report_without_a_flow_reading_needs_later_versions_that_have_settled(small_system, states, is_later_settled):
+    past, versions, _ = states
+    for state in (past, *versions[2:]):
+        state.breakers["position"][0] = state.breakers["last_report_position"][0] = Position.OPEN
+    check_state(small_system, past, versions, is_later_settled=is_later_settled)
+    assert past.breakers["position"][0] == (Position.OPEN if is_later_settled else 0)

@@ -79,7 +79,7 @@ def _withhold_positions(system: System, past: State, versions: Surroundings, is_
     for index, version in enumerate(versions.later):
         other = version.breakers[rows]
         is_same = other["position"] == new["position"]
-        is_confirmed |= is_same & (index == 0)
+        is_confirmed |= is_same & (index == 0 and versions.is_later_settled)
         is_confirmed &= (
             is_same
             | (other["reason"] == Reason.NO_EVIDENCE)
@@ -99,7 +99,7 @@ def _withhold_energization(end_buses: RecordArray, past: State, versions: Surrou
 
     is_confirmed = past.energized["label"] == Label.OBSERVED
     for index, version in enumerate(versions.later):
-        is_confirmed |= is_same(version) & (index == 0)
+        is_confirmed |= is_same(version) & (index == 0 and versions.is_later_settled)
         is_confirmed &= (version.energized["label"] != Label.UNKNOWN) | (
             version.energized["reason"] == Reason.NO_EVIDENCE
         )
