@@ -215,7 +215,9 @@ class Innovations:
         ranks[is_required] = top_rank = len(candidates) + 1
         ranks = dilate_maxima(self._end_buses, ranks, HALO_HOP_COUNT)
         costs = np.bincount(ranks, minlength=top_rank + 1)
-        costs += AREA_COST * np.bincount(np.maximum.reduceat(ranks, partition.bus_start[:-1]), minlength=top_rank + 1)
+        area_ranks = np.zeros(partition.area_count, np.int32)
+        np.maximum.at(area_ranks, np.arange(len(area_ranks)).repeat(np.diff(partition.bus_start)), ranks)
+        costs += AREA_COST * np.bincount(area_ranks, minlength=top_rank + 1)
         affordable_count = np.count_nonzero(np.cumsum(costs[top_rank - 1 : 0 : -1]) <= MAX_OPTIONAL_COST)
         is_selected: BoolArray = ranks >= top_rank - affordable_count
         return is_selected | bool(is_selected.mean() > MAX_EXCERPT_SHARE)
