@@ -82,10 +82,33 @@ Live coverage at the same times was 0.916. These shares count every value, also 
   would be wide in the seconds before a trip. Covering both only where a later version rejects the sensor removed one error of 8.
 
 On 700 other instances (seeds 1,000 on), 3 of 2,100 past states had an error. In each, the versions held it for seconds, or K ended before they corrected it.
+For that last kind, the next version now confirms a position only once K is 1.8 s past T. With a later live estimator and 900 more instances
+(seeds 3,000 on), 6 of 2,700 past states had an error, and coverage was 0.939 against 0.942 live. The live versions held each for over 2 s.
 
 ## The scanners
 
 Across model changes, 31% of the queries still failed, now waiting for frames. The cause was found by reading the code, not by a trace.
 With two scans for each query and a layout to build for most, a scanner had no time left. Requests to summarize were dropped while scans
 were queued, so new entries left the ring without a summary, and each later scan of their time read all 24 s of entries from the disk. Summarizing now gets as
-much time as the last scan took, and a scanner keeps eight layouts instead of three.
+much time as the last scan took, and a scanner keeps more layouts than three.
+
+That, and the single scan, left 8 failures of 160, all after one log node was killed: its new scanner had no summaries, and frames took up to 15 s.
+Summaries are therefore named files now, which the next scanner adopts. With eight layouts the largest node had 1.9 GiB, so there are six.
+Neither change has been measured at full size. While the node is down, another replica still scans without summaries.
+
+## On a cluster
+
+Single runs on a 32-core machine that also generates the load. The stages are medians, in seconds.
+
+| Scenario | Scans for a state | Frames | Estimate | p95 | Errors in past states |
+|---|---|---|---|---|---|
+| `storm`, with the probe's whole estimates | 2 | 1.12 | 0.78 | 7.8 | 0 |
+| `storm` | 1 | 0.54 | 0.33 | 2.7 | 0 |
+| `field_storm`, with the probe's whole estimates | 2 | 1.37 | 1.57 | 13.1 | 13 |
+| `model_changes`, with the probe's whole estimates | 2 | 2.26 | 0.56 | 50 of 160 failed | 0 |
+| `model_changes` | 1 | 1.04 | 0.32 | 29.7; 8 failed | 0 |
+| `field_small`, `field_radial`, `field_parameters` | 1 or 2 | | | 1.28, 0.46, 1.61 | No false value |
+| `field_activsg10k`, `field_pegase` | 1 | | | 1.06, 1.05 | No false value |
+
+The storm's tail is in the frames and the store (2.35 and 1.8 s at most), in a run whose live freshness had a p99 of 1.6 s too. Of a scanner's time
+for a query, a third is the table and a sixth waits for the disk.
