@@ -67,6 +67,9 @@ The final form, on 260 instances that had not been run before, with everything e
 
 - **Stepped readings are tried together.** Two swapped Q sensors at one bus keep its balance, so each confirms the other, and they passed as two
   wrong impedances for 8 s. No single move reaches that explanation. A challenge now also solves the up to four stepped readings beside it.
+- **A swap is one fault.** Two readings of a gateway that each step to the other's value cost 26 together. At 50 they had lost to one impedance or
+  to the gateway's failure. Of 86 instances with a swap and a second fault at 5 sensors per bus, those under a coverage of 0.95 went from 21 to 15, and
+  the rejected good sensors from 0.63 to 0.33%. Among 160 unrestricted instances, only two with a swap changed.
 - **A reversed or tenfold reading is never used.** It had been used where its redundancy was over 0.1, but older readings that an event had
   advanced counted as checks.
 - **A step of a voltage, or of Q more than P,** makes the taps and shunts within two branches suspects without any conflict. At first

@@ -100,3 +100,10 @@ async def test_a_fault_that_begins_with_a_step_and_leaves_no_residual_gives_no_f
     instance = create_instance(seed, START_US, InstanceSpace())
     result, _ = await replay_instance(instance, PipelineOptions(100.0, keeps_entries=True))
     assert result.list_failures() == [], result.examples
+
+
+async def test_two_swapped_sensors_are_one_fault_and_discredit_no_gateway():
+    instance = create_instance(2, START_US, InstanceSpace(["swapped"], [1], ["case57"], [5], ["prompt"], [3]))
+    result, _ = await replay_instance(instance, PipelineOptions(100.0, keeps_entries=True))
+    assert result.list_failures() == [], result.examples
+    assert result.rejected_good_count == 0

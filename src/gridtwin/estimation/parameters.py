@@ -22,6 +22,10 @@ OBSOLETE_READING_COST = 20.0
 """Fitted: for a reading from before a confirmed change nearby."""
 SIGNATURE_COST = 16.0
 """Derived: for an exact zero or reversal, SENSOR_COST without the 9 that a wrong value pays for its range."""
+SWAP_COST = 26.0
+"""Fitted: for two readings that have exchanged their values, which is one fault."""
+MIN_SWAP_SIGMAS = 15.0
+"""Derived: smaller steps match the difference of two readings by chance too often."""
 STATUS_COST = 16.0
 """Fitted: a wrong status is more common than a gross error."""
 OBSOLETE_STATUS_COST = 6.0

@@ -160,7 +160,26 @@ class Hypotheses:
         has_stepped = self._has_stepped.reshape(costs.shape) & self.has_reading
         if has_stepped.sum() <= parameters.MAX_ISOLATED_STEP_COUNT:
             costs[has_stepped] = np.minimum(costs[has_stepped], parameters.ISOLATED_STEP_COST)
-        return np.where(self.changes.has_fault_signature, parameters.SIGNATURE_COST, costs)
+        costs = np.where(self.changes.has_fault_signature, parameters.SIGNATURE_COST, costs)
+        costs.flat[self.swapped_rows] = parameters.SWAP_COST / 2
+        return costs
+
+    @cached_property
+    def swapped_rows(self) -> Int64Array:
+        """The readings of one gateway that have each stepped to the other's previous value."""
+        readings = self.evidence.readings.ravel()
+        is_large = readings["step_size"] ** 2 > parameters.MIN_SWAP_SIGMAS**2 * readings["variance"]
+        rows = np.flatnonzero(is_large)
+        values, sizes, variances, gateways = (
+            readings[name][rows] for name in ("value", "step_size", "variance", "gateway")
+        )
+        differences, limits = (
+            np.abs(values[:, None] - values),
+            parameters.RIVAL_SIGMAS**2 * (variances[:, None] + variances),
+        )
+        is_match = ((differences - sizes) ** 2 < limits) & (gateways[:, None] == gateways)
+        is_match &= (rows[:, None] % 2 == rows % 2) & (differences > sizes / 2)
+        return np.asarray(rows[(is_match & is_match.T).any(axis=1)])
 
     @cached_property
     def shunt_costs(self) -> FloatArray:

@@ -250,7 +250,9 @@ def propose_stepped_sensors(hypotheses: Hypotheses, removed: Explanation) -> Exp
         return frozenset()
     is_near = region.hop_counts[np.concatenate(buses)].min(axis=0) <= 1
     is_suspect = (readings["step_size"] > 0) & hypotheses.has_reading & is_near[region.element_bus, None]
-    if (is_suspect & readings["is_transformed"]).any():
-        is_suspect &= readings["is_transformed"]
+    has_signature = readings["is_transformed"].copy()
+    has_signature.flat[hypotheses.swapped_rows] = True
+    if (is_suspect & has_signature).any():
+        is_suspect &= has_signature
     rows = np.flatnonzero(is_suspect).tolist()
     return frozenset(Hypothesis(Kind.SENSOR, row) for row in rows if len(rows) <= parameters.MAX_ISOLATED_STEP_COUNT)
