@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 
 import structlog
 
@@ -35,7 +35,7 @@ class FrameFetcher:
         previous_cuts: Mapping[int, bytes],
         report_delay: Callable[[], object],
         is_first: bool,
-        handle_frames: Callable[[Mapping[int, Frame]], object] = lambda _: None,
+        handle_frames: Callable[[Mapping[int, Frame]], Awaitable[None]],
     ) -> tuple[dict[int, Frame | None], dict[int, bytes]]:
         """Return the frame and cut of each area in `previous_cuts`. An area without a frame keeps its cut.
 
@@ -63,7 +63,7 @@ class FrameFetcher:
                 for task in [task for task in healthy if task.done()]:
                     areas = shard_areas[healthy.pop(task)]
                     if (result := task.result()) is not None:
-                        handle_frames(dict(zip(areas, result[0], strict=True)))
+                        await handle_frames(dict(zip(areas, result[0], strict=True)))
         finally:
             timer.cancel()
         frames: dict[int, Frame | None] = dict.fromkeys(previous_cuts)

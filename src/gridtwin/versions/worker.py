@@ -218,9 +218,13 @@ class Worker:
         sequencer = peers.get(self._addresses[request.sequencer])
         report_delay = partial(sequencer.notify, FramesDelayed(request.attempt, self._context.node.name))
 
-        def preload_frames(frames: Mapping[int, Frame]) -> None:
-            if request.generation is None and not self._solve_lock.locked():
-                generation.model.estimator.preload_frames(request.as_of_us, frames)
+        async def preload_frames(frames: Mapping[int, Frame]) -> None:
+            for area, frame in frames.items():
+                if request.generation is None and not self._solve_lock.locked():
+                    generation.model.estimator.preload_frames(request.as_of_us, {area: frame})
+                    # The previous attempt's result must not wait for a whole shard's areas.
+                    for _ in range(REQUEST_PASS_COUNT // 2):
+                        await asyncio.sleep(0)
 
         try:
             async with asyncio.timeout(MAX_ATTEMPT_TIMEOUT_S):
