@@ -18,6 +18,7 @@ values found four causes.
 | Scenario | Error ratio | Coverage | Within 3 sigma | Within 1 sigma | Longest false value, s |
 |---|---|---|---|---|---|
 | `normal` | 1.03 | 1.000 | 0.996 | 0.74 | 0.41 |
+| `storm` | 1.08 | 0.999 | 0.999 | 0.79 | 0.23 |
 | `islanding` | 0.95 | 1.000 | 0.998 | 0.79 | 0.47 |
 | `reconnect` | 1.14 | 0.997 | 0.995 | 0.76 | 0.40 |
 
@@ -58,4 +59,6 @@ The model costs 5% of an attempt's CPU time. It cost 8% before quiet gateways we
 - `field_small` and `field_radial` have ratios of 55 and 117 for seed 1, although the median sample has 1.1. The error is at buses that
   lost or regained their supply in the last 5 s: the estimate is 1 pu off until a reading shows that, and the reference knows the true
   topology. No weighting changes that. Their coverage was 0.95 and 0.92.
+- No cluster run confirms the table. One of `normal` for 20 s, on a machine with a load of 58 on 32 cores, published only 15 versions, with
+  a ratio of 1.9. Its checks took 74 s, nearly all for the accuracy figures.
 - During the outage of `reconnect`, one sample has 98.2% within three sigma and a coverage of 0.978.
