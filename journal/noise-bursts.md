@@ -19,6 +19,7 @@ values found four causes.
 |---|---|---|---|---|---|
 | `normal` | 1.03 | 1.000 | 0.996 | 0.74 | 0.41 |
 | `storm` | 1.08 | 0.999 | 0.999 | 0.79 | 0.23 |
+| `bad_telemetry` | 1.10 | 0.999 | 0.998 | 0.82 | 0.43 |
 | `islanding` | 0.95 | 1.000 | 0.998 | 0.79 | 0.47 |
 | `reconnect` | 1.14 | 0.997 | 0.995 | 0.76 | 0.40 |
 
@@ -28,10 +29,10 @@ Instances of `noise_bursts` and `noisy_gateways`, from `python -m benchmarks.rep
 |---|---|---|---|---|---|
 | Before | 64 from 4000 | 6 | 3 | 20 | 0.955 |
 | The burst model alone | The same | 4 | 4 | 8 | 0.985 |
-| All changes of that day | 192 fresh ones from 12000, also with `none`, `reversed`, `misscaled` and `swapped` | 4 | 0 | 4 | 0.996 |
+| With all remedies, and other changes of the estimator | 192 fresh ones from 12000, also with `none`, `reversed`, `misscaled` and `swapped` | 1 | 0 | 5 | 0.996 |
 
 Noisy readings that reached a solve with an error of over 5 of their sigmas fell from 3,926 to under 1,000. On the fresh seeds
-`noise_bursts` has a median ratio of 1.14 (2.7 before), 84% of its errors within one sigma (89%), and at most 6 rejected good sensors (29).
+`noise_bursts` has a median ratio of 1.16 (2.7 before), 83% of its errors within one sigma (89%), and at most 6 rejected good sensors (29).
 The storm's searches fell from 3.3 to 1.15 an attempt at a fifth of its size, partly through other changes.
 
 The model costs 5% of an attempt's CPU time. It cost 8% before quiet gateways were updated only once a second.
@@ -52,8 +53,9 @@ The model costs 5% of an attempt's CPU time. It cost 8% before quiet gateways we
 
 ## What remains
 
-- The four false values of the fresh seeds last 1.1 to 1.3 s, all with slow scans. In 12085 an undetected burst is explained as an
-  impedance. In 12113 swapped sensors mislead the alignment, and the model then seems to take real steps for bursts (`OPEN_STEP_ODDS`).
+- The one false value of the fresh seeds is of swapped sensors, and three of the five coverage misses have slow scans. An earlier build had four,
+  of 1.1 to 1.3 s. In 12085 an undetected burst was explained as an impedance. In 12113 swapped sensors misled the alignment, and the
+  model then seemed to take real steps for bursts (`OPEN_STEP_ODDS`). The burst model has not changed since, so both can recur.
 - In the first second of a miswired gateway, before its sensors have lost, a sample of `bad_telemetry` at a fifth of its size can have a ratio
   of 9 to 14. The median is 1.1 (1.6 before).
 - `field_small` and `field_radial` have ratios of 55 and 117 for seed 1, although the median sample has 1.1. The error is at buses that
