@@ -85,6 +85,9 @@ On 700 other instances (seeds 1,000 on), 3 of 2,100 past states had an error. In
 For that last kind, the next version now confirms a position only once K is 1.8 s past T. With a later live estimator and 900 more instances
 (seeds 3,000 on), 6 of 2,700 past states had an error, and coverage was 0.939 against 0.942 live. The live versions held each for over 2 s.
 
+In 250 of those states, the flows' RMS error over that of the base had a median of 0.99 and a geometric mean of 0.85. One in twenty was
+over 1.17 and the worst 8.2, so a revision is not always an improvement; the cause was not examined.
+
 ## The scanners
 
 Across model changes, 31% of the queries still failed, now waiting for frames. The cause was found by reading the code, not by a trace.
