@@ -30,7 +30,7 @@ READING_DTYPE = np.dtype(
         ("is_repeated", "?"),  # Bit for bit, with a new event time.
         ("is_transformed", "?"),  # Its latest step reversed it, or multiplied it by a power of ten.
         ("is_late", "?"),  # Its gateway may be holding back a change.
-        ("is_discordant", "?"),  # Many redundant sensors of its gateway disagree with each other.
+        ("is_discordant", "?"),  # FailureDetector has found its gateway frozen, restarted or disagreeing.
         # `alignment` sets these in a region's evidence.
         ("is_switched", "?"),  # Its bus is de-energized, or recently was.
         ("open_step_size", "<f4"),  # What the events leave of `step_size`.

@@ -109,8 +109,10 @@ def _measure_opening_variances(
     added[layout.balance_start + branches, 1] += ((charging + losses) / parameters.OPENING_SIGMAS) ** 2
     loose = replace(closed.assumptions, added_variances=added)
     variances = scorer.analyze(loose, scorer.solve(loose, closed.fit.point, 1)).variances - closed.variances
-    variances = np.maximum(variances[: layout.constraint_start], 0.0)
-    # A region's angles refer to their mean, which each opening moves too.
+    # The angles of each connected part refer to their mean, which openings and rounding move too. Damping alone fixes
+    # that mean, so its variance is the inverse of the part's bus count, and identifies the part.
     angles = variances[: region.bus_count, 0]
-    angles[:] = np.maximum(angles - np.median(angles), 0.0)
-    return variances
+    parts = np.round(1 / np.maximum(closed.variances[: region.bus_count, 0], 0.5 / region.bus_count))
+    for part in np.unique(parts):
+        angles[parts == part] -= np.median(angles[parts == part])
+    return np.maximum(variances[: layout.constraint_start], 0.0)
