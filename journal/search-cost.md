@@ -49,6 +49,10 @@ worker. With the wide rule, `field_activsg10k` and `field_pegase` then had a cov
 220 ms apart while a worker reports a backlog; at 250 ms they would take more rounds. In a replay of the storm with 0.25 steps per
 ms, only the cold start counted as a backlog.
 
+A search could also start only if its own worker and every worker with a part of its evidence had idle time before the next frames
+arrived. Otherwise the evidence was discarded and requested again, which used up the idle time that there was. A worker now sends what it owes
+when its attempt ends, and starts up to three searches before it loads frames. Neither change has been measured on a quiet cluster.
+
 ## Wrong guesses
 
 - **That lateness caused the false values.** With unlimited searches `field_small` had the same longest one, and 1,220 false values

@@ -1,8 +1,12 @@
 """What searches may skip, and what is withheld when they fall behind."""
 
+import asyncio
+
 import numpy as np
 import pytest
 
+from gridtwin.estimation.boundary.exchange import create_memory_exchanges
+from gridtwin.estimation.boundary.placement import assign_areas
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.explanations.explainer import Explainer
 from gridtwin.estimation.explanations.search import Search
@@ -95,3 +99,30 @@ def test_buses_with_many_branches_keep_the_factor_sparse():
     entry_start = np.cumsum([0, *map(len, branches + balances)]).astype(np.int32)
     pattern = create_pattern(entry_start, np.concatenate(branches + balances).astype(np.int32), 2 * len(first))
     assert np.diff(pattern.column_start).max() <= hub_count
+
+
+async def test_searches_start_although_their_workers_are_never_idle_before_the_next_frames():
+    system = create_system(1000, 8)
+    estimators, area_worker = [Estimator(system) for _ in range(2)], assign_areas(system.partition, 2)
+    branches, sensors = system.grid.branches, system.sensors
+    first_bus = system.partition.bus_start[np.argmax(area_worker == 1)]
+    ties = np.flatnonzero((branches.from_bus_index < first_bus) != (branches.to_bus_index < first_bus))
+    branch = np.intersect1d(ties, sensors.element_index[(sensors.kind == SensorKind.P_FLOW_MW) & (sensors.side == 0)])[
+        0
+    ]
+    for step in range(8):
+        case = create_case(system, time_s=0.1 * step)
+        faulty = case.find_sensors(SensorKind.P_FLOW_MW, branch, 0)
+        case.value[faulty] += 80 * (step > 1)
+        frames, exchanges = dict(enumerate(case.get_frames())), create_memory_exchanges(2)
+        for index, estimator in enumerate(estimators):
+            estimator.preload_frames(
+                case.as_of_us, {area: frames[area] for area in np.flatnonzero(area_worker == index)}
+            )
+            while estimator.advance_deferred_search():
+                pass
+        parts = await asyncio.gather(
+            *(item.estimate(case.as_of_us, frames, area_worker, i, exchanges[i]) for i, item in enumerate(estimators))
+        )
+    rejections = np.concatenate([state.rejections for part in parts for state in part.values()])
+    assert rejections["sensor_index"].tolist() == faulty.tolist()

@@ -145,7 +145,7 @@ class Estimator:
     def preload_frames(self, as_of_us: int, frames: Mapping[int, Frame]) -> None:
         """Load some of the next live attempt's `frames` before the others arrive. No attempt may be running."""
         if self._searches is not None:
-            self._searches.discard_requests()
+            self._searches.close_requests()
         for index, frame in frames.items():
             self.get_area(index).load_frame(frame, int(as_of_us), self._tie_table, True)
             self._preloaded[index] = frame
@@ -231,7 +231,7 @@ class Estimator:
         states = {area.index: area.create_state(int(as_of_us), self._tie_table, is_live) for area in areas}
         self.unexplained_areas = [a.index for a in areas if a.wants_evidence or a.explainer.is_searching]
         self._explain_residuals(areas)
-        searches.sort_searches()
+        searches.finish_attempt()
         return states
 
     @property

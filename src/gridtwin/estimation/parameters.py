@@ -351,6 +351,8 @@ MISFIT_RETRY_US = 3_000_000
 BACKLOG_WAIT_US = 400_000
 BACKLOG_SHARE = 0.2
 """Fitted: a worker needs more idle time if this share of its areas has waited this long for their searches."""
+MIN_RUNNING_SEARCH_COUNT = 3
+"""Fitted: as many fill the waits of one attempt. Starting each delays a busy worker by under 1 ms."""
 SHORT_SEARCH_US = 12_000
 MIN_NEW_SEARCH_COUNT = 12
 """Fitted: a worker fetches the evidence of as many searches as may end before the next version, and of this many."""

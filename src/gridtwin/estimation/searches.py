@@ -11,7 +11,14 @@ from gridtwin.estimation.boundary.exchange import Payload, create_tag, gather_al
 from gridtwin.estimation.explanations.evidence import Evidence, decode_evidence, encode_evidence
 from gridtwin.estimation.explanations.explainer import Budget
 from gridtwin.estimation.explanations.region import RegionBuilder
-from gridtwin.estimation.parameters import BACKLOG_SHARE, BACKLOG_WAIT_US, MIN_NEW_SEARCH_COUNT, SHORT_SEARCH_US
+from gridtwin.estimation.parameters import (
+    BACKLOG_SHARE,
+    BACKLOG_WAIT_US,
+    MAX_CONFLICT_US,
+    MIN_NEW_SEARCH_COUNT,
+    MIN_RUNNING_SEARCH_COUNT,
+    SHORT_SEARCH_US,
+)
 
 _EVIDENCE_ROUND_OFFSET = 1 << 10
 
@@ -33,8 +40,9 @@ class SearchScheduler:
     @property
     def has_backlog(self) -> bool:
         """Whether many searches have waited for long. One slow search is no reason to delay the grid's versions."""
-        late_count = sum(area.explainer.waited_us > BACKLOG_WAIT_US for area in self._queue)
-        return late_count > max(BACKLOG_SHARE * len(self._areas), 1)
+        waits_us = np.array([area.explainer.waited_us for area in self._queue])
+        is_widespread = np.count_nonzero(waits_us > BACKLOG_WAIT_US) > max(BACKLOG_SHARE * len(self._areas), 1)
+        return bool(is_widespread or np.count_nonzero(waits_us > MAX_CONFLICT_US) > 1)
 
     def sort_searches(self) -> None:
         busy = (area for area in self._areas.values() if area.needs_evidence or area.explainer.is_running)
@@ -55,8 +63,21 @@ class SearchScheduler:
         sources = np.frombuffer(request, "<i4").tolist()
         self._outgoing.extend((worker_index, source) for source in sources if source in self._areas)
 
-    def discard_requests(self) -> None:
-        """Call this before an area loads newer readings, which would not match the other areas' evidence."""
+    def finish_attempt(self) -> None:
+        """Send the evidence for which the attempt left no idle time, since one missing area stops a search."""
+        self.sort_searches()
+        while self._outgoing:
+            self._send_evidence(0)
+
+    def close_requests(self) -> None:
+        """Call this before an area loads newer readings, which would not match the other areas' evidence.
+
+        A worker without idle time since the attempt starts its most urgent searches now, or it would never start any.
+        """
+        running_count = sum(area.explainer.is_running for area in self._queue)
+        for area in self._queue if self._starting else ():
+            if running_count < MIN_RUNNING_SEARCH_COUNT and area.wants_evidence:
+                running_count += self._start_search(area)
         self._starting.clear()
         self._outgoing.clear()
 
@@ -69,11 +90,17 @@ class SearchScheduler:
             if not area.wants_evidence:
                 if area.explainer.advance_deferred_search():
                     return True
-            elif area.index in self._starting and all(map(self._load_evidence, sorted(self._list_sources([area])))):
-                self._starting.remove(area.index)
-                area.explainer.start_search(self._evidence, is_live=True)
+            elif self._start_search(area):
                 return True
         return False
+
+    def _start_search(self, area: Area) -> bool:
+        """Return whether the evidence for the live search of `area` is complete."""
+        if area.index not in self._starting or not all(map(self._load_evidence, sorted(self._list_sources([area])))):
+            return False
+        self._starting.remove(area.index)
+        area.explainer.start_search(self._evidence, is_live=True)
+        return True
 
     async def complete_searches(self, workers: list[int], budget: Budget, round_index: int) -> None:
         """Run the searches of an attempt that is not live, on the present evidence. All `workers` make this call."""

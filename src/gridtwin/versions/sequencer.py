@@ -51,9 +51,10 @@ INITIAL_DURATION_S = 0.3
 MAX_OPEN_ATTEMPTS = 3
 FAILURE_BACKOFF_S = 0.25
 """Between generations once several in a row have committed nothing, as when the whole log is down."""
-BACKLOG_INTERVAL_S = 0.22
-"""Between attempts while searches are behind, since those get only the workers' idle time. Attempts that are over
-250 ms apart take more rounds."""
+BACKLOG_INTERVAL_S = 0.17
+BACKLOG_PAUSE_S = 0.05
+"""While searches are behind, an attempt counts as at least that long, and this pause follows it. Searches get only the
+workers' idle time, but attempts that are over 250 ms apart take more rounds."""
 BACKLOG_HOLD_S = 4.0
 LINK_CHECK_INTERVAL_S = 0.25
 STALL_TIMEOUT_S = 0.2
@@ -285,6 +286,8 @@ class Sequencer:
             await asyncio.sleep(max(settings.version_interval_ms / 1000, BACKLOG_INTERVAL_S * has_backlog))
             while not attempt.is_solved or len(self._attempts) >= MAX_OPEN_ATTEMPTS:
                 await self._wait_for_change()
+            if has_backlog:
+                await asyncio.sleep(BACKLOG_PAUSE_S)
 
     def _get_usual_duration_s(self) -> float:
         return statistics.median(self._attempt_durations_s) if self._attempt_durations_s else INITIAL_DURATION_S
