@@ -140,12 +140,13 @@ def test_an_opening_at_one_end_is_withheld_while_its_rejected_meter_shows_the_ea
 def test_a_refuted_opening_is_not_believed_when_the_readings_that_refuted_it_expire(system):
     estimator, (_, branch, _) = Estimator(system), find_leaf(create_case(system), [SensorKind.P_FLOW_MW])
     buses = get_end_buses(system.grid)[branch]
-    for step in range(12):
+    for step in range(24):
         case = create_case(system, step, time_s=0.5 * step)
         if step > 0:
             case.value[case.find_sensors(SensorKind.BREAKER, branch, 0)] = Position.OPEN
         if step > 8:
             remove_analog_readings(case, buses)
+            case.is_present[case.find_sensors(SensorKind.BREAKER, branch, 1)] = False
         state = estimate_after_operation(case, [(branch, 0)], 0.5 * step - 0.4 if step else 5, estimator)
         if step > 6:
             assert_no_wrong_position(case, state)
