@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from gridtwin.errors import InvalidInputError
+from gridtwin.estimation.local import estimate_frames
 from gridtwin.history.estimator import VERSION_OFFSETS_US, EstimatorCache, PastEstimate, Version, encode_areas
 from gridtwin.history.lag_variance import add_lag_variances
 from gridtwin.model.grid import get_end_buses
@@ -211,3 +212,13 @@ def test_an_old_base_must_cover_a_later_version(small_system, small_budget, age_
     assert (estimate.areas == []) == is_used
     if is_used:
         assert estimate.compute_state({}).branches["sigma"][BRANCH, 0] == pytest.approx(100 / np.sqrt(12), rel=0.05)
+
+
+def test_an_area_that_only_the_base_had_no_frame_for_is_estimated(small_system, monkeypatch):
+    monkeypatch.setattr("gridtwin.history.innovations.MAX_OPTIONAL_COST", 0)
+    case = create_case(small_system)
+    complete = case.estimate()
+    base = estimate_frames(small_system, [None, *case.get_frames()[1:]], case.as_of_us)
+    state = create_estimate(case, create_versions(case, base, complete, complete)).compute_state({})
+    assert (state.branches["label"] != Label.UNKNOWN).mean() > 0.98 * (complete.branches["label"] != 0).mean()
+    check_state(case, state)

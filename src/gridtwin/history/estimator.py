@@ -101,6 +101,7 @@ class PastEstimate:
         self._is_unseen = innovations.find_unseen_buses(surroundings)
         self._is_changed = innovations.find_changed_buses(surroundings.later)
         is_required = self._is_unseen if self._has_base else innovations.find_reporting_buses()
+        self._is_required = is_required = is_required | (self._base.state.energized["reason"] == Reason.NO_FRAME)
         self._excerpt = excerpt = Excerpt(system, innovations.select_buses(is_required, self._is_changed))
         self._solve_count = SOLVE_COUNT + SOLVES_PER_REQUIRED_BUS * int(is_required.sum())
         self.areas = excerpt.areas
@@ -141,7 +142,7 @@ class PastEstimate:
         estimate, has_failed = self._estimate_excerpt(earlier_frames, base, latest)
         state.buses[excerpt.buses], state.branches[excerpt.branches] = estimate.buses, estimate.branches
         is_newer = self._innovations.find_revised_buses(state)[excerpt.buses]
-        is_obsolete = (self._is_changed | self._is_unseen | (not self._has_base))[excerpt.buses]
+        is_obsolete = (self._is_changed | self._is_required | (not self._has_base))[excerpt.buses]
         masks = merge_states(excerpt.system, estimate, base, is_obsolete, is_newer, excerpt.is_edge | has_failed)
         is_revised[excerpt.buses] = masks[0]
         return excerpt.insert_state(state, estimate, *masks), is_revised
