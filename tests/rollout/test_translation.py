@@ -1,6 +1,7 @@
 """A stored reading reaches its own sensor in every model, or none."""
 
 import itertools
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -19,10 +20,14 @@ from gridtwin.protocol.batch import create_batches, encode_batch
 from gridtwin.protocol.gateway import ACKNOWLEDGEMENT
 from gridtwin.protocol.packing import BatchPacker
 from gridtwin.rollout.successor import build_successor
+from gridtwin.telemetry import messages
 from gridtwin.telemetry.columns import encode_columns
 from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.live_table import LiveTable
 from gridtwin.telemetry.overrides import Override, encode_override
+from gridtwin.telemetry.queries import TelemetryQueries
+from gridtwin.telemetry.scan import compute_digests, read_reading_page
+from gridtwin.telemetry.table import TelemetryTable
 from gridtwin.verification.model_plan import plan_changes
 from tests.history.test_scans import STREAM_IDS, Log
 from tests.telemetry.support import get_time_us
@@ -35,15 +40,20 @@ def get_position(time_s):
 def create_entry(system, time_s):
     """Return a run of readings from each point, as the gateway port stores it. A value is its sensor's key."""
     points = GatewayPoints(system)
-    catalog, messages, keys = points.catalog, [], list(points.gateway_keys.values())
+    catalog, batches, keys = points.catalog, [], list(points.gateway_keys.values())
     for key in keys:
         rows = catalog.get_points(key)
         values = np.where(points.is_breaker[rows], get_position(time_s), catalog.sensor_key[rows])
         times_us = get_time_us(time_s) - np.arange(5)[:, None]
         columns = np.broadcast_arrays(np.arange(len(values)), times_us, values)
         (batch,) = create_batches(*(column.ravel() for column in columns))
-        messages.append(encode_batch(batch, 0, get_time_us(time_s)))
-    payload, results = bytearray().join(messages), np.zeros(len(keys), RESULT_DTYPE)
+        batches.append(encode_batch(batch, 0, get_time_us(time_s)))
+    return store_batches(points, batches, keys, time_s)
+
+
+def store_batches(points, batches, keys, time_s):
+    catalog = points.catalog
+    payload, results = bytearray().join(batches), np.zeros(len(keys), RESULT_DTYPE)
     data, acknowledgements = np.frombuffer(payload, np.uint8), np.zeros(len(keys) * ACKNOWLEDGEMENT.size, np.uint8)
     tables = catalog.point_start, points.is_breaker, points.is_on_change
     validate_batches(data, np.array(keys, np.int32), *tables, get_time_us(time_s), results, acknowledgements)
@@ -126,3 +136,50 @@ async def test_a_table_that_starts_as_a_copy_has_the_frames_of_a_rebuilt_one(sys
             assert list(map(bytes, encode_columns(copied))) == list(map(bytes, encode_columns(rebuilt)))
     # Only the last change brings sensors back.
     assert copy_count == len(systems) - 2
+
+
+@pytest.mark.parametrize("limit", [1, 4, 1000])
+async def test_a_reading_that_a_moved_gateway_sends_again_counts_once(systems, limit):
+    system, time_us = systems[7], get_time_us(1)
+    layout = TableLayout(system)
+    catalog = layout.catalog
+    old_key, new_key = catalog.find_gateway_keys("probe")
+
+    def create_gateway_entry(key, offsets_us):
+        columns = np.broadcast_arrays(np.arange(3), time_us + np.array(offsets_us)[:, None], 0.5)
+        (batch,) = create_batches(*(column.ravel() for column in columns))
+        payload = store_batches(GatewayPoints(system), [encode_batch(batch, 0, get_time_us(2))], [key], 2)
+        return Entry(0, 0, time_us, time_us + 9, payload)
+
+    def create_queries(*entries):
+        async def call(shard, request, *_, **__):
+            if isinstance(request, messages.ReadingsRequest):
+                page, is_last_page = read_reading_page(layout, lambda *_: entries, request)
+                return messages.ReadingsResponse(page.tobytes(), is_last_page)
+            if isinstance(request, messages.DigestsRequest):
+                return compute_digests(layout, lambda *_: entries, request).tobytes()
+            return 0
+
+        return TelemetryQueries(system, SimpleNamespace(shard_count=system.partition.area_count, call=call))
+
+    queries = create_queries(create_gateway_entry(old_key, [0, 1, 2]), create_gateway_entry(new_key, [1, 2, 3]))
+    sensors = np.concatenate([catalog.sensor_key[catalog.get_points(key)] for key in (old_key, new_key)])
+    pages = [await queries.read_readings(sensors, time_us, time_us + 9, limit)]
+    while pages[-1].next_after:
+        pages.append(await queries.read_readings(sensors, time_us, time_us + 9, limit, pages[-1].next_after))
+    times_us = np.concatenate([page.readings["event_time_us"] for page in pages])
+    assert np.bincount(times_us - time_us).tolist() == [3] * 4
+    arguments = [new_key], time_us, time_us + 4, 2
+    expected = await create_queries(create_gateway_entry(old_key, [0, 1, 2, 3])).compute_digests(*arguments)
+    assert (await queries.compute_digests(*arguments)).tolist() == expected.tolist()
+
+
+def test_a_layout_of_some_areas_gives_the_same_frames(systems):
+    system, areas = systems[5], [1, 3]
+    columns = []
+    for layout in (TableLayout(system), TableLayout(system, areas)):
+        table = TelemetryTable(layout, areas, get_time_us(3))
+        for time_s in (1, 2, 3):
+            table.add_entry(layout.translator.translate_payload(create_entry(system, time_s)))
+        columns.append([bytes(column) for column in encode_columns(table.build_columns(areas, get_time_us(3)))])
+    assert columns[0] == columns[1]

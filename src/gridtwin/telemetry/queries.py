@@ -23,6 +23,7 @@ from gridtwin.telemetry import messages
 from gridtwin.telemetry.override_keys import convert_from_stored, convert_to_stored
 from gridtwin.telemetry.overrides import Override, validate_override
 from gridtwin.telemetry.pages import truncate_page
+from gridtwin.telemetry.resent import compute_checksum, find_resent_readings, has_moved_gateway
 
 SCAN_TIMEOUT_S = 600.0
 SCAN_HEDGE_DELAY_S = 20.0
@@ -81,6 +82,24 @@ class TelemetryQueries:
 
         `sensors` are keys, which may be those of retired sensors.
         """
+        page = await self._read_stored_page(sensors, start_us, end_us, limit, after)
+        if not has_moved_gateway(self.catalog, np.asarray(sensors, np.int64)):
+            return page
+        earlier = page.readings[:0]
+        if after is not None and start_us <= after[0] < end_us:
+            same_time = await self._read_stored_page(sensors, after[0], after[0] + 1, messages.MAX_PAGE_READING_COUNT)
+            earlier = same_time.readings[same_time.readings["sensor_index"] <= after[1]]
+        is_resent = find_resent_readings(self.catalog, np.concatenate([earlier, page.readings]))
+        return ReadingPage(page.readings[~is_resent[len(earlier) :]], page.next_after)
+
+    async def _read_stored_page(
+        self,
+        sensors: Sequence[int] | Int64Array,
+        start_us: int,
+        end_us: int,
+        limit: int,
+        after: tuple[int, int] | None = None,
+    ) -> ReadingPage:
         _validate_time_range(start_us, end_us)
         if not 1 <= limit <= messages.MAX_PAGE_READING_COUNT:
             raise InvalidInputError(f"{limit=} is invalid; expected 1 to {messages.MAX_PAGE_READING_COUNT}")
@@ -94,9 +113,10 @@ class TelemetryQueries:
         responses = await asyncio.gather(*calls)
         readings = np.frombuffer(b"".join(response.readings for response in responses), messages.STORED_READING_DTYPE)
         page, is_truncated = truncate_page(readings, limit)
-        if is_truncated or not all(response.is_last_page for response in responses):
-            return ReadingPage(page, (int(page["event_time_us"][-1]), int(page["sensor_index"][-1])))
-        return ReadingPage(page, None)
+        is_last_page = not is_truncated and all(response.is_last_page for response in responses)
+        return ReadingPage(
+            page, None if is_last_page else (int(page["event_time_us"][-1]), int(page["sensor_index"][-1]))
+        )
 
     async def compute_digests(
         self, gateways: Sequence[int] | Int64Array, start_us: int, end_us: int, interval_us: int
@@ -121,6 +141,7 @@ class TelemetryQueries:
                 f"{len(rows)} gateways times {interval_count} intervals exceed {messages.MAX_DIGEST_COUNT} digests"
             )
         digests = np.zeros((len(ids), interval_count), messages.DIGEST_DTYPE)
+        key_counts = np.zeros(digests.shape, np.int32)
 
         async def fill_rows(shard: int) -> None:
             is_in_shard = self._key_shard[distinct] == shard
@@ -131,9 +152,28 @@ class TelemetryQueries:
             shard_digests = np.frombuffer(data, messages.DIGEST_DTYPE).reshape(-1, interval_count)
             for name in ("count", "checksum"):
                 np.add.at(digests[name], key_rows[distinct[is_in_shard]], shard_digests[name])
+            np.add.at(key_counts, key_rows[distinct[is_in_shard]], shard_digests["count"] > 0)
 
         await asyncio.gather(*map(fill_rows, np.unique(self._key_shard[distinct]).tolist()))
+        for row, interval in np.argwhere(key_counts > 1).tolist():
+            first_us, keys = start_us + interval * interval_us, distinct[key_rows[distinct] == row]
+            resent = await self._read_resent_readings(keys.tolist(), first_us, min(first_us + interval_us, end_us))
+            digests["count"][row, interval] -= len(resent)
+            digests["checksum"][row, interval : interval + 1] -= compute_checksum(self.catalog, resent)
         return digests[rows]
+
+    async def _read_resent_readings(self, gateway_keys: list[int], start_us: int, end_us: int) -> RecordArray:
+        sensors = np.concatenate(
+            [self.catalog.sensor_key[self.catalog.get_points(key)] for key in gateway_keys]
+        ).tolist()
+        resent, recent, after = [], np.zeros(0, messages.STORED_READING_DTYPE), None
+        while True:
+            page = await self._read_stored_page(sensors, start_us, end_us, messages.MAX_PAGE_READING_COUNT, after)
+            readings = np.concatenate([recent, page.readings])
+            resent.append(page.readings[find_resent_readings(self.catalog, readings)[len(recent) :]])
+            if (after := page.next_after) is None:
+                return np.concatenate(resent)
+            recent = readings[readings["event_time_us"] == after[0]]
 
     async def list_gateway_health(self) -> list[GatewayHealth]:
         """Return a record for each gateway, in index order."""

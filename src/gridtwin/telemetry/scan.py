@@ -179,7 +179,7 @@ def _select_readings(
 
 
 @compile_kernel
-def _mix_bits(bits: np.uint64) -> np.uint64:
+def mix_bits(bits: np.uint64) -> np.uint64:
     """The finalizer of SplitMix64, a bijection."""
     bits = (bits ^ (bits >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
     bits = (bits ^ (bits >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
@@ -209,14 +209,14 @@ def _add_digests(
         row = gateway_row[header["gateway_index"]] if header["gateway_index"] < len(gateway_row) else -1
         if row < 0:
             continue
-        gateway_bits = _mix_bits(np.uint64(row + 1))
+        gateway_bits = mix_bits(np.uint64(row + 1))
         count = 0
         for reading in scratch[: decode_readings(payload, start, scratch)]:
             time_us = header["base_time_us"] + (reading["stamp"] >> 8)
             if start_us <= time_us < end_us:
                 value_bits = np.uint64(np.float32(reading["value"]).view(np.uint32))
                 content = np.uint64(reading["wire_index"]) << np.uint64(32) | value_bits
-                checksums[count], times_us[count] = _mix_bits(_mix_bits(np.uint64(time_us)) ^ content), time_us
+                checksums[count], times_us[count] = mix_bits(mix_bits(np.uint64(time_us)) ^ content), time_us
                 count += 1
         for index in range(count):
             if index + PREFETCH_DISTANCE < count:
