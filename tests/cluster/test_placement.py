@@ -80,7 +80,8 @@ def test_spellings_of_one_failure_domain_count_once(spelling):
 
 
 def test_a_failed_host_takes_one_worker_and_leaves_its_shards_to_different_hosts():
-    layout = Layout(shard_count=6, result_shard_count=1, metadata="etcd")
+    layout = choose_multi_host_layout(38_000, 9)
+    assert layout.shard_count == 6
     nodes = place_nodes(layout, [f"host-{index}" for index in range(9)])
     assert len({node.host for node in nodes if node.role == "worker"}) == layout.worker_count
     shard_hosts = [{node.host for node in nodes if node.shard == shard} for shard in range(6)]

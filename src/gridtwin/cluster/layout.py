@@ -11,6 +11,8 @@ from gridtwin.runtime.config_file import MAX_NODE_COUNT
 ETCD_MEMBER_COUNT = 3
 FULL_SIZE_BUS_COUNT = 38_000
 FULL_SIZE_CORE_COUNT = 16
+MULTI_HOST_SHARD_FACTOR = 1.5
+"""TLS and a real network fill a log node's core sooner, and two replicas must carry the gateways of three."""
 
 
 class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -67,5 +69,8 @@ def choose_multi_host_layout(bus_count: int, host_count: int) -> Layout:
     other_count = layout.sequencer_count + layout.api_count + layout.history_count + layout.whatif_count
     free_host_count = max(0, host_count - layout.worker_count - other_count - ETCD_MEMBER_COUNT)
     spare_count = free_host_count // 10
-    shard_count = max(scaled.shard_count, (free_host_count - spare_count) // REPLICA_COUNT - layout.result_shard_count)
+    min_shard_count = max(
+        scaled.shard_count, min(int(MULTI_HOST_SHARD_FACTOR * scaled.shard_count), 2 * host_count // REPLICA_COUNT)
+    )
+    shard_count = max(min_shard_count, (free_host_count - spare_count) // REPLICA_COUNT - layout.result_shard_count)
     return msgspec.structs.replace(layout, shard_count=shard_count, spare_count=spare_count)
