@@ -17,7 +17,7 @@ from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, KNOWN_CHANGE, Explanation, Hypothesis, Kind
 from gridtwin.estimation.explanations.model_errors import close_outer_loops, score_model_levels
 from gridtwin.estimation.explanations.openings import bound_openings
-from gridtwin.estimation.explanations.protection import measure_protection_variances
+from gridtwin.estimation.explanations.protection import find_hidden_openings, measure_protection_variances
 from gridtwin.estimation.explanations.rivals import divide_rivals, measure_rival_variances
 from gridtwin.estimation.explanations.score import Analysis, Assumptions
 from gridtwin.estimation.explanations.search import Search, Steps
@@ -198,6 +198,7 @@ def _select_reports(
     hypotheses, region, layout = search.hypotheses, search.scorer.region, search.scorer.region.layout
     reports = hypotheses.get_trusted_reports(shared).copy()
     reports[[item.subject for item in shared if item.kind == Kind.POSITION]] = UNREPORTED
+    reports[find_hidden_openings(search)] = UNREPORTED
     if any(item.kind == Kind.CHANGE for item in disturbances):
         # A false operation makes the readings that contradict it look obsolete.
         reports[hypotheses.changes.find_unconfirmed_operations() // 2] = UNREPORTED

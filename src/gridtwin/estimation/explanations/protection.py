@@ -9,7 +9,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, FloatArray
+from gridtwin.arrays import BoolArray, FloatArray, Int64Array
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.score import MIN_REDUNDANCY, Analysis
 from gridtwin.estimation.explanations.search import Search, Steps
@@ -58,6 +58,34 @@ def measure_protection_variances(
         analysis.weights[injections, 1] == 0
     )
     return variances
+
+
+def find_hidden_openings(search: Search) -> Int64Array:
+    """Return the branches that may have tripped unreported, since only their own equations determine their flows.
+
+    Such a flow is invented, and so are the injections that feed it. They then depart from their schedules by as much.
+    """
+    region, analysis = search.scorer.region, search.get_analysis(search.best)
+    has_stepped = search.scorer.evidence.readings["step_size"].any(axis=1)
+    if analysis is None or not has_stepped.any():
+        return np.zeros(0, np.int64)
+    links, count = slice(region.layout.link_start, region.layout.balance_start), region.branch_count
+    weights, flows = analysis.weights[links], analysis.fit.point[region.bus_count :][: 2 * count : 2, 0]
+    bounds = _bound_errors(weights, weights * analysis.residuals[links], analysis.variances[links])
+    is_read = analysis.weights[2 * region.bus_count :][: 2 * count, 0].reshape(-1, 2).any(axis=1)
+    branches = np.flatnonzero((bounds**2 > analysis.sensitivities[links]).all(axis=1) & weights.all(axis=1) & ~is_read)
+    if len(branches) == 0:
+        return branches
+    departures, variances = measure_departures(search, analysis)
+    limits = parameters.RIVAL_SIGMAS * np.sqrt(variances)
+    hop_counts = region.hop_counts[region.layout.end_bus[2 * branches[:, None] + np.arange(2)]]
+    excess = flows[branches, None, None] * np.array([[-1], [1]])
+    is_matching = (np.abs(departures - excess) < np.abs(excess) / 2 + limits) & (hop_counts <= 1) & (departures != 0)
+    is_evident = (is_matching & (departures * np.sign(excess) > np.maximum(limits, np.abs(excess) / 2))).any(
+        axis=(1, 2)
+    )
+    is_disturbed = hop_counts[:, 0, region.element_bus[has_stepped]].min(axis=1) <= parameters.HIDDEN_HOP_COUNT
+    return np.asarray(branches[is_matching.any(axis=2).all(axis=1) & is_evident & is_disturbed])
 
 
 def _find_reactive_events(search: Search) -> BoolArray:
