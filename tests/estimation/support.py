@@ -265,8 +265,8 @@ def get_reference_sigma(reference):
     return np.concatenate([reference.bus_sigma.ravel(), reference.branch_sigma.ravel()])
 
 
-def assert_matches_reference(state, reference, has_faults=False):
-    """With `has_faults`, the protection levels around them may double a few sigmas."""
+def assert_matches_reference(state, reference, has_protection=False):
+    """With `has_protection`, the protection levels around faults may double a few sigmas."""
     sigma, floor = get_reference_sigma(reference), get_sigma_floor(state)
     difference = subtract_values(state, reference.bus_value, reference.branch_value)
     assert reference.is_converged
@@ -275,7 +275,7 @@ def assert_matches_reference(state, reference, has_faults=False):
     assert distance < 0.1
     excess = (flatten_state(state, "sigma") - sigma) / np.maximum(sigma, 10 * floor)
     assert np.nanmin(excess) > -0.1
-    assert np.mean(excess > 1) < 0.06 if has_faults else np.nanmax(excess) < 0.1
+    assert np.mean(excess > 1) < 0.06 if has_protection else np.nanmax(excess) < 0.1
 
 
 def assert_power_balances(system, state):

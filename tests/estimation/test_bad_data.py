@@ -43,7 +43,7 @@ def find_flow_sensors(case, is_tie=False, count=1):
     ],
 )
 def test_errors_that_all_redundant_sensors_share_are_rejected_with_their_reason(
-    system, is_tie, gain, bias_mw, expected_reason
+    system, is_tie, gain, bias_mw, expected_reason, has_protection
 ):
     case = create_case(system)
     sensors = find_flow_sensors(case, is_tie, 5)
@@ -55,7 +55,7 @@ def test_errors_that_all_redundant_sensors_share_are_rejected_with_their_reason(
     assert (values["label"] == Label.INFERRED).all()
     assert (values["reason"] == Reason.SENSOR_REJECTED).all()
     case.is_present[sensors] = False
-    assert_matches_reference(state, case.estimate_reference(), has_faults=True)
+    assert_matches_reference(state, case.estimate_reference(), has_protection)
 
 
 def test_gross_errors_in_one_percent_of_the_quantities_are_removed(system):

@@ -63,7 +63,7 @@ def test_reported_open_ends_match_the_reference(system, is_tie, sides):
 
 @pytest.mark.parametrize("is_tie", [False, True])
 @pytest.mark.parametrize("position", [None, Position.INTERMEDIATE, Position.OPEN])
-def test_flows_show_that_several_branches_are_closed(system, is_tie, position):
+def test_flows_show_that_several_branches_are_closed(system, is_tie, position, has_protection):
     branches = find_meshed_branches(system, is_tie, 4)
     case = create_case(system)
     set_reports(case, branches, position)
@@ -74,7 +74,7 @@ def test_flows_show_that_several_branches_are_closed(system, is_tie, position):
     assert (breakers["flags"] == (ValueFlag.CONFLICT if position == Position.OPEN else 0)).all()
     expected_reasons = [RejectionReason.CONTRADICTED_BY_FLOWS] * 8 if position == Position.OPEN else []
     assert state.rejections["reason"].tolist() == expected_reasons
-    assert_matches_reference(state, case.estimate_reference(), has_faults=position == Position.OPEN)
+    assert_matches_reference(state, case.estimate_reference(), has_protection and position == Position.OPEN)
 
 
 @pytest.mark.parametrize("is_live", [False, True])

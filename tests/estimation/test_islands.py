@@ -147,7 +147,7 @@ def test_a_bus_without_readings_is_de_energized_only_behind_an_open_breaker(has_
     assert state.buses["label"][bus, 0] == expected_label
 
 
-def test_a_voltage_sensor_that_reads_zero_does_not_de_energize_a_loaded_bus():
+def test_a_voltage_sensor_that_reads_zero_does_not_de_energize_a_loaded_bus(has_protection):
     case = create_case(create_system(300, 4))
     bus, _, _ = find_leaf(case, [SensorKind.P_FLOW_MW])
     sensors = case.find_sensors(SensorKind.VOLTAGE_PU, bus)
@@ -156,7 +156,7 @@ def test_a_voltage_sensor_that_reads_zero_does_not_de_energize_a_loaded_bus():
     assert state.energized["value"].all()
     assert state.rejections["sensor_index"].tolist() == sensors.tolist()
     case.is_present[sensors] = False
-    assert_matches_reference(state, case.estimate_reference(), has_faults=True)
+    assert_matches_reference(state, case.estimate_reference(), has_protection)
 
 
 def test_a_stuck_voltage_sensor_does_not_energize_a_disconnected_load():
