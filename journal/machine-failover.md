@@ -53,7 +53,7 @@ Three machines hold replicas of two shards of readings. Only the last two rows c
 | Starting an attempt before the term is won | Not built. Workers would reject the true leader if the standby then lost. |
 | Fewer discarded attempts on slow machines | It trades a gap for a version that mixes moments |
 
-## The final runs
+## The end of the first round
 
 At `58b4f26`, with each attempt logged. The partitions are the last row above, which deferred all work, not only searches, at intervals up to 500 ms.
 
@@ -69,6 +69,38 @@ At `58b4f26`, with each attempt logged. The partitions are the last row above, w
 The target is not met. In the worst case, acknowledgements took over a second at p99, two attempts were discarded for late gateways, and eight
 versions missed the coverage target, most of them while the restarted replicas caught up. The two remaining replicas of those shards were probably
 short of CPU; that was not sampled, and more shards were not tried. Two history nodes never kept up with one query a second.
+
+## The second round
+
+The same nine machines, with ten 4-core machines for the gateways. Each attempt, commit and receipt was put on one timeline. Most gaps over 1 s were
+not the failover itself. Development runs lasted 90 s and had two partitions, a pause and two power losses (seed 301).
+
+| Run | Longest gap, ms | Discarded attempts | Versions | Freshness p99, ms |
+|---|---|---|---|---|
+| `3f95cfc`, four shards | 2,674 | 10 | 237 | 3,294 |
+| `b95fe50`: items 1 to 5, six shards, and searches in idle time. They were not measured one by one. | 1,127 | 0 | 399 | 1,170 |
+
+1. **The lag controller discarded its own probes.** After its hold time the extra lag fell to 0, although these machines always needed 100 ms. That attempt and
+   the one already running were discarded: gaps of 1.3, 1.5 and 1.9 s, none at a fault. Replicas now report the arrival delay, and the lag falls to that.
+   Small steps were rejected on paper (17 s to shed 1.15 s), and so was the gateways' lead over the as-of time, which slow flushes keep near 0.
+2. **The old leader took the term back.** After its partition it heard the workers seconds before the new leader, saw no commit during those discarded attempts, and
+   started a term on connections that then timed out one by one: 2.6 s. A leader that found its term ended by a read could also take it back at once.
+3. **Log nodes had no slack.** Their event loops were 60 to 85% busy before any fault, and shards 0 and 3 had the same three machines, so two machines took all of a lost one's
+   gateways. Six shards, of which no two share more than one machine, cost 2 cores and 3 GiB more.
+4. **The suspicion timeout** now follows the heartbeats, and was 180 to 260 ms. That made one lost packet a failure: a healthy worker was found silent four times in 130 s,
+   and a sampler showed no stall in its process. Heartbeats now alternate between two connections, and the kernel may retransmit after 50 ms. The next runs had no such case.
+5. **The first attempt** asked the dead machine for frames first, every worker wrote keyframes, and a new leader stored its predecessor's manifest only when it committed (140 ms).
+
+Scheduling classes were tried on four 8-core machines, each saturated by a quarter of the storm, two runs each. The machines differed more than the policies.
+
+| Policy | Attempt p50, ms | History p95, s |
+|---|---|---|
+| Niceness, as it is | 177, 123 | 4.7, 2.3 |
+| `SCHED_IDLE` for the background roles | 168, 151 | 23, 15 |
+| Time slices of 0.3 to 1 ms for the live roles | 167, 185 | 3.9, 1.9 |
+| Both | 84, 176 | 1.5, 25 |
+
+docs/scaling.md has the final runs.
 
 ## The soak
 
@@ -89,9 +121,10 @@ Freshness p99 was 2,279, 1,501, 1,625 and 2,372 ms in the first four periods of 
 - **The experiment failed after 45 minutes.** SeaweedFS reclaims one volume in 10 s, less than was deleted. Its disk was full for 75 s in minute 37, and
   for most of the time from minute 45, when it also refused deletions. The log's disks filled, and it refused readings and results, as designed.
   Give such a server several times the retained size.
-- **Not fixed:** one failed deletion in the archive ends the whole pass of expiry, so local segments past the retention time stay too. And in those
-  last minutes the history nodes grew from 1.4 to 2.7 GiB and the workers by half, for an unknown reason.
-- The read-back covers the last half of the retention time and found no reading, so this run says nothing about P1 and P2, although the checker lists them.
+- **One failed deletion** in the archive ended the whole pass of expiry, so local segments past the retention time stayed too. It now holds up no other segment.
+- **Memory grew on the full disks**: history nodes from 1.4 to 2.7 GiB, and workers by half. A failed hedged call kept its last error in a local, and the error's traceback
+  kept every caller's arrays until a collection, which is triggered by object counts. Tests show that cycle and its removal; the soak was not repeated.
+- The read-back covers the last half of the retention time and found no reading, so this run says nothing about P1 and P2, although the checker listed them. It no longer does.
   Past states had 16 false values, some of them before minute 45.
 - The inspector had not finished its checks 5 minutes after the run, when the machines were released. So live values, coverage and P11 are
   unchecked, and the gaps are the clients'. Of those, 41 in the first 45 minutes exceeded 1 s.

@@ -99,6 +99,35 @@ node at low priority until it is ready, which an unprivileged process cannot und
 History queries fail in this scenario for a reason of their own. Their times are spread over all earlier models, so most need a new estimator: estimates took 1.1
 to 5.5 s, and frames 0.8 to 8 s. The control run with the same failure and no changes had a freshness p99 of 1,060 ms, against 3.0 s here.
 
+### The second round
+
+The guess was that preparation needed far less CPU. It takes about 20 core-seconds for the whole cluster, and most of the 24 s was waiting.
+
+| Cause | Change |
+|---|---|
+| A worker prepared three workers' areas, 10 ms for each attempt | Its own first, in a tenth of the elapsed time; the neighbours' after the activation |
+| Each log node built the layout of all shards | Its own shard's |
+| During a preparation every node read the head ten times a second, and etcd took 1.3 cores | The command tells the nodes of the activation |
+| `malloc_trim` after a release blocked a worker for 100 ms. The workers did that in turn, which gave an attempt of 920 ms. | Areas are freed in slices, and their large arrays are mapped where glibc allows; the trim then takes 30 to 55 ms |
+| The unsynced copy was written back at once, which delayed small syncs by 15 to 41 ms | Each 4 MiB is synced: 2 to 16 ms |
+| A failure during an activation was followed by the activation again: a gap of 1,534 ms | The first version after a failure keeps the old model |
+| The successor hashed and sorted all 1.4 million identities | Only those that changed their position |
+
+Not built: keeping the `Area` objects that a change leaves equal. They hold row numbers of the whole grid in a dozen helpers, and building one takes 4 ms.
+
+| Run | Changes in the traffic | Longest change, s | Longest gap, ms |
+|---|---|---|---|
+| One 32-core machine, with the first and last rows only (`3c5f29d`) | 6 | 34 | 6,330 |
+| Nine machines, also the synced copy (`4fbc061`), two failures | 9 | 22 | 1,569 |
+| Nine machines, everything (`241790b`), two failures | 10 | | 17,619 |
+| The same, ten minutes of estimator commits later, one failure | 10 | 23 | 732 |
+
+On the one machine the hypervisor withheld 3 to 7 cores, attempts took 260 ms before the first change, the simulator was 3 s late, and the disk once stalled for 3 s.
+In the third run the versions came on time, but routine searches crowded out the others, and most versions missed the coverage target.
+
+The probe gateway showed a bug under load: a batch that was stored but not acknowledged before its gateway moved was sent again to the new shard, and then returned twice.
+Queries now drop such copies, and recompute a checksum's interval if two keys have readings in it.
+
 ## Memory with many models
 
 With 100 stored models, memory after a restart is 1% higher and the restart takes the same 4.2 s. Without a restart it was 24% higher, and 9% after 25
