@@ -45,7 +45,8 @@ The inspector checked all 421 and 549 versions.
 Energization was exempt only where the readings determined the bus's voltage. An unmetered leaf behind two statuses that stick at
 `closed` therefore failed, although no reading changes when it trips and the same statuses exempt the breakers. The estimator could
 have passed only by never showing the energization of such a bus. Fresh closed statuses on a path to a live bus now determine it too;
-the conditions of a corrupt reading nearby and of no contradiction are unchanged. This makes the checker laxer.
+the conditions of a corrupt reading nearby and of no contradiction are unchanged. This makes the checker laxer. An independent review
+found that it also exempted a bus whose own voltmeter read 0.2 to 0.45 pu, so statuses count only where the voltage is undetermined.
 
 The test for invented values used the true grid's zero injections. Where a load is missing from the model and no reading checks that
 bus's balance, the same readings could have come from the model's grid, where coverage demands the values. No estimator passes both,

@@ -167,7 +167,8 @@ def test_false_outage_is_exempt_only_behind_an_uncontradicted_status(field, is_s
 
 
 @pytest.mark.parametrize(
-    ("evidence", "is_exempt"), [("stuck", True), ("missing", False), ("open", False), ("measured", False)]
+    ("evidence", "is_exempt"),
+    [("stuck", True), ("missing", False), ("open", False), ("measured", False), ("induced", False)],
 )
 def test_dead_bus_shown_live_is_exempt_only_behind_uncontradicted_closed_statuses(field, evidence, is_exempt):
     state, sensors, breakers = field.create_state(), field.system.sensors, field.system.breakers
@@ -181,6 +182,8 @@ def test_dead_bus_shown_live_is_exempt_only_behind_uncontradicted_closed_statuse
         field.value[field.find_sensors(SensorKind.VOLTAGE_PU, field.leaf)] = 0.0
     else:
         field.remove_readings_of_leaf()
+    if evidence == "induced":
+        field.corrupt(field.find_sensors(SensorKind.VOLTAGE_PU, field.leaf), 0.3)
     field.corrupt(is_status, Position.OPEN if evidence == "open" else Position.CLOSED)
     field.is_present[is_status] = evidence != "missing"
     findings = check_display(field, state, 5.1)
