@@ -67,5 +67,13 @@ when its attempt ends, and starts up to three searches before it loads frames. N
 
 ## What remains
 
-All 300 areas of `field_storm` need a search about twice a second, and 8 workers have time for about a quarter of that. A pocket
-smaller than the region, and one search for the areas that share a fault, are untried.
+These are replays of seed 2 with `--interval-ms 220` and 0.6 steps per ms, which is more idle time than a worker of the storm has.
+
+| | Workers, seconds | Searches for each area and second | Unknown | Longest false value |
+|---|---|---|---|---|
+| `field_activsg10k` | 4, 16 | 2.0 | 3.2% | 1.24 s |
+| `field_pegase` | 4, 16 | 1.7 | 7.9% | 1.55 s |
+| `field_storm` | 8, 10 | 0.45 | 24% | 1.49 s |
+
+`field_storm` still gets about a quarter of the searches that it needs, and alignment takes half of their time. A pocket smaller
+than the region, and one search for the areas that share a fault, are untried.
