@@ -70,6 +70,8 @@ The final form, on 260 instances that had not been run before, with everything e
 - **A trip that nothing measures.** With stuck statuses between two unmetered buses, the angles across the open line gave it 2,300 MW, without any
   residual. Its ends' injections were then that far from their schedules, which now frees the branch. That fixed the two instances from which it was
   derived, and 1 of 7 wrong breakers among 150 new instances rich in stuck statuses. The doubt ends 13 s after the last step nearby.
+  Also doubting, near a fault, every such branch whose flow is too uncertain to confirm its breakers took those 150 from 6 wrong breakers to 3, and
+  from 10 to 13 instances under a coverage of 0.95. It costs 18% more CPU; including the branches with a precise flow of 0 cost 33% and fixed no more of them.
 - **A swap is one fault.** Two readings of a gateway that each step to the other's value cost 26 together. At 50 they had lost to one impedance or
   to the gateway's failure. Of 86 instances with a swap and a second fault at 5 sensors per bus, those under a coverage of 0.95 went from 21 to 15, and
   the rejected good sensors from 0.63 to 0.33%. Among 160 unrestricted instances, only two with a swap changed.

@@ -95,6 +95,7 @@ def test_the_sigmas_near_a_bad_sensor_cover_a_second_fault_that_nothing_checks(s
         pytest.param(285, id="a reversed reading that only older ones check"),
         pytest.param(670, id="swapped sensors that keep their bus's balance"),
         pytest.param(17227, id="a trip with stuck statuses between unmetered buses"),
+        pytest.param(17788, id="a trip with stuck statuses whose flow is too uncertain to show it"),
     ],
 )
 async def test_a_fault_that_begins_with_a_step_and_leaves_no_residual_gives_no_false_value(seed):

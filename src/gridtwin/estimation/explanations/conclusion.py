@@ -198,7 +198,7 @@ def _select_reports(
     hypotheses, region, layout = search.hypotheses, search.scorer.region, search.scorer.region.layout
     reports = hypotheses.get_trusted_reports(shared).copy()
     reports[[item.subject for item in shared if item.kind == Kind.POSITION]] = UNREPORTED
-    reports[find_hidden_openings(search)] = UNREPORTED
+    reports[find_hidden_openings(search, is_near)] = UNREPORTED
     if any(item.kind == Kind.CHANGE for item in disturbances):
         # A false operation makes the readings that contradict it look obsolete.
         reports[hypotheses.changes.find_unconfirmed_operations() // 2] = UNREPORTED

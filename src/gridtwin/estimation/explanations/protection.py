@@ -60,10 +60,11 @@ def measure_protection_variances(
     return variances
 
 
-def find_hidden_openings(search: Search) -> Int64Array:
+def find_hidden_openings(search: Search, is_near: BoolArray) -> Int64Array:
     """Return the branches that may have tripped unreported, since only their own equations determine their flows.
 
     Such a flow is invented, and so are the injections that feed it. They then depart from their schedules by as much.
+    At the buses with `is_near`, it suffices that the flow is too uncertain to confirm its breakers.
     """
     region, analysis = search.scorer.region, search.get_analysis(search.best)
     has_stepped = search.scorer.evidence.readings["step_size"].any(axis=1)
@@ -84,8 +85,14 @@ def find_hidden_openings(search: Search) -> Int64Array:
     is_evident = (is_matching & (departures * np.sign(excess) > np.maximum(limits, np.abs(excess) / 2))).any(
         axis=(1, 2)
     )
-    is_disturbed = hop_counts[:, 0, region.element_bus[has_stepped]].min(axis=1) <= parameters.HIDDEN_HOP_COUNT
-    return np.asarray(branches[is_matching.any(axis=2).all(axis=1) & is_evident & is_disturbed])
+    step_hop_counts = hop_counts[:, :, region.element_bus[has_stepped]].min(axis=(1, 2))
+    is_invented = is_matching.any(axis=2).all(axis=1) & is_evident & (step_hop_counts <= parameters.HIDDEN_HOP_COUNT)
+    flow_variances = analysis.variances[2 * (region.bus_count + branches), 0]
+    noise_variances = (search.scorer.tolerances[branches] / parameters.EQUATION_TOLERANCE_RATIO) ** 2
+    is_unconfirmed = flows[branches] ** 2 < parameters.SENSOR_COST * flow_variances
+    is_unconfirmed &= flow_variances > parameters.SENSOR_COST * noise_variances
+    is_unconfirmed &= _find_near_branches(search, is_near)[branches] & (step_hop_counts <= parameters.CLUSTER_HOP_COUNT)
+    return np.asarray(branches[is_invented | is_unconfirmed])
 
 
 def _find_reactive_events(search: Search) -> BoolArray:
