@@ -43,7 +43,32 @@ On 396 new instances the coverage misses fell from 56 to 50; false values went f
 
 ## Results
 
-See the known failures below.
+Instances of `python -m benchmarks.replay.instances` whose first fault is a trip, a wrong status, a failed gateway, an outage or an
+island. Seeds from 10,000 ran on case30, case33bw, case118zh, case94pi, case74ds, case24_ieee_rts, synthetic80 and synthetic160. The
+later commit also has other work on the estimator, so not all of the gain is due to this decision.
+
+| Seeds | Commit | Instances | False value | Wrong breaker | Wrong energization | Past state | Coverage miss | Mean coverage |
+|---|---|---|---|---|---|---|---|---|
+| 0 to 1,139 and 10,000 to 10,759, used in development | 8e8d763 | 800 | 35 | 10 | 3 | 24 | 153 | 0.970 |
+| The same | f44cf2e | 800 | 16 | 5 | 2 | 6 | 87 | 0.978 |
+| 5,000 to 5,599 and 14,000 to 14,399, unseen | 9478567 | 419 | 11 | 6 | 3 | 1 | 56 | 0.977 |
+
+**On unseen seeds the share of wrong breakers is 1.4%, against 1.3% before.** The classes that were diagnosed are gone, and others of
+the same total size remain: four of the six have a gateway that freezes with noise, and two have two stuck ends and a second fault.
+On average 3.4% of the breakers are unknown. Of 21 outages without a second fault, 7 miss the coverage limit, against 9 before. Their
+mean fell from 0.951 to 0.940, because one sample, 0.4 s after a trip, has 0.454.
+
+The longest wrong breaker and wrong energization in `python -m benchmarks.replay.scenario`, in seconds:
+
+| Scenario, seed | Before `cuts.py` | At 8710fea or later |
+|---|---|---|
+| `field_radial`, 1 | 6.2, 3.6 | 1.8, 1.9 |
+| `field_radial`, 2 | 14.0, 9.5 | 3.8, 3.8 |
+| `field_radial`, 4 | 14.1, 8.3 | 6.4, 9.1 |
+| `field_small`, 1 | | 1.0, 2.4 |
+| `field_activsg10k`, 1 | | 9.6, 3.4 |
+| `field_pegase`, 1 | | 5.8, 2.8 |
+| `bad_telemetry`, 1, first 25 s | | 2.1, 0 |
 
 ## What failed
 
@@ -58,14 +83,21 @@ See the known failures below.
   dropped, and its one uncheckable report was believed. A refutation is kept only for a gateway that is not distrusted.
 - **Removing the far end's CLOSED** disabled an older rule that required that report, and a falsely opened feeder was shown as open.
   No random instance found it: the checker exempts an error that leaves no residual. A test that was written for another purpose did.
+- **Subtracting one median from a region's angle variances** left rounding errors as the effect of an opening, because each connected
+  part has its own mean, which only damping fixes.
+- **A rejected meter** confirmed a false opening for 6 s in `field_small`: the search preferred a meter that fails at the moment of the report.
 - **Blaming a gateway without any sign of failure** for a wrong connection in the model showed its closed breaker as open for a whole
   run. Such a branch now keeps both positions. Its flows can still be false.
 
 ## Known failures
 
 - A gateway that freezes and keeps its noise, or whose scans take 10 s, across a trip that no other gateway measures.
+  In `field_activsg10k` one of three parallel circuits trips behind such a gateway. An impedance error on the next branch fits, and the
+  true explanation costs 172 more. Nothing yet uses the fact that this impedance fitted before.
+- Two stuck ends on a branch without flow sensors. If its inferred flow ends, that could be doubted like a measured one, but is not.
 - A false opening inside a de-energized region, where no reading can contradict it. The checker exempts most of these, but not when
   an unrelated reading within four branches is off by 6 sigma.
 - A restoration under slow scans has a low coverage, because every reading from before the closing is obsolete.
+- An area can lose its bounded branches for one conclusion, for about 0.3 s; the cause is not known. Seed 65 has 0.861 in such a version.
 - A tie is not bounded if one area's region lacks the loop through it. The sigmas of an area that cannot bound a neighbour's
   branch do not cover its opening.
