@@ -175,6 +175,8 @@ CHANGE_PROFILES = (
     ),
 )
 """Fitted. The first concerns only readings that cannot have shown the change, so every explanation contains it."""
+EXPLAINED_STEP_SHARE = 0.15
+"""Derived: the profiles count this share of a step that an event explains, so that six sigmas cover a wrong event."""
 COMPARABLE_RATIO = 0.15
 """Fitted: a step divides among a bus's branches, so one of this share may have the same cause."""
 CROSS_COUPLING = 0.4

@@ -116,6 +116,8 @@ class Aligner:
         oldest_us = readings["confirmed_age_us"][np.isfinite(readings["variance"])].max(initial=0)
         ages_us = region_steps["end_age_us"], evidence.ends["change_age_us"]
         if oldest_us <= max(min(column.min(initial=NO_AGE_US) for column in ages_us), MAX_PROMPT_AGE_US):
+            if self._network is not None and self._network.bus_count == region.bus_count:
+                self._mark_opened_lines(evidence, as_of_us)
             return None
         shifts = np.zeros(area_evidence[region.own.area].readings.shape, SHIFT_DTYPE)
         return self._align_evidence(region, evidence, region_steps, shifts, as_of_us, int(oldest_us))
@@ -149,6 +151,7 @@ class Aligner:
         fit = EventFit(model, rows, steps, as_of_us)
         yield from fit.run(operations, self._memory)
         self._memory = fit.create_memory()
+        self._mark_opened_lines(evidence, as_of_us)
 
         table, results = np.zeros(readings.shape, SHIFT_DTYPE), rows.reshape(-1, 2)
         table["shift"][model.elements], table["shift_variance"][model.elements] = results["shift"], results["variance"]
@@ -171,6 +174,12 @@ class Aligner:
             shifts, bool(rows["variance"].any()), frozenset(region.bus_area[region.element_bus[surprised]].tolist())
         )
 
+    def _mark_opened_lines(self, evidence: Evidence, as_of_us: int) -> None:
+        """Without flow sensors, a line with stuck statuses leaves no residual, but its opening leaves steps."""
+        recent = (event for event in self._memory.events if as_of_us - event.time_us < STEP_MEMORY_US)
+        if self._network is not None and (lines := [line for event in recent for line in event.lines]):
+            evidence.ends["may_have_opened"][self._network.branch_ends[lines]] = True
+
     @staticmethod
     def _find_live_part(
         network: Surroundings, evidence: Evidence, steps: RecordArray, operations: list[Operation]
@@ -178,15 +187,15 @@ class Aligner:
         """Return the closed branches, and the nodes that have been energized throughout, as far as readings show."""
         is_closed = np.ones(len(network.end_node), np.bool_)
         is_closed[: len(network.branch_ends)] = (evidence.ends["report"][network.branch_ends] != OPEN).all(axis=1)
-        is_steady = is_closed.copy()
-        is_steady[[branch for operation in operations for branch in operation.branches]] = False
+        is_operated = np.zeros_like(is_closed)
+        is_operated[[branch for operation in operations for branch in operation.branches]] = True
         voltages, is_dead = evidence.readings[: network.bus_count, 1], np.zeros(network.node_count, np.bool_)
         is_dead[: len(voltages)] = (
             (voltages["value"] < MIN_VOLTAGE_PU) & np.isfinite(voltages["variance"]) & ~voltages["is_zero"]
         )
         is_collapse = (steps["row"] < 2 * len(voltages)) & (np.abs(steps["change"]) > parameters.COLLAPSE_PU)
         is_dead[steps["row"][is_collapse & ~steps["is_suspect"]] // 2] = True
-        return is_closed, network.find_supplied_nodes(is_steady, is_dead)
+        return is_closed, network.find_supplied_nodes(is_closed & ~is_operated, is_dead, is_operated)
 
     def _update_operations(self, network: Surroundings, evidence: Evidence, as_of_us: int) -> list[Operation]:
         """Add the reported operations to those that frames no longer show, and return all in simultaneous groups."""

@@ -28,6 +28,8 @@ class Candidates(NamedTuple):
     """PATTERN_DTYPE, one row for each candidate."""
     sizes: FloatArray
     prior_costs: FloatArray
+    lines: Int64Array
+    """The line that each would open without a report; -1 for other events."""
 
 
 class Operation(NamedTuple):
@@ -66,6 +68,8 @@ class Event:
     checked_us: int
     row: int
     """That of its largest effect."""
+    lines: tuple[int, ...] = ()
+    """Those that it has probably opened, although their statuses have not changed."""
     branches: tuple[int, ...] = ()
     """Those of its reported operation."""
     since_us: int = 0
@@ -129,7 +133,7 @@ class EventFit:
         known_count = len(self.events)
         for operation in (item for item in operations if not item.is_among(self.events)):
             patterns = self._model.combine_branches(operation.branches, operation.sizes)
-            candidates = Candidates(patterns, np.ones(1), np.array([-parameters.OPERATION_GAIN]))
+            candidates = Candidates(patterns, np.ones(1), np.array([-parameters.OPERATION_GAIN]), np.array([-1]))
             event = self._fit_event(candidates, operation.window_us, -1, operation.since_us)
             self._add_event(replace(event, branches=operation.branches, since_us=operation.since_us))
             yield
@@ -216,7 +220,9 @@ class EventFit:
         effects = np.sqrt(np.einsum("ij,ij->i", *[effects.reshape(model.patterns.shape)] * 2))
         selected = np.flatnonzero(effects >= parameters.MIN_EFFECT_SHARE * effects.max())
         sizes = np.full(len(selected), parameters.SIZE_RATIO * size / max(min(effects.max(), 1.0), 1e-6))
-        return Candidates(model.patterns.take(selected, axis=0), sizes, model.prior_costs[selected])
+        return Candidates(
+            model.patterns.take(selected, axis=0), sizes, model.prior_costs[selected], model.lines[selected]
+        )
 
     def _observe(self, time_us: int, since_us: int, seed_row: int) -> tuple[RecordArray, int]:
         """Return the observations, with the largest steps and before them the seed first, and the number of steps."""
@@ -285,12 +291,13 @@ class EventFit:
             effects = self._mix_effects(self._predict_effects(candidates, fits, plausible), shares / shares.sum())
             error = self._measure_relative_error(observations, best)
             # Any flow around a loop looks like the opening of one of its lines, until that line's own readings show it.
-            is_line = candidates.prior_costs[order[0]] == parameters.BRANCH_COST
+            is_line = candidates.lines[order[0]] >= 0
             own_rows = candidates.patterns["own_rows"][order[0], 0, :2]
             if is_line and not np.isin(own_rows, observations["row"][observations["threshold"] == 0]).any():
                 error = max(error, parameters.UNCONFIRMED_LINE_ERROR)
             effects[1] += max(error**2 - parameters.MODEL_ERROR**2, 0.0) * effects[0] ** 2
         scores = self._score_times(effects[0], times_us, since_us)
+        lines = candidates.lines[plausible[probability * shares > parameters.MIN_LINE_PROBABILITY * shares.sum()]]
         is_plausible = np.flatnonzero(scores >= scores.max() - 2 * MARGIN)
         kept = slice(is_plausible[0], is_plausible[-1] + 1)
         return Event(
@@ -301,6 +308,7 @@ class EventFit:
             scores.max(),
             self._as_of_us,
             int(np.argmax(np.abs(best))),
+            tuple(lines[lines >= 0].tolist()),
         )
 
     def _measure_excess_gain(self, observations: RecordArray, effects: FloatArray) -> float:
@@ -321,12 +329,16 @@ class EventFit:
 
     @staticmethod
     def _measure_relative_error(observations: RecordArray, effects: FloatArray) -> float:
-        """Return the root mean square of the relative errors of an event's significant effects, each at most 1."""
+        """Return the root mean square of the relative errors of an event's significant effects, each at most 1.
+
+        An event that rests on few steps may be a part of a larger one that no sensor near it has shown yet.
+        """
         predicted = effects[observations["row"]]
         is_significant = predicted**2 > STEP_SIGMAS**2 * observations["variance"]
         errors = np.maximum(np.abs(observations["change"] - predicted) - observations["threshold"], 0.0)
         squares = (errors**2 - observations["variance"])[is_significant] / predicted[is_significant] ** 2
-        return float(np.sqrt(np.clip(squares, 0.0, 1.0).sum() / max(len(squares), 1)))
+        step_count = np.count_nonzero(is_significant & (observations["threshold"] == 0))
+        return float(np.sqrt(np.clip(squares, 0.0, 1.0).sum() / max(len(squares), 1) + 1 / max(step_count, 1) ** 2))
 
     def _mix_effects(self, predictions: FloatArray, shares: FloatArray) -> FloatArray:
         """Return `Event.effects` from those of the plausible locations."""

@@ -35,8 +35,6 @@ STEP_DTYPE = np.dtype(
     ],
     align=True,
 )
-MAX_UNSEEN_RATIO = 2.0
-"""Of a reading's threshold. Whatever the errors of its prediction, a larger effect would have been a step."""
 MIN_VARIANCE_SHARE = 0.1
 """Of a reading's variance. A smaller effect is ignored."""
 
@@ -149,11 +147,9 @@ def apply_event(
             or row.confirmed_us > times_us[-1]
         ):
             continue
-        # A change that is too small for a step may already be in a reading that is not certainly older.
+        # A reading that is not certainly older may already contain the change, or refute it.
         share = later_shares[np.searchsorted(times_us, row.confirmed_us)]
-        if square < (MAX_UNSEEN_RATIO * row.absence.threshold) ** 2:
-            share = (share + later_shares[np.searchsorted(times_us, row.newest_us)]) / 2
-        share *= probability
+        share = probability * (share + later_shares[np.searchsorted(times_us, row.newest_us)]) / 2
         if share * (square + variance[index] + spread[index]) > MIN_VARIANCE_SHARE * row.noise:
             row.shift += share * mean[index]
             row.variance += share * variance[index]

@@ -45,6 +45,8 @@ TIME_BIN_US = 40_000
 
 MIN_PROBABILITY = 0.03
 """Derived: a less probable event would leave its effect outside six sigmas of the mixture anyway."""
+MIN_LINE_PROBABILITY = 0.15
+"""Fitted: the flows must confirm the statuses of a line that has opened with this probability."""
 CERTAIN_PROBABILITY = 0.997
 """Derived: as MARGIN. A less probable event is fitted again on any new evidence."""
 CHECK_AGE_SHARE = 0.4

@@ -104,15 +104,18 @@ class Surroundings:
         graph = csr_array((np.ones(len(pairs)), pairs.T), shape=(self.node_count, self.node_count))
         return np.asarray(connected_components(graph, directed=False)[1])
 
-    def find_supplied_nodes(self, is_closed: BoolArray, is_dead: BoolArray) -> BoolArray:
+    def find_supplied_nodes(self, is_closed: BoolArray, is_dead: BoolArray, is_operated: BoolArray) -> BoolArray:
         """Return the nodes that reach a generator over closed branches, without passing a dead node.
 
-        An island with a dead node is dead as a whole. In the main part, such a node shows an unreported opening.
+        An island with a dead node, or at a branch that `is_operated`, may have lost its generators too. In the main
+        part, a dead node shows an unreported opening.
         """
         parts = self._find_parts(is_closed)
-        if is_dead.any():
+        is_suspect = is_dead.copy()
+        is_suspect[self.end_node[is_operated]] = True
+        if is_suspect.any():
             is_main = parts == np.argmax(np.bincount(parts, self.capacity_shares))
-            is_dead = is_dead | (np.isin(parts, parts[is_dead]) & ~is_main)
+            is_dead = is_dead | (np.isin(parts, parts[is_suspect]) & ~is_main)
             parts = self._find_parts(is_closed & ~is_dead[self.end_node].any(axis=1))
         return np.asarray(np.bincount(parts, self.capacity_shares * ~is_dead)[parts] > 0)
 
@@ -160,6 +163,8 @@ class Sensitivities:
         self.responses = np.zeros((2 * network.event_bus_count, len(elements)), np.float32)
         """Shape (2 * event_bus_count, row_count), in float32: the effects of P and Q at each node."""
         self.prior_costs: FloatArray
+        self.lines: Int64Array
+        """The branch of each event that changes a line; -1 for the others."""
         self.patterns: RecordArray
         """PATTERN_DTYPE, shape (event_count, PATTERN_COUNT), for injections, shunts and last every branch."""
 
@@ -192,6 +197,8 @@ class Sensitivities:
             self.responses[columns] = (selected @ factor.solve(injections)).T
         yield
         self.patterns, self.prior_costs = self._list_events()
+        branches = np.arange(-len(self.patterns), 0) + len(network.branch_ends)
+        self.lines = np.where(self.prior_costs == parameters.BRANCH_COST, branches, -1)
 
     def _list_jacobian_rows(self) -> Int64Array:
         region, network = self._region, self._network

@@ -1,7 +1,7 @@
 """The hypothesis that the grid changed: readings from before a nearby step are obsolete, not bad.
 
 Where `alignment` has run, this covers only what its events leave open: which event it was, the steps that none
-explains, and the parts that were de-energized or restored.
+explains, a small share of the others, and the parts that were cut off or restored.
 """
 
 from functools import cached_property
@@ -106,12 +106,15 @@ class Changes:
     def _steps(self) -> Steps:
         region, ends = self._region, self._evidence.ends
         oldest_us = self._readings["age_us"][self._has_reading].max(initial=-1)
-        elements, parts = np.nonzero(self._has_stepped & (self._readings["open_step_size"] > 0))
+        elements, parts = np.nonzero(self._has_stepped)
         switched = np.flatnonzero((ends["change_age_us"] < oldest_us) & self._is_end_trusted)
         stepped, change_ages_us = self._readings[elements, parts], ends["change_age_us"][switched]
         columns = (
             (region.element_bus[elements], region.layout.end_bus[switched]),
-            (stepped["open_step_size"], ends["switched_flow"][switched]),
+            (
+                np.maximum(stepped["open_step_size"], parameters.EXPLAINED_STEP_SHARE * stepped["step_size"]),
+                ends["switched_flow"][switched],
+            ),
             (stepped["step_age_us"], change_ages_us),
             (stepped["step_window_us"], change_ages_us),
             (np.where(elements < region.bus_count, VOLTAGE, parts), np.zeros_like(switched)),
@@ -166,8 +169,6 @@ class Changes:
         region, bus_count, readings = self._region, self._region.bus_count, self._readings
         sigmas = np.zeros(readings.shape)
         is_used = self._steps.is_confirmed | profile.has_lone_steps
-        if profile.cost == 0 and self._evidence.ends["is_aligned"].any():  # No event could have caused the others.
-            is_used &= self._steps.is_switched
         if not readings["is_switched"].any():
             is_used &= ~self._steps.is_switched
         if not is_used.any():

@@ -199,6 +199,7 @@ def _select_reports(
     reports = hypotheses.get_trusted_reports(shared).copy()
     reports[[item.subject for item in shared if item.kind == Kind.POSITION]] = UNREPORTED
     reports[find_hidden_openings(search, is_near)] = UNREPORTED
+    reports[hypotheses.branch_ends["may_have_opened"] & (reports == CLOSED)] = UNREPORTED
     if any(item.kind == Kind.CHANGE for item in disturbances):
         # A false operation makes the readings that contradict it look obsolete.
         reports[hypotheses.changes.find_unconfirmed_operations() // 2] = UNREPORTED
