@@ -6,6 +6,8 @@ from functools import cache
 import numpy as np
 import pytest
 
+from benchmarks.replay.instances import run_seed
+from benchmarks.replay.pipeline import PipelineOptions
 from gridtwin.estimation.alignment.events import EventFit
 from gridtwin.estimation.alignment.observations import ROW_DTYPE, STEP_DTYPE, apply_event
 from gridtwin.estimation.alignment.sensitivities import Sensitivities, Surroundings
@@ -13,6 +15,7 @@ from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.assembly import build_system
 from gridtwin.model.sensors import SensorKind
+from gridtwin.simulator.instances import InstanceSpace
 from tests.estimation.support import create_case, create_system, get_coverage, get_errors
 
 EVENT_STEP = 10
@@ -137,3 +140,23 @@ def test_sensitivities_match_the_power_flow_also_where_the_region_is_open(name):
     is_flow = (ends >= 0) & (ends < region.end_count)
     predicted = -step_mw * model.responses[2 * bus].reshape(-1, 2)[is_flow]
     assert np.abs(predicted - expected[ends[is_flow]]).max() < 0.05 * step_mw
+
+
+@pytest.mark.parametrize(
+    "seed", [7126, 7026, 7071, 7035], ids=["stuck_unmeasured_line", "dead_island", "distant_tap", "tap_at_a_scan"]
+)
+def test_a_wrong_or_incomplete_event_leaves_no_false_value_with_few_sensors(seed):
+    faults = (
+        "none",
+        "trip",
+        "generator_trip",
+        "tap_step",
+        "capacitor_step",
+        "island",
+        "stuck_both_ends",
+        "short_outage",
+    )
+    space = InstanceSpace(faults, timings=("scan", "mixed"), sensor_densities=(5,))
+    result = run_seed(space, PipelineOptions(100.0, keeps_entries=True), seed)
+    assert result.exception == ""
+    assert result.durations_s["false_value"] <= 1.0

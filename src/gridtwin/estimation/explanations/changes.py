@@ -1,7 +1,7 @@
 """The hypothesis that the grid changed: readings from before a nearby step are obsolete, not bad.
 
-Where `alignment` has run, this covers only what its events leave open: which event it was, the steps that none
-explains, a small share of the others, and the parts that were cut off or restored.
+Where `alignment` has run, this covers only what its events leave open: which event it was, a small share of each
+step, at a cost the steps that none explains, and the parts that were cut off or restored.
 """
 
 from functools import cached_property
@@ -55,6 +55,8 @@ class Steps(NamedTuple):
     windows_us: Int64Array
     """The ages of the readings before the steps."""
     quantities: Int64Array
+    known_sizes: FloatArray
+    """The part of each size that every explanation assumes."""
     is_switched: BoolArray
     """Whether the step concerns only the readings that have this flag."""
     is_confirmed: BoolArray
@@ -109,22 +111,26 @@ class Changes:
         elements, parts = np.nonzero(self._has_stepped)
         switched = np.flatnonzero((ends["change_age_us"] < oldest_us) & self._is_end_trusted)
         stepped, change_ages_us = self._readings[elements, parts], ends["change_age_us"][switched]
+        # A step that no event can cause is more probably a fault, so only a costed hypothesis assumes all of it.
+        is_fitted = ends["is_aligned"].any() & ~stepped["is_switched"]
+        known_sizes = stepped["step_size"] * np.where(is_fitted, parameters.EXPLAINED_STEP_SHARE, 1.0)
         columns = (
             (region.element_bus[elements], region.layout.end_bus[switched]),
             (
-                np.maximum(stepped["open_step_size"], parameters.EXPLAINED_STEP_SHARE * stepped["step_size"]),
+                np.maximum(stepped["open_step_size"], known_sizes),
                 ends["switched_flow"][switched],
             ),
             (stepped["step_age_us"], change_ages_us),
             (stepped["step_window_us"], change_ages_us),
             (np.where(elements < region.bus_count, VOLTAGE, parts), np.zeros_like(switched)),
             (elements, -1 - switched),
+            (known_sizes, ends["switched_flow"][switched]),
             (stepped["is_switched"], ends["is_aligned"][switched]),
         )
         table = tuple(map(np.concatenate, columns))
         _, sizes, ages_us, _, quantities, *_ = table
         order = np.argsort(-sizes * np.where(quantities == VOLTAGE, 10, 1) / (1e6 + ages_us), kind="stable")
-        buses, sizes, ages_us, windows_us, quantities, meters, is_switched = (
+        buses, sizes, ages_us, windows_us, quantities, meters, known_sizes, is_switched = (
             column[order[:MAX_STEP_COUNT]] for column in table
         )
         is_confirmed = meters < 0
@@ -140,7 +146,8 @@ class Changes:
             is_confirmed |= (is_related & is_plausible).any(axis=1) & is_plausible
         is_relevant = ages_us < oldest_us
         return Steps._make(
-            column[is_relevant] for column in (buses, sizes, ages_us, windows_us, quantities, is_switched, is_confirmed)
+            column[is_relevant]
+            for column in (buses, sizes, ages_us, windows_us, quantities, known_sizes, is_switched, is_confirmed)
         )
 
     @property
@@ -150,7 +157,7 @@ class Changes:
     @cached_property
     def _event_ages_us(self) -> Int64Array:
         """The age of the earliest step since each sensor's previous reading whose cause could have reached it."""
-        buses, sizes, ages_us, windows_us, quantities, _, is_confirmed = self._steps
+        buses, sizes, ages_us, windows_us, quantities, *_, is_confirmed = self._steps
         reach = sizes * parameters.CHANGE_PROFILES[1].decay ** self._region.hop_counts[buses][:, buses]
         is_cause = (reach > parameters.COMPARABLE_RATIO * sizes[:, None]) | (quantities[:, None] == VOLTAGE)
         is_cause &= (ages_us < windows_us[:, None]) & is_confirmed
@@ -173,7 +180,7 @@ class Changes:
             is_used &= ~self._steps.is_switched
         if not is_used.any():
             return sigmas
-        step_buses, sizes, step_ages_us, _, quantities, is_switched, _ = Steps._make(
+        step_buses, sizes, step_ages_us, _, quantities, known_sizes, is_switched, _ = Steps._make(
             column[is_used] for column in self._steps
         )
         step_ages_us = (self._event_ages_us[is_used] if profile.is_one_event else step_ages_us) - profile.spread_us
@@ -200,7 +207,7 @@ class Changes:
         is_load = (elements >= bus_count) & (elements < 2 * bus_count) & ~region.is_source[targets["bus"]]
         targets["max_hop_count"] = np.where(is_load & profile.is_one_event, 1, MAX_HOP_COUNT)
         targets["first_column"] = 3 * readings["is_switched"][elements, parts]
-        sizes = np.vstack([couplings, voltage_couplings]) * sizes.astype(np.float64)
+        sizes = np.vstack([couplings, voltage_couplings]) * (sizes if profile.cost else known_sizes).astype(np.float64)
         compute_reaches(
             targets,
             np.ascontiguousarray(region.hop_counts[step_buses].T),
