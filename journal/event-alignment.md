@@ -47,6 +47,31 @@ between the groups of rows, so only rows of one group compare. Differences of tw
 In `field_small` the profile of unexplained steps had discounted 12 to 16% of all readings, and only one in nine of those was wrong.
 Dropping it raised the coverage from 0.949 to 0.956.
 
+**Events alone were less safe than the profiles.** That only showed on a harder set: `--timings scan,mixed --sensor-densities 5 --faults
+none,trip,generator_trip,tap_step,capacitor_step,island,stuck_both_ends,short_outage --first-seed 7000 --count 200`. With few sensors an
+event is often fitted to the far effects of a larger one, and the profiles' waste had covered that.
+
+| Variant | False value over 1 s | Coverage misses |
+|---|---|---|
+| Profiles | 5 | 34 |
+| Events | 12 | 9 |
+| Also a relative error of 1 / (number of steps), half a shift for a reading at the event's time, and doubted statuses for a line's event | 10 | 9 |
+| Also a new island's readings discounted, since its generators may have tripped | 7 | 10 |
+| Also the full profile of unexplained steps | 7 | 10 |
+| Also a profile of 15% of every explained step | 4 | 13 |
+
+The result has 15% of every step in all explanations. On seeds that were not used for it:
+
+| 200 instances | False value over 1 s | Wrong breaker | Wrong past state | Coverage misses | Mean coverage | Median error ratio |
+|---|---|---|---|---|---|---|
+| All faults, the three slow timings, seeds from 9000: profiles | 5 | 2 | 2 | 40 | 0.964 | 1.07 |
+| The same: events | 3 | 1 | 1 | 21 | 0.987 | 1.02 |
+| The harder set, seeds from 8000: events | 3 | 1 | 0 | 13 | 0.990 | 1.03 |
+
+The first 20 s of `field_small`, seed 3, went from a coverage of 0.940 to 0.967, and from 4.9e-5 false values to 3.3e-5, for 17% more CPU in searches.
+A step that no kept event predicts requests a search, although it may leave no residual. Without that request the harder set had 6
+instances with a false value instead of 4, and `field_small` 5.5e-5.
+
 **Prompt readings keep their weight.** For 0.4 s after a step, every explanation had discounted the prompt readings around it, whose
 reports might be on their way. On clean data (`normal` at a fifth of its size) that gave a worst error ratio of 2.41; without it, 1.03.
 114 instances with prompt, spread and deadband timings had the same failures either way.
@@ -58,6 +83,10 @@ reports might be on their way. On clean data (`normal` at a fifth of its size) t
   that an event leaves open in its main witness count against it.
 - **Covering a rival location at six sigmas.** A tap before a generator looks like a new setpoint, except at one old voltage reading.
   That voltage was then false for 1.4 s. Rivals are covered at three sigmas, as elsewhere.
+- **A fixed relative error.** A large event outside a region passed as the opening of a line inside it, because any loop flow looks like
+  one, and moved readings by 30 MW the wrong way. An event's error now follows its own misfit. In `field_small` that took the fits with a
+  harmful shift from 46 to 8, and the share of false values from 1.4e-4 to 5.9e-5.
+- **Fitting a step's remainder only at the time of the event that explains most of it** changed nothing.
 - **A generator's output as the prior size of its event** was meant to find a trip sooner. It gained nothing there, and on instances
   without a trip it raised the share of advanced readings that were beyond three sigmas from 4% to 18%.
 - **Fitting every event again in every search** took two thirds of the searches' CPU in `field_small`. Keeping an event until its
@@ -70,6 +99,7 @@ reports might be on their way. On clean data (`normal` at a fifth of its size) t
 
 - An event that no sensor has shown yet is unknown. Behind a 10 s scan it can make a value false after 5 s.
 - Events are fitted one after the other. A large one outside the region, or two generator trips at once, become several small ones,
-  and 6 to 10% of the advanced readings are beyond three of their sigmas. A joint fit, and candidates in the surroundings, are untried.
+  and 6 to 10% of the advanced readings were beyond three of their sigmas before the errors followed the misfit. A joint fit, and candidates in the surroundings, are untried.
 - The reference may use a failed gateway's last good scans, and we discard them. That is about a third of the remaining coverage misses.
-- An operation is linear only while both sides stay energized. Readings in a part that goes dead or returns are discounted, not advanced.
+- Slow instances have 86% of their values within one sigma, as before: sigmas there are too wide.
+- An operation is linear only while both sides stay energized. Readings in a part that is cut off or returns are discounted, not advanced.

@@ -337,7 +337,7 @@ class EventFit:
         is_significant = predicted**2 > STEP_SIGMAS**2 * observations["variance"]
         errors = np.maximum(np.abs(observations["change"] - predicted) - observations["threshold"], 0.0)
         squares = (errors**2 - observations["variance"])[is_significant] / predicted[is_significant] ** 2
-        step_count = np.count_nonzero(is_significant & (observations["threshold"] == 0))
+        step_count = int(np.count_nonzero(is_significant & (observations["threshold"] == 0)))
         return float(np.sqrt(np.clip(squares, 0.0, 1.0).sum() / max(len(squares), 1) + 1 / max(step_count, 1) ** 2))
 
     def _mix_effects(self, predictions: FloatArray, shares: FloatArray) -> FloatArray:
