@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 import structlog
+from msgspec.structs import replace
 
 from gridtwin.errors import NotFoundError
 from gridtwin.versions.codec import decode_keyframe, decode_state
@@ -387,3 +388,22 @@ def test_a_lost_worker_costs_the_others_no_keyframe_and_no_request_to_its_host()
     parts = world.commits[-1][1].parts
     assert (len(parts), parts[-1].keyframe_blob) == (2, world.before.parts[-1].keyframe_blob)
     assert world.avoided_hosts == {WORKERS[0]}
+
+
+@pytest.mark.parametrize(("log_host", "is_delayed"), [(WORKERS[1], True), ("other", False)])
+def test_the_as_of_time_waits_for_the_gateways_of_a_lost_machine(log_host, is_delayed):
+    async def run_scenario(world):
+        nodes = [replace(node, host=log_host) if node.role == "log" else node for node in world.config.nodes]
+        world.config = replace(world.config, nodes=tuple(nodes))
+        for name in SEQUENCERS:
+            world.inject_fault("crash", name)()
+        await asyncio.sleep(3)
+        world.inject_fault("isolate", WORKERS[1])
+        await asyncio.sleep(5)
+
+    world = run_simulation(run_scenario, 0)
+    check_safety(world)
+    ages_s = {time_s: time_s + 1 - manifest.as_of_us / 1e6 for time_s, manifest in world.commits}
+    assert {age_s > 0.7 for time_s, age_s in ages_s.items() if 4 < time_s < 6} == {is_delayed}
+    assert ages_s[max(ages_s)] < 0.3
+    assert world.declined_count == 0

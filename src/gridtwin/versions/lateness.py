@@ -79,7 +79,7 @@ class LagController:
         self._discard_count = 0
 
     def adopt_lag(self, now_s: float, extra_lag_us: int) -> None:
-        """Continue with the leading sequencer's `extra_lag_us`, so that a takeover meets no late gateways."""
+        """Hold `extra_lag_us` without any sign of lateness: the leader's, or one that a failure will need."""
         self._attempts.clear()
         self.extra_lag_us, self._held_until_s = extra_lag_us, now_s + MIN_HOLD_S if extra_lag_us else -math.inf
         self._is_raised = extra_lag_us > 0

@@ -6,7 +6,7 @@ import math
 import random
 import statistics
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -59,6 +59,8 @@ BACKLOG_HOLD_S = 4.0
 LINK_CHECK_INTERVAL_S = 0.25
 STALL_TIMEOUT_S = 0.2
 """A leader that hears no worker, or cannot commit, for this long stops its heartbeats and so yields to a standby."""
+GATEWAY_FAILOVER_LAG_US = 600_000
+"""The time in which gateways leave a lost machine. Frames without them would mix moments, and start many searches."""
 UNHEARD_LEADER_TIMEOUT_S = 2.0
 """Replaces the suspicion timeout on a standby whose link from the leader may be down. It has only the head to go by,
 which a healthy leader leaves unchanged for a whole attempt."""
@@ -215,6 +217,8 @@ class Sequencer:
         self._is_leader, self._led_term = True, self._writer.head.term
         # The machine of the last leader may have had a worker too, whose areas now start cold.
         self._abandoned_count = 1
+        if self._leader_position is not None and self._leader_position[0] == self._led_term - 1:
+            self._await_gateways(node.host for node in self._context.config.get_nodes("sequencer"))
         generation = failure_count = 0
         while workers := self._select_workers():
             generation += 1
@@ -372,9 +376,18 @@ class Sequencer:
     def _quarantine(self, name: str, reason: str) -> None:
         logger.warning("worker_quarantined", worker=name, reason=reason)
         self._monitor.quarantine(name, self._running_s)
+        if reason != "late":
+            self._await_gateways([self._addresses[name].host])
         # The workers that inherit the areas start them cold, so the next attempt needs a longer timeout.
         self._abandoned_count += 1
         self._statistics.record_abandoned_attempt(reason)
+
+    def _await_gateways(self, suspected_hosts: Iterable[str]) -> None:
+        """Hold the as-of time back if one of the hosts, other than this one, has a log node."""
+        hosts = set(suspected_hosts) - {self._context.node.host}
+        if any(node.host in hosts for node in self._context.config.get_nodes("log")):
+            lag_us = max(self._lag_controller.extra_lag_us, GATEWAY_FAILOVER_LAG_US)
+            self._lag_controller.adopt_lag(self._get_time_s(), lag_us)
 
     def _handle_result(self, attempt: _Attempt, name: str, reply: asyncio.Future[AttemptResult]) -> None:
         try:
