@@ -38,10 +38,9 @@ to its floor, a credit became an integer, and the admission kernel was compiled 
 | All live searches run when the event loop is idle | Cluster: the 69 ms above. Replay: 1 of 2,320 steps misses its first version. 120 instances: 6 with a false value against 5, 15 coverage misses against 16. |
 | Requests for evidence travel with the summaries | One barrier fewer. Not measured apart. |
 | Local rounds | Attempts with a second round in the replay: storm 10% to 0; `field_activsg10k` 99% to 14%; `field_storm` 100% to 26 to 47% |
-| Each shard's frames are loaded as they arrive, and the next are requested before encoding | Only measured together with the rows below |
+| Each shard's frames are loaded as they arrive, and the next are requested before encoding | Not measured apart. With the rows below and cheaper searches, the median attempt went from 162 to 156 ms. Loading a whole shard without yielding had raised the store stage to 44 ms, in a disturbed run; it is 20 now. |
 | The admission kernel gets a float | The stall of 436 ms |
 | Gateway shares decay in a kernel | It was 1.4% of a log node's samples; not measured again |
-| etcd members compare their hashes less often in a large store | etcd took 1.02 cores against 0.58; see the last section |
 | A worker builds its regions when it starts | 10% of the searches' CPU in the first 10 s, in steps of 5 to 15 ms |
 | The list of parameters is reused | It was 4 to 5% of an attempt in `field_storm` |
 
@@ -61,8 +60,38 @@ injection has 1% of a sensor's sigma. The shifts of single unknowns and of their
 A test with pockets also showed that a subtree kept a stale covariance when only differences of its boundary voltages had changed: flows' sigmas
 were 17% too large until the next event. The tolerance now covers differences.
 
+## Against 0.2.0
+
+Alternating runs of `gridtwin bench scenarios/storm.toml --seed N --skip-compaction --read-back-fraction 0.02` at `16c6b51`. The stage `frames`
+now includes loading, so only its sum with the solve compares.
+
+| Seed | 7 | 8 | 9 | 0.2.0, same seeds |
+|---|---|---|---|---|
+| Cores withheld by the host | 0.4 | 0.5 | 0.0 | 0.3, 0.1, 0.0 |
+| Freshness p50, ms | 338 | 345 | 328 | 282, 258, 243 |
+| Freshness p99, ms | 534 | 566 | 508 | 1,218, 369, 362 |
+| Server cores | 17.7 | 18.2 | 17.7 | 15.3, 16.1, 15.6 |
+| Of those, log nodes | 8.8 | 8.8 | 8.6 | 7.8, 7.5, 7.5 |
+| Workers | 5.7 | 5.3 | 5.7 | 4.7, 5.1, 5.2 |
+| etcd | 1.0 | 1.1 | 1.0 | 0.6, 0.6, 0.6 |
+| Frames plus solve, p50 in ms | 133 | 141 | 125 | 97, 94, 88 |
+| Store; commit, p50 in ms | 21; 13 | 21; 14 | 20; 12 | 18; 9, 16; 8, 16; 8 |
+| Versions | 341 | 312 | 345 | 438, 500, 538 |
+| Longest false value, s | 0.16 | 0.23 | 0.23 | Not measured |
+| Error ratio | 1.11 | 40.8 | 1.08 | Not measured here |
+
+By the medians, the cores are 14% above 0.2.0's, within the 15% that were allowed. **The p99 is 45% above, and misses.** The first run of 0.2.0 had
+slow commits and stores in its last 9 s, probably from the disk. Seed 8 showed a wrong energization for 0.9 s; one such bus in a sampled version would
+explain its error ratio, but that was not confirmed.
+
+No single cause is left. Loading takes 16 to 22 ms of CPU on a worker, where it took 8, for the passes that follow bursts, steps, reports and failed gateways.
+Searches take 1 to 1.5 cores, and 4 in 10 conclude nothing. A busy hardware thread slows its sibling, so all of that slows every stage.
+The next steps are one pass over narrower per-reading records in the load, and a cheap test that ends a search without a result early.
+
 ## What failed
 
+- **Comparing the etcd members' hashes less often.** etcd takes 0.45 cores more than in 0.2.0, and a commit 5 ms more. A pause of 200 times a
+  comparison's duration, instead of 30, changed neither and was undone. The cause is unknown.
 - **Ending a covariance path where it stops mattering** (`experiments/gated_covariances.patch`). Covariances take 12 of the tree's 18 ms of
   computation on the slowest worker, because about 24 areas lose weight to noise in every attempt. The diagonal of C S should have shown which
   subtrees had changed. It is dominated by the basis: its median change was 1.8 at the lowest nodes and 7 at the root, although with a limit of 1.5,

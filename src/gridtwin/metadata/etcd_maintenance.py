@@ -17,7 +17,7 @@ QUOTA_BYTES = 2 * 2**30
 DEFRAGMENTATION_BYTES = QUOTA_BYTES // 4
 """A larger file is defragmented once less than half of it is in use."""
 CHECK_INTERVAL_S = 2.0
-PAUSE_FACTOR = 200
+PAUSE_FACTOR = 30
 """The pause after a comparison is at least this multiple of its duration, which bounds the load on a large store."""
 MAX_CHECK_INTERVAL_S = 30.0
 MAX_UNANSWERED_CHECK_COUNT = 10
