@@ -12,6 +12,7 @@ from gridtwin.estimation.alignment.events import EventFit
 from gridtwin.estimation.alignment.observations import ROW_DTYPE, STEP_DTYPE, apply_event
 from gridtwin.estimation.alignment.sensitivities import Sensitivities, Surroundings
 from gridtwin.estimation.estimator import Estimator
+from gridtwin.estimation.explanations.changes import Changes
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.assembly import build_system
 from gridtwin.model.sensors import SensorKind
@@ -65,6 +66,12 @@ def create_event(system, name):
     is_in_service = np.array(grid.generators.is_in_service)
     is_in_service[np.argsort(grid.generators.p_mw)[-6]] = False
     return {"is_generator_in_service": is_in_service}
+
+
+def gather_first_region(estimator):
+    region = estimator._regions.get_region(0, 0)
+    area_evidence = {source.area: estimator.get_area(source.area).collect_evidence() for source in region.sources}
+    return region, region.gather_evidence(area_evidence)
 
 
 def get_flow_errors_mw(case, state):
@@ -124,10 +131,8 @@ def test_sensitivities_match_the_power_flow_also_where_the_region_is_open(name):
     system = create_system(name, 6)
     before, estimator = create_case(system, noise=0), Estimator(system)
     before.estimate(estimator)
-    builder = estimator._regions
-    region = builder.get_region(0, 0)
-    evidence = region.gather_evidence({area: estimator.get_area(area).collect_evidence() for area in range(6)})
-    network = Surroundings(builder, region)
+    region, evidence = gather_first_region(estimator)
+    network = Surroundings(estimator._regions, region)
     is_closed, is_live = np.ones(len(network.end_node), np.bool_), np.ones(network.node_count, np.bool_)
     model = Sensitivities(region, network, evidence, is_closed, is_live)
     list(model.compute_responses(evidence))
@@ -160,3 +165,19 @@ def test_a_wrong_or_incomplete_event_leaves_no_false_value_with_few_sensors(seed
     result = run_seed(space, PipelineOptions(100.0, keeps_entries=True), seed)
     assert result.exception == ""
     assert result.durations_s["false_value"] <= 1.0
+
+
+@pytest.mark.parametrize(("gateway_age_us", "is_discounted"), [(0, False), (1_000_000, True)])
+def test_a_step_discounts_older_readings_only_if_their_gateway_is_behind(gateway_age_us, is_discounted):
+    system = create_system("case118", 6)
+    estimator = Estimator(system)
+    create_case(system).estimate(estimator)
+    region, evidence = gather_first_region(estimator)
+    readings, has_reading = evidence.readings, np.isfinite(evidence.readings["variance"])
+    readings["age_us"], readings["confirmed_age_us"] = 1_500_000, gateway_age_us + 340_000
+    has_stepped = has_reading & (region.hop_counts[0, region.element_bus] <= 1)[:, None]
+    readings["step_size"][has_stepped] = readings["open_step_size"][has_stepped] = 0.5
+    readings["step_age_us"], readings["step_window_us"] = 100_000, 1_000_000
+    changes = Changes(region, evidence, has_reading, np.ones(len(evidence.ends), np.bool_))
+    assert changes.get_variances(0).any() == is_discounted
+    assert changes.get_variances(1).any()
