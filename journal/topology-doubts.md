@@ -98,6 +98,7 @@ The longest wrong breaker and wrong energization in `python -m benchmarks.replay
 - A false opening inside a de-energized region, where no reading can contradict it. The checker exempts most of these, but not when
   an unrelated reading within four branches is off by 6 sigma.
 - A restoration under slow scans has a low coverage, because every reading from before the closing is obsolete.
-- An area can lose its bounded branches for one conclusion, for about 0.3 s; the cause is not known. Seed 65 has 0.861 in such a version.
+- An area can lose its bounded branches for one conclusion, for about 0.3 s, if three passes find no stable set. Seed 65 has 0.861
+  in such a version. Six passes gave it 0.887, and changed no result of 185 outages and restarts from a miss to a pass.
 - A tie is not bounded if one area's region lacks the loop through it. The sigmas of an area that cannot bound a neighbour's
   branch do not cover its opening.
