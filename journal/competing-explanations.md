@@ -117,6 +117,6 @@ for over 5 s, and 28 miss the coverage limit. Mean coverage is 0.981.
   not exempt: a tap before an unmeasured bus, a missing load between coarse sensors, a stuck status on a line without charging,
   a capacitor step between unmeasured flows.
 - At low redundancy, errors in all parameters can look like one wrong reactance.
-- Under slow scans, a fault that looks like a change is believed until its neighbours have been scanned.
+- Under slow scans, a fault that looks like a change is believed until its neighbours have been scanned. [Fitted events](event-alignment.md) have since replaced most of that profile.
 
 [Protection levels](protection-levels.md) and [one level of line errors for the whole grid](line-parameter-errors.md) have since addressed the first two.

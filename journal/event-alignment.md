@@ -69,6 +69,8 @@ The result has 15% of every step in all explanations. On seeds that were not use
 | The harder set, seeds from 8000: events | 3 | 1 | 0 | 13 | 0.990 | 1.03 |
 
 The first 20 s of `field_small`, seed 3, went from a coverage of 0.940 to 0.967, and from 4.9e-5 false values to 3.3e-5, for 17% more CPU in searches.
+Two results were worse. `field_radial`, seed 3, gained coverage (0.956 to 0.969), but its one long false value, a dead bus behind a scan, lasted 2.0 s instead of 1.5.
+And of 114 instances with all timings (seeds from 10000), two had a false value and none with profiles, while coverage misses fell from 13 to 9.
 A step that no kept event predicts requests a search, although it may leave no residual. Without that request the harder set had 6
 instances with a false value instead of 4, and `field_small` 5.5e-5.
 
@@ -101,5 +103,7 @@ reports might be on their way. On clean data (`normal` at a fifth of its size) t
 - Events are fitted one after the other. A large one outside the region, or two generator trips at once, become several small ones,
   and 6 to 10% of the advanced readings were beyond three of their sigmas before the errors followed the misfit. A joint fit, and candidates in the surroundings, are untried.
 - The reference may use a failed gateway's last good scans, and we discard them. That is about a third of the remaining coverage misses.
+- A gateway that stays silent where an event predicts steps is not marked as having missed it, because only unexplained steps count for that.
+  That is probably why a frozen gateway with noise stays unblamed in seed 10038, with a false value for 3.3 s.
 - Slow instances have 86% of their values within one sigma, as before: sigmas there are too wide.
 - An operation is linear only while both sides stay energized. Readings in a part that is cut off or returns are discounted, not advanced.
