@@ -84,8 +84,8 @@ By the medians, the cores are 14% above 0.2.0's, within the 15% that were allowe
 slow commits and stores in its last 9 s, probably from the disk. Seed 8 showed a wrong energization for 0.9 s; one such bus in a sampled version would
 explain its error ratio, but that was not confirmed.
 
-No single cause is left. Loading takes 16 to 22 ms of CPU on a worker, where it took 8, for the passes that follow bursts, steps, reports and failed gateways.
-Searches take 1 to 1.5 cores, and 4 in 10 conclude nothing. A busy hardware thread slows its sibling, so all of that slows every stage.
+No single cause is left. Loading takes 16 to 22 ms of CPU on a worker, where it took 11 at `8e8d763`, for the passes that follow bursts, steps, reports and failed gateways.
+Searches take 1 to 1.5 cores, and about half conclude nothing. A busy hardware thread slows its sibling, so all of that slows every stage.
 The next steps are one pass over narrower per-reading records in the load, and a cheap test that ends a search without a result early.
 
 ## What failed
