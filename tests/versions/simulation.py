@@ -107,6 +107,8 @@ class Process:
                 raise UnavailableError("every replica is down")
             age_us, lag_us = (self.world.loop.time() + 1) * 1e6 - as_of_us, self.world.replica_lag_us
             self.world.declined_count += age_us > max(MIN_LAG_US, lag_us)
+            self.world.declined_count += as_of_us < self.world.served_as_of_us.get(areas[0], 0)
+            self.world.served_as_of_us[areas[0]] = as_of_us
             self.world.replica_lag_us = age_us + LAG_MARGIN_US
             # The replica is as far behind as the request's previous cuts permit.
             offset = max((int(cut) for cut in previous_cuts), default=0) + self.world.generator.randrange(2)
@@ -212,6 +214,7 @@ class World:
         self.delivery_time_s = defaultdict(float)
         self.blobs, self.head, self.frame_delay_s = {}, None, 0.0
         self.read_delay_s, self.arrival_delay_us, self.avoided_hosts = 0.0, 0, set()
+        self.served_as_of_us = {}
         self.replica_lag_us = self.declined_count = 0
         """The requests for frames that a real replica would have declined as too old."""
         self.commits, self.failures, self.leader = [], [], SEQUENCERS[0]

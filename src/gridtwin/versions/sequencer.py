@@ -271,9 +271,12 @@ class Sequencer:
         generations = create_generations(workers, area_worker, base, model_hash)
         as_of_us = base.as_of_us if base else 0
         settings = self._context.config.estimation
+        # Replicas decline a time before that of an abandoned attempt, so the first attempt adds no lag.
+        max_step_us = 0
         while True:
             lagged_time_us = self._context.clock.get_time_us() - int(settings.as_of_lag_ms * 1000)
-            extra_lag_us = min(self._lag_controller.extra_lag_us, self._used_lag_us + MAX_LAG_STEP_US)
+            extra_lag_us = min(self._lag_controller.extra_lag_us, self._used_lag_us + max_step_us)
+            max_step_us = MAX_LAG_STEP_US
             as_of_us = max(as_of_us + 1000, (lagged_time_us - extra_lag_us) // 1000 * 1000)
             self._attempt_number += 1
             attempt_id = AttemptId(self._writer.head.term, generation_number, self._attempt_number)
