@@ -103,7 +103,12 @@ reports might be on their way. On clean data (`normal` at a fifth of its size) t
 - Events are fitted one after the other. A large one outside the region, or two generator trips at once, become several small ones,
   and 6 to 10% of the advanced readings were beyond three of their sigmas before the errors followed the misfit. A joint fit, and candidates in the surroundings, are untried.
 - The reference may use a failed gateway's last good scans, and we discard them. That is about a third of the remaining coverage misses.
-- A gateway that stays silent where an event predicts steps is not marked as having missed it, because only unexplained steps count for that.
   That is probably why a frozen gateway with noise stays unblamed in seed 10038, with a false value for 3.3 s.
 - Slow instances have 86% of their values within one sigma, as before: sigmas there are too wide.
 - An operation is linear only while both sides stay energized. Readings in a part that is cut off or returns are discounted, not advanced.
+
+## Explained steps still count against a silent gateway
+
+At first only steps that no event explained marked a gateway as having missed a change. But a frozen gateway misses real events, which are
+exactly those that the fit explains. Counting all steps took 260 fresh instances of slow timings (seeds from 14,000; frozen gateways, outages,
+trips, islands and taps) from 15 to 8 with a false value over 1 s, from 5 to 4 with a wrong breaker, and from 36 to 40 coverage misses.

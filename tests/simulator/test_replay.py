@@ -24,3 +24,11 @@ async def test_planted_false_value_fails_the_instance():
 
     result, _ = await replay_instance(create_clean_instance(), OPTIONS, add_error)
     assert "false_value" in result.list_failures()
+
+
+async def test_gateway_that_freezes_through_an_explained_event_sustains_no_false_value():
+    result, _ = await replay_instance(
+        create_instance(10038, START_US, InstanceSpace()), PipelineOptions(100.0, keeps_entries=True)
+    )
+    assert result.faults[0] == "frozen_with_noise"
+    assert result.list_failures() == []

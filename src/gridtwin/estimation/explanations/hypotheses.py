@@ -207,7 +207,7 @@ class Hypotheses:
         return float(np.median(self.evidence.readings["age_us"][self.has_reading]))
 
     def has_missed_change(self, gateway: int) -> bool:
-        """Return whether several readings near the gateway have stepped, by no known event, since its last change."""
+        """Return whether several readings near the gateway have stepped since its last change."""
         return len(self._list_missed_steps(gateway)) > 1
 
     def has_reported_since_change(self, gateway: int) -> bool:
@@ -232,9 +232,7 @@ class Hypotheses:
         cause_ages_us = np.where(is_scanned, readings["step_window_us"], readings["step_age_us"])
         is_later = (cause_ages_us < own_age_us - parameters.EVENT_SPREAD_US) | (own_age_us == NO_AGE_US)
         is_near = self.region.hop_counts[buses[is_own.any(axis=1)]].min(axis=0)[buses] <= parameters.CLUSTER_HOP_COUNT
-        return np.flatnonzero(
-            has_stepped & (readings["open_step_size"] > 0) & self.has_reading & is_later & is_near[:, None]
-        )
+        return np.flatnonzero(has_stepped & self.has_reading & is_later & is_near[:, None])
 
     def has_failure_signature(self, gateway: int) -> bool:
         """Return whether the gateway's own readings discredit it, or it was silent through a change."""
