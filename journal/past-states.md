@@ -36,7 +36,9 @@ discounted. They cost time but rarely the answer, because later versions rank re
 
 **Merging.** Buses that a difference, a tie or two zero injections connect take their values from one source. The injections at the seam
 absorb what noise leaves. At first any adopted reading made the estimate prevail. Requiring that it also knows no less than the base, unless
-the base is known to be obsolete, took coverage from 0.917 to 0.919.
+the base is known to be obsolete, took coverage from 0.917 to 0.919. That lost a load step of 2.5 s whose readings were all late, because no
+later version showed it ([the independent check](independent-fault-check.md#the-check-of-030)). A reading that the estimate fits, and that is over
+6 sigma from the base, now makes the base obsolete too.
 
 **The frames of 4.5 s earlier** show steps and repeats. With a base they gain little: without them the errors in 2,100 past states stay at 3,
 and coverage falls by 0.003. They double the scans, so they are read only for small grids and for outages.

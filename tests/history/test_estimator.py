@@ -222,3 +222,15 @@ def test_an_area_that_only_the_base_had_no_frame_for_is_estimated(small_system, 
     state = create_estimate(case, create_versions(case, base, complete, complete)).compute_state({})
     assert (state.branches["label"] != Label.UNKNOWN).mean() > 0.98 * (complete.branches["label"] != 0).mean()
     check_state(case, state)
+
+
+def test_late_readings_of_a_load_step_that_no_version_saw_replace_the_base(small_system, small_budget):
+    grid, earlier = small_system.grid, create_case(small_system)
+    base = earlier.estimate()
+    buses = np.flatnonzero((base.buses["label"][:, 2] == Label.OBSERVED) & (grid.buses.load_p_mw > 10))
+    for bus in buses[:8]:
+        load_p_mw = grid.buses.load_p_mw + 40 * (np.arange(len(grid.buses)) == bus)
+        case = create_case(small_system, true_grid=replace(grid, buses=replace(grid.buses, load_p_mw=load_p_mw)))
+        state = create_estimate(case, create_versions(case, base)).compute_state({})
+        cell = state.buses[bus, 2]
+        assert cell["label"] == Label.UNKNOWN or abs(cell["value"] - case.bus_truth[bus, 2]) < 6 * cell["sigma"], bus

@@ -142,7 +142,8 @@ class PastEstimate:
         estimate, has_failed = self._estimate_excerpt(earlier_frames, base, latest)
         state.buses[excerpt.buses], state.branches[excerpt.branches] = estimate.buses, estimate.branches
         is_newer = self._innovations.find_revised_buses(state)[excerpt.buses]
-        is_obsolete = (self._is_changed | self._is_required | (not self._has_base))[excerpt.buses]
+        is_refuted = self._innovations.find_refuted_buses(state)
+        is_obsolete = (self._is_changed | self._is_required | is_refuted | (not self._has_base))[excerpt.buses]
         masks = merge_states(excerpt.system, estimate, base, is_obsolete, is_newer, excerpt.is_edge | has_failed)
         is_revised[excerpt.buses] = masks[0]
         return excerpt.insert_state(state, estimate, *masks), is_revised

@@ -193,12 +193,20 @@ class Innovations:
         is_changed &= np.fmin.reduce(scores, initial=np.inf) < CONFIRMATION_SIGMAS
         return self._is_certain | self._mark_buses(readings.bus[is_changed])
 
+    def _find_adopted_readings(self, estimate: State) -> BoolArray:
+        cells = self._readings.get_cells(estimate)
+        return np.asarray((cells["label"] == Label.OBSERVED) & (self._readings.compute_scores(cells) <= STEP_SIGMAS))
+
     def find_revised_buses(self, estimate: State) -> BoolArray:
         """Return the buses at which `estimate` rests on other evidence than `base`."""
-        cells = self._readings.get_cells(estimate)
-        is_adopted = (cells["label"] == Label.OBSERVED) & (self._readings.compute_scores(cells) <= STEP_SIGMAS)
+        adopted_buses = self._readings.bus[self._find_adopted_readings(estimate)]
         breaker_buses = self._breaker_bus[self._is_report_new | self._is_report_lost]
-        return self._mark_buses(np.r_[self._readings.bus[is_adopted], self._lost.bus, breaker_buses])
+        return self._mark_buses(np.r_[adopted_buses, self._lost.bus, breaker_buses])
+
+    def find_refuted_buses(self, estimate: State) -> BoolArray:
+        """Return the buses at which `estimate` fits a reading that contradicts `base`, even if no version shows it."""
+        is_contradicting = self._readings.compute_scores(self._readings.get_cells(self._base)) > CHANGE_SIGMAS
+        return self._mark_buses(self._readings.bus[is_contradicting & self._find_adopted_readings(estimate)])
 
     def select_buses(self, is_required: BoolArray, is_changed: BoolArray) -> BoolArray:
         """Return the surroundings of `is_required` and, within MAX_OPTIONAL_COST, of the largest other innovations."""
