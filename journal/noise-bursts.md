@@ -49,7 +49,8 @@ The model costs 5% of an attempt's CPU time. It cost 8% before quiet gateways we
 - **A noise factor for any scatter.** A gateway whose sensors have different wrong scales passed as noisy, and its readings were
   averaged. Gross scatter now goes to the vote.
 - **Withholding everything in a wholly silent area.** One sample of `reconnect` had a coverage of 0.76. Its analog values now stay,
-  with sigmas that grow.
+  with sigmas that grow. Applied to each area by itself, that showed five dead buses at 1.0 pu for 3.5 s in a regional outage of the
+  storm (seed 8, error ratio 41), so it now needs the whole grid to be silent.
 
 ## What remains
 

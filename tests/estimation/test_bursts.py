@@ -114,3 +114,15 @@ def test_a_change_between_the_scans_of_redundant_sensors_lists_none_of_them():
             frame.excluded["age_us"] = age_us
         state = estimate_frames(system, frames, case.as_of_us + age_us, estimator, is_live=True)
         assert state.rejections["sensor_index"].tolist() == expected
+
+
+def test_voltages_of_a_silent_area_are_withheld_while_other_areas_report(system):
+    field = Field(system)
+    field.case.as_of_us += 2_900_000
+    frames = field.case.get_frames()
+    for area, frame in enumerate(frames):
+        frame.gateway_age_us[:] = 0 if area else 2_900_000
+    state = estimate_frames(system, frames, field.case.as_of_us, field.estimator, is_live=True)
+    is_known = state.buses["label"][:, 0] != Label.UNKNOWN
+    assert is_known[: system.partition.bus_start[1]].mean() < 0.1
+    assert is_known[system.partition.bus_start[1] :].mean() > 0.9

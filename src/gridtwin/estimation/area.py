@@ -54,6 +54,7 @@ from gridtwin.estimation.solver import convergence, critical, sparse, starts
 from gridtwin.estimation.solver.structure_cache import RETAINED_STRUCTURE_COUNT, StructureCache
 from gridtwin.estimation.solver.variances import Variances
 from gridtwin.model.frame import NO_AGE_US, Frame
+from gridtwin.model.gateways import MAX_LATENESS_US
 from gridtwin.model.state import State, create_unknown_state
 from gridtwin.model.system import System
 
@@ -132,6 +133,11 @@ class Area:
     @property
     def is_cold(self) -> bool:
         return self._is_cold and self._has_frame
+
+    @property
+    def is_silent(self) -> bool:
+        """Whether the frame shows that no gateway has reported recently."""
+        return self._has_frame and bool(self._frame.gateway_age_us.min(initial=NO_AGE_US) > MAX_LATENESS_US)
 
     def load_start(self, state: State) -> None:
         """Take only the first linearization point from `state`."""
@@ -547,7 +553,7 @@ class Area:
             self.tables.estimate_point[:] = np.nan_to_num(self.tables.point)
         ties.describe_tie_ends(self.tables, True, True, tie_table)
 
-    def create_state(self, as_of_us: int, tie_table: RecordArray, is_live: bool) -> State:
+    def create_state(self, as_of_us: int, tie_table: RecordArray, is_live: bool, is_grid_silent: bool) -> State:
         tables, frame = self.tables, self._frame
         if not self._has_frame:
             return create_unknown_state(*self._states.row_counts)
@@ -581,7 +587,7 @@ class Area:
         self.explainer.relax_extent()
         self._variances.finish_attempt(self._structure)
         has_discounts = self.explainer.has_discounts and not self.explainer.has_slow_sensors
-        state = self._states.create_state(frame, breaker_states, tie_table, is_live, has_discounts)
+        state = self._states.create_state(frame, breaker_states, tie_table, is_live, has_discounts, is_grid_silent)
         if is_distorted:
             tables.estimate_point[:] = tables.point
         parameters = self._states.list_parameters(self.explainer.findings)

@@ -39,7 +39,8 @@ SUMMARY_DTYPE = np.dtype(
         ("residual_score", "<f4"),
         ("component_count", "<i4"),
         ("change", "<i2"),
-        ("is_cold", "<i2"),
+        ("is_cold", "i1"),
+        ("is_silent", "i1"),
         ("model_costs", "<f4", LEVEL_COUNT),
     ]
 )
@@ -228,7 +229,8 @@ class Estimator:
                 await searches.complete_searches(workers, budget, 2 * round_index + 2)
                 apply_topology = await self._exchange_topology(attempt, areas, 2 * round_index + 2)
                 is_changed[:] = True
-        states = {area.index: area.create_state(int(as_of_us), self._tie_table, is_live) for area in areas}
+        is_grid_silent = bool(self._summaries["is_silent"].all())
+        states = {a.index: a.create_state(int(as_of_us), self._tie_table, is_live, is_grid_silent) for a in areas}
         self.unexplained_areas = [a.index for a in areas if a.wants_evidence or a.explainer.is_searching]
         self._explain_residuals(areas)
         searches.finish_attempt()
@@ -300,7 +302,7 @@ class Estimator:
         assignment, worker = self._assignment, attempt.worker_index
         tie_table = self._tie_table.view(_TIE_END_BYTES)
         rows = [
-            (a.residual_score, len(a.components), change, a.is_cold, a.explainer.model_costs)
+            (a.residual_score, len(a.components), change, a.is_cold, a.is_silent, a.explainer.model_costs)
             for a, change in zip(areas, changes, strict=True)
         ]
         request = b"" if self._searches is None else self._searches.create_request()

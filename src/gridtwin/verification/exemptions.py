@@ -182,7 +182,7 @@ class Pocket:
         island = find_components(self._subgrid, (is_closed[:, 0] & is_closed[:, 1])[self._branches])
         is_live = np.zeros(len(system.grid.buses), bool)
         is_live[self._buses] = np.isin(island, island[self.value[self._buses] > MIN_ENERGIZED_VOLTAGE_PU])
-        return is_live & ~(self.value[: len(is_live)] <= MIN_ENERGIZED_VOLTAGE_PU)
+        return np.asarray(is_live & ~(self.value[: len(is_live)] <= MIN_ENERGIZED_VOLTAGE_PU))
 
     def find_exempt_energization(self, buses: RecordArray, is_shown_energized: BoolArray) -> BoolArray:
         """A bus is live by its voltage or, if that is undetermined, by fresh closed statuses up to such a bus."""

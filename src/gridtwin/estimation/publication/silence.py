@@ -68,6 +68,7 @@ def withhold_unconfirmed_values(
     tables: Tables,
     gateway_status: ByteArray,
     gateway_age_us: RecordArray,
+    is_grid_silent: bool,
     buses: RecordArray,
     energized: RecordArray,
     breakers: RecordArray,
@@ -80,8 +81,8 @@ def withhold_unconfirmed_values(
     is_superseded = np.zeros(len(gateway_age_us), np.bool_)
     _find_superseded_gateways(tables, gateway_age_us, is_superseded)
     is_withheld = is_overdue & (is_superseded | (gateway_status == _SILENT))
-    # Without any newer reading, the analog values are those of one recent state.
-    is_synchronous = is_overdue.all() and not is_superseded.any()
+    # Without a newer reading anywhere in the grid, the analog values are those of one recent state.
+    is_synchronous = is_grid_silent and is_overdue.all() and not is_superseded.any()
     for index in range(tables.own_count):
         bus = tables.buses[index]
         if bus.gateway < 0 or not is_withheld[bus.gateway]:

@@ -132,6 +132,7 @@ class StateBuilder:
                 tables,
                 self._gateways.status,
                 frame.gateway_age_us,
+                False,
                 state.buses,
                 state.energized,
                 breaker_states,
@@ -154,7 +155,13 @@ class StateBuilder:
         discounts.withhold_discounted_values(self._tables, self._base_mva, state.buses, state.branches)
 
     def create_state(
-        self, frame: Frame, breaker_states: RecordArray, tie_table: RecordArray, is_live: bool, has_discounts: bool
+        self,
+        frame: Frame,
+        breaker_states: RecordArray,
+        tie_table: RecordArray,
+        is_live: bool,
+        has_discounts: bool,
+        is_grid_silent: bool,
     ) -> State:
         """`has_discounts` if a change may have discounted readings that are about to be replaced."""
         tables = self._tables
@@ -168,7 +175,14 @@ class StateBuilder:
             discounts.withhold_discounted_values(tables, self._base_mva, buses, branches)
         if is_live:
             silence.withhold_unconfirmed_values(
-                tables, self._gateways.status, frame.gateway_age_us, buses, energized, breaker_states, branches
+                tables,
+                self._gateways.status,
+                frame.gateway_age_us,
+                is_grid_silent,
+                buses,
+                energized,
+                breaker_states,
+                branches,
             )
         return State(buses, energized, branches, breaker_states, self._rejections)
 
