@@ -99,7 +99,7 @@ much time as the last scan took, and a scanner keeps more layouts than three.
 
 That, and the single scan, left 8 failures of 160, all after one log node was killed: its new scanner had no summaries, and frames took up to 15 s.
 Summaries are therefore named files now, which the next scanner adopts. With eight layouts the largest node had 1.9 GiB, so there are six.
-Neither change has been measured at full size. While the node is down, another replica still scans without summaries.
+Neither change has been measured at full size: the one run for it, on a disturbed host, did not end within its 330 s. While the node is down, another replica still scans without summaries.
 
 ## On a cluster
 
@@ -109,11 +109,13 @@ Single runs on a 32-core machine that also generates the load. The stages are me
 |---|---|---|---|---|---|
 | `storm`, with the probe's whole estimates | 2 | 1.12 | 0.78 | 7.8 | 0 |
 | `storm` | 1 | 0.54 | 0.33 | 2.7 | 0 |
+| `storm`, three later runs | 1 | | | 1.26, 1.44, 1.66 | 0 |
 | `field_storm`, with the probe's whole estimates | 2 | 1.37 | 1.57 | 13.1 | 13 |
+| `field_storm`, while the host withheld 4.3 cores and live freshness had a median of 5 s | 1 | | | 10.7 | 28 |
 | `model_changes`, with the probe's whole estimates | 2 | 2.26 | 0.56 | 50 of 160 failed | 0 |
 | `model_changes` | 1 | 1.04 | 0.32 | 29.7; 8 failed | 0 |
 | `field_small`, `field_radial`, `field_parameters` | 1 or 2 | | | 1.28, 0.46, 1.61 | No false value |
 | `field_activsg10k`, `field_pegase` | 1 | | | 1.06, 1.05 | No false value |
 
-The storm's tail is in the frames and the store (2.35 and 1.8 s at most), in a run whose live freshness had a p99 of 1.6 s too. Of a scanner's time
+The tail of the storm's 2.7 s is in the frames and the store (2.35 and 1.8 s at most), in a run whose live freshness had a p99 of 1.6 s too. Of a scanner's time
 for a query, a third is the table and a sixth waits for the disk.
