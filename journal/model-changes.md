@@ -134,7 +134,10 @@ With 100 stored models, memory after a restart is 1% higher and the restart take
 models in an earlier run. Two causes are fixed: a loop variable kept a log node's first table, and each render process cached two models. After six changes a log
 node still has 105 MiB more than at its start (it was 150), although it maps no earlier model. Repeating a log node's
 preparation in one process adds about 70 MiB with the first change and nothing with five more, with one heap arena too. So it is no leak; the likely cause is
-the tables between keys and rows, which the first model does not need. The 100-model run was not repeated.
+the tables between keys and rows, which the first model does not need. The 100-model run was not repeated then.
+
+After the second round, five changes took the ten nodes from 3,325 to 3,905 MiB, 17% more: about 380 MiB in the workers, 170 in the log nodes and 45 in the API
+nodes. The workers' share is a fragmented heap, and pages that `calloc` now has to touch because it reuses them. The limit of 10% is still missed without a restart.
 
 ## Mistakes that a user would make
 
