@@ -100,7 +100,19 @@ Scheduling classes were tried on four 8-core machines, each saturated by a quart
 | Time slices of 0.3 to 1 ms for the live roles | 167, 185 | 3.9, 1.9 |
 | Both | 84, 176 | 1.5, 25 |
 
-docs/scaling.md has the final runs.
+Then each of the nine machines lost power in turn, in 130 s.
+
+| Commit, seed | Longest gaps, ms | Cause |
+|---|---|---|
+| `03047d5`, 3102 | 1,708, 1,115, 964 | The first two were versions with too little coverage. Frames without the moving gateways started many searches. |
+| `4547ac7`, 3103: the as-of time trails by 600 ms after a machine's loss | 1,858, 1,340, 853 | The as-of time fell below that of the lost attempt, and a shard declined it. |
+| The same with the sequencer of `e869b53`, 3103 | 1,091, 996, 970 | The leading sequencer's machine; the new leader's first attempt was discarded. |
+
+docs/scaling.md has the last run, and those with partitions and pauses. Seed 3103 was therefore used to find one bug before them. Still open:
+
+- After the second partition healed, two versions showed every area as stale, which violates P7. The likely cause, not confirmed, is an API node of that machine
+  whose watermark requests had not yet been answered again.
+- With partitions the log nodes had 17.6 GiB in all, and the servers 27 GiB. The cause was not investigated.
 
 ## The soak
 

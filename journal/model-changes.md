@@ -137,7 +137,8 @@ preparation in one process adds about 70 MiB with the first change and nothing w
 the tables between keys and rows, which the first model does not need. The 100-model run was not repeated then.
 
 After the second round, five changes took the ten nodes from 3,325 to 3,905 MiB, 17% more: about 380 MiB in the workers, 170 in the log nodes and 45 in the API
-nodes. The workers' share is a fragmented heap, and pages that `calloc` now has to touch because it reuses them. The limit of 10% is still missed without a restart.
+nodes. The workers' share is a fragmented heap, and pages that `calloc` now has to touch because it reuses them. On an 8-core machine, 99 changes added 25% (3,371 to 4,222 MiB), and 1% remained
+after a restart. The limit of 10% is still missed without one.
 
 ## Mistakes that a user would make
 
