@@ -195,3 +195,35 @@ clients. All 555,174 analog readings were read back, and a version and a history
 workers no pause reached 1 s. With six, nothing was published for 12.5 s, because workers of the two releases cannot share an
 attempt; the changelog now says how to restart them together. Adding a result shard as first documented made the restart wait
 silently for nodes that nothing had started. It now names them, and the guide has the missing step.
+
+## The check of 0.3.0
+
+Past states had become revisions of published versions, so this check aims at P5, P8, P9, P11 and P13. `record_revisions.py` runs 20
+nodes on six cores of one machine for 90 s: ACTIVSg2000 in 30 areas, with pandapower's matrices as the truth, through `GatewayClient`.
+`check_revisions.py` shares no check with `gridtwin bench`, and exempts nothing. `audit.py` checks P6 and P7.
+
+Each run has 26 episodes: trips and load steps whose readings are prompt, spooled through an outage, or 9 s late while their gateway
+stays connected; and false openings that a late report corrects. It has 16 kills, pauses and restarts of single nodes, version gaps of 7 and 3 s, and
+two model changes. Its 121 past states lie in the episodes, in the gaps and around the changes. Then all nodes are killed, and every past state,
+what-if and reading is read again.
+
+| Seed, commit | Readings; versions | Longest false value; wrong breaker | Findings |
+|---|---|---|---|
+| 9000, `fe3a140` | 1.0 million; 1,350 | **1.9 s**; 2.5 s | 1, 3 |
+| 9001, `a1e1fbc` | 4.0 million; 1,363 | 0.5 s; 1.5 s | One past value was obsolete by 5.0 Mvar |
+| 9002, `d6c26fc` | 1.1 million; 1,195 | 0.2 s; 2.5 s | None |
+| 9003, `d6c26fc` | 3.5 million; 1,198 | 0.7 s; 2.5 s | 4 |
+
+No run violated P1, P2, P4, P6, P7, P8, P10, P11 or P13. P11 is not checked in states with estimated settings, 3% of the first run's. No single fault
+paused versions for over 0.71 s. The load is far below the storm's, and P12, power loss and partitions were not tested.
+
+1. **P9, fixed.** A past state kept its base's observed value, 70 sigmas from its own late reading; see [past states](past-states.md). The value is now
+   right, but its sigma covers the versions that lacked the reading: 12 MW for a step of 40 MW.
+2. **P9, open.** The same step stays lost if it is beyond the budget of a past state. The new test shows that with `MAX_OPTIONAL_COST = 0`.
+3. **P5, open.** With one sensor for each quantity, and all meters within two branches of a trip late, a live injection was 43 ± 3.6 MW for a true -5.6.
+   The project's checker does not exempt it. The same seed was not repeated on the final commit.
+4. **P5, open.** A past state 2.4 s into the 7 s gap has three false values, the largest 11 MW off at 6.6 sigma. The versions before it had that
+   bus as unknown. The cause was not found.
+
+Two findings were the check's own errors: rounding of the published voltages alone puts a tie of 0.001 pu off by 0.18 MVA, and `GatewayClient` repeats the
+position that it knows, which rightly supersedes an older late report.
