@@ -119,3 +119,9 @@ Single runs on a 32-core machine that also generates the load. The stages are me
 
 The tail of the storm's 2.7 s is in the frames and the store (2.35 and 1.8 s at most), in a run whose live freshness had a p99 of 1.6 s too. Of a scanner's time
 for a query, a third is the table and a sixth waits for the disk.
+
+## Contradictions beyond the budget
+
+A brief late step that no version had seen ranks last among the candidates. Beyond the budget, the base's value stayed `observed`
+against its own reading. Withholding only that value and the inferred ones at its bus left flows further away false. The base's
+analog values within three branches are now withheld. In seven past states of a storm replay (seed 8), that changed the unknown share by less than 0.0001.

@@ -234,3 +234,16 @@ def test_late_readings_of_a_load_step_that_no_version_saw_replace_the_base(small
         state = create_estimate(case, create_versions(case, base)).compute_state({})
         cell = state.buses[bus, 2]
         assert cell["label"] == Label.UNKNOWN or abs(cell["value"] - case.bus_truth[bus, 2]) < 6 * cell["sigma"], bus
+
+
+def test_late_readings_beyond_the_budget_withhold_the_values_that_they_contradict(
+    small_system, small_budget, monkeypatch
+):
+    monkeypatch.setattr("gridtwin.history.innovations.MAX_OPTIONAL_COST", 0)
+    grid, base = small_system.grid, create_case(small_system).estimate()
+    bus = np.flatnonzero((base.buses["label"][:, 2] == Label.OBSERVED) & (grid.buses.load_p_mw > 10))[0]
+    load_p_mw = grid.buses.load_p_mw + 40 * (np.arange(len(grid.buses)) == bus)
+    case = create_case(small_system, true_grid=replace(grid, buses=replace(grid.buses, load_p_mw=load_p_mw)))
+    state = create_estimate(case, create_versions(case, base)).compute_state({})
+    assert state.buses["label"][bus, 2] == Label.UNKNOWN
+    check_state(case, state)

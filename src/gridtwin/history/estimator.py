@@ -121,7 +121,7 @@ class PastEstimate:
             earlier_frames: From EARLIER_FRAME_AGE_US before, if `needs_earlier_frames`. They show steps and repeats.
             latest: Another version, if `needs_lag_variances`.
         """
-        state, is_revised = self._revise_base(earlier_frames, latest)
+        state, is_revised, is_examined = self._revise_base(earlier_frames, latest)
         is_exempt, is_obsolete = (
             dilate_maxima(get_end_buses(self._system.grid), mask, INFLUENCE_HOP_COUNT)
             for mask in (self._is_unseen, self._is_changed & ~is_revised)
@@ -130,14 +130,28 @@ class PastEstimate:
         widen_unconfirmed_values(
             self._system, state, self._surroundings, is_exempt & is_revised, is_obsolete & ~is_revised
         )
+        self._withhold_contradicted_values(state, is_examined, is_revised)
         return state
 
-    def _revise_base(self, earlier_frames: Mapping[int, Frame], latest: Version | None) -> tuple[State, BoolArray]:
-        """Return the whole state, and the buses that have a new estimate in it."""
+    def _withhold_contradicted_values(self, state: State, is_examined: BoolArray, is_revised: BoolArray) -> None:
+        """Only an estimate can tell whether a reading that contradicts the base is an outlier or an unseen change."""
+        end_buses = get_end_buses(self._system.grid)
+        is_contradicted = self._innovations.find_contradicted_buses(state) & ~is_examined
+        is_near = dilate_maxima(end_buses, is_contradicted, INFLUENCE_HOP_COUNT) & ~is_revised
+        for table, mask in (
+            (state.buses, is_near),
+            (state.branches, is_near[end_buses[:, 0]] | is_near[end_buses[:, 1]]),
+        ):
+            table[mask[:, None] & (table["sigma"] > 0)] = UNKNOWN_CELL
+
+    def _revise_base(
+        self, earlier_frames: Mapping[int, Frame], latest: Version | None
+    ) -> tuple[State, BoolArray, BoolArray]:
+        """Return the whole state, the buses that have a new estimate in it, and all those that were estimated."""
         excerpt, state = self._excerpt, self._innovations.advance_base(self._time_us - self._base.as_of_us)
-        is_revised = np.zeros(len(state.buses), np.bool_)
+        is_revised, is_examined = np.zeros((2, len(state.buses)), np.bool_)
         if not excerpt.areas:
-            return state, is_revised
+            return state, is_revised, is_examined
         base = excerpt.select_state(state)
         estimate, has_failed = self._estimate_excerpt(earlier_frames, base, latest)
         state.buses[excerpt.buses], state.branches[excerpt.branches] = estimate.buses, estimate.branches
@@ -145,8 +159,8 @@ class PastEstimate:
         is_refuted = self._innovations.find_refuted_buses(state)
         is_obsolete = (self._is_changed | self._is_required | is_refuted | (not self._has_base))[excerpt.buses]
         masks = merge_states(excerpt.system, estimate, base, is_obsolete, is_newer, excerpt.is_edge | has_failed)
-        is_revised[excerpt.buses] = masks[0]
-        return excerpt.insert_state(state, estimate, *masks), is_revised
+        is_revised[excerpt.buses], is_examined[excerpt.buses] = masks[0], ~(excerpt.is_edge | has_failed)
+        return excerpt.insert_state(state, estimate, *masks), is_revised, is_examined
 
     def _estimate_excerpt(
         self, earlier_frames: Mapping[int, Frame], base: State, latest: Version | None

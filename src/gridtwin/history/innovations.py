@@ -208,6 +208,11 @@ class Innovations:
         is_contradicting = self._readings.compute_scores(self._readings.get_cells(self._base)) > CHANGE_SIGMAS
         return self._mark_buses(self._readings.bus[is_contradicting & self._find_adopted_readings(estimate)])
 
+    def find_contradicted_buses(self, state: State) -> BoolArray:
+        return self._mark_buses(
+            self._readings.bus[self._readings.compute_scores(self._readings.get_cells(state)) > CHANGE_SIGMAS]
+        )
+
     def select_buses(self, is_required: BoolArray, is_changed: BoolArray) -> BoolArray:
         """Return the surroundings of `is_required` and, within MAX_OPTIONAL_COST, of the largest other innovations."""
         partition, priorities = self._system.partition, np.zeros(len(is_required))
