@@ -143,14 +143,14 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
 
 
 def _absorb_unknown_shunts(grid: Grid, state: State, injection_mvar: FloatArray) -> None:
-    """Move the difference between each unknown shunt and its assumed value into its bus's `injection_mvar`."""
+    """Move the difference between each unknown shunt and its assumed value into `injection_mvar`, if that is known."""
     is_unknown = (state.settings["kind"] == SettingKind.SHUNT_MVAR) & (state.settings["label"] == Label.UNKNOWN)
     buses = state.settings["element_index"][is_unknown]
     if len(buses):
         flow_mvar = np.bincount(get_end_buses(grid).ravel(), state.branches["value"][:, 1:4:2].ravel(), len(grid.buses))
         shunt_mvar = grid.buses.shunt_susceptance_pu[buses] * state.buses["value"][buses, 0] ** 2 * grid.base_mva
         balanced = flow_mvar[buses] - shunt_mvar
-        injection_mvar[buses] = np.where(np.isnan(balanced), injection_mvar[buses], balanced)
+        injection_mvar[buses] = np.where(np.isnan(balanced + injection_mvar[buses]), injection_mvar[buses], balanced)
 
 
 def _find_idle_generators(grid: Grid, state: State) -> BoolArray:
