@@ -81,8 +81,8 @@ now includes loading, so only its sum with the solve compares.
 | Error ratio | 1.11 | 40.8 | 1.08 | Not measured here |
 
 By the medians, the cores are 14% above 0.2.0's, within the 15% that were allowed. **The p99 is 45% above, and misses.** The first run of 0.2.0 had
-slow commits and stores in its last 9 s, probably from the disk. Seed 8 showed a wrong energization for 0.9 s; one such bus in a sampled version would
-explain its error ratio, but that was not confirmed.
+slow commits and stores in its last 9 s, probably from the disk. Seed 8 showed a wrong energization for 0.9 s; a replay of it had five dead buses at 1.0 pu
+in a silent area, which [is fixed](noise-bursts.md). That seed was not run again on a cluster.
 
 No single cause is left. Loading takes 16 to 22 ms of CPU on a worker, where it took 11 at `8e8d763`, for the passes that follow bursts, steps, reports and failed gateways.
 Searches take 1 to 1.5 cores, and about half conclude nothing. A busy hardware thread slows its sibling, so all of that slows every stage.

@@ -219,7 +219,7 @@ paused versions for over 0.71 s. The load is far below the storm's, and P12, pow
 
 1. **P9, fixed.** A past state kept its base's observed value, 70 sigmas from its own late reading; see [past states](past-states.md). The value is now
    right, but its sigma covers the versions that lacked the reading: 12 MW for a step of 40 MW.
-2. **P9, open.** The same step stays lost if it is beyond the budget of a past state. The new test shows that with `MAX_OPTIONAL_COST = 0`.
+2. **P9, fixed afterwards.** The same step stayed lost beyond the budget of a past state. [The values around it are now unknown](past-states.md#contradictions-beyond-the-budget).
 3. **P5, open.** With one sensor for each quantity, and all meters within two branches of a trip late, a live injection was 43 ± 3.6 MW for a true -5.6.
    The project's checker does not exempt it. The same seed was not repeated on the final commit.
 4. **P5, open.** A past state 2.4 s into the 7 s gap has three false values, the largest 11 MW off at 6.6 sigma. The versions before it had that
