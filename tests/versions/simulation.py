@@ -45,6 +45,26 @@ class VirtualLoop(asyncio.SelectorEventLoop):
 
     def __init__(self):
         super().__init__(VirtualSelector())
+        self.processes, self.tasks = [], set()
+        """Crashed ones too: the garbage collector would otherwise run their finalizers at an arbitrary time."""
+
+    def create_task(self, coroutine, **options):
+        task = super().create_task(coroutine, **options)
+        self.tasks.add(task)
+        task.add_done_callback(self.tasks.discard, context=contextvars.Context())
+        return task
+
+    def cancel_tasks(self):
+        """Unwind every coroutine. The stores stop first, so that the world's record does not change."""
+        for process in self.processes:
+            if process.name == STORES:
+                process.is_running = False
+            else:
+                process.resume()
+        while self.tasks:
+            for task in self.tasks:
+                task.cancel()
+            self.run_until_complete(asyncio.gather(*self.tasks, return_exceptions=True))
 
     def time(self):
         return self._selector.time_s
@@ -72,6 +92,7 @@ class Process:
         self.deferred, self.handlers = [], {}
         self.variables = contextvars.Context()
         self.variables.run(CURRENT_PROCESS.set, self)
+        world.loop.processes.append(self)
 
     def register(self, request_type, handler):
         self.handlers[request_type] = handler
@@ -324,4 +345,5 @@ def run_simulation(scenario, seed):
     try:
         return loop.run_until_complete(run_world())
     finally:
+        loop.cancel_tasks()
         loop.close()

@@ -1,6 +1,8 @@
 """Seeded fault schedules for the version protocol."""
 
 import asyncio
+import gc
+import sys
 from itertools import pairwise
 from types import SimpleNamespace
 
@@ -16,8 +18,6 @@ from gridtwin.versions.reader import VersionReader
 from tests.versions.simulation import AREA_COUNT, SEQUENCERS, STORES, WORKERS, run_simulation
 
 FAULT_KINDS = ["pause", "crash", "isolate", "outbound", "inbound", "link", "slow"]
-# Crashed processes leave suspended coroutines, whose finalizers find the loop closed.
-pytestmark = pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning", "ignore::RuntimeWarning")
 
 
 @pytest.fixture(autouse=True)
@@ -407,3 +407,20 @@ def test_the_as_of_time_waits_for_the_gateways_of_a_lost_machine(log_host, is_de
     assert {age_s > 0.7 for time_s, age_s in ages_s.items() if 4 < time_s < 6} == {is_delayed}
     assert ages_s[max(ages_s)] < 0.3
     assert world.declined_count == 0
+
+
+def test_simulation_leaves_no_suspended_coroutine(monkeypatch):
+    async def run_scenario(world):
+        await asyncio.sleep(2)
+        world.inject_fault("crash", world.leader)()
+        world.inject_fault("pause", WORKERS[0])
+        await asyncio.sleep(1)
+
+    gc.collect()
+    errors = []
+    monkeypatch.setattr(sys, "unraisablehook", lambda details: errors.append(repr(details.exc_value)))
+    loop = run_simulation(run_scenario, 0).loop
+    assert asyncio.all_tasks(loop) == set()
+    del loop
+    gc.collect()
+    assert errors == []
