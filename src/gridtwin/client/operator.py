@@ -3,8 +3,11 @@
 from collections.abc import Sequence
 from typing import Any
 
+import msgspec
+
 from gridtwin.client.operator_alarms import AlarmClient
 from gridtwin.client.operator_history import HistoryClient
+from gridtwin.client.operator_staleness import ExportedState, update_staleness
 from gridtwin.client.operator_subscription import Subscription
 from gridtwin.client.operator_telemetry import TelemetryClient
 from gridtwin.client.operator_transport import Parameters
@@ -12,7 +15,7 @@ from gridtwin.client.operator_update import CurrencyClaim, Update, read_monotoni
 from gridtwin.client.operator_what_if import WhatIfClient
 from gridtwin.model.times import format_optional_time
 from gridtwin.protocol import operator as wire
-from gridtwin.protocol.subscription import STALE_AFTER_S, decode_update
+from gridtwin.protocol.subscription import decode_update
 
 
 class OperatorClient(AlarmClient, HistoryClient, TelemetryClient, WhatIfClient):
@@ -51,8 +54,7 @@ class OperatorClient(AlarmClient, HistoryClient, TelemetryClient, WhatIfClient):
         """Return the latest version's number and age. The age includes the time that this request took."""
         requested_at_s = read_monotonic_clock_s()
         status = await self.get_typed("/v1/status", {"areas": areas}, wire.VersionStatus)
-        status.age_s += read_monotonic_clock_s() - requested_at_s
-        status.stale |= status.age_s > STALE_AFTER_S
+        update_staleness(status, requested_at_s, areas)
         self._record_version(status.version)
         return status
 
@@ -73,24 +75,30 @@ class OperatorClient(AlarmClient, HistoryClient, TelemetryClient, WhatIfClient):
         requested_at_s = read_monotonic_clock_s()
         state: dict[str, Any] = await self.request_json("GET", "/v1/state", {"areas": areas, "version": version})
         if version is None:
-            state["age_s"] += read_monotonic_clock_s() - requested_at_s
-            state["stale"] |= state["age_s"] > STALE_AFTER_S
+            status = msgspec.convert(state, wire.VersionReport)
+            update_staleness(status, requested_at_s, areas)
+            state.update(age_s=status.age_s, stale=status.stale, stale_areas=status.stale_areas)
         self._record_version(state["version"])
         return state
 
     async def export_state(
         self, export_format: str, areas: Sequence[int] | None = None, *, version: int | None = None
-    ) -> bytes:
+    ) -> ExportedState:
         """Return the latest or a stored version as a file in the format json, arrow, csv, parquet or matpower."""
+        requested_at_s = read_monotonic_clock_s()
         response = await self.request("GET", "/v1/state", {"format": export_format, "areas": areas, "version": version})
         self._record_version(int(response.headers["Gridtwin-Version"]))
-        return response.body
+        state = ExportedState.from_response(response.body, response.headers)
+        update_staleness(state.status, requested_at_s, areas)
+        return state
 
     async def list_violations(
         self, areas: Sequence[int] | None = None, *, version: int | None = None, limit: int = 100
     ) -> wire.ViolationReport:
         parameters: Parameters = {"areas": areas, "version": version, "limit": limit}
+        requested_at_s = read_monotonic_clock_s()
         report = await self.get_typed("/v1/violations", parameters, wire.ViolationReport)
+        update_staleness(report, requested_at_s, areas)
         self._record_version(report.version)
         return report
 
@@ -98,7 +106,9 @@ class OperatorClient(AlarmClient, HistoryClient, TelemetryClient, WhatIfClient):
         self, areas: Sequence[int] | None = None, *, version: int | None = None, limit: int = 100
     ) -> wire.RejectionReport:
         parameters: Parameters = {"areas": areas, "version": version, "limit": limit}
+        requested_at_s = read_monotonic_clock_s()
         report = await self.get_typed("/v1/rejections", parameters, wire.RejectionReport)
+        update_staleness(report, requested_at_s, areas)
         self._record_version(report.version)
         return report
 

@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 import msgspec
 
 from gridtwin.client.operator_transport import OperatorTransport
+from gridtwin.client.operator_update import CurrencyClaim, read_monotonic_clock_s
 from gridtwin.protocol.alarms import (
     MAX_COMMAND_ALARM_COUNT,
     Alarm,
@@ -17,8 +18,16 @@ from gridtwin.protocol.alarms import (
 
 class AlarmClient(OperatorTransport):
     async def list_alarms(self, *, after: int | None = None) -> AlarmList:
-        """Return the open alarms, or if possible only those that changed after the revision `after`."""
-        return await self.get_typed("/v1/alarms", {"after": after}, AlarmList)
+        """Return the open alarms, or if possible only those that changed after the revision `after`.
+
+        `age_s` and `stale` include the time that this request took.
+        """
+        requested_at_s = read_monotonic_clock_s()
+        listing = await self.get_typed("/v1/alarms", {"after": after}, AlarmList)
+        if listing.age_s is not None:
+            claim = CurrencyClaim(requested_at_s, listing.age_s)
+            listing.age_s, listing.stale = claim.get_age_s(), listing.stale or claim.is_expired()
+        return listing
 
     async def iterate_closed_alarms(self) -> AsyncIterator[Alarm]:
         """Yield the alarms that have left the list, the most recently closed first."""

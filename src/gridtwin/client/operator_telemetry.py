@@ -9,6 +9,7 @@ import numpy as np
 
 from gridtwin.arrays import RecordArray
 from gridtwin.client.operator_transport import OperatorTransport, Parameters
+from gridtwin.client.operator_update import CurrencyClaim, read_monotonic_clock_s
 from gridtwin.model.times import format_time
 from gridtwin.protocol import operator as wire
 from gridtwin.telemetry.messages import MAX_PAGE_READING_COUNT
@@ -68,7 +69,10 @@ class TelemetryClient(OperatorTransport):
 
     async def list_gateways(self, *, status: wire.GatewayStatus | None = None, limit: int = 100) -> wire.GatewayReport:
         """Return the totals, and `limit` gateways with those that need attention first."""
-        return await self.get_typed("/v1/gateways", {"status": status, "limit": limit}, wire.GatewayReport)
+        claim = CurrencyClaim(read_monotonic_clock_s(), 0.0)
+        report = await self.get_typed("/v1/gateways", {"status": status, "limit": limit}, wire.GatewayReport)
+        report.stale = claim.is_expired()
+        return report
 
     async def list_overrides(self) -> list[wire.OverrideInfo]:
         return await self.get_typed("/v1/overrides", {}, list[wire.OverrideInfo])

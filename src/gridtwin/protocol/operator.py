@@ -32,6 +32,19 @@ class VersionStatus(msgspec.Struct, kw_only=True):
     silent_areas: list[int] = []
     """The areas in which most gateways are silent, or no voltage is known."""
     silent_gateway_count: int = 0
+    area_count: int = 0
+    """The number of selected areas."""
+
+
+class VersionReport(msgspec.Struct, kw_only=True, omit_defaults=True):
+    """A report on the latest version has these fields of VersionStatus. One on a stored version omits them."""
+
+    stale: bool = False
+    stale_areas: list[int] = []
+    age_s: float | None = None
+    telemetry_lost: bool = False
+    silent_areas: list[int] = []
+    area_count: int = 0
 
 
 class VersionInfo(msgspec.Struct, omit_defaults=True):
@@ -146,7 +159,7 @@ class Violation(msgspec.Struct, kw_only=True):
     """That the true value is beyond the limit."""
 
 
-class ViolationReport(msgspec.Struct, kw_only=True):
+class ViolationReport(VersionReport, kw_only=True):
     version: int
     as_of: str
     violation_count: int
@@ -175,7 +188,7 @@ class RejectedSensor(msgspec.Struct, kw_only=True):
     since: str
 
 
-class RejectionReport(msgspec.Struct, kw_only=True):
+class RejectionReport(VersionReport, kw_only=True):
     version: int
     as_of: str
     rejection_count: int
@@ -236,6 +249,8 @@ class GatewayReport(msgspec.Struct, kw_only=True):
     backlog_reading_count: int
     expected_completion: str | None
     gateways: list[GatewayInfo]
+    stale: bool = False
+    """`OperatorClient` sets this if the response came over 5 s after the request."""
 
 
 OverrideKind = Literal["breaker_position", "suppression"]

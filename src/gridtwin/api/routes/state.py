@@ -75,6 +75,7 @@ def _create_status(call: Call, manifest: Manifest, records: Sequence[AreaRecord]
         telemetry_lost=is_telemetry_lost(len(silent_areas), len(records)),
         silent_areas=silent_areas,
         silent_gateway_count=silent_gateway_count,
+        area_count=len(records),
     )
 
 
@@ -105,6 +106,7 @@ async def _respond(
         headers["Gridtwin-Age-Seconds"] = f"{status.age_s:.6f}"
         headers["Gridtwin-Telemetry-Lost"] = "true" if status.telemetry_lost else "false"
         headers["Gridtwin-Silent-Areas"] = ",".join(map(str, status.silent_areas))
+        headers["Gridtwin-Area-Count"] = str(status.area_count)
         if export_format == "json":
             fields = msgspec.structs.asdict(status)
             claim = msgspec.json.encode({name: fields[name] for name in fields if name not in ("version", "as_of")})
