@@ -91,13 +91,22 @@ def get_area(sensor_id):
     return int(layout.gateway_area[layout.sensor_gateway[get_sensor(sensor_id)]])
 
 
-def create_payload(gateway_id, readings=(), claim=None, arrival_s=None, clock_lead_s=0.0):
-    """`readings` are (sensor_id, offset_s, value[, quality]); `claim` is (from, until) in seconds from NOW_US."""
+def create_payload(gateway_id, readings=(), claim=None, arrival_s=None, clock_lead_s=0.0, max_claim_s=16):
+    """`readings` are (sensor_id, offset_s, value[, quality]); `claim` is (from, until) in seconds from NOW_US.
+
+    Heartbeats claim the part of `claim` before its last `max_claim_s`.
+    """
     layout = get_layout()
     rows = [(get_wire_index(name), get_time_us(time_s), value, *rest, 0)[:4] for name, time_s, value, *rest in readings]
     batches = create_batches(*zip(*rows, strict=True)) if rows else [Batch(b"", get_time_us(claim[1]))]
     if claim is not None:
-        batches[-1].reported_from_us, batches[-1].reported_until_us = map(get_time_us, claim)
+        from_us, until_us = map(get_time_us, claim)
+        batch, step_us = batches[-1], round(max_claim_s * 1e6)
+        while True:
+            batch.reported_from_us, batch.reported_until_us = max(from_us, until_us - step_us), until_us
+            if (until_us := batch.reported_from_us) == from_us:
+                break
+            batches.append(batch := Batch(b"", until_us))
     arrival_us = get_time_us(100 if arrival_s is None else arrival_s)
     payload = bytearray().join(encode_batch(batch, 0, arrival_us + round(clock_lead_s * 1e6)) for batch in batches)
     validate_batches(

@@ -24,7 +24,14 @@ from gridtwin.history.summary_kernels import CLAIM_DTYPE
 from gridtwin.jit import compile_kernel, compile_leaf_kernel
 from gridtwin.log.segment import Segment
 from gridtwin.model.catalog import get_sensor_keys
-from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_OFFSET_US, MAX_READING_COUNT, READING_DTYPE
+from gridtwin.protocol.batch import (
+    HEADER_DTYPE,
+    HEADER_SIZE,
+    MAX_CLAIM_US,
+    MAX_OFFSET_US,
+    MAX_READING_COUNT,
+    READING_DTYPE,
+)
 from gridtwin.protocol.packing import count_readings, decode_newest_readings
 from gridtwin.telemetry.layout import STATUS_LOOKBACK_US, TableLayout
 from gridtwin.telemetry.overrides import is_override
@@ -87,7 +94,7 @@ class BreakerIndex:
         counts = self._view.resolve_cuts(cuts, system.partition.area_count)
         first_us = start_us - STATUS_LOOKBACK_US
         blocks, size_bytes = [], 0
-        for block in self._find_blocks(first_us, end_us, counts):
+        for block in self._find_blocks(first_us, end_us + MAX_CLAIM_US, counts):
             blocks.append(block)
             if (size_bytes := size_bytes + block.size_bytes) > MAX_CACHE_BYTES * 3 // 4:
                 raise InvalidInputError("start and end span too many breaker reports; expected a shorter range")

@@ -6,17 +6,18 @@ from gridtwin.arrays import ByteArray, IndexArray, Int64Array, RecordArray
 from gridtwin.history.summary_kernels import CLAIM_DTYPE
 from gridtwin.jit import compile_kernel
 from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE
+from gridtwin.telemetry.claims import has_valid_claim
 
 
 @compile_kernel
 def extract_claims(payload: ByteArray) -> RecordArray:
-    """Return the reported interval of each batch of a log entry that has one."""
+    """Return the reported interval of each batch of a log entry that has a valid one."""
     claims = np.empty(len(payload) // HEADER_SIZE, CLAIM_DTYPE)
     count = offset = 0
     while offset < len(payload):
         header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
         offset += header["size"]
-        if header["reported_until_us"]:
+        if has_valid_claim(header):
             claim = claims[count]
             claim["reported_from_us"], claim["reported_until_us"] = (
                 header["reported_from_us"],

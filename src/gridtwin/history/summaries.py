@@ -28,7 +28,7 @@ from gridtwin.history.summary_files import (
 )
 from gridtwin.log.entries import Entry, StreamKind, get_stream_kind
 from gridtwin.log.segment import HEADER_BYTES, Segment, SegmentFormat
-from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_CLOCK_LEAD_US
+from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_CLAIM_US, MAX_CLOCK_LEAD_US
 from gridtwin.protocol.packing import BatchPacker
 from gridtwin.telemetry.columns import get_array_bytes
 from gridtwin.telemetry.layout import BUCKET_SHIFT, TableLayout
@@ -92,7 +92,7 @@ class SummaryCache:
     def read_entries(self, segment: Segment, indexes: list[int], time_us: int, areas: list[int]) -> Iterator[Entry]:
         """Yield entries, newest first, that give the same frames at `time_us` as the whole block of `indexes`.
 
-        `indexes` are all of the block's entries that overlap the lookback.
+        `indexes` are all of the block's entries that overlap the lookback or the MAX_CLAIM_US after `time_us`.
         """
         block = get_block(segment, indexes[0])
         if (summary := self._find_summary(segment, block)) is None:
@@ -235,8 +235,13 @@ def join_payloads(payloads: Iterable[bytes]) -> Iterator[bytes]:
 
 
 def _create_claim_batches(items: RecordArray) -> RecordArray:
-    """Return batches without readings that claim the same event times as `items`; adjacent claims become one."""
+    """Return batches without readings that claim the same event times as `items`; adjacent claims are joined."""
     merged = merge_claims(items)
+    part_counts = np.maximum(-((merged["reported_from_us"] - merged["reported_until_us"]) // MAX_CLAIM_US), 1)
+    merged = np.repeat(merged, part_counts)
+    part_index = np.arange(len(merged)) - np.repeat(np.cumsum(part_counts) - part_counts, part_counts)
+    merged["reported_from_us"] += part_index * MAX_CLAIM_US
+    merged["reported_until_us"] = np.minimum(merged["reported_until_us"], merged["reported_from_us"] + MAX_CLAIM_US)
     batches = np.zeros(len(merged), HEADER_DTYPE)
     batches["size"], batches["newest_offset_us"] = HEADER_SIZE, -1
     for name in kernels.CLAIM_DTYPE.names or ():

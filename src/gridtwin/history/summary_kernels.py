@@ -22,6 +22,7 @@ from gridtwin.protocol.batch import (
     READING_SIZE,
 )
 from gridtwin.protocol.packing import create_scratch, decode_newest_readings
+from gridtwin.telemetry.claims import has_valid_claim
 from gridtwin.telemetry.layout import BUCKET_SHIFT
 
 PERIOD_COUNT = 64
@@ -175,7 +176,7 @@ def accumulate_payload(
         span = spans[span_count - 1]
         span["size"] += header["size"]
         span["min_time_us"] = min(span["min_time_us"], header["base_time_us"])
-        if periods != NOT_SUMMARIZED and header["reported_until_us"]:
+        if periods != NOT_SUMMARIZED and has_valid_claim(header):
             claim = claims[claim_count]
             claim["gateway_index"] = header["gateway_index"]
             claim["reported_from_us"] = header["reported_from_us"]

@@ -27,12 +27,13 @@ from gridtwin.protocol.batch import (
     HAS_FUTURE_READINGS,
     HEADER_DTYPE,
     HEADER_SIZE,
-    MAX_CLOCK_LEAD_US,
+    MAX_CLAIM_US,
     READING_DTYPE,
     READING_SIZE,
 )
 from gridtwin.protocol.packing import count_readings, decode_newest_readings, decode_readings
 from gridtwin.runtime.process import get_core_count
+from gridtwin.telemetry.claims import has_valid_claim
 from gridtwin.telemetry.layout import BUCKET_SHIFT, TableLayout
 from gridtwin.telemetry.overrides import decode_override, is_override
 from gridtwin.telemetry.table import TelemetryTable
@@ -53,7 +54,7 @@ def read_past_table(
     """Return a table that can build the frames of the areas in `cuts` at `time_us`."""
     areas = sorted(cuts)
     counts = view.resolve_cuts(cuts, layout.system.partition.area_count)
-    start_us, end_us = time_us - layout.lookback_us, time_us + MAX_CLOCK_LEAD_US
+    start_us, end_us = time_us - layout.lookback_us, time_us + MAX_CLAIM_US
     raw: list[Iterator[Entry]] = []
     compacted: list[Iterator[Entry]] = []
     for stream_id, first_index, _ in view.find_segment_keys(start_us, end_us, counts):
@@ -229,7 +230,9 @@ def _thin_payload(
             kept[count] = reading
             count += 1
         has_claim = (
-            header["reported_until_us"] >= max(as_of_us - lookback_us, 1) and header["reported_from_us"] <= as_of_us
+            has_valid_claim(header)
+            and header["reported_until_us"] >= as_of_us - lookback_us
+            and header["reported_from_us"] <= as_of_us
         )
         if count or has_claim:
             headers = output[size : size + HEADER_SIZE].view(HEADER_DTYPE)

@@ -14,6 +14,7 @@ from gridtwin.protocol.batch import (
     HEADER_DTYPE,
     HEADER_SIZE,
     LIVE_WINDOW_US,
+    MAX_CLAIM_DISTANCE_US,
     MAX_CLOCK_LEAD_US,
     MAX_EVENT_TIME_US,
     MAX_OFFSET_US,
@@ -60,7 +61,6 @@ _ACKNOWLEDGEMENT_SIZE = ACKNOWLEDGEMENT.size
 _ACKNOWLEDGEMENT_TAG = MessageType.ACKNOWLEDGEMENT | FORMAT_VERSION << 8
 _FUTURE = int(Quality.FUTURE)
 _MAX_POSITION = float(max(Position))
-_MAX_INDEXED_CLAIM_DISTANCE_US = 4 * MAX_OFFSET_US
 
 
 @compile_leaf_kernel
@@ -162,7 +162,7 @@ def validate_batches(
         if count:
             min_time_us, max_time_us = base_us + low_us, base_us + high_us
             is_live = newest_us >= 0 and base_us + newest_us >= now_us - LIVE_WINDOW_US
-            if abs(until_us - base_us) < _MAX_INDEXED_CLAIM_DISTANCE_US and until_us:
+            if abs(until_us - base_us) < MAX_CLAIM_DISTANCE_US and until_us:
                 min_time_us, max_time_us = min(min_time_us, until_us), max(max_time_us, until_us)
         else:
             min_time_us = max_time_us = until_us or now_us

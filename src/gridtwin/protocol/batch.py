@@ -60,6 +60,10 @@ MAX_CLOCK_LEAD_US = 1_000_000
 """A reading or a gateway clock that is further ahead of the cluster clock is marked as Quality.FUTURE."""
 INTEGRITY_INTERVAL_US = 10_000_000
 """The longest time between two reports of an on-change breaker, which bounds how far a reader of the log looks back."""
+MAX_CLAIM_US = 16_000_000
+"""The longest reported interval that counts, which bounds how far a reader of the log looks ahead."""
+MAX_CLAIM_DISTANCE_US = 4 * MAX_OFFSET_US
+"""A reported interval that ends this far from the base time of its batch's readings is not in the event-time index."""
 
 Body: TypeAlias = bytes | bytearray | memoryview
 

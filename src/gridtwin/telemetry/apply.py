@@ -12,6 +12,7 @@ from gridtwin.jit import compile_kernel, compile_leaf_kernel
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality
 from gridtwin.protocol.batch import HAS_FUTURE_READINGS, HEADER_DTYPE, HEADER_SIZE
 from gridtwin.protocol.packing import decode_newest_readings, decode_readings
+from gridtwin.telemetry.claims import has_valid_claim
 from gridtwin.telemetry.layout import (
     BUCKET_COUNT,
     BUCKET_SHIFT,
@@ -217,7 +218,7 @@ def add_payload(
         header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
         area = gateway_area[header["gateway_index"]]
         if is_area_included[area]:
-            if header["reported_until_us"]:
+            if has_valid_claim(header):
                 _add_interval(
                     intervals, header["gateway_index"], header["reported_from_us"], header["reported_until_us"]
                 )

@@ -12,7 +12,7 @@ from gridtwin.log.entries import Entry
 from gridtwin.protocol.batch import (
     HEADER_DTYPE,
     HEADER_SIZE,
-    MAX_CLOCK_LEAD_US,
+    MAX_CLAIM_US,
     MAX_READING_COUNT,
     READING_DTYPE,
 )
@@ -45,8 +45,8 @@ def rebuild_table(
 ) -> TelemetryTable:
     """Return a table that can build the frames of `areas` from `as_of_us` on, with the entries up to `until_us`."""
     table = TelemetryTable(layout, areas, as_of_us)
-    # A batch that ends just after the as-of time can be the one that claims it.
-    end_us = as_of_us + MAX_CLOCK_LEAD_US if until_us is None else until_us
+    # A batch that ends after the as-of time can be the one that claims it.
+    end_us = as_of_us + MAX_CLAIM_US if until_us is None else until_us
     for entry in scan(as_of_us - layout.lookback_us, end_us, areas):
         table.add_entry(layout.translator.translate_payload(entry.payload))
     return table
