@@ -21,6 +21,7 @@ from gridtwin.estimation.explanations.protection import find_hidden_openings, me
 from gridtwin.estimation.explanations.rivals import divide_rivals, measure_rival_variances
 from gridtwin.estimation.explanations.score import Analysis, Assumptions
 from gridtwin.estimation.explanations.search import Search, Steps
+from gridtwin.estimation.explanations.transformations import check_transformations
 from gridtwin.estimation.network.layout import (
     ALL_HYPOTHESES,
     BOTH_CLOSED,
@@ -55,7 +56,9 @@ class Conclusion:
     obsolete_variances: FloatArray
     """Of each reading, until its sensor reports again."""
     is_rejected: BoolArray
-    """The discarded readings whose sensors are at fault in a best explanation."""
+    """The discarded readings whose sensors are at fault in a best explanation, or that are transformed."""
+    is_confirmed: BoolArray
+    """The transformed readings with which independent ones agree."""
     parameter_variances: FloatArray
     """What the uncertainty of the estimated parameters adds to the variance of each estimate."""
     protection_variances: FloatArray
@@ -89,7 +92,8 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     plausible, layout, source = search.list_plausible(), region.layout, region.own
     suspected, rivals = frozenset[Hypothesis]().union(*plausible), divide_rivals(search, plausible)
     hidden = _find_hidden_faults(search, suspected)
-    shared = rivals.granted | hidden | _find_transformed_readings(search)
+    transformations = yield from check_transformations(search, rivals.granted | hidden)
+    shared = rivals.granted | hidden | transformations.unconfirmed
     suspected |= shared
     # A known change whose reports are about to arrive disturbs nothing.
     disturbances = suspected if hypotheses.changes.has_lasting_effect else suspected - {KNOWN_CHANGE}
@@ -166,6 +170,7 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         added_variances=select(lasting, *elements),
         obsolete_variances=select(obsolete, *elements),
         is_rejected=select(is_rejected, *elements),
+        is_confirmed=select(transformations.is_confirmed, *elements),
         parameter_variances=select(variances, *published),
         protection_variances=select(protection_variances, *published),
         positions=select(positions, *branches),
@@ -244,20 +249,6 @@ def _find_hidden_faults(search: Search, shared: Explanation) -> Explanation:
     return frozenset(item for item in dropped if hop_counts[search.hypotheses.find_buses(item)].min() <= 1)
 
 
-def _find_transformed_readings(search: Search) -> Explanation:
-    """Return the readings whose latest step looks like a fault. If others check them, little is lost."""
-    hypotheses = search.hypotheses
-    readings, gateways = hypotheses.evidence.readings, hypotheses.gateways
-    is_transformed = readings["is_transformed"] & hypotheses.has_reading
-    if is_transformed.any():
-        # Beside a transformed reading, one that is too small for that test counts if its step was twice its value.
-        is_reversal = np.isclose(2 * np.abs(readings["value"]), readings["step_size"], rtol=0.2, atol=0)
-        is_transformed |= (
-            is_reversal & hypotheses.has_reading & ~readings["is_zero"] & np.isin(gateways, gateways[is_transformed])
-        )
-    return frozenset(Hypothesis(Kind.SENSOR, row) for row in np.flatnonzero(is_transformed).tolist())
-
-
 def _divide_variances(
     search: Search, plausible: list[Explanation], shared: Explanation
 ) -> tuple[FloatArray, FloatArray, BoolArray]:
@@ -293,9 +284,10 @@ def _divide_variances(
             is_faulty = kind != Kind.NOISY_GATEWAY and is_blamed and not is_old
             is_old = is_old and not hypotheses.has_reported_since_change(subject)  # Its next flush is no better.
         else:
-            is_old = bool((hypotheses.is_obsolete & ~hypotheses.evidence.readings["is_transformed"]).flat[rows].all())
+            is_transformed = hypotheses.evidence.readings["is_transformed"].flat[rows]
+            is_old = bool((hypotheses.is_obsolete.flat[rows] & ~is_transformed).all())
             is_near = late_hop_counts[hypotheses.find_buses(hypothesis)].min() <= parameters.CLUSTER_HOP_COUNT
-            is_faulty = hypothesis in likeliest and not (is_old or is_near)
+            is_faulty = bool(is_transformed.all()) or (hypothesis in likeliest and not (is_old or is_near))
         target = obsolete if is_old else lasting
         target.flat[rows] = np.maximum(target.flat[rows], variances)
         is_rejected.flat[rows] |= is_faulty

@@ -419,6 +419,10 @@ class Explainer:
         self._local_doubts = self._local_doubts if self.extent else doubts
         self._extra_doubts = doubts - self._local_doubts if is_extended else self._extra_doubts & doubts
         self._write_doubts(conclusion, has_change)
+        if conclusion.is_confirmed.any():
+            facts = self._tables.facts
+            is_confirmed = self._map_readings(conclusion.is_confirmed) & (facts["step_time_us"] <= as_of_us)
+            facts["is_transformed"][is_confirmed] = False
         self._start = conclusion.voltages, conclusion.flows
         corrections.set_own_corrections(self._tables, conclusion.corrections, conclusion.shunt_corrections)
         ends, buses = self._tables.ends, self._tables.buses[: self._tables.own_count]
@@ -452,12 +456,18 @@ class Explainer:
 
     def _write_column(self, name: str, values: RecordArray) -> None:
         """Copy `values`, which have the shape of the evidence's readings, into a field of the doubts."""
-        tables, column = self._tables, self._tables.doubts[name].reshape(-1, 2)
+        self._tables.doubts[name] = self._map_readings(values)
+
+    def _map_readings(self, values: RecordArray) -> RecordArray:
+        """Return `values`, which have the shape of the evidence's readings, for each row of the tables."""
+        tables = self._tables
+        column = np.zeros((len(tables.rows) // 2, 2), values.dtype)
         own_count, first_current = tables.own_count, len(values) - len(tables.ends)
         current_ends = tables.history["end"][2 * tables.current_start : 2 * tables.link_start : 2]
         column[:own_count] = values[:own_count]
         column[tables.injection_start : tables.current_start] = values[own_count:first_current]
         column[tables.current_start : tables.link_start] = values[first_current + current_ends]
+        return column.ravel()
 
     def load_start(self) -> None:
         """Move the area's point to the estimate of the search that has just ended."""

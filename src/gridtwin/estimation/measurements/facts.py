@@ -70,6 +70,7 @@ def record_facts(
         if is_step:
             was_transformed = fact.is_transformed
             fact.is_transformed = _is_transformation(fact.value, value, fact.variance, was_transformed)
+            fact.is_misscaled = fact.is_misscaled if was_transformed else value * fact.value > 0
             has_returned |= fact.is_transformed != was_transformed
             step = tables.steps[tables.step_count[0] % len(tables.steps)]
             step.row, step.change, step.variance = target.row, value - fact.value, variance + fact.variance

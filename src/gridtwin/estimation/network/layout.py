@@ -215,7 +215,8 @@ FACT_DTYPE = np.dtype(
         ("flags", "u1"),
         ("is_present", "?"),
         ("is_repeated", "?"),
-        ("is_transformed", "?"),  # Its latest step reversed it, or multiplied it by a power of ten.
+        ("is_transformed", "?"),  # A step reversed it or multiplied it by a power of ten, and nothing confirms that.
+        ("is_misscaled", "?"),  # While it is transformed: that step kept its sign.
     ],
     align=True,
 )

@@ -89,7 +89,9 @@ def list_rejections(
             continue
         if row_index < 2 * tables.own_count and tables.buses[row_index // 2].energization in (DEAD, DISPUTED):
             continue
-        reason = _classify_reading(tables, widen_integer(row_index), row.measured) if is_determined(row) else _RESIDUAL
+        reason = _classify_reading(tables, widen_integer(row_index), row.measured) if is_determined(row) else 0
+        if reason == 0 and tables.facts[row_index].is_transformed:
+            reason = _MISSCALED if tables.facts[row_index].is_misscaled else _REVERSED
         for position in range(index.quantity_start[quantity], index.quantity_start[quantity + 1]):
             sensor = index.quantity_sensors[position]
             reasons[sensor], first, stop = reason or _RESIDUAL, min(first, sensor), max(stop, sensor + 1)

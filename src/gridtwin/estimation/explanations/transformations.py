@@ -1,0 +1,82 @@
+"""Readings whose latest step reversed them, or multiplied them by a power of ten.
+
+A fault causes such a step far more often than the grid does, and may leave no residual. So the reading is discarded
+until readings that cannot share its fault determine the same value.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, Int64Array
+from gridtwin.estimation import parameters
+from gridtwin.estimation.explanations.hypotheses import Explanation, Hypotheses, Hypothesis, Kind
+from gridtwin.estimation.explanations.search import Search, Steps
+
+MIN_ERROR_RATIO = 0.9
+"""The error of a reading that is ten times too large, relative to that reading. A reversal's is 2."""
+
+
+class Transformations(NamedTuple):
+    unconfirmed: Explanation
+    is_confirmed: BoolArray
+    """For each reading of the region."""
+
+
+def check_transformations(search: Search, explanation: Explanation) -> Steps[Transformations]:
+    """Compare each transformed reading with its estimate under `explanation`, without its group of readings."""
+    hypotheses, scorer = search.hypotheses, search.scorer
+    is_transformed = _find_transformed_readings(hypotheses)
+    is_confirmed = np.zeros_like(is_transformed)
+    for rows in _group_readings(hypotheses, is_transformed):
+        assumptions = hypotheses.create_assumptions(explanation)
+        if np.isinf(assumptions.added_variances.flat[rows]).all():
+            continue
+        assumptions.added_variances.flat[rows] = np.inf
+        analysis = scorer.analyze(assumptions, scorer.solve(assumptions, search.get_fit(search.best).point))
+        yield
+        values = scorer.measured.flat[rows]
+        errors = np.abs(values - assumptions.measured.flat[rows] + analysis.residuals.flat[rows])
+        sigmas = np.sqrt(scorer.variances.flat[rows] + analysis.variances.flat[rows])
+        is_fault_refuted = MIN_ERROR_RATIO * np.abs(values) - errors > parameters.REFUTATION_SIGMAS * sigmas
+        is_agreeing = errors < parameters.READMISSION_SIGMAS * sigmas
+        is_confirmed.flat[rows] = is_agreeing & is_fault_refuted & analysis.fit.is_converged
+    rows = np.flatnonzero(is_transformed & ~is_confirmed)
+    return Transformations(frozenset(Hypothesis(Kind.SENSOR, row) for row in rows.tolist()), is_confirmed)
+
+
+def _find_transformed_readings(hypotheses: Hypotheses) -> BoolArray:
+    readings, gateways = hypotheses.evidence.readings, hypotheses.gateways
+    is_transformed: BoolArray = readings["is_transformed"] & hypotheses.has_reading
+    if is_transformed.any():
+        # Beside a transformed reading, one that is too small for that test counts if its step was twice its value.
+        is_reversal = np.isclose(2 * np.abs(readings["value"]), readings["step_size"], rtol=0.2, atol=0)
+        is_transformed |= (
+            is_reversal & hypotheses.has_reading & ~readings["is_zero"] & np.isin(gateways, gateways[is_transformed])
+        )
+    return is_transformed
+
+
+def _group_readings(hypotheses: Hypotheses, is_transformed: BoolArray) -> list[Int64Array]:
+    """Return the sets of transformed rows that one fault can cause: those of a gateway, or else of a meter.
+
+    A gateway is not at fault as a whole if it has since reported a large power that has not stepped.
+    """
+    readings, gateways, region = hypotheses.evidence.readings, hypotheses.gateways, hypotheses.region
+    groups: list[Int64Array] = []
+    if not is_transformed.any():
+        return groups
+    is_steady = hypotheses.has_reading & ~is_transformed & (readings["step_size"] == 0)
+    is_steady &= readings["value"] ** 2 > parameters.TRANSFORMATION_SIGMAS**2 * readings["variance"]
+    is_steady[: region.bus_count] = is_steady[region.layout.current_start :] = False
+    for gateway in np.unique(gateways[is_transformed]).tolist():
+        rows = np.flatnonzero(is_transformed & (gateways == gateway))
+        step_ages_us = np.where(
+            readings["step_size"].flat[rows] > 0, readings["step_age_us"].flat[rows], parameters.STEP_MEMORY_US
+        )
+        is_newer = readings["confirmed_age_us"] + parameters.EVENT_SPREAD_US < step_ages_us.min()
+        if (is_steady & is_newer & (gateways == gateway)).any():
+            groups += [rows[rows // 2 == element] for element in np.unique(rows // 2)]
+        else:
+            groups.append(rows)
+    return groups
