@@ -40,6 +40,9 @@ def check_transformations(search: Search, explanation: Explanation) -> Steps[Tra
         sigmas = np.sqrt(scorer.variances.flat[rows] + analysis.variances.flat[rows])
         is_fault_refuted = MIN_ERROR_RATIO * np.abs(values) - errors > parameters.REFUTATION_SIGMAS * sigmas
         is_agreeing = errors < parameters.READMISSION_SIGMAS * sigmas
+        # Recent steps of one group have one cause, so one reading can clear those that nothing checks.
+        is_recent = hypotheses.evidence.readings["step_size"].flat[rows] > 0
+        is_fault_refuted |= is_recent & (is_recent & is_agreeing & is_fault_refuted).any()
         is_confirmed.flat[rows] = is_agreeing & is_fault_refuted & analysis.fit.is_converged
     rows = np.flatnonzero(is_transformed & ~is_confirmed)
     return Transformations(frozenset(Hypothesis(Kind.SENSOR, row) for row in rows.tolist()), is_confirmed)
