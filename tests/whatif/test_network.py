@@ -56,7 +56,9 @@ def test_dc_flows_match_a_general_sparse_solve():
     island, rows = case.network.bus_island, np.flatnonzero(case.is_closed.all(axis=0))
     injection_mw = np.random.default_rng(0).normal(0, 50, len(island))
     injection_mw -= (np.bincount(island, injection_mw) / np.bincount(island))[island]
-    actual_mw = case.network.solve_linear_flows(injection_mw, np.ones(len(island), bool))[0, rows].real
+    no_held_buses = np.zeros(0, np.int32), np.zeros(0)
+    flows, _ = case.network.solve_linear_flows(injection_mw, np.ones(len(island), bool), *no_held_buses)
+    actual_mw = flows[0, rows].real
 
     first, second = case.network.ends[:, rows]
     weight = system.grid.base_mva / (branches.reactance_pu * branches.ratio)[rows]

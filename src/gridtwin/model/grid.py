@@ -10,6 +10,20 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, TextArray
 
+UNLIMITED_MW = 1e9
+"""A generator with this capacity at a slack bus is an external grid."""
+
+
+def create_undeclared_column(row_count: int = 0) -> FloatArray:
+    return np.full(row_count, np.nan)
+
+
+def expand_undeclared_column(table: object, name: str, row_count: int) -> None:
+    """Give the optional column `name` of the frozen `table` its `row_count` if it has no values."""
+    column = getattr(table, name)
+    if len(column) != row_count and np.isnan(column).all():
+        object.__setattr__(table, name, create_undeclared_column(row_count))
+
 
 class BranchKind(IntEnum):
     LINE = 0
@@ -70,6 +84,11 @@ class Branches:
     is_from_closed: BoolArray
     """The model's status, which holds for an end that has no breaker sensor."""
     is_to_closed: BoolArray
+    rating_voltage_pu: FloatArray = field(default_factory=create_undeclared_column)
+    """Where the rating is a current: the voltage at which `rating_mva` equals it. NaN where the rating is a power."""
+
+    def __post_init__(self) -> None:
+        expand_undeclared_column(self, "rating_voltage_pu", len(self))
 
     def __len__(self) -> int:
         return len(self.id)
@@ -88,6 +107,11 @@ class Generators:
     voltage_setpoint_pu: FloatArray
     """NaN where the generator does not regulate voltage."""
     is_in_service: BoolArray
+    dc_line_number: FloatArray = field(default_factory=create_undeclared_column)
+    """Equal, from 1, for the two terminals of a DC line. NaN for other generators."""
+
+    def __post_init__(self) -> None:
+        expand_undeclared_column(self, "dc_line_number", len(self))
 
     def __len__(self) -> int:
         return len(self.id)
@@ -170,3 +194,13 @@ class Grid:
 def get_end_buses(grid: Grid) -> IndexArray:
     """Return each branch's bus indices, with shape (branch_count, 2), by Side."""
     return np.column_stack([grid.branches.from_bus_index, grid.branches.to_bus_index])
+
+
+def compute_rated_flows(branches: Branches, apparent_mva: FloatArray, voltage_pu: FloatArray) -> FloatArray:
+    """Return what `rating_mva` limits, from the power and the voltage at both ends, each of shape (2, branch_count).
+
+    That is the larger end's apparent power or, where the rating is a current, its current expressed in MVA.
+    """
+    is_current = (branches.rating_voltage_pu > 0) & (apparent_mva != 0)
+    scale = np.divide(branches.rating_voltage_pu, voltage_pu, out=np.ones_like(apparent_mva), where=is_current)
+    return np.asarray((apparent_mva * scale).max(axis=0))

@@ -6,6 +6,7 @@ from enum import IntEnum, IntFlag
 import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, TextArray
+from gridtwin.model.grid import create_undeclared_column, expand_undeclared_column
 from gridtwin.model.tables import IS_NOT_INDEXED_BY_ROW
 
 MAX_READING_AGE_US = 5_000_000
@@ -102,11 +103,6 @@ class Quality(IntFlag):
     """Set by a log node on a reading that was ahead of the cluster clock when it arrived."""
 
 
-def _create_undeclared_column(row_count: int = 0) -> FloatArray:
-    """Return a read-only column of NaN that occupies no memory."""
-    return np.broadcast_to(np.float64(np.nan), (row_count,))
-
-
 @dataclass(frozen=True)
 class Sensors:
     """The point list. The columns with a default are optional declarations: NaN where undeclared."""
@@ -123,20 +119,18 @@ class Sensors:
     is_on_change: BoolArray
     gateway_id: TextArray = field(metadata={IS_NOT_INDEXED_BY_ROW: True})
     """Shape (gateway_count,)."""
-    scan_period_s: FloatArray = field(default_factory=_create_undeclared_column)
-    deadband: FloatArray = field(default_factory=_create_undeclared_column)
+    scan_period_s: FloatArray = field(default_factory=create_undeclared_column)
+    deadband: FloatArray = field(default_factory=create_undeclared_column)
     """In the sensor's unit: the change from the last reported value that causes a report."""
     gateway_flush_interval_s: FloatArray = field(
-        default_factory=_create_undeclared_column, metadata={IS_NOT_INDEXED_BY_ROW: True}
+        default_factory=create_undeclared_column, metadata={IS_NOT_INDEXED_BY_ROW: True}
     )
     """Shape (gateway_count,)."""
 
     def __post_init__(self) -> None:
         row_counts = {"scan_period_s": len(self), "deadband": len(self)}
         for name, row_count in (row_counts | {"gateway_flush_interval_s": len(self.gateway_id)}).items():
-            column = getattr(self, name)
-            if len(column) != row_count and np.isnan(column).all():
-                object.__setattr__(self, name, _create_undeclared_column(row_count))
+            expand_undeclared_column(self, name, row_count)
 
     def __len__(self) -> int:
         return len(self.id)

@@ -116,7 +116,7 @@ def _validate_positions(grid: Grid) -> None:
         )
 
 
-_OPTIONAL_FIELDS = {"rating_mva", "voltage_setpoint_pu"}
+_OPTIONAL_FIELDS = {"rating_mva", "rating_voltage_pu", "voltage_setpoint_pu", "dc_line_number"}
 _LIMIT_FIELDS = {"min_p_mw", "max_p_mw", "min_q_mvar", "max_q_mvar", "max_voltage_pu"}
 
 

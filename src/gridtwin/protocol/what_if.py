@@ -42,7 +42,8 @@ class Step(msgspec.Struct):
     shed_mw: dict[str, float]
     """The shed part, by cause: generation_deficit, under_voltage or voltage_collapse."""
     curtailed_mw: float = 0.0
-    """Generation that was removed from an exporting region because it could not stay in step."""
+    """Generation that was removed from an exporting region because it could not stay in step, or from an island
+    that could not absorb it."""
 
 
 class LimitViolation(msgspec.Struct):
@@ -77,6 +78,25 @@ class AssumedBreaker(msgspec.Struct):
     position: Literal["open", "closed"]
     source: Literal["last_report", "model", "de_energized_bus"]
     is_relevant: bool
+
+
+class AssumedBranchEnd(msgspec.Struct):
+    """An end without a breaker sensor, whose status in the model the version neither confirms nor replaces."""
+
+    branch_id: int
+    side: Literal["from", "to"]
+    position: Literal["open", "closed"]
+    source: Literal["model", "de_energized_bus"]
+    is_relevant: bool
+
+
+class AssumedOutput(msgspec.Struct):
+    """A lost generator that shares its bus with a load or another unit. A version knows only their sum."""
+
+    generator_id: int
+    p_mw: float
+    min_p_mw: float
+    max_p_mw: float
 
 
 class AssumedInjection(msgspec.Struct):
@@ -126,14 +146,16 @@ class WhatIfResult(msgspec.Struct, kw_only=True):
     island_count: int | None = None
     islands: list[Island] = []
     violations: list[LimitViolation] = []
-    """Those that the version did not have already."""
+    """Those that the version did not have already, or that became worse."""
     existing_violations: list[LimitViolation] = []
     flow_changes: list[FlowChange] = []
     base_mismatch_mw: float | None = None
     """The largest difference between the base power flow and a flow that the version published."""
     assumptions: list[str] = []
     assumed_breakers: list[AssumedBreaker] = []
+    assumed_branch_ends: list[AssumedBranchEnd] = []
     assumed_injections: list[AssumedInjection] = []
+    assumed_outputs: list[AssumedOutput] = []
     assumed_settings: list[AssumedSetting] = []
     outcome_range: OutcomeRange | None = None
     warnings: list[str] = []

@@ -9,6 +9,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int64Array
 from gridtwin.jit import compile_leaf_kernel
+from gridtwin.model.grid import compute_rated_flows
 from gridtwin.protocol.what_if import Cause, Step
 from gridtwin.whatif.actions import Outage
 from gridtwin.whatif.case import Case
@@ -36,11 +37,11 @@ class BaseCase:
     solution: Solution
     published_mva: ComplexArray
     offset_mva: ComplexArray
-    """The published flow minus the solved one, where one was published. It is added to every later flow."""
+    """The published flow minus the solved one, where one was published. See `Case.offset_mva`."""
 
     @cached_property
     def flow_mva(self) -> ComplexArray:
-        return np.asarray(self.solution.flow_mva + self.offset_mva * _find_carrying(self.case, self.solution))
+        return np.asarray(self.solution.flow_mva + self.case.offset_mva)
 
 
 def _find_carrying(case: Case, solution: Solution) -> BoolArray:
@@ -58,6 +59,8 @@ class Outcome:
     steps: list[Step]
     trip_counts: list[int]
     """For each step: the number of branches that protection opened."""
+    has_collapsed: list[bool]
+    """For each step: whether a part of the grid had no solution, be it importing or exporting."""
     is_affected: BoolArray
     """The buses at which a flow changed noticeably in any step, or whose supply changed."""
     stress: FloatArray
@@ -73,6 +76,7 @@ class Outcome:
 
 
 def solve_base_case(case: Case, published_mva: ComplexArray) -> BaseCase:
+    case.offset_mva = np.zeros_like(case.offset_mva)
     solution = solve_case(case)
     generators, q_mvar = case.generators, np.nan_to_num(solution.generator_q_mvar)
     # The version shows that the generators can produce what they produce now.
@@ -83,7 +87,15 @@ def solve_base_case(case: Case, published_mva: ComplexArray) -> BaseCase:
         min_q_mvar=np.minimum(generators.min_q_mvar, q_mvar),
         max_q_mvar=np.maximum(generators.max_q_mvar, q_mvar),
     )
-    return BaseCase(case, solution, published_mva, np.nan_to_num(published_mva - solution.flow_mva))
+    offset_mva = np.nan_to_num(published_mva - solution.flow_mva)
+    case.offset_mva = offset_mva * _find_carrying(case, solution)
+    return BaseCase(case, solution, published_mva, offset_mva)
+
+
+def get_rating_voltages(base: BaseCase, solution: Solution) -> FloatArray:
+    """Return the voltages that turn flows into currents: the version's in DC mode, and 1 at a de-energized bus."""
+    magnitude_pu = solution.magnitude_pu if base.case.network.mode == "ac" else np.abs(base.case.voltage_pu)
+    return np.where(magnitude_pu > 0, magnitude_pu, 1.0)
 
 
 @compile_leaf_kernel
@@ -94,6 +106,8 @@ def _measure_branches(
     base_mva: ComplexArray,
     pickup_mva: FloatArray,
     noticeable_mva: FloatArray,
+    rating_voltage_pu: FloatArray,
+    voltage_pu: FloatArray,
     ends: IndexArray,
     stress: FloatArray,
     is_affected: BoolArray,
@@ -104,7 +118,8 @@ def _measure_branches(
         for side in range(2):
             flow = solved_mva[side, branch] + (offset_mva[side, branch] if is_carrying[branch] else 0)
             difference = flow - base_mva[side, branch]
-            apparent = max(apparent, flow.real**2 + flow.imag**2)
+            scale = rating_voltage_pu[branch] / voltage_pu[ends[side, branch]] if rating_voltage_pu[branch] > 0 else 1.0
+            apparent = max(apparent, (flow.real**2 + flow.imag**2) * scale**2)
             change = max(change, difference.real**2 + difference.imag**2)
         stress[branch] = math.sqrt(apparent) / pickup_mva[branch]
         if change > noticeable_mva[branch] ** 2:
@@ -118,7 +133,8 @@ def run_cascade(base: BaseCase, outage: Outage, is_blocked: BoolArray | None = N
     """
     case, solution, base_mva = base.case.copy(), base.solution, base.flow_mva
     grid, ends, branch_count = case.grid, get_branch_ends(case), len(case.grid.branches)
-    pickup_mva = np.maximum(grid.branches.rating_mva, EXISTING_OVERLOAD_MARGIN * np.abs(base_mva).max(axis=0))
+    rated_mva = compute_rated_flows(grid.branches, np.abs(base_mva), get_rating_voltages(base, solution)[ends])
+    pickup_mva = np.maximum(grid.branches.rating_mva, EXISTING_OVERLOAD_MARGIN * rated_mva)
     noticeable_mva = np.where(np.isnan(pickup_mva), 1 + 0.05 * np.abs(base_mva[0]), 0.05 * pickup_mva)
     pickup_mva[~(pickup_mva > 0)] = np.inf
     voltage_pickup = np.minimum(UNDER_VOLTAGE_PU, np.where(solution.is_energized, solution.magnitude_pu, 1) - 0.02)
@@ -130,6 +146,7 @@ def run_cascade(base: BaseCase, outage: Outage, is_blocked: BoolArray | None = N
     steps: list[Step] = []
     footprints: list[Int64Array] = []
     trip_counts: list[int] = []
+    has_collapsed: list[bool] = []
     time_s = 0.0
     cause: Cause = "actions"
     was_closed, relief = case.is_closed.copy(), Relief()
@@ -153,20 +170,22 @@ def run_cascade(base: BaseCase, outage: Outage, is_blocked: BoolArray | None = N
         is_supply_changed = (solution.is_energized != previous.is_energized) | (supplied_mw != previous_supplied_mw)
         is_affected, stress = is_affected | is_supply_changed, np.empty_like(stress)
         is_affected[ends.take(np.flatnonzero(is_switched), axis=1)] = True
-        limits = (pickup_mva, noticeable_mva)
-        _measure_branches(solution.flow_mva, base.offset_mva, is_carrying, base_mva, *limits, ends, stress, is_affected)
+        limits = (pickup_mva, noticeable_mva, grid.branches.rating_voltage_pu, get_rating_voltages(base, solution))
+        _measure_branches(solution.flow_mva, case.offset_mva, is_carrying, base_mva, *limits, ends, stress, is_affected)
         stress[branch_count:] = 1 + (voltage_pickup - solution.magnitude_pu) * (1 / VOLTAGE_STRESS_PU)
         is_changed = np.concatenate([is_switched, is_supply_changed])
         footprints.append(np.flatnonzero(is_changed | (np.abs(stress - previous_stress) > NEGLIGIBLE_STRESS)))
         peak_stress = np.maximum(peak_stress, stress)
         peak_stress[is_changed & (peak_stress < 1)] = 1
         trip_counts.append(int(closed_count - np.count_nonzero(case.network.is_conducting)) - sum(trip_counts))
+        has_collapsed.append(relief.has_collapsed)
         yield Outcome(
             solution,
             is_carrying,
             supplied_mw,
             [*steps],
             [*trip_counts],
+            [*has_collapsed],
             is_affected,
             stress,
             peak_stress,

@@ -7,9 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, RecordArray
+from gridtwin.model.end_statuses import derive_end_statuses, get_model_end_statuses
 from gridtwin.model.generation import OUTPUT_SIGMAS, POWER_RESOLUTION_PU, estimate_generation, sum_scheduled_generation
 from gridtwin.model.graph import find_components
-from gridtwin.model.grid import Generators, Grid, get_end_buses
+from gridtwin.model.grid import UNLIMITED_MW, Generators, Grid, get_end_buses
 from gridtwin.model.power_flow import sum_by_index
 from gridtwin.model.sensors import Position
 from gridtwin.model.settings import apply_settings, complete_settings, fill_reported_values
@@ -18,8 +19,8 @@ from gridtwin.model.system import System
 from gridtwin.model.tables import concatenate_tables
 from gridtwin.protocol.what_if import Mode
 from gridtwin.whatif.network import Network
-
-EXTERNAL_GRID_CAPACITY_MW = 1e5
+from gridtwin.whatif.starts import guess_voltages
+from gridtwin.whatif.units import EXTERNAL_GRID_CAPACITY_MW, divide_injections
 
 
 @dataclass
@@ -38,22 +39,31 @@ class Case:
     """For each generator: 1 at its upper reactive limit, -1 at its lower one, and 0 while it regulates."""
     release_count: NDArray[np.int8]
     """How often each generator has left a reactive limit."""
+    can_supply_island: BoolArray
+    """For each generator: whether it keeps an island energized without any other."""
+    held_angle_rad: FloatArray
+    """For each generator: the angle that it holds, if it is an external grid, and otherwise NaN."""
+    offset_mva: ComplexArray
+    """Shape (2, branch_count): what the base case adds to a solved flow while the branch carries power."""
 
     def copy(self) -> "Case":
-        shared = {id(self.grid): self.grid, id(self.network): self.network.copy()}
+        shared = {id(self.grid): self.grid, id(self.network): self.network.copy(), id(self.offset_mva): self.offset_mva}
         return copy.deepcopy(self, shared)
 
 
 @dataclass(frozen=True)
 class Assumptions:
-    is_breaker_assumed: BoolArray
-    is_breaker_reported: BoolArray
+    is_end_assumed: BoolArray
+    """Shape (2, branch_count), like the next two: the ends, with or without a sensor, whose position is unknown."""
+    is_end_reported: BoolArray
     """Where the last report, however old, supplies the assumed position."""
-    is_breaker_isolating: BoolArray
-    """Where the breaker is assumed open because one end of its branch is de-energized."""
+    is_end_isolating: BoolArray
+    """Where the end is assumed open because one bus of its branch is de-energized."""
     is_injection_assumed: BoolArray
     """Also true at a de-energized bus, whose load after restoration is not known."""
     injection_mva: ComplexArray
+    output_range_mw: FloatArray
+    """Shape (2, generator_count): the lowest and the highest output that fit the injection of the generator's bus."""
     is_generator_idle: BoolArray
     """Where a generator without a known status is assumed offline because its bus generates nothing."""
     settings: RecordArray
@@ -69,20 +79,10 @@ def get_published_flows(state: State) -> ComplexArray:
 def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumptions]:
     # As with a breaker, an unknown setting keeps its reported position, or else the model's.
     settings = fill_reported_values(complete_settings(system, state.settings))
-    grid, breakers = apply_settings(system.grid, settings), system.breakers
+    grid = apply_settings(system.grid, settings)
     buses, bus_count = grid.buses, len(grid.buses)
-    is_closed = np.stack([grid.branches.is_from_closed, grid.branches.is_to_closed])
-    is_assumed = state.breakers["label"] == Label.UNKNOWN
-    position = np.where(is_assumed, state.breakers["last_report_position"], state.breakers["position"])
-    has_position = np.isin(position, (Position.OPEN, Position.CLOSED))
-    is_closed[breakers.side[has_position], breakers.branch_index[has_position]] = (
-        position[has_position] == Position.CLOSED
-    )
-    # An unknown breaker cannot connect a bus that is known to be de-energized to the rest, whatever it last reported.
     is_dead = (state.energized["label"] != Label.UNKNOWN) & (state.energized["value"] == 0)
-    is_dividing = (is_dead[grid.branches.from_bus_index] != is_dead[grid.branches.to_bus_index]) & is_closed.all(axis=0)
-    is_isolating = is_assumed & is_dividing[breakers.branch_index]
-    is_closed[breakers.side[is_isolating], breakers.branch_index[is_isolating]] = False
+    is_closed, is_assumed, is_reported, is_isolating = _choose_positions(system, state, is_dead)
 
     is_idle = _find_idle_generators(grid, state)
     generators = _add_external_grids(system.grid, grid.generators)
@@ -95,51 +95,85 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
     published = np.where(is_dead[:, None], np.nan, value[:, 2:4])
     _absorb_unknown_shunts(grid, state, published[:, 1])
     # The estimator may find an injection that the model lacks; one within its noise is zero.
-    is_significant = (
-        np.abs(published) > OUTPUT_SIGMAS * state.buses["sigma"][:, 2:4] + POWER_RESOLUTION_PU * grid.base_mva
-    )
+    tolerance = OUTPUT_SIGMAS * state.buses["sigma"][:, 2:4] + POWER_RESOLUTION_PU * grid.base_mva
+    is_significant = np.abs(published) > tolerance
     published[buses.is_zero_injection[:, None] & ~is_significant] = 0
     is_unknown = np.isnan(published)
     parts = np.where(is_unknown, np.column_stack([scheduled.real, scheduled.imag]), published)
     injection = _balance_unknown_regions(grid, state, is_closed, parts, is_unknown & ~is_dead[:, None])
 
-    # Only the net injection is estimated. A generator bus is given its scheduled load, and generation is the rest.
-    capacity_mw = np.clip(generators.max_p_mw, 1e-3, EXTERNAL_GRID_CAPACITY_MW) * is_running
-    bus_capacity_mw = np.bincount(bus, capacity_mw, bus_count)
-    share = capacity_mw / np.where(bus_capacity_mw > 0, bus_capacity_mw, 1)[bus]
-    generation = np.where(bus_capacity_mw > 0, injection + scheduled_load, 0)
-    p_mw = generation.real[bus] * share
+    is_external = (generators.max_p_mw >= UNLIMITED_MW) & buses.is_slack[bus]
     magnitude = np.where(value[:, 0] > 0, value[:, 0], np.nan)
     setpoint = generators.voltage_setpoint_pu
     generators = replace(
         generators,
-        p_mw=p_mw,
-        q_mvar=generation.imag[bus] * share,
-        min_p_mw=np.minimum(np.maximum(generators.min_p_mw, -EXTERNAL_GRID_CAPACITY_MW), p_mw),
-        max_p_mw=np.maximum(capacity_mw, p_mw),
+        min_p_mw=np.where(is_external, -EXTERNAL_GRID_CAPACITY_MW, generators.min_p_mw),
         voltage_setpoint_pu=np.where(np.isnan(setpoint + magnitude[bus]), setpoint, magnitude[bus]),
         is_in_service=is_running,
     )
+    division = divide_injections(buses, generators, injection, np.nan_to_num(tolerance[:, 0]))
+    start = guess_voltages(grid, is_closed[0] & is_closed[1], value[:, 0], value[:, 1])
+    angle_deg = np.where(np.isnan(value[:, 1]), buses.angle_deg, value[:, 1])
     # Every source is a generator from here on, so that losing one de-energizes what it supplied.
     grid = replace(grid, buses=replace(buses, is_slack=np.zeros(bus_count, np.bool_)))
+    network = Network(grid, is_closed, mode)
     case = Case(
         grid,
         is_closed,
-        generation - injection,
-        generators,
-        _guess_voltages(grid, is_closed, state),
-        Network(grid, is_closed, mode),
-        *np.zeros((2, len(generators)), np.int8),
+        division.load_mva,
+        division.generators,
+        start,
+        network,
+        reactive_limit=np.zeros(len(generators), np.int8),
+        release_count=np.zeros(len(generators), np.int8),
+        can_supply_island=_find_suppliers(generators, buses.is_slack, network),
+        held_angle_rad=np.where(is_external & ~np.isnan(setpoint), np.deg2rad(angle_deg[bus]), np.nan),
+        offset_mva=np.zeros(is_closed.shape, np.complex128),
     )
     return case, Assumptions(
         is_assumed,
-        is_assumed & has_position,
+        is_reported,
         is_isolating,
         is_unknown[:, 0] | is_unknown[:, 1],
         injection,
+        division.output_range_mw,
         is_idle,
         settings[settings["label"] == Label.UNKNOWN],
     )
+
+
+def _choose_positions(
+    system: System, state: State, is_dead: BoolArray
+) -> tuple[BoolArray, BoolArray, BoolArray, BoolArray]:
+    """Return which ends are closed, followed by the first three fields of `Assumptions`."""
+    status, breakers = derive_end_statuses(system, state).T, system.breakers
+    is_assumed, has_sensor, report = np.isnan(status), np.zeros(status.shape, np.bool_), np.zeros_like(status)
+    has_sensor[breakers.side, breakers.branch_index] = True
+    report[breakers.side, breakers.branch_index] = state.breakers["last_report_position"]
+    is_reported = is_assumed & np.isin(report, (Position.OPEN, Position.CLOSED))
+    choices = [report == Position.CLOSED, get_model_end_statuses(system).T]
+    is_closed = np.ascontiguousarray(np.select([is_reported, is_assumed], choices, status) == 1)
+
+    # No assumption may connect a bus that is known to be de-energized to the rest, whatever was last reported.
+    ends, is_live = get_end_buses(system.grid).T, (state.energized["label"] != Label.UNKNOWN) & ~is_dead
+    _, section = find_components(len(is_dead), *ends[:, (status == 1).all(axis=0)])
+    is_dead = is_dead | ((np.bincount(section, is_dead) > 0) & (np.bincount(section, is_live) == 0))[section]
+    is_dividing = (is_dead[ends[0]] != is_dead[ends[1]]) & is_closed.all(axis=0)
+    is_isolating = is_dividing & np.where(is_assumed.any(axis=0), is_assumed, ~has_sensor)
+    return is_closed & ~is_isolating, is_assumed | is_isolating, is_reported, is_isolating
+
+
+def _find_suppliers(generators: Generators, is_slack: BoolArray, network: Network) -> BoolArray:
+    """Return the regulating units with active capacity: neither condensers nor the terminals of DC lines.
+
+    In an island that the version shows running without such a unit, its other regulating ones count.
+    """
+    is_regulating = generators.is_in_service & ~np.isnan(generators.voltage_setpoint_pu)
+    has_capacity = (np.maximum(generators.max_p_mw, generators.p_mw) > 0) | is_slack[generators.bus_index]
+    is_supplier = is_regulating & has_capacity & ~(generators.dc_line_number > 0)
+    island = network.bus_island[generators.bus_index]
+    has_supplier = np.bincount(island, is_supplier, network.island_count) > 0
+    return np.asarray(is_supplier | (is_regulating & ~has_supplier[island]))
 
 
 def _absorb_unknown_shunts(grid: Grid, state: State, injection_mvar: FloatArray) -> None:
@@ -173,7 +207,7 @@ def _add_external_grids(grid: Grid, generators: Generators) -> Generators:
     is_external = grid.buses.is_slack.copy()
     is_external[generators.bus_index[is_regulating]] = False
     bus = np.flatnonzero(is_external).astype(np.int32)
-    zero, limit = np.zeros(len(bus)), np.full(len(bus), EXTERNAL_GRID_CAPACITY_MW)
+    zero, limit = np.zeros(len(bus)), np.full(len(bus), UNLIMITED_MW)
     setpoint = np.where(grid.buses.voltage_pu[bus] > 0, grid.buses.voltage_pu[bus], 1.0)
     ids, is_in_service = np.full(len(bus), -1), np.ones(len(bus), np.bool_)
     external = Generators(ids, bus, zero, zero, -limit, limit, -limit, limit, setpoint, is_in_service)
@@ -202,21 +236,3 @@ def _balance_unknown_regions(
         deficit = np.bincount(region, total - injection[:, column]) * is_balanced
         injection[:, column] += weight * (deficit / np.maximum(np.bincount(region, weight), 1e-12))[region]
     return np.asarray(injection[:, 0] + 1j * injection[:, 1])
-
-
-def _guess_voltages(grid: Grid, is_closed: BoolArray, state: State) -> ComplexArray:
-    """Return the published voltages. An unknown one is the model's, rotated as its nearest known neighbour is."""
-    value = state.buses["value"]
-    stored = np.where(grid.buses.voltage_pu > 0, grid.buses.voltage_pu, 1) * np.exp(
-        1j * np.deg2rad(grid.buses.angle_deg)
-    )
-    ratio = np.where(value[:, 0] > 0, value[:, 0], np.nan) * np.exp(1j * np.deg2rad(value[:, 1])) / stored
-    ends = np.stack([grid.branches.from_bus_index, grid.branches.to_bus_index])[:, is_closed.all(axis=0)]
-    source, target = np.concatenate([ends, ends[::-1]], axis=1)
-    while True:
-        is_pending = np.isnan(ratio[target])
-        source, target = source[is_pending], target[is_pending]
-        is_ready = ~np.isnan(ratio[source])
-        if not is_ready.any():
-            return np.asarray(stored * np.nan_to_num(ratio, nan=1.0))
-        ratio[target[is_ready]] = ratio[source[is_ready]]

@@ -10,10 +10,11 @@ import numpy as np
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
 from gridtwin.jit import compile_leaf_kernel
 from gridtwin.model.graph import find_group_maxima
-from gridtwin.model.power_flow import solve_power_flow
+from gridtwin.model.power_flow import solve_power_flow, sum_by_index
 from gridtwin.whatif import newton
 from gridtwin.whatif.case import Case
 from gridtwin.whatif.network import NodeSolution
+from gridtwin.whatif.starts import join_voltages
 
 REACTIVE_TOLERANCE_MVAR = 1.0
 RELEASE_TOLERANCE_PU = 0.002
@@ -23,6 +24,7 @@ MAX_REACTIVE_ROUND_COUNT = 8
 COLLAPSE_RELIEF_FRACTION = 0.3
 POCKET_THRESHOLD = 0.4
 """A bus collapses if its last Newton step exceeds this fraction of its island's largest."""
+MIN_REACTIVE_RELIEF_FRACTION = 0.02
 MAX_RELIEF_COUNT = 3
 """A pocket that still collapses after this many rounds of relief in one step is disconnected."""
 MAX_COLLAPSE_ROUND_COUNT = 100
@@ -35,7 +37,8 @@ class Relief:
 
     shed_mw: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     curtailed_mw: float = 0.0
-    """Generation removed from collapsing pockets."""
+    """Generation removed from collapsing pockets, and from islands that cannot absorb it."""
+    has_collapsed: bool = False
 
 
 @dataclass(frozen=True)
@@ -84,8 +87,37 @@ def expand_neighbourhood(case: Case, is_member: BoolArray, radius: int) -> BoolA
 
 def solve_case(case: Case) -> Solution:
     """Solve once. Generators share each island's imbalance in proportion to their capacity."""
-    case.network.set_topology(case.is_closed)
-    return _solve_dc(case) if case.network.mode == "dc" else _complete_solution(case, _solve_with_cold_start(case))
+    network, bus, held_rad = case.network, case.generators.bus_index, case.held_angle_rad
+    network.set_topology(case.is_closed)
+    # The injections set the angles between an island's external grids, which then hold those angles.
+    case.held_angle_rad = np.full(len(bus), np.nan)
+    if network.mode == "dc":
+        solution, angle_rad = _solve_dc(case)
+    else:
+        solution = _complete_solution(case, _solve_with_cold_start(case))
+        angle_rad = np.angle(case.voltage_pu)
+    rows, turn_rad = np.flatnonzero(~np.isnan(held_rad) & case.generators.is_in_service), np.zeros(network.island_count)
+    turn_rad[network.bus_island[bus[rows]]] = held_rad[rows] - angle_rad[bus[rows]]
+    case.held_angle_rad[rows] = angle_rad[bus[rows]] + turn_rad[network.bus_island[bus[rows]]]
+    case.voltage_pu *= np.exp(1j * turn_rad)[network.bus_island]
+    return solution
+
+
+def _find_held_generators(case: Case) -> IndexArray:
+    """Return one external grid for each node that has one, in the islands with several such nodes."""
+    network, bus = case.network, case.generators.bus_index
+    rows = np.flatnonzero(~np.isnan(case.held_angle_rad) & case.generators.is_in_service)
+    rows = rows[np.unique(network.structure.bus_node[bus[rows]], return_index=True)[1]]
+    island = network.bus_island[bus[rows]]
+    return rows[np.bincount(island)[island] > 1].astype(np.int32)
+
+
+def _compute_withdrawals(case: Case) -> ComplexArray:
+    """Return the loads, less the offsets of open branches, which the other branches have to carry instead."""
+    network = case.network
+    rows = np.flatnonzero(~network.is_conducting)
+    offset_mva = sum_by_index(network.ends[:, rows].ravel(), case.offset_mva[:, rows].ravel(), len(case.load_mva))
+    return np.asarray(case.load_mva - offset_mva)
 
 
 def _solve_with_cold_start(case: Case) -> _Voltages:
@@ -109,22 +141,22 @@ def _solve_ac(case: Case) -> _Voltages:
     """Solve from `case.voltage_pu`, and update it and the generators' output in the islands that converge."""
     generators, network, base_mva = case.generators, case.network, float(case.grid.base_mva)
     bus_node, node_bus, island = network.structure.bus_node, network.structure.node_bus, network.bus_island
-    is_source, generator_island = _find_sources(case), island.take(generators.bus_index)
-    has_source = np.bincount(generator_island, is_source, network.island_count) > 0
+    has_source, generator_island = _find_islands(case), island.take(generators.bus_index)
+    is_source = _find_sources(case) & has_source.take(generator_island)
     # In an island whose sources are all at a reactive limit, they regulate again.
     regulator_count = np.bincount(generator_island, is_source & (case.reactive_limit == 0), network.island_count)
     case.reactive_limit[regulator_count.take(generator_island) == 0] = 0
     is_regulating = is_source & (case.reactive_limit == 0)
     q_mvar = generators.q_mvar * (generators.is_in_service & ~is_regulating)
     power, node_island, flags, node_start = newton.gather_nodes(
-        bus_node, node_bus, island, has_source, case.load_mva, case.voltage_pu, base_mva
+        bus_node, node_bus, island, has_source, _compute_withdrawals(case), case.voltage_pu, base_mva
     )
     generator_node = bus_node.take(generators.bus_index)
     np.add.at(power, generator_node, (generators.p_mw * generators.is_in_service + 1j * q_mvar) * (1 / base_mva))
 
     rows = np.flatnonzero(is_regulating)
     node, regulator_island = generator_node.take(rows), generator_island.take(rows)
-    capacity_mw = np.clip(generators.max_p_mw.take(rows), 1e-3, 1e5)
+    capacity_mw = np.clip(_get_balancing_capacities(case).take(rows), 1e-3, 1e5)
     island_capacity_mw = np.bincount(regulator_island, capacity_mw, network.island_count)
     generator_share = capacity_mw / island_capacity_mw.take(regulator_island)
     share = np.bincount(node, generator_share, len(node_bus)).astype(np.float64, copy=False)
@@ -132,8 +164,13 @@ def _solve_ac(case: Case) -> _Voltages:
     node_start[node] *= generators.voltage_setpoint_pu.take(rows) / np.abs(node_start.take(node))
     flags[node] |= newton.REGULATED
     regulated_nodes = np.flatnonzero(flags > newton.ENERGIZED).astype(np.int32)
+    held = _find_held_generators(case)
+    held_nodes, is_held = generator_node[held], np.bincount(generator_island[held], minlength=network.island_count) > 0
+    node_start[held_nodes] = np.abs(node_start[held_nodes]) * np.exp(1j * case.held_angle_rad[held])
+    references = references[~is_held[node_island[references]]]
     flags[references] |= newton.REFERENCE
-    problem = newton.Problem(power, share, node_island, flags, regulated_nodes)
+    flags[held_nodes] |= newton.HELD
+    problem = newton.Problem(power, share * ~is_held.take(node_island), node_island, flags, regulated_nodes)
     result = network.solve_nodes(problem, references, node_start)
 
     # A node's generators share its P in proportion to capacity, and its Q in proportion to their reactive ranges.
@@ -149,7 +186,7 @@ def _solve_ac(case: Case) -> _Voltages:
 def _complete_solution(case: Case, voltages: _Voltages) -> Solution:
     network, nodes = case.network, voltages.nodes
     voltage = nodes.voltage_pu.take(network.structure.bus_node)
-    generators, injection_mva = case.generators, -case.load_mva
+    generators, injection_mva = case.generators, -_compute_withdrawals(case)
     generation_mva = generators.p_mw * generators.is_in_service + 1j * voltages.generator_q_mvar
     np.add.at(injection_mva, generators.bus_index, generation_mva)
     injection_mva[(~voltages.is_solved).take(network.bus_island)] = 0
@@ -171,7 +208,13 @@ def find_equilibrium(
     """
     _rebalance_islands(case, previous, relief)
     if case.network.mode == "dc":
-        return _solve_dc(case)
+        return _solve_dc(case)[0]
+    if allow_cold_start:
+        is_held = np.zeros(len(case.load_mva), np.bool_)
+        is_held[case.generators.bus_index[~np.isnan(case.held_angle_rad) & case.generators.is_in_service]] = True
+        known = np.where(previous.is_energized, case.voltage_pu, np.nan)
+        start = join_voltages(case.grid, case.network.is_conducting, known, previous.island_index, is_held)
+        np.copyto(case.voltage_pu, start, where=~np.isnan(start))
     network, is_included = case.network, ~np.isnan(previous.magnitude_pu)
     relief_count, is_restarted = np.zeros(len(is_included), np.int32), np.zeros_like(is_included)
     reactive_round_count = collapse_round_count = 0
@@ -181,7 +224,10 @@ def find_equilibrium(
         if not is_collapsed.any():
             reactive_round_count += 1
             if reactive_round_count > MAX_REACTIVE_ROUND_COUNT or not _limit_reactive(case, voltages):
-                return _complete_solution(case, voltages)
+                reactive_round_count, collapse_round_count = 0, collapse_round_count + 1
+                if collapse_round_count > MAX_COLLAPSE_ROUND_COUNT or not _relieve_reactive(case, voltages, relief):
+                    return _complete_solution(case, voltages)
+                _rebalance_islands(case, previous, relief)
         elif (is_collapsed & ~is_restarted).any():
             scale = np.abs(base_voltage_pu / case.voltage_pu)
             np.multiply(case.voltage_pu, scale, out=case.voltage_pu, where=is_collapsed)
@@ -208,15 +254,27 @@ def shed_load(case: Case, is_shed: BoolArray, fraction: FloatArray | float) -> f
 
 
 def _find_sources(case: Case) -> BoolArray:
-    """Return the generators that can hold an island's voltage, including those now at a reactive limit."""
+    """Return the generators that regulate voltage, including those now at a reactive limit."""
     return case.generators.is_in_service & ~np.isnan(case.generators.voltage_setpoint_pu)
 
 
 def _find_islands(case: Case) -> BoolArray:
-    """Update the network's islands, and return whether each has a generator that can hold its voltage."""
+    """Update the network's islands, and return whether each has a generator that can supply it."""
     network = case.network
     network.set_topology(case.is_closed)
-    return np.bincount(network.bus_island[case.generators.bus_index], _find_sources(case), network.island_count) > 0
+    is_supplier = _find_sources(case) & case.can_supply_island
+    return np.bincount(network.bus_island[case.generators.bus_index], is_supplier, network.island_count) > 0
+
+
+def _get_balancing_capacities(case: Case) -> FloatArray:
+    """Return the weights by which generators share an imbalance. A DC line keeps its power.
+
+    An external grid holds the frequency, so the other generators of its island keep their output too.
+    """
+    generators, island = case.generators, case.network.bus_island[case.generators.bus_index]
+    is_external = ~np.isnan(case.held_angle_rad) & generators.is_in_service
+    is_fixed = (generators.dc_line_number > 0) | (~is_external & np.isin(island, island[is_external]))
+    return np.where(is_fixed, 0, np.maximum(generators.max_p_mw, 0))
 
 
 @compile_leaf_kernel
@@ -240,26 +298,35 @@ def _add_losses(
 
 
 def _rebalance_islands(case: Case, previous: Solution, relief: Relief) -> None:
-    """Match generation to load plus the last known losses, within limits; shed a deficit, and curtail a surplus."""
+    """Match generation to load plus the last known losses, within limits; shed a deficit, and curtail a surplus.
+
+    A DC line stops as a whole if a terminal is lost or de-energized, or if its island cannot balance with it.
+    """
     generators, network = case.generators, case.network
     has_source = _find_islands(case)
     island, island_count = network.bus_island, network.island_count
     generator_island = island.take(generators.bus_index)
+    is_stopped = ~generators.is_in_service | ~has_source.take(generator_island)
+    is_stopped = np.isin(generators.dc_line_number, generators.dc_line_number[is_stopped & (generators.p_mw != 0)])
+    if (is_stopped & generators.is_in_service).any():
+        generators.is_in_service[is_stopped] = False
+        return _rebalance_islands(case, previous, relief)
     demand_mw = np.zeros(island_count)
     shunt_mw = case.grid.buses.shunt_conductance_pu * case.grid.base_mva
-    _add_demand(island, case.load_mva, shunt_mw, previous.magnitude_pu, demand_mw)
+    _add_demand(island, _compute_withdrawals(case), shunt_mw, previous.magnitude_pu, demand_mw)
     _add_losses(island, network.ends[0], network.is_conducting, previous.flow_mva, demand_mw)
     is_running = generators.is_in_service & has_source.take(generator_island)
     lowest_mw = np.bincount(generator_island, generators.min_p_mw * is_running, island_count)
     # Units go below their minimum output, down to 0, only in an island that has no other way to balance.
-    minimum_mw = np.where(
-        (lowest_mw > demand_mw)[generator_island], np.minimum(generators.min_p_mw, 0), generators.min_p_mw
-    )
+    is_terminal, capacity_mw = generators.dc_line_number > 0, _get_balancing_capacities(case)
+    is_released = (lowest_mw > demand_mw)[generator_island] & ~is_terminal
+    minimum_mw = np.where(is_released, np.minimum(generators.min_p_mw, 0), generators.min_p_mw)
+    initial_mw = generators.p_mw.copy()
     for _ in range(20):
         deficit_mw = demand_mw - np.bincount(generator_island, generators.p_mw * is_running, island_count)
         is_raising = deficit_mw[generator_island] > 0
         has_room = np.where(is_raising, generators.p_mw < generators.max_p_mw, generators.p_mw > minimum_mw)
-        weight = generators.max_p_mw * (is_running & has_room)
+        weight = capacity_mw * (is_running & has_room)
         island_weight = np.bincount(generator_island, weight, island_count)
         change_mw = weight * (deficit_mw / np.maximum(island_weight, 1e-12))[generator_island]
         if np.abs(change_mw).max(initial=0) < 1e-6:
@@ -267,14 +334,25 @@ def _rebalance_islands(case: Case, previous: Solution, relief: Relief) -> None:
         generators.p_mw[:] = np.clip(generators.p_mw + change_mw, minimum_mw, generators.max_p_mw)
     deficit_mw = demand_mw - np.bincount(generator_island, generators.p_mw * is_running, island_count)
     deficit_mw *= np.bincount(generator_island, is_running, island_count) > 0
+    below_minimum_mw = np.maximum(np.minimum(initial_mw, generators.min_p_mw) - generators.p_mw, 0)
+    relief.curtailed_mw += float(below_minimum_mw[is_running].sum())
+    if not (np.abs(deficit_mw) > 1e-3).any():
+        return None
+    consumption_mw = np.bincount(island, np.maximum(case.load_mva.real, 0))
+    production_mw = np.bincount(island, np.maximum(-case.load_mva.real, 0))
+    unbalanced_mw = deficit_mw - np.clip(deficit_mw, -production_mw - 1e-3, consumption_mw + 1e-3)
+    is_stopped = is_running & is_terminal & (unbalanced_mw[generator_island] * generators.p_mw < 0)
+    if is_stopped.any():
+        generators.is_in_service[is_stopped] = False
+        return _rebalance_islands(case, previous, relief)
     if (deficit_mw > 1e-3).any():
-        consumption_mw = np.bincount(island, np.maximum(case.load_mva.real, 0))
         fraction = np.clip(deficit_mw / np.maximum(consumption_mw, 1e-9), 0, 1)
         relief.shed_mw["generation_deficit"] += shed_load(case, (deficit_mw > 1e-3).take(island), fraction)
     if (deficit_mw < -1e-3).any():
-        production_mw = np.bincount(island, np.maximum(-case.load_mva.real, 0))
         curtailed = np.clip(-deficit_mw / np.maximum(production_mw, 1e-9), 0, 1) * (deficit_mw < -1e-3)
         case.load_mva *= 1 - curtailed[island] * (case.load_mva.real < 0)
+        relief.curtailed_mw += float((curtailed * production_mw).sum())
+    return None
 
 
 def _limit_reactive(case: Case, voltages: _Voltages) -> bool:
@@ -300,6 +378,25 @@ def _limit_reactive(case: Case, voltages: _Voltages) -> bool:
     return bool((is_limited | is_released).any())
 
 
+def _relieve_reactive(case: Case, voltages: _Voltages, relief: Relief) -> bool:
+    """Shed load in each island whose last regulator exceeds its upper reactive limit. Return whether any was shed."""
+    generators, island, island_count = case.generators, case.network.bus_island, case.network.island_count
+    generator_island = island[generators.bus_index]
+    is_source = _find_sources(case) & voltages.is_solved[generator_island]
+    output_mvar = np.bincount(generator_island, voltages.generator_q_mvar * is_source, island_count)
+    limit_mvar = np.bincount(generator_island, np.where(is_source, generators.max_q_mvar, 0), island_count)
+    is_short = output_mvar > limit_mvar + REACTIVE_TOLERANCE_MVAR
+    is_shed = is_short[island] & (case.load_mva.real > 0.01)
+    if not is_shed.any():
+        return False
+    demand_mvar = np.maximum(np.bincount(island, np.maximum(case.load_mva.imag, 0) * is_shed), output_mvar)
+    fraction = (output_mvar - limit_mvar) / np.maximum(demand_mvar, 1e-9)
+    fraction = np.clip(fraction, MIN_REACTIVE_RELIEF_FRACTION, COLLAPSE_RELIEF_FRACTION)
+    relief.has_collapsed = True
+    relief.shed_mw["voltage_collapse"] += shed_load(case, is_shed, fraction)
+    return True
+
+
 def _relieve_collapse(
     case: Case, is_collapsed: BoolArray, divergence: FloatArray, relief_count: IndexArray, relief: Relief
 ) -> None:
@@ -318,6 +415,7 @@ def _relieve_collapse(
     case.is_closed[:, is_lost[ends[0]] != is_lost[ends[1]]] = False
     generators.is_in_service[is_lost[bus]] = False
 
+    relief.has_collapsed = True
     is_pocket &= ~is_lost
     relief_count += is_pocket
     case.reactive_limit[is_pocket[bus]] = 0
@@ -335,15 +433,18 @@ def _relieve_collapse(
     generators.min_p_mw[rows] = np.minimum(generators.min_p_mw[rows], generators.p_mw[rows])
 
 
-def _solve_dc(case: Case) -> Solution:
+def _solve_dc(case: Case) -> tuple[Solution, FloatArray]:
+    """Return the solution and the buses' angles in radians."""
     generators, bus_count = case.generators, len(case.load_mva)
     is_energized = _find_islands(case).take(case.network.bus_island)
     island = case.network.bus_island
     bus = generators.bus_index
-    injection_mw = np.bincount(bus, generators.p_mw * generators.is_in_service, bus_count) - case.load_mva.real
-    weight = generators.max_p_mw * _find_sources(case)
+    generation_mw = np.bincount(bus, generators.p_mw * generators.is_in_service, bus_count)
+    injection_mw = generation_mw - _compute_withdrawals(case).real
+    weight = np.maximum(_get_balancing_capacities(case), 1e-3) * _find_sources(case)
     island_weight = np.maximum(np.bincount(island[bus], weight, case.network.island_count), 1e-12)
     change_mw = -weight * (np.bincount(island, injection_mw) / island_weight)[island[bus]]
     injection_mw = (injection_mw + np.bincount(bus, change_mw, bus_count)) * is_energized
-    flow_mva = case.network.solve_linear_flows(injection_mw, is_energized)
-    return Solution(is_energized.astype(np.complex128), flow_mva, island, generators.q_mvar)
+    held = _find_held_generators(case)
+    flows, angle_rad = case.network.solve_linear_flows(injection_mw, is_energized, bus[held], case.held_angle_rad[held])
+    return Solution(is_energized.astype(np.complex128), flows, island, generators.q_mvar), angle_rad

@@ -147,7 +147,7 @@ class Network:
         self._response_gain = 0.0
 
     def solve_nodes(self, problem: newton.Problem, references: IndexArray, start: ComplexArray) -> NodeSolution:
-        """Solve all islands at once. `references` has one node of each energized island."""
+        """Solve all islands at once. `references` has one node of each energized island without HELD nodes."""
         graph, pattern, island_count = self.structure.graph, self.structure.pattern, self.island_count
         voltage, mismatch, step = start.copy(), np.empty_like(start), np.empty((len(start), 2))
         slack, residual = np.zeros((2, island_count))
@@ -165,7 +165,8 @@ class Network:
             if needs_response or previous_size[is_moving].max() > SMALL_STEP:
                 self._renew_factor(problem.flags, voltage, renewal_tolerance)
             factorization.solve_factorized(pattern, self._factor, step)
-            if needs_response or np.abs(step[references, 0]).max() * self._response_gain > MAX_OUTDATED_RESPONSE:
+            outdated_response = np.abs(step[references, 0]).max(initial=0) * self._response_gain
+            if needs_response or outdated_response > MAX_OUTDATED_RESPONSE:
                 self._renew_response(problem.share, references)
             slack_step = np.zeros(island_count)
             slack_step[problem.island[references]] = -step[references, 0] / self._response[references, 0]
@@ -187,33 +188,44 @@ class Network:
             self._references = np.zeros(0, np.int32)
         return NodeSolution(voltage, mismatch, is_diverged, divergence)
 
-    def solve_linear_flows(self, injection_mw: FloatArray, is_energized: BoolArray) -> ComplexArray:
-        """Return the DC flows, shape (2, branch_count), of injections that sum to 0 in each island."""
+    def solve_linear_flows(
+        self, injection_mw: FloatArray, is_energized: BoolArray, held_buses: IndexArray, held_angle_rad: FloatArray
+    ) -> tuple[ComplexArray, FloatArray]:
+        """Return the DC flows, shape (2, branch_count), and the angles, for injections that sum to 0 in each island.
+
+        `held_buses`, each of another node, have `held_angle_rad` and inject whatever that takes.
+        """
         structure, grid = self.structure, self._grid
         first, second, node_count = *structure.graph.ends.T, len(structure.node_bus)
         # At equal voltages, and with every magnitude regulated, the Jacobian is the susceptance matrix.
         flags = np.full(node_count, newton.ENERGIZED | newton.REGULATED, np.uint8)
         references = np.zeros(self.island_count, np.int32)
         references[self.bus_island] = structure.bus_node
-        flags[references] |= newton.REFERENCE
+        held_nodes = structure.bus_node[held_buses]
+        flags[np.delete(references, self.bus_island[held_buses])] |= newton.REFERENCE
+        flags[held_nodes] |= newton.HELD
         self._renew_factor(flags, np.ones(node_count, np.complex128), RENEWAL_TOLERANCE)
         susceptance = self._admittance[:, 1].imag * is_energized.take(self.ends[0])
         shift_mw = susceptance * np.deg2rad(grid.branches.shift_deg) * grid.base_mva
         vector = np.zeros((node_count, 2))
         vector[:, 0] = np.bincount(structure.bus_node, injection_mw) + np.bincount(first, shift_mw, node_count)
         vector[:, 0] -= np.bincount(second, shift_mw, node_count)
+        vector[held_nodes, 0] = newton.HOLDING_PU * held_angle_rad * grid.base_mva
         factorization.solve_factorized(structure.pattern, self._factor, vector)
         flow_mva = np.outer([1 + 0j, -1], susceptance * (vector[first, 0] - vector[second, 0]) - shift_mw)
-        structure.couplers.set_flows(
-            grid, np.zeros(len(injection_mw), np.complex128), injection_mw.astype(np.complex128), flow_mva
-        )
-        return flow_mva
+        injection_mva = injection_mw.astype(np.complex128)
+        if len(held_buses):
+            outflow_mva = sum_by_index(structure.bus_node[self.ends].ravel(), flow_mva.ravel(), node_count)
+            injection_mva[held_buses] += (outflow_mva - np.bincount(structure.bus_node, injection_mw))[held_nodes]
+        structure.couplers.set_flows(grid, np.zeros(len(injection_mw), np.complex128), injection_mva, flow_mva)
+        return flow_mva, vector[structure.bus_node, 0] / grid.base_mva
 
     def _renew_response(self, share: FloatArray, references: IndexArray) -> None:
         """Solve for the voltages' response to one unit of slack in every island."""
         self._references, self._response = references, np.column_stack([share, np.zeros(len(share))])
         factorization.solve_factorized(self.structure.pattern, self._factor, self._response)
-        self._response_gain = float(np.abs(self._response).max() / np.abs(self._response[references, 0]).min())
+        smallest = np.abs(self._response[references, 0]).min(initial=np.inf)
+        self._response_gain = float(np.abs(self._response).max() / smallest)
 
     def _renew_factor(self, flags: ByteArray, voltage: ComplexArray, tolerance: float) -> None:
         graph, pattern = self.structure.graph, self.structure.pattern

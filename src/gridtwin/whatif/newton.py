@@ -18,10 +18,13 @@ from gridtwin.whatif.factorization import Factor, Pattern, UnsignedArray, clear_
 ENERGIZED = 1
 REGULATED = 2
 REFERENCE = 4
+HELD = 8
+"""The node's angle is fixed and its P is free. An island with such nodes has no reference, and no shares."""
 
 _GROUNDING_PU = 1e3
 """Any value gives the same step, because the slack is chosen so that the reference's angle stays."""
 _REGULATION_PU = 1e14
+HOLDING_PU = 1e14
 _SMALL_PIVOT_PU = 10.0
 _NEGLIGIBLE_PU = 5e-6
 """A smaller residual is left for later, which lets the forward substitution skip most columns."""
@@ -113,7 +116,7 @@ def select_residual(
     largest[:] = 0.0
     for node in range(len(mismatch)):
         island, flags = np.uint32(problem.island[node]), problem.flags[node]
-        active = mismatch[node].real + problem.share[node] * slack[island]
+        active = (mismatch[node].real + problem.share[node] * slack[island]) * (flags & HELD == 0)
         reactive = mismatch[node].imag * (flags == ENERGIZED)
         size = max(abs(active), abs(reactive))
         is_kept = (flags != 0) & (not size < _NEGLIGIBLE_PU)
@@ -174,6 +177,7 @@ def renew_columns(
             continue
         clear_column(pattern, factor, node, position, old_updates)
         by_angle = complex(_GROUNDING_PU if flags[node] != ENERGIZED and flags[node] != ENERGIZED | REGULATED else 0)
+        by_angle += HOLDING_PU if flags[node] & HELD else 0.0
         by_magnitude = 2 * graph.shunt[node] * (voltage[node].real ** 2 + voltage[node].imag ** 2)
         by_magnitude += 1j * _REGULATION_PU if flags[node] != ENERGIZED else 0j
         for incident in range(graph.incident_start[node], graph.incident_start[node + 1]):

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray
-from gridtwin.model.grid import Grid
+from gridtwin.model.grid import Grid, compute_rated_flows
 from gridtwin.model.settings import SETTING_ELEMENT_TYPES
 from gridtwin.model.state import Label, SettingKind, State
 from gridtwin.model.system import System
@@ -18,13 +18,15 @@ from gridtwin.model.times import format_time
 from gridtwin.model.validation import get_element_ids
 from gridtwin.protocol import what_if as wire
 from gridtwin.whatif.actions import Outage
-from gridtwin.whatif.cascade import MAX_STEP_COUNT, BaseCase, Outcome, run_cascade, solve_base_case
+from gridtwin.whatif.cascade import MAX_STEP_COUNT, BaseCase, Outcome, get_rating_voltages, run_cascade, solve_base_case
 from gridtwin.whatif.case import Assumptions, Case, build_case, get_published_flows
-from gridtwin.whatif.equilibrium import expand_neighbourhood, get_branch_ends
+from gridtwin.whatif.equilibrium import REACTIVE_TOLERANCE_MVAR, expand_neighbourhood, get_branch_ends
 from gridtwin.whatif.variants import plan_variants, run_variant
 
 MAX_FLOW_CHANGE_COUNT = 1000
 MIN_FLOW_CHANGE_MW = 0.05
+MAX_NAMED_GENERATOR_COUNT = 10
+WORSENING_FRACTION = 0.005
 WIDE_AREA_FRACTION = 0.1
 """Of the base case's load."""
 _LABEL_NAMES: dict[int, Any] = {label.value: label.name.lower() for label in Label}
@@ -74,19 +76,22 @@ def run_study(
     # A bus that is restored and then lost again is affected, and its assumed load is part of the loss.
     is_supplied = base.solution.is_energized | outcome.is_affected
     is_load_relevant = assumed.is_injection_assumed & is_near & is_supplied
-    is_breaker_near = is_near[get_branch_ends(case)[:, system.breakers.branch_index]].any(axis=0)
-    is_breaker_relevant = assumed.is_breaker_assumed & is_breaker_near
-    _describe_assumptions(result, system, case, assumed, is_supplied, is_load_relevant, is_breaker_relevant)
+    is_end_relevant = assumed.is_end_assumed & is_near[get_branch_ends(case)].any(axis=0)
+    _describe_positions(result, system, case, assumed, is_end_relevant)
+    output_changes_mw = _describe_outputs(result, base, outage, outcome, assumed)
+    _describe_assumptions(result, system, assumed, is_supplied, is_load_relevant)
+    _warn_of_sources(result, base, first, outcome)
     with ThreadPoolExecutor() as pool:
-        plans = plan_variants(system, base, outcome, is_load_relevant, is_breaker_relevant)
+        plans = plan_variants(system, base, outcome, is_load_relevant, is_end_relevant, output_changes_mw)
         futures = [pool.submit(run_variant, plan, base, outage, (first, outcome), report_step) for plan in plans]
         variants = [future.result() for future in futures]
     if variants:
         losses_mw = [outcome.lost_mw, *(item.lost_mw for item in variants if item.lost_mw is not None)]
         result.outcome_range = wire.OutcomeRange(min(losses_mw), max(losses_mw), variants)
         result.warnings.append(
-            f"The outcome depends on {is_load_relevant.sum()} unknown injections and {is_breaker_relevant.sum()} "
-            f"unknown breakers. The range covers {len(variants)} variants of them, and is not a bound."
+            f"The outcome depends on {is_load_relevant.sum()} unknown injections, {is_end_relevant.sum()} unknown "
+            f"breakers and {output_changes_mw.any(axis=0).sum()} unknown generator outputs. The range covers "
+            f"{len(variants)} variants of them, and is not a bound."
         )
         if len(losses_mw) <= len(variants):
             result.warnings.append("A variant has no base power flow, so the loss may lie well outside the range.")
@@ -138,9 +143,16 @@ def _list_violations(
     return violations
 
 
+def _is_worse(violation: wire.LimitViolation, earlier_value: float | None) -> bool:
+    if earlier_value is None:
+        return True
+    change = violation.value / earlier_value - 1
+    return (-change if violation.kind == "under_voltage" else change) > WORSENING_FRACTION
+
+
 def _describe_outcome(result: wire.WhatIfResult, state: State, base: BaseCase, outcome: Outcome) -> None:
     grid, solution = base.case.grid, outcome.solution
-    flow_mva = solution.flow_mva + base.offset_mva * outcome.is_carrying
+    flow_mva = solution.flow_mva + base.case.offset_mva * outcome.is_carrying
     result.steps, result.lost_mw = outcome.steps, outcome.lost_mw
     result.lost_bus_count = int((base.solution.is_energized & ~solution.is_energized).sum())
     restored_mw = outcome.supplied_mw[solution.is_energized & ~base.solution.is_energized]
@@ -157,14 +169,12 @@ def _describe_outcome(result: wire.WhatIfResult, state: State, base: BaseCase, o
         grid, state.branches["value"][:, 4], state.buses["value"][:, 0], state
     )
     magnitude = np.abs(solution.voltage_pu) * (1 if result.mode == "ac" else np.nan)
-    loading_percent = 100 * np.abs(flow_mva).max(axis=0) / grid.branches.rating_mva
+    end_voltage_pu = get_rating_voltages(base, solution)[get_branch_ends(base.case)]
+    rated_mva = compute_rated_flows(grid.branches, np.abs(flow_mva), end_voltage_pu)
+    loading_percent = 100 * rated_mva / grid.branches.rating_mva
     final = _list_violations(grid, loading_percent, magnitude, None)
     existing = {(item.kind, item.element_id): item.value for item in result.existing_violations}
-    result.violations = [
-        item
-        for item in final
-        if not math.isclose(item.value, existing.get((item.kind, item.element_id), 0), rel_tol=0.005)
-    ]
+    result.violations = [item for item in final if _is_worse(item, existing.get((item.kind, item.element_id)))]
 
     change_mw = np.nan_to_num(np.abs(flow_mva[0].real - base.flow_mva[0].real))
     rows = np.flatnonzero(change_mw > MIN_FLOW_CHANGE_MW)
@@ -188,7 +198,8 @@ def _describe_outcome(result: wire.WhatIfResult, state: State, base: BaseCase, o
     if result.mode == "dc":
         result.warnings.append("DC approximation: voltages and changes in reactive power are not simulated.")
     wide_area_mw = WIDE_AREA_FRACTION * np.maximum(base.case.load_mva.real[base.solution.is_energized], 0).sum()
-    if any("voltage_collapse" in step.shed_mw and step.lost_mw > wide_area_mw for step in outcome.steps):
+    steps = zip(outcome.steps, outcome.has_collapsed, strict=True)
+    if any(has_collapsed and step.lost_mw > wide_area_mw for step, has_collapsed in steps):
         result.warnings.append(
             f"One collapse takes over {WIDE_AREA_FRACTION:.0%} of the load. Its extent depends on dynamics that are "
             "not simulated, so read the loss as an order of magnitude."
@@ -197,39 +208,82 @@ def _describe_outcome(result: wire.WhatIfResult, state: State, base: BaseCase, o
         result.warnings.append(f"The cascade was stopped after {MAX_STEP_COUNT} steps; the loss is a lower bound.")
 
 
-def _describe_assumptions(
-    result: wire.WhatIfResult,
-    system: System,
-    case: Case,
-    assumed: Assumptions,
-    is_supplied: BoolArray,
-    is_load_relevant: BoolArray,
-    is_breaker_relevant: BoolArray,
+def _describe_positions(
+    result: wire.WhatIfResult, system: System, case: Case, assumed: Assumptions, is_relevant: BoolArray
 ) -> None:
-    breakers, rows = system.breakers, np.flatnonzero(assumed.is_breaker_assumed)
-    is_closed = case.is_closed[breakers.side[rows], breakers.branch_index[rows]]
-    sources = np.where(assumed.is_breaker_reported[rows], "last_report", "model")
-    columns: Any = (
-        system.sensors.id[breakers.sensor_index[rows]],
-        np.where(is_closed, "closed", "open"),
-        np.where(assumed.is_breaker_isolating[rows], "de_energized_bus", sources),
-        is_breaker_relevant[rows],
-    )
-    result.assumed_breakers = [
-        wire.AssumedBreaker(name.decode(), *item)
-        for name, *item in zip(*(column.tolist() for column in columns), strict=True)
+    def describe_end(end: tuple[int, int]) -> tuple[Any, Any, bool]:
+        source = "last_report" if assumed.is_end_reported[end] else "model"
+        source = "de_energized_bus" if assumed.is_end_isolating[end] else source
+        return "closed" if case.is_closed[end] else "open", source, bool(is_relevant[end])
+
+    breakers, is_unlisted = system.breakers, assumed.is_end_assumed.copy()
+    is_unlisted[breakers.side, breakers.branch_index] = False
+    for row in np.flatnonzero(assumed.is_end_assumed[breakers.side, breakers.branch_index]).tolist():
+        name, end = system.sensors.id[breakers.sensor_index[row]], (breakers.side[row], breakers.branch_index[row])
+        result.assumed_breakers.append(wire.AssumedBreaker(name.decode(), *describe_end(end)))
+    result.assumed_branch_ends = [
+        wire.AssumedBranchEnd(int(case.grid.branches.id[row]), "to" if side else "from", *describe_end((side, row)))
+        for row, side in np.argwhere(is_unlisted.T).tolist()
     ]
+    if items := result.assumed_breakers:
+        result.assumptions.append(
+            f"{len(items)} unknown breakers are in their last reported position, or else the model's, or open beside "
+            f"a de-energized bus; {sum(item.is_relevant for item in items)} are near the change."
+        )
+    if result.assumed_branch_ends:
+        result.assumptions.append(
+            f"The flows leave the status of {is_unlisted.sum()} branch ends without a sensor unknown. It is the "
+            f"model's, or open beside a de-energized bus; {is_relevant[is_unlisted].sum()} are near the change."
+        )
+
+
+def _describe_outputs(
+    result: wire.WhatIfResult, base: BaseCase, outage: Outage, outcome: Outcome, assumed: Assumptions
+) -> FloatArray:
+    """List the lost generators whose output is assumed, and return the variants' changes of the outputs."""
+    generators, range_mw = base.case.generators, assumed.output_range_mw
+    is_tripped = np.isin(np.arange(len(generators)), outage.generator_indices)
+    is_assumed = (np.ptp(range_mw, axis=0) > MIN_FLOW_CHANGE_MW) & base.solution.is_energized[generators.bus_index]
+    rows = np.flatnonzero(is_assumed & (is_tripped | ~outcome.solution.is_energized[generators.bus_index]))
+    columns = np.vstack([generators.p_mw[rows], range_mw[:, rows]]).round(3).tolist()
+    result.assumed_outputs = list(map(wire.AssumedOutput, generators.id[rows].tolist(), *columns))
+    if len(rows):
+        result.assumptions.append(
+            f"{len(rows)} lost generators share their bus with a load or another unit, and only the sum is known. "
+            f"Their output of {generators.p_mw[rows].sum():.1f} MW follows from the model's schedules and limits."
+        )
+    change_mw = (range_mw - generators.p_mw) * (is_assumed & is_tripped)
+    return np.asarray(change_mw * (np.abs(change_mw) > MIN_FLOW_CHANGE_MW))
+
+
+def _warn_of_sources(result: wire.WhatIfResult, base: BaseCase, first: Outcome, outcome: Outcome) -> None:
+    generators = base.case.generators
+    bus = generators.bus_index[~np.isnan(base.case.held_angle_rad)]
+    pairs = np.unique([base.solution.island_index[bus], first.solution.island_index[bus]], axis=1)
+    if len(np.unique(pairs[1])) < pairs.shape[1]:
+        result.warnings.append(
+            "The actions join external grids that were separate. The flow between them follows from their angles, "
+            "which are the model's unless angle sensors measure them."
+        )
+    q_mvar = outcome.solution.generator_q_mvar
+    excess_mvar = np.abs(q_mvar - np.clip(q_mvar, generators.min_q_mvar, generators.max_q_mvar))
+    is_running = (q_mvar != 0) & outcome.solution.is_energized[generators.bus_index]
+    if result.mode == "ac" and len(ids := generators.id[is_running & (excess_mvar > REACTIVE_TOLERANCE_MVAR)]):
+        result.warnings.append(
+            f"{len(ids)} generators, such as {ids[:MAX_NAMED_GENERATOR_COUNT].tolist()}, end beyond their reactive "
+            "limits, so they could not hold the simulated voltages."
+        )
+
+
+def _describe_assumptions(
+    result: wire.WhatIfResult, system: System, assumed: Assumptions, is_supplied: BoolArray, is_load_relevant: BoolArray
+) -> None:
     rows = np.flatnonzero(assumed.is_injection_assumed & is_supplied)
     injection = assumed.injection_mva[rows].round(3)
-    columns = (system.grid.buses.id[rows], injection.real, injection.imag, is_load_relevant[rows])
+    columns: Any = (system.grid.buses.id[rows], injection.real, injection.imag, is_load_relevant[rows])
     result.assumed_injections = [
         wire.AssumedInjection(*item) for item in zip(*(column.tolist() for column in columns), strict=True)
     ]
-    if result.assumed_breakers:
-        result.assumptions.append(
-            f"{len(result.assumed_breakers)} unknown breakers are in their last reported position, or else the "
-            f"model's, or open beside a de-energized bus; {is_breaker_relevant.sum()} are near the change."
-        )
     if result.assumed_injections:
         result.assumptions.append(
             f"{len(rows)} unknown injections follow the model's schedule, scaled to the published flows into their "
@@ -243,7 +297,8 @@ def _describe_assumptions(
         )
     result.assumptions.append(
         "Other taps, shunts and generator statuses are the version's, or else the model's. Generators have the "
-        "model's limits, and the load at a generator's bus is the model's."
+        "model's limits; one without a capacity has no reserve above its schedule. The load at a generator's bus is "
+        "the model's, as far as those limits allow."
     )
 
 

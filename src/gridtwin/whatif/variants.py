@@ -9,13 +9,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray
+from gridtwin.arrays import BoolArray, FloatArray
 from gridtwin.model.system import System
 from gridtwin.protocol.what_if import Variant
 from gridtwin.whatif.actions import Outage
 from gridtwin.whatif.cascade import NEGLIGIBLE_STRESS, BaseCase, Outcome, run_cascade, solve_base_case
+from gridtwin.whatif.units import LOAD_UNCERTAINTY
 
-LOAD_UNCERTAINTY = 0.25
 CRITICAL_STRESS = 0.95
 """Two steps interact if both change a relay that reaches this stress, alone or together."""
 MIN_INDEPENDENT_FRACTION = 0.4
@@ -31,18 +31,27 @@ class VariantPlan:
     is_scaled: BoolArray
     switched_ends: tuple[tuple[int, int], ...]
     """Each (side, branch) whose assumed position is reversed."""
+    output_change_mw: FloatArray
+    """For each generator. The injection of its bus stays."""
 
 
 def plan_variants(
-    system: System, base: BaseCase, outcome: Outcome, is_load_relevant: BoolArray, is_breaker_relevant: BoolArray
+    system: System,
+    base: BaseCase,
+    outcome: Outcome,
+    is_load_relevant: BoolArray,
+    is_end_relevant: BoolArray,
+    output_changes_mw: FloatArray,
 ) -> list[VariantPlan]:
-    """Plan a lighter and a heavier case. Each changes both the unknown loads and the unknown breakers."""
+    """Plan a lighter and a heavier case. Each changes the unknown loads, positions and outputs together.
+
+    `output_changes_mw` has a row for each case.
+    """
     has_relevant_load = bool(is_load_relevant.any())
     pickup_mva = np.nan_to_num(np.abs(outcome.solution.flow_mva[0]) - np.abs(base.solution.flow_mva[0]))
-    breakers, rows = system.breakers, np.flatnonzero(is_breaker_relevant)
-    sides, branches = breakers.side[rows], breakers.branch_index[rows]
+    branches, sides = np.nonzero(is_end_relevant.T)
     is_closed, plans = base.case.is_closed[sides, branches], []
-    for sign in (-1, 1):
+    for sign, output_change_mw in zip((-1, 1), output_changes_mw, strict=True):
         load_change = sign * LOAD_UNCERTAINTY * has_relevant_load
         changes = [f"unknown loads {load_change:+.0%}"] if has_relevant_load else []
         switched = np.flatnonzero(~is_closed & (sign < 0))
@@ -50,11 +59,21 @@ def plan_variants(
             changes.append("every relevant unknown breaker closed")
         elif sign > 0 and is_closed.any():
             switched = np.argmax(np.where(is_closed, pickup_mva[branches], -np.inf), keepdims=True)
-            changes.append(f"breaker {system.sensors.id[breakers.sensor_index[rows[switched[0]]]].decode()} open")
+            changes.append(f"{_describe_end(system, branches[switched[0]], sides[switched[0]])} open")
+        if output_change_mw.any():
+            changes.append(f"output of the lost generators {output_change_mw.sum():+.1f} MW")
         if changes:
             ends = tuple(zip(sides[switched].tolist(), branches[switched].tolist(), strict=True))
-            plans.append(VariantPlan(", ".join(changes), 1 + load_change, is_load_relevant, ends))
+            plans.append(VariantPlan(", ".join(changes), 1 + load_change, is_load_relevant, ends, output_change_mw))
     return plans
+
+
+def _describe_end(system: System, branch: int, side: int) -> str:
+    breakers = system.breakers
+    sensors = breakers.sensor_index[(breakers.branch_index == branch) & (breakers.side == side)]
+    if len(sensors):
+        return f"breaker {system.sensors.id[sensors[0]].decode()}"
+    return f"branch {system.grid.branches.id[branch]}"
 
 
 def run_variant(
@@ -63,12 +82,17 @@ def run_variant(
     """Simulate `plan`. `main` is the main cascade after its first step and after its last."""
     case = base.case.copy()
     case.load_mva[plan.is_scaled] *= plan.load_scale
+    case.generators.p_mw[:] += plan.output_change_mw
+    load_change_mw = np.bincount(case.generators.bus_index, plan.output_change_mw, len(case.load_mva))
+    case.load_mva += load_change_mw
     for end in plan.switched_ends:
         case.is_closed[end] = not case.is_closed[end]
     variant_base = solve_base_case(case, base.published_mva)
     if (np.isnan(variant_base.solution.magnitude_pu) & ~np.isnan(base.solution.magnitude_pu)).any():
         return Variant(plan.description, None, 0)
-    is_varied = np.concatenate([(case.is_closed != base.case.is_closed).any(axis=0), plan.is_scaled])
+    is_varied = np.concatenate(
+        [(case.is_closed != base.case.is_closed).any(axis=0), plan.is_scaled | (load_change_mw != 0)]
+    )
     result = _run_screened_cascade(variant_base, outage, _Screen(*main, is_varied), report_step)
     if result is None:
         for outcome in run_cascade(variant_base, outage):  # noqa: B007

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int64Array
 from gridtwin.model.grid import (
+    UNLIMITED_MW,
     Branches,
     BranchKind,
     Buses,
@@ -25,8 +26,6 @@ from gridtwin.model.tables import concatenate_tables, encode_names, find_rows
 
 _Column = NDArray[Any] | complex
 """One value for each row, or one for all."""
-
-UNLIMITED_MW = 1e9
 
 
 class GridBuilder:
@@ -147,6 +146,7 @@ class GridBuilder:
         max_p_mw: _Column = np.nan,
         q_limits_mvar: tuple[_Column, _Column] = (-UNLIMITED_MW, UNLIMITED_MW),
         min_p_mw: _Column = np.nan,
+        dc_line_number: _Column = np.nan,
     ) -> None:
         """Add generators. The capacity of one without `max_p_mw` is its output."""
         count, p_mw = len(bus), power_mva.real.astype(np.float64)
@@ -162,6 +162,7 @@ class GridBuilder:
                 max_q_mvar=np.full(count, q_limits_mvar[1], np.float64),
                 voltage_setpoint_pu=np.full(count, setpoint_pu, np.float64),
                 is_in_service=is_in_service,
+                dc_line_number=np.full(count, dc_line_number, np.float64),
             )
         )
         self.buses.is_zero_injection[bus[is_in_service]] = False

@@ -168,5 +168,7 @@ def _convert_generators(case: CaseFile, bus_id: Int64Array, bus_type: FloatArray
         ids = np.arange(len(bus)) + 1 + sum(map(len, parts))
         setpoint = np.where(is_regulated[bus], setpoint, np.nan)
         is_in_service = (status > 0) & (bus_type[bus] != BusType.ISOLATED)
-        parts.append(Generators(ids, bus, p_mw, q_mvar, min_p, max_p, min_q, max_q, setpoint, is_in_service))
+        dc_line_number = np.arange(len(bus), dtype=np.float64) + (1.0 if table == "dcline" else np.nan)
+        limits = (min_p, max_p, min_q, max_q)
+        parts.append(Generators(ids, bus, p_mw, q_mvar, *limits, setpoint, is_in_service, dc_line_number))
     return concatenate_tables(parts)

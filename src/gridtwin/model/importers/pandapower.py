@@ -11,8 +11,8 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
 from gridtwin.errors import InvalidInputError
-from gridtwin.model.grid import BranchKind, Grid, ShuntSteps
-from gridtwin.model.importers.builder import UNLIMITED_MW, GridBuilder, list_positions
+from gridtwin.model.grid import UNLIMITED_MW, BranchKind, Grid, ShuntSteps
+from gridtwin.model.importers.builder import GridBuilder, list_positions
 from gridtwin.model.importers.measurements import MeasurementBuilder, Model, describe_skipped
 from gridtwin.model.importers.pandapower_characteristics import find_characteristic_rows, merge_characteristics
 from gridtwin.model.importers.pandapower_network import SIDES, SWITCH_TYPES, WINDINGS, Network, unwrap_value
@@ -185,10 +185,13 @@ def _add_appliances(builder: GridBuilder, network: Network) -> None:
     for name in ("sgen", "asymmetric_sgen"):
         builder.add_generators(*network.locate_buses(name), _get_scheduled_power(network[name]))
     rows, (bus, is_in_service) = network["gen"], network.locate_buses("gen")
-    setpoint, max_p_mw = rows.get_positive_numbers("vm_pu", 1), rows.get_numbers("max_p_mw", np.nan)
+    setpoint, is_slack = rows.get_positive_numbers("vm_pu", 1), rows.get_flags("slack", False)
+    rated_mva = rows.get_numbers("sn_mva", np.nan)
+    max_p_mw = rows.get_numbers("max_p_mw", np.nan)
+    max_p_mw = np.select([~np.isnan(max_p_mw), rated_mva > 0, is_slack], [max_p_mw, rated_mva, UNLIMITED_MW], np.nan)
     q_limits, min_p_mw = _get_reactive_limits(network, rows, "q"), rows.get_numbers("min_p_mw", np.nan)
     builder.add_generators(bus, is_in_service, _get_scheduled_power(rows), setpoint, max_p_mw, q_limits, min_p_mw)
-    builder.buses.is_slack[bus[is_in_service & rows.get_flags("slack", False)]] = True
+    builder.buses.is_slack[bus[is_in_service & is_slack]] = True
     rows = network["ext_grid"]
     builder.add_sources(
         *network.locate_buses("ext_grid"), rows.get_positive_numbers("vm_pu", 1), rows.get_numbers("va_degree", 0)
@@ -201,7 +204,8 @@ def _add_appliances(builder: GridBuilder, network: Network) -> None:
             rows.get_positive_numbers(f"vm_{side}_pu", 1),
             _get_reactive_limits(network, rows, f"q_{side}"),
         )
-        builder.add_generators(*network.locate_buses("dcline", f"{side}_bus"), p_mw, setpoint, 0, q_limits)
+        bus, is_in_service = network.locate_buses("dcline", f"{side}_bus")
+        builder.add_generators(bus, is_in_service, p_mw, setpoint, 0, q_limits, dc_line_number=np.arange(len(bus)) + 1)
 
     rows = network["ward"]
     builder.add_shunts(*network.locate_buses("ward"), rows.get_complex_numbers("pz_mw", "qz_mvar", 0).conj())

@@ -1,0 +1,44 @@
+"""The position of every branch end in a state, including the ends that have no breaker sensor."""
+
+import numpy as np
+
+from gridtwin.arrays import FloatArray
+from gridtwin.model.generation import POWER_RESOLUTION_PU
+from gridtwin.model.sensors import Position
+from gridtwin.model.state import Label, Reason, State
+from gridtwin.model.system import System
+
+FLOW_SIGMAS = 6.0
+"""A larger flow shows that its end is closed."""
+
+
+def get_model_end_statuses(system: System) -> FloatArray:
+    branches = system.grid.branches
+    return np.column_stack([branches.is_from_closed, branches.is_to_closed]).astype(np.float64)
+
+
+def derive_end_statuses(system: System, state: State) -> FloatArray:
+    """Return 1 (closed), 0 (open) or NaN (unknown), shape (branch_count, 2), for a `state` of all areas in order.
+
+    An end without a sensor has the model's status, unless the published flows and their reasons differ from it.
+    """
+    breakers, status = system.breakers, get_model_end_statuses(system)
+    ends, has_sensor = (breakers.branch_index, breakers.side), np.zeros(status.shape, np.bool_)
+    has_sensor[ends] = True
+    is_unknown = state.breakers["label"] == Label.UNKNOWN
+    status[ends] = np.where(is_unknown, np.nan, state.breakers["position"] == Position.CLOSED)
+
+    cells = state.branches[:, :4].reshape(-1, 2, 2)
+    tolerance = FLOW_SIGMAS * cells["sigma"] + POWER_RESOLUTION_PU * system.grid.base_mva
+    has_flow, reason = (np.abs(cells["value"]) > tolerance).any(axis=2), cells["reason"][:, :, 0]
+    status[~has_sensor & has_flow] = 1
+    is_free = ~has_sensor & ~has_flow
+    # Both ends of a branch without charging have the reason BREAKER_OPEN if either is open. An end that is open by
+    # its sensor or in the model explains that, and an unknown breaker explains unknown flows.
+    is_closed = (status == 1).all(axis=1, keepdims=True)
+    is_doubted = is_free & is_closed & (reason == Reason.TOPOLOGY_UNKNOWN)
+    status[is_free & is_closed & (reason == Reason.BREAKER_OPEN)] = 0
+    is_solved = np.isin(reason, (Reason.MEASURED, Reason.DETERMINED, Reason.SENSOR_REJECTED, Reason.TOPOLOGY_UNKNOWN))
+    is_doubted |= is_free & (get_model_end_statuses(system) == 0) & is_solved
+    status[is_doubted] = np.nan
+    return status

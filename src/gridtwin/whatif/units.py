@@ -1,0 +1,81 @@
+"""Divides each bus's net injection, which is all that a version knows, between its load and its generators."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, ComplexArray, FloatArray
+from gridtwin.model.grid import Buses, Generators
+
+EXTERNAL_GRID_CAPACITY_MW = 1e5
+LOAD_UNCERTAINTY = 0.25
+
+
+@dataclass(frozen=True)
+class Division:
+    generators: Generators
+    """With their present output, and limits that include it."""
+    load_mva: ComplexArray
+    output_range_mw: FloatArray
+    """Shape (2, generator_count): the outputs that other divisions give. Equal where the injection is the output."""
+
+
+def divide_injections(
+    buses: Buses, generators: Generators, injection_mva: ComplexArray, tolerance_mw: FloatArray
+) -> Division:
+    """Keep each load at its schedule as far as the limits of the `generators` in service at its bus allow.
+
+    `tolerance_mw` is the uncertainty of each injection.
+    """
+    bus, is_running = generators.bus_index, generators.is_in_service
+
+    def sum_by_bus(values: FloatArray | BoolArray) -> FloatArray:
+        return np.bincount(bus, values * is_running, len(buses)).astype(np.float64)
+
+    def distribute(amount: FloatArray, weight: FloatArray) -> FloatArray:
+        return np.asarray(amount[bus] * weight * is_running / np.maximum(sum_by_bus(weight), 1e-12)[bus])
+
+    scheduled_mw, is_terminal = generators.p_mw, generators.dc_line_number > 0
+    limits = np.clip([generators.min_p_mw, generators.max_p_mw], -EXTERNAL_GRID_CAPACITY_MW, EXTERNAL_GRID_CAPACITY_MW)
+    low_mw = np.where(is_terminal, scheduled_mw, np.minimum(limits[0], scheduled_mw))
+    high_mw = np.where(is_terminal, scheduled_mw, np.maximum(limits[1], scheduled_mw))
+    bus_low_mw, bus_scheduled_mw, bus_high_mw = map(sum_by_bus, (low_mw, scheduled_mw, high_mw))
+    has_generator, has_load = sum_by_bus(is_running) > 0, buses.load_p_mw != 0
+
+    # Generation that would be negative shows a load above its schedule, and says nothing about the generators.
+    rest_mw = injection_mva.real + buses.load_p_mw
+    is_load_refuted = (rest_mw < np.minimum(bus_low_mw, 0) - tolerance_mw) & (has_load | ~buses.is_slack)
+    is_load_refuted &= has_load | (sum_by_bus(is_terminal) == 0)
+    limited_mw = np.clip(rest_mw, bus_low_mw, np.maximum(bus_high_mw, injection_mva.real))
+    generation_mw = np.select([is_load_refuted, has_load], [bus_scheduled_mw, limited_mw], rest_mw)
+
+    deviation_mw = np.clip(generation_mw, bus_low_mw, bus_high_mw) - bus_scheduled_mw
+    room_mw = np.where(deviation_mw[bus] > 0, high_mw - scheduled_mw, scheduled_mw - low_mw)
+    p_mw = scheduled_mw * is_running + distribute(deviation_mw, room_mw)
+    p_mw += distribute(generation_mw - sum_by_bus(p_mw), np.abs(p_mw) + 1e-6)
+
+    # Units that regulate voltage take the rest of Q. Without one, the load does, or else the other units.
+    is_regulating = ~np.isnan(generators.voltage_setpoint_pu)
+    has_regulator = sum_by_bus(is_regulating) > 0
+    rest_mvar = injection_mva.imag + buses.load_q_mvar - sum_by_bus(generators.q_mvar)
+    rest_mvar *= has_regulator | ~(has_load | is_load_refuted)
+    weight = (np.abs(p_mw) + 1e-6) * (is_regulating | ~has_regulator[bus])
+    q_mvar = generators.q_mvar * is_running + distribute(rest_mvar, weight)
+
+    low_mw, high_mw = np.minimum(low_mw, p_mw), np.maximum(high_mw, p_mw)
+    load_mw = LOAD_UNCERTAINTY * np.abs(buses.load_p_mw)
+    load_mw[is_load_refuted] = np.inf
+    down_mw, up_mw = p_mw - low_mw, high_mw - p_mw
+    lowest_mw = p_mw - np.minimum(down_mw, (load_mw + sum_by_bus(up_mw))[bus] - up_mw) * is_running
+    highest_mw = p_mw + np.minimum(up_mw, (load_mw + sum_by_bus(down_mw))[bus] - down_mw) * is_running
+    return Division(
+        replace(
+            generators,
+            p_mw=p_mw,
+            q_mvar=q_mvar,
+            min_p_mw=np.where(is_terminal, p_mw, low_mw),
+            max_p_mw=np.where(is_terminal, p_mw, high_mw),
+        ),
+        (sum_by_bus(p_mw) + 1j * sum_by_bus(q_mvar)) * has_generator - injection_mva,
+        np.stack([lowest_mw, highest_mw]),
+    )
