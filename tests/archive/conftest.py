@@ -1,4 +1,4 @@
-"""A SeaweedFS server on loopback."""
+"""A SeaweedFS server on loopback, and a client of the log nodes."""
 
 import json
 import shutil
@@ -9,13 +9,21 @@ from types import SimpleNamespace
 import pytest
 
 from gridtwin.cluster.placement import allocate_ports
+from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.launcher import bind_to_parent
-from tests.log.harness import TIMEOUT_S
+from tests.log.harness import SECURITY, TIMEOUT_S
 
 IDENTITIES = [
     {"name": "admin", "credentials": [{"accessKey": "admin", "secretKey": "dummy"}], "actions": ["Admin"]},
     {"name": "node", "credentials": [{"accessKey": "node", "secretKey": "dummy"}], "actions": ["Read", "Write"]},
 ]
+
+
+@pytest.fixture
+def peers():
+    pool = RpcPool(SECURITY)
+    yield pool
+    pool.close()
 
 
 @pytest.fixture

@@ -87,11 +87,12 @@ async def test_a_node_with_an_empty_disk_does_not_make_a_mount_point_an_archive(
         (tmp_path / "archive").rename(tmp_path / "unmounted")
         (tmp_path / "archive").mkdir()
         await cluster.start("c0")
-        await wait_until((tmp_path / "c0" / "archive.used").exists)
+        await wait_until(lambda: "mount it" in (cluster["c0"].archive_problem or ""))
         await cluster.append("a0", b"reading", 100)
         await cluster.seal("a0")
         await wait_until(lambda: "mount it" in (cluster["a0"].archive_problem or ""))
         assert list_local_files(cluster, "a0")
+        assert not list((tmp_path / "archive").iterdir())
 
 
 async def test_an_archive_that_is_unmounted_during_an_upload_evicts_nothing(tmp_path, monkeypatch):
@@ -175,6 +176,8 @@ async def test_a_crash_at_any_step_of_archiving_loses_and_leaks_nothing(tmp_path
 
         with monkeypatch.context() as patch:
             patch.setattr(owner, step, crash_before_step)
+            if step == "replace":
+                patch.setattr("os.link", Mock(side_effect=OSError("the file system has no hard links")))
             for segment in store.catalog.find_local_segments(True, MAX_TIME_US, 10):
                 with pytest.raises(Exception, match="the process ends here"):
                     await cluster.services["a0"].archiver._upload_segment(store.archive, segment)

@@ -12,22 +12,14 @@ from gridtwin.log import loss
 from gridtwin.log.cuts import encode_cut
 from gridtwin.log.entries import LOSS_MARKER_STREAM_ID, EntryId, StreamKind, create_stream_id
 from gridtwin.model.times import get_system_time_us
-from gridtwin.protocol.rpc import RpcPool
 from tests.alarms.test_cluster import wait_for_alarm
 from tests.archive.support import NAMES, append_segments
 from tests.console.cluster import run_cluster
 from tests.console.field import MARKUP_NAME, Field, create_system
-from tests.log.harness import SECURITY, TIMEOUT_S, LogCluster, flip_byte, retry_call, wait_until
+from tests.log.harness import TIMEOUT_S, LogCluster, flip_byte, retry_call, wait_until
 from tests.rollout.support import run_command
 
 OLD_US = 10**15
-
-
-@pytest.fixture
-def peers():
-    pool = RpcPool(SECURITY)
-    yield pool
-    pool.close()
 
 
 async def accept_loss(cluster, peers):

@@ -7,12 +7,16 @@ from collections import Counter
 from unittest.mock import MagicMock
 
 import pytest
+import urllib3
 from aiohttp import web
 from xxhash import xxh3_64_intdigest
 
 from gridtwin.errors import UnavailableError
+from gridtwin.log.archive import open_archive_objects, require_safe_archive
 from gridtwin.log.budget import DiskBudget
 from gridtwin.log.object_stores import MissingObjectError, VerifiedObjects, open_object_store
+from gridtwin.log.segment import CorruptSegmentError
+from gridtwin.runtime.config import LogConfig
 from tests.archive.support import NAMES, append_segments, archive_all, check_payloads
 from tests.log.harness import LogCluster
 
@@ -34,7 +38,7 @@ async def test_a_locked_bucket_gets_each_object_once(tmp_path, s3):
 @pytest.fixture
 async def strict_bucket(s3_environment):
     """Answers as Amazon documents it for a locked bucket and no s3:ListBucket. SeaweedFS is more lenient in both."""
-    objects, state = {}, {"is_permitted": True}
+    objects, state = {}, {"is_permitted": True, "denied_methods": ()}
 
     def refuse(status, code):
         return web.Response(status=status, text=f"<Error><Code>{code}</Code></Error>")
@@ -42,6 +46,8 @@ async def strict_bucket(s3_environment):
     async def handle_request(request):
         body = await request.read()
         if not state["is_permitted"] or (request.method != "PUT" and request.path not in objects):
+            return refuse(403, "AccessDenied")
+        if request.method in state["denied_methods"] and request.path.endswith("/key"):
             return refuse(403, "AccessDenied")
         if request.method != "PUT":
             return web.Response(body=objects[request.path])
@@ -92,3 +98,38 @@ async def test_transfers_that_use_no_local_disk_leave_its_budget_unused(strict_b
     await budget.run_in_thread(objects.read_bytes, "key", xxh3_64_intdigest(data))
     assert reserve_chunk.called
     budget.close()
+
+
+@pytest.mark.parametrize("denied_methods", [["GET"], ["GET", "HEAD"]])
+async def test_a_denied_read_does_not_count_as_damage(strict_bucket, denied_methods):
+    url, _, state = strict_bucket
+    objects = VerifiedObjects([open_object_store("s3://bucket/grid", url)])
+    await asyncio.to_thread(objects.create_markers)
+    await asyncio.to_thread(objects.write_bytes, "key", b"content")
+    state["denied_methods"] = denied_methods
+    with pytest.raises(UnavailableError) as raised:
+        await asyncio.to_thread(objects.read_bytes, "key", xxh3_64_intdigest(b"content"))
+    assert not isinstance(raised.value, CorruptSegmentError)
+    assert "denied" in str(raised.value).lower()
+
+
+async def test_a_tls_error_within_a_body_is_an_outage(strict_bucket, monkeypatch):
+    objects = VerifiedObjects([open_object_store("s3://bucket/grid", strict_bucket[0])])
+    await asyncio.to_thread(objects.create_markers)
+    await asyncio.to_thread(objects.write_bytes, "key", b"content")
+    monkeypatch.setattr(urllib3.HTTPResponse, "read", MagicMock(side_effect=urllib3.exceptions.SSLError("bad MAC")))
+    with pytest.raises(UnavailableError, match="bad MAC") as raised:
+        await asyncio.to_thread(objects.verify_object, "key", xxh3_64_intdigest(b"content"))
+    assert not isinstance(raised.value, CorruptSegmentError)
+
+
+@pytest.mark.parametrize("mirror", ["s3://other/grid", "s3://bucket/grid/"])
+async def test_a_mirror_on_the_same_server_is_no_second_copy(strict_bucket, tmp_path, mirror):
+    config = LogConfig(
+        archive="s3://bucket/grid",
+        archive_mirror=mirror,
+        archive_endpoint_url=strict_bucket[0],
+        archive_is_redundant=False,
+    )
+    with pytest.raises(UnavailableError, match="local copies are kept"):
+        await asyncio.to_thread(require_safe_archive, open_archive_objects(config), config, tmp_path)

@@ -79,5 +79,6 @@ class ThreadCodec(ParquetCodec):
                 read_record(file.fileno(), location.offset, segment.stream_id, index).payload
                 for index, location in enumerate(segment.locations, segment.first_index)
             ]
-        await asyncio.to_thread(compact_payloads, self.system, segment.first_index, payloads, output_path)
+        result = await asyncio.to_thread(compact_payloads, self.system, segment.first_index, payloads, output_path)
         self.compacted_segments.append(str(segment))
+        return result.checksum

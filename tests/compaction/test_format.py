@@ -103,7 +103,7 @@ def test_periodic_readings_with_jitter_take_at_most_six_bytes(small_system, tmp_
         )
         header[12:16].view("<u4")[0], header[20:24].view("<i4")[0] = sensor_count, body["stamp"].max() >> 8
         payloads.append(header.tobytes())
-    reading_count = compact_payloads(small_system, 0, payloads, tmp_path / "segment")
+    reading_count = compact_payloads(small_system, 0, payloads, tmp_path / "segment").reading_count
     assert reading_count == 100 * sensor_count
     assert (tmp_path / "segment").stat().st_size <= 6 * reading_count
 
@@ -112,7 +112,7 @@ def test_entries_that_are_not_batches_are_kept_verbatim(small_system, payloads, 
     heartbeat = encode_batch(Batch(b"", START_US, 1, START_US), 0, 0)
     others = [b"", b"an override", payloads[0][:-1], bytes(HEADER_SIZE), b"\xff" * 500]
     for entries in (others, [heartbeat], [*others, heartbeat]):
-        assert compact_payloads(small_system, 0, entries, tmp_path / "segment") == 0
+        assert compact_payloads(small_system, 0, entries, tmp_path / "segment").reading_count == 0
         assert list(expand_payloads(tmp_path / "segment", range(len(entries)), None)) == entries
 
 

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from gridtwin.compaction.conversion import convert_segments
 from gridtwin.errors import InvalidInputError, UnavailableError
@@ -14,6 +15,7 @@ from gridtwin.log.administration import compact_log
 from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.log.entries import StreamKind
 from gridtwin.log.object_stores import open_object_store
+from gridtwin.log.segment import SegmentFormat, compute_file_checksum
 from gridtwin.protocol.rpc import RpcPool
 from tests.compaction.support import ThreadCodec, create_payloads, decode_batches
 from tests.log.harness import SECURITY, TIMEOUT_S, LogCluster, flip_byte, retry_call, wait_until
@@ -175,3 +177,52 @@ def test_an_invalid_archive_is_refused(location, cause, monkeypatch):
     monkeypatch.delenv("AWS_ACCESS_KEY_ID", raising=False)
     with pytest.raises(InvalidInputError, match=cause):
         open_object_store(location, "http://127.0.0.1:1")
+
+
+async def test_a_compacted_file_that_one_disk_stores_wrongly_replaces_nothing(
+    small_system, codec, tmp_path, monkeypatch
+):
+    compact_segment, corrupt_paths = codec.compact_segment, []
+
+    async def compact_and_corrupt_once(segment, raw_path, output_path):
+        checksum = await compact_segment(segment, raw_path, output_path)
+        if not corrupt_paths:
+            corrupt_paths.append(output_path)
+            flip_byte(output_path, -20)
+        return checksum
+
+    monkeypatch.setattr(codec, "compact_segment", compact_and_corrupt_once)
+    async with LogCluster(tmp_path, codec=codec) as cluster:
+        answers = await append_readings(cluster, small_system)
+        await compact_all(cluster)
+        assert corrupt_paths
+        for name in NAMES:
+            for cut, expected in answers.items():
+                assert await read_batches(cluster, name, cut) == expected
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+async def test_a_peers_corrupt_compacted_file_does_not_replace_a_raw_one(small_system, codec, tmp_path, is_archived):
+    """Release 0.3.0 could store a checksum of corrupt bytes."""
+    settings = {"archive": str(tmp_path / "archive"), "archive_is_redundant": True}
+    async with LogCluster(tmp_path, codec=codec, **settings) as cluster:
+        answers = await append_readings(cluster, small_system)
+        await cluster.seal(*NAMES)
+        await cluster.services["a0"].archiver.archive_segments()
+        store, path = cluster["a0"].store, tmp_path / "compacted"
+        raw = store.catalog.find_local_segments(True, MAX_TIME_US, 1)[0]
+        await codec.compact_segment(raw, store.get_sealed_path(raw), path)
+        flip_byte(path, -1)
+        compacted = replace(
+            raw,
+            format=SegmentFormat.COMPACTED,
+            file_bytes=path.stat().st_size,
+            file_checksum=compute_file_checksum(path),
+        )
+        store.install_segment(compacted, path)
+        if is_archived:
+            with store.get_sealed_path(compacted).open("rb") as file:
+                store.install_segment(store.archive.store_segment(compacted, file), None)
+        transfer = cluster.services["b0"].maintenance._transfer
+        assert not await transfer.copy_compacted_segment(await transfer.find_matches(raw))
+        await check_answers(cluster, answers)

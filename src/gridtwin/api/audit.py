@@ -11,6 +11,7 @@ import structlog
 from gridtwin.api.audit_files import AuditFiles, AuditQuery, merge_records
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log.archive import open_archive_objects, require_safe_archive
+from gridtwin.log.object_stores import VerifiedObjects
 from gridtwin.protocol.operator import AuditRecord
 from gridtwin.runtime.context import NodeContext
 
@@ -64,10 +65,15 @@ class AuditLog:
 
     def _archive_files(self) -> None:
         for number in self._files.list_local_numbers(time.time() - self._config.archive_after_s):
-            objects = self._open_archive()
-            assert objects is not None
-            require_safe_archive(objects, self._config, self._directory)
-            self._files.archive_file(number, objects)
+            self._files.archive_file(number, self._open_safe_archive())
+        for number in list(self._files.damaged_numbers):
+            self._files.repair_file(number, self._open_safe_archive())
+
+    def _open_safe_archive(self) -> VerifiedObjects:
+        objects = self._open_archive()
+        assert objects is not None
+        require_safe_archive(objects, self._config, self._directory)
+        return objects
 
     async def append(self, record: AuditRecord) -> None:
         """Return once `record` is synced on this node; copies to the other API nodes follow in the background."""

@@ -15,6 +15,7 @@ from xxhash import xxh3_64_intdigest
 
 from gridtwin.errors import UnavailableError
 from gridtwin.log.object_stores import VerifiedObjects
+from gridtwin.log.segment import require_file_checksum
 from gridtwin.protocol.operator import AuditRecord
 from gridtwin.runtime.files import sync_directory, write_file_atomically
 
@@ -78,6 +79,8 @@ class AuditFiles:
         self._open_archive = open_archive
         self._path = directory / "audit.jsonl"
         self._lock = threading.Lock()
+        self.damaged_numbers: set[int] = set()
+        """The archived files of which a read has found a damaged copy."""
 
     def append_record(self, record: AuditRecord) -> None:
         # The leading newline separates this record from a line that a crash left incomplete.
@@ -107,7 +110,7 @@ class AuditFiles:
             return b""
         if (objects := self._open_archive()) is None:
             raise UnavailableError(f"audit file {number} is archived, but log.archive is not configured")
-        return objects.read_bytes(self._get_key(number, checksum), checksum)
+        return objects.read_bytes(self._get_key(number, checksum), checksum, lambda: self.damaged_numbers.add(number))
 
     def list_checksums(self) -> dict[int, int]:
         archived = self._list_archived_checksums()
@@ -122,8 +125,15 @@ class AuditFiles:
     def archive_file(self, number: int, objects: VerifiedObjects) -> None:
         data = self.get_path(number).read_bytes()
         objects.write_bytes(self._get_key(number, checksum := xxh3_64_intdigest(data)), data)
+        # Records have no checksums, so only a second read shows that the first was wrong.
+        require_file_checksum(self.get_path(number), checksum)
         write_file_atomically(self._path.with_suffix(f".{number:06d}.{checksum:016x}.archived"))
         self.get_path(number).unlink()
+
+    def repair_file(self, number: int, objects: VerifiedObjects) -> None:
+        data = self.read_file(number)
+        objects.write_bytes(self._get_key(number, xxh3_64_intdigest(data)), data)
+        self.damaged_numbers.discard(number)
 
     def _get_key(self, number: int, checksum: int) -> str:
         return f"audit/{self._path.parent.name}/{number:06d}-{checksum:016x}.jsonl"

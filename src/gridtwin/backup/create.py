@@ -24,6 +24,8 @@ from gridtwin.log.archive import Archive
 from gridtwin.log.entries import Entry
 from gridtwin.log.export import DescribeEntries, EntryRange, GetEntryCounts
 from gridtwin.log.membership import fetch_membership
+from gridtwin.log.mounts import require_mounted_location
+from gridtwin.log.object_stores import is_same_location
 from gridtwin.log.segment import Segment, encode_records, get_record_bytes
 from gridtwin.log.transfer import ReadSegmentEntries, ReadSegmentFile
 from gridtwin.model.storage import load_system
@@ -66,7 +68,7 @@ class BackupRun:
 
     async def run(self) -> BackupResult:
         context, backup = self._context, self._backup
-        if backup.location.rstrip("/") in (location.rstrip("/") for location in context.config.log.archive_locations):
+        if any(is_same_location(backup.location, location) for location in context.config.log.archive_locations):
             raise InvalidInputError(f"{backup.location} is the cluster's archive; expected a location of its own")
         seed, manifest = await self._read_metadata()
         entry_counts = await self._fetch_entry_counts()
@@ -114,6 +116,7 @@ class BackupRun:
         """Continue from the last snapshot, and return the state of the last complete one."""
         backup, secrets = self._backup, SecretPaths(Path(self._context.config.secrets_directory))
         cluster_id = f"{xxh3_64_hexdigest(secrets.ca_certificate.read_bytes())}-{manifest.history_id}"
+        require_mounted_location(backup.location)
         backup.objects.create_markers()
         self._number = backup.find_last_number()
         last = backup.read_snapshot(self._number) if self._number else Snapshot(cluster_id, {}, [])
@@ -225,4 +228,5 @@ async def _fetch_segment(request: DescribeEntries, client: RpcClient) -> tuple[S
     data = bytearray(sum(get_record_bytes(len(entry.payload)) for entry in entries))
     segment = Segment(request.stream_id, request.start_index, encode_records(entries, memoryview(data), 0), len(data))
     segment.file_checksum, segment.sealed_us = xxh3_64_intdigest(data), described.sealed_us
+    segment.has_verified_checksum = True
     return segment, bytes(data)

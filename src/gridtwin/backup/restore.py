@@ -23,7 +23,8 @@ from gridtwin.errors import InvalidInputError, NotFoundError
 from gridtwin.log.archive import Archive, open_archive_objects, require_safe_archive
 from gridtwin.log.entries import StreamKind, get_stream_kind
 from gridtwin.log.loss import describe_loss
-from gridtwin.log.segment import CorruptSegmentError, Deletion, Segment
+from gridtwin.log.object_stores import is_same_location
+from gridtwin.log.segment import CorruptSegmentError, Deletion, Segment, require_file_checksum
 from gridtwin.log.store import SegmentStore
 from gridtwin.runtime.config import ClusterConfig, LogConfig, NodeConfig
 from gridtwin.runtime.config_file import CONFIG_FILE_NAME, save_config, validate_config
@@ -77,7 +78,7 @@ def restore_cluster(
             raise InvalidInputError(f"backup {backup.location} has the file {name!r}, which is outside its directory")
         if name != CONFIG_FILE_NAME and _is_needed_on_host(name, options.host):
             (directory / name).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            write_file_atomically(directory / name, backup.read_file(checksum))
+            _restore_file(backup, checksum, directory / name)
     seed = msgspec.msgpack.decode(backup.read_file(state.metadata), type=Seed)
     for node in nodes:
         _restore_node_files(backup, state, seed, node, node_directories[node.name])
@@ -117,12 +118,13 @@ def _choose_archive(config: LogConfig, options: RestoreOptions, backup_location:
             f"the cluster had log.archive={config.archive!r}; pass that as --archive only if that cluster will never "
             f"run again, and otherwise another location, or {NO_ARCHIVE!r} to keep everything on the log nodes"
         )
-    if backup_location.rstrip("/") in ((item or "").rstrip("/") for item in (options.archive, options.archive_mirror)):
+    if any(is_same_location(backup_location, item) for item in (options.archive, options.archive_mirror) if item):
         raise InvalidInputError(f"{backup_location} is the backup; expected another location for the archive")
     if options.archive == config.archive:
         mirror, is_redundant = options.archive_mirror or config.archive_mirror, config.archive_is_redundant
     else:
-        mirror, is_redundant = options.archive_mirror, None
+        # False describes the S3 server, and `archive_endpoint_url` stays. True describes only the earlier location.
+        mirror, is_redundant = options.archive_mirror, False if config.archive_is_redundant is False else None
     return replace(
         config,
         archive=None if options.archive == NO_ARCHIVE else options.archive,
@@ -174,7 +176,12 @@ def _restore_node_files(backup: Backup, state: ClusterState, seed: Seed, node: N
         write_checked_json(directory / "revocations.json", seed.credential_records)
     if node.role == "api":
         for number, checksum in state.audit_files.get(node.name, {}).items():
-            write_file_atomically(AuditFiles(directory).get_path(number), backup.read_file(checksum))
+            _restore_file(backup, checksum, AuditFiles(directory).get_path(number))
+
+
+def _restore_file(backup: Backup, checksum: int, path: Path) -> None:
+    write_file_atomically(path, backup.read_file(checksum))
+    require_file_checksum(path, checksum)
 
 
 class _ShardWriter:
@@ -213,9 +220,9 @@ class _ShardWriter:
     def _is_damaged(self, segment: Segment) -> bool:
         """A failed copy can also stem from its target, or from a backup that is no longer mounted."""
         try:
-            self._source.verify_segment(segment)
+            self._source.load_index(segment)
+            self._source.download_segment(segment).unlink()
         except CorruptSegmentError:
-            self._source.objects.require_markers()
             return True
         return False
 
@@ -241,5 +248,6 @@ class _ShardWriter:
             path = Path(shutil.copyfile(source_path, store.temporary_directory / "segment"))
             with path.open("rb") as file:
                 os.fsync(file.fileno())
+            require_file_checksum(path, segment.file_checksum)
             store.install_segment(local, path)
         source_path.unlink()

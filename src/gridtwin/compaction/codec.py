@@ -36,6 +36,7 @@ class CompactionJob(msgspec.Struct):
 
 class CompactionResult(msgspec.Struct):
     reading_count: int = 0
+    checksum: int = 0
     error: str | None = None
     is_permanent: bool = False
 
@@ -77,7 +78,7 @@ class ParquetCodec:
             "compacted_reading_count": self._compacted_reading_count,
         }
 
-    async def compact_segment(self, segment: Segment, raw_path: Path, output_path: Path) -> None:
+    async def compact_segment(self, segment: Segment, raw_path: Path, output_path: Path) -> int:
         assert self._locate_model is not None
         paths = str(raw_path), str(output_path)
         job = CompactionJob(segment.stream_id, segment.first_index, segment.end_index, *paths, self._locate_model())
@@ -98,6 +99,7 @@ class ParquetCodec:
             raise InvalidInputError(result.error) if result.is_permanent else UnavailableError(result.error)
         self._compacted_bytes += output_path.stat().st_size
         self._compacted_reading_count += result.reading_count
+        return result.checksum
 
     def expand_segment(self, path: Path, indexes: Sequence[int], areas: Sequence[int] | None) -> Iterator[bytes]:
         from gridtwin.compaction.reader import expand_payloads

@@ -7,7 +7,7 @@ from pathlib import Path
 from gridtwin.compaction.writer import compact_payloads
 from gridtwin.errors import InvalidInputError
 from gridtwin.log.entries import READING_KINDS, get_stream_kind
-from gridtwin.log.segment import compute_file_checksum, get_record_bytes, read_record
+from gridtwin.log.segment import compute_file_checksum, get_record_bytes, read_record, require_file_checksum
 from gridtwin.model.system import System
 from gridtwin.protocol.packing import unpack_payload
 
@@ -31,7 +31,10 @@ def convert_segments(system: System, source_directory: Path, output_directory: P
         if compute_file_checksum(path) != int(match[3], 16):
             raise InvalidInputError(f"{path} fails its checksum; use another copy")
         temporary_path = output_path.with_suffix(".tmp")
-        compact_payloads(system, int(match[2]), _read_payloads(path, int(match[1], 16), int(match[2])), temporary_path)
+        payloads = _read_payloads(path, int(match[1], 16), int(match[2]))
+        require_file_checksum(
+            temporary_path, compact_payloads(system, int(match[2]), payloads, temporary_path).checksum
+        )
         yield temporary_path.replace(output_path)
 
 

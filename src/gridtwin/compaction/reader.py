@@ -44,14 +44,15 @@ class RowSelection(NamedTuple):
 
 
 def expand_payloads(
-    path: Path, indexes: Sequence[int], areas: Sequence[int] | None, selection: RowSelection | None = None
+    path: Path | bytes, indexes: Sequence[int], areas: Sequence[int] | None, selection: RowSelection | None = None
 ) -> Iterator[bytes]:
     """Yield the payload of each entry in the increasing `indexes`, with the batches of `areas` (None for all).
 
-    The order of batches and of readings may differ from the original. `batch_id` and `sent_at_us` are 0.
+    `path` may be the file's content. The order of batches and of readings may differ from the original.
+    `batch_id` and `sent_at_us` are 0.
     """
     try:
-        with pa.OSFile(str(path)) as source:
+        with pa.BufferReader(path) if isinstance(path, bytes) else pa.OSFile(str(path)) as source:
             file = pq.ParquetFile(source)
             version = get_format_version(file.metadata.metadata)
             offset, size = map(int, file.metadata.metadata[INDEX_RANGE_KEY].split())
@@ -74,7 +75,8 @@ def expand_payloads(
             for columns, row_batches in parts:
                 scatter_readings(*columns[:-1], row_batches, batches.base_time_us, body_offset, view_readings(data))
     except _DECODING_ERRORS as error:
-        raise CorruptSegmentError(f"{path.name} cannot be decoded: {error}") from error
+        name = "the compacted file" if isinstance(path, bytes) else path.name
+        raise CorruptSegmentError(f"{name} cannot be decoded: {error}") from error
     ends = offsets[np.searchsorted(batches.entry_index[selected], np.asarray(indexes), "right")].tolist()
     for index, start, end in zip(indexes, [0, *ends], ends, strict=False):
         yield verbatim_payloads.get(index) or data[start:end].tobytes()

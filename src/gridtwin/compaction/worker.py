@@ -49,7 +49,9 @@ def serve_jobs() -> None:
         job = msgspec.json.decode(line, type=CompactionJob)
         system, result = load_model(job.model), CompactionResult()
         try:
-            result.reading_count = compact_payloads(system, job.first_index, _read_payloads(job), Path(job.output_path))
+            result.reading_count, result.checksum = compact_payloads(
+                system, job.first_index, _read_payloads(job), Path(job.output_path)
+            )
         except (CorruptSegmentError, InvalidInputError, OSError) as error:
             result.error, result.is_permanent = str(error), isinstance(error, InvalidInputError)
         sys.stdout.buffer.write(msgspec.json.encode(result) + b"\n")

@@ -1,5 +1,6 @@
 """Writes the payloads of a segment as one Parquet file. Each row group is sorted by area, sensor and event time."""
 
+import io
 import os
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -8,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from xxhash import xxh3_64_intdigest
 
 from gridtwin.arrays import ByteArray, IndexArray, Int64Array
 from gridtwin.compaction.columns import ReadingColumns
@@ -67,8 +69,14 @@ class _ParsedSegment(NamedTuple):
     entry_hashes: dict[int, int]
 
 
-def compact_payloads(system: System, first_index: int, payloads: Iterable[bytes], path: Path) -> int:
-    """Write and sync the file, check that it reproduces `payloads`, and return its number of readings.
+class CompactedFile(NamedTuple):
+    reading_count: int
+    checksum: int
+    """Of the verified bytes in memory. The caller compares the disk with it."""
+
+
+def compact_payloads(system: System, first_index: int, payloads: Iterable[bytes], path: Path) -> CompactedFile:
+    """Build the file in memory, check that it reproduces `payloads`, and write and sync it.
 
     An entry with points that a later model than `system` added is kept verbatim.
     """
@@ -76,7 +84,7 @@ def compact_payloads(system: System, first_index: int, payloads: Iterable[bytes]
     parsed = _parse_payloads(catalog, first_index, payloads)
     batches = parsed.batches
     row_groups = []
-    with path.open("wb") as file:
+    with io.BytesIO() as file:
         with pq.ParquetWriter(file, SCHEMA, **WRITER_OPTIONS) as writer:
             for rows in _divide_row_groups(catalog, parsed):
                 writer.write_table(_create_table(catalog, batches, rows), len(rows.gateway_position))
@@ -85,15 +93,18 @@ def compact_payloads(system: System, first_index: int, payloads: Iterable[bytes]
             index_range = f"{file.tell()} {len(index)}"
             file.write(index)
             writer.add_key_value_metadata({VERSION_KEY: str(FORMAT_VERSION), INDEX_RANGE_KEY: index_range})
-        file.flush()
-        os.fsync(file.fileno())
+        data = file.getvalue()
     verbatim_payloads, entry_hashes = parsed.verbatim_payloads, parsed.entry_hashes
     del parsed
     indexes = range(first_index, first_index + len(verbatim_payloads) + len(entry_hashes))
-    for entry_index, payload in zip(indexes, expand_payloads(path, indexes, None), strict=True):
+    for entry_index, payload in zip(indexes, expand_payloads(data, indexes, None), strict=True):
         if payload != verbatim_payloads.get(entry_index) and _hash_payload(payload) != entry_hashes.get(entry_index):
             raise InvalidInputError(f"the compacted file does not reproduce entry index={entry_index}")
-    return int(batches.row_starts[-1])
+    with path.open("wb") as output:
+        output.write(data)
+        output.flush()
+        os.fsync(output.fileno())
+    return CompactedFile(int(batches.row_starts[-1]), xxh3_64_intdigest(data))
 
 
 def _hash_payload(payload: bytes) -> int:

@@ -19,8 +19,9 @@ from xxhash import xxh3_64_intdigest
 
 from gridtwin.errors import UnavailableError
 from gridtwin.log.entries import get_stream_kind
-from gridtwin.log.object_stores import MARKER_KEY, VerifiedObjects, open_object_store
-from gridtwin.log.segment import EntryLocation, Segment
+from gridtwin.log.mounts import require_mounted_archive
+from gridtwin.log.object_stores import VerifiedObjects, open_object_store
+from gridtwin.log.segment import EntryLocation, Segment, compute_file_checksum, parse_segment_name
 from gridtwin.log.tagged_blobs import select_tagged_entries
 from gridtwin.runtime.config import LogConfig
 from gridtwin.runtime.files import write_file_atomically
@@ -28,6 +29,7 @@ from gridtwin.runtime.files import write_file_atomically
 CACHE_BYTES = 512 * 2**20
 CACHED_INDEX_COUNT = 32
 USED_LOCATIONS_NAME = "archive.used"
+REPAIR_DIRECTORY_NAME = "archive-repairs"
 
 
 def open_archive_objects(config: LogConfig) -> VerifiedObjects | None:
@@ -49,17 +51,18 @@ def require_safe_archive(objects: VerifiedObjects, config: LogConfig, node_direc
         if store.location in used_locations and not store.has_object(node_key):
             raise UnavailableError(f"archive {store.location} lacks the object {node_key!r}; mount it")
     if used_locations != config.archive_locations:
+        for location in config.archive_locations:
+            require_mounted_archive(location, node_directory)
         objects.create_markers()
         objects.write_bytes(node_key, b"")
         write_file_atomically(used_path, "\n".join(config.archive_locations).encode())
     is_redundant = config.archive_is_redundant
     if is_redundant is None:
         is_redundant = any(location.startswith("s3://") for location in config.archive_locations)
-    paths = [store.find_path(MARKER_KEY) for store in objects.stores]
-    if not is_redundant and len({path.stat().st_dev if path else index for index, path in enumerate(paths)}) < 2:
+    if not is_redundant and len({store.get_device() for store in objects.stores}) < 2:
         raise UnavailableError(
-            f"archive {config.archive} is on one file system, so local copies are kept; set log.archive_mirror to "
-            "another disk, or log.archive_is_redundant = true if it survives the loss of a disk"
+            f"archive {config.archive} is on one file system or S3 server, so local copies are kept; set "
+            "log.archive_mirror to another disk, or log.archive_is_redundant = true if it survives the loss of a disk"
         )
 
 
@@ -67,7 +70,9 @@ class Archive:
     """The archived segments of one shard. Blocking and thread-safe."""
 
     def __init__(self, objects: VerifiedObjects, shard: int, cache_directory: Path) -> None:
+        """A read that finds a damaged copy leaves a request beside `cache_directory`, for the replica's archiver."""
         self.objects = objects
+        self._repair_directory = cache_directory.parent / REPAIR_DIRECTORY_NAME
         self._shard = shard
         self._cache_directory = cache_directory
         self._cached_bytes: OrderedDict[Path, int] = OrderedDict()
@@ -116,8 +121,19 @@ class Archive:
     def load_index(self, segment: Segment) -> Segment:
         """Return the archived `segment` with its locations."""
         assert segment.summary is not None
-        locations = self._load_locations(self._get_index_key(segment), segment.summary.index_checksum)
+        locations = self._load_locations(self._get_index_key(segment), segment.summary.index_checksum, str(segment))
         return replace(segment, locations=locations)
+
+    def request_repair(self, segment_name: str) -> None:
+        """The reader does not write to the archive itself, because the directory may be a bare mount point."""
+        with contextlib.suppress(OSError):
+            self._repair_directory.mkdir(exist_ok=True)
+            (self._repair_directory / f"{segment_name}.repair").touch()
+
+    def list_repair_requests(self) -> dict[tuple[int, int], Path]:
+        """Return the file of each request by (stream_id, first_index). The caller deletes it after the repair."""
+        paths = self._repair_directory.glob("*.repair")
+        return {key: path for path in paths if (key := parse_segment_name(path.name))}
 
     def read_range(self, segment: Segment, byte_range: range) -> bytes | None:
         """Return unverified bytes of the file, or None if that fails."""
@@ -126,17 +142,20 @@ class Archive:
             return file.read()
         return None
 
-    def fetch_segment(self, segment: Segment) -> Path:
-        """Return the file in the archive's directory, or a verified copy that stays until the cache is full."""
+    def fetch_segment(self, segment: Segment, *, must_verify: bool = False) -> Path:
+        """Return a copy that stays until the cache is full, or else the file in the archive's directory.
+
+        A download is always verified, and an existing file with `must_verify`.
+        """
         key = self._get_file_key(segment)
-        with contextlib.suppress(UnavailableError):
-            if (path := self.objects.stores[0].find_path(key)) is not None:
-                return path
         path = self._cache_directory / Path(key).name
         with self._lock:
-            if path in self._cached_bytes:
+            if is_cached := path in self._cached_bytes:
                 self._cached_bytes.move_to_end(path)
-                return path
+        with contextlib.suppress(OSError, UnavailableError):
+            found_path = path if is_cached else self.objects.stores[0].find_path(key)
+            if found_path and (not must_verify or compute_file_checksum(found_path) == segment.file_checksum):
+                return found_path
         self.download_segment(segment).replace(path)
         with self._lock:
             self._cached_bytes[path] = segment.file_bytes
@@ -150,7 +169,8 @@ class Archive:
         path = self._create_temporary_path()
         try:
             with path.open("wb") as file:
-                self.objects.read_object(self._get_file_key(segment), segment.file_checksum, file)
+                if self.objects.read_object(self._get_file_key(segment), segment.file_checksum, file):
+                    self.request_repair(str(segment))
         except BaseException:
             path.unlink(missing_ok=True)
             raise
@@ -159,8 +179,8 @@ class Archive:
     def _create_temporary_path(self) -> Path:
         return self._cache_directory / f"{uuid.uuid4().hex}.tmp"
 
-    def _read_locations(self, key: str, checksum: int) -> list[EntryLocation]:
-        data = zstandard.decompress(self.objects.read_bytes(key, checksum))
+    def _read_locations(self, key: str, checksum: int, segment_name: str) -> list[EntryLocation]:
+        data = zstandard.decompress(self.objects.read_bytes(key, checksum, lambda: self.request_repair(segment_name)))
         return msgspec.msgpack.decode(data, type=list[EntryLocation])
 
     def _list_objects(self, segment: Segment) -> dict[str, int]:

@@ -3,6 +3,7 @@
 import asyncio
 import bisect
 import contextlib
+import random
 import time
 from collections.abc import Awaitable, Callable, Collection, Iterator
 from typing import NamedTuple
@@ -17,9 +18,9 @@ from gridtwin.log.blobs import BlobRef
 from gridtwin.log.budget import Arguments, Result
 from gridtwin.log.catalog import MAX_TIME_US, is_compactable
 from gridtwin.log.disk import DiskState
-from gridtwin.log.maintenance import WORK_INTERVAL_S, Maintenance
+from gridtwin.log.maintenance import SCRUB_BYTES_PER_S, WORK_INTERVAL_S, Maintenance
 from gridtwin.log.replica import Replica
-from gridtwin.log.segment import Deletion, Segment
+from gridtwin.log.segment import CorruptSegmentError, Deletion, Segment
 from gridtwin.protocol.rpc import RpcServer
 from gridtwin.runtime.config import LogConfig
 
@@ -32,6 +33,8 @@ IDLE_CHECK_INTERVAL_S = 60.0
 """How often an archive is checked while there is nothing to move, so that a problem shows before it matters."""
 LIVE_LOOKBACK_US = 75_000_000
 """A restart rebuilds the frames from newer readings and overrides. They stay local, so that it needs no archive."""
+SCRUB_INTERVAL_FACTOR = 24
+"""The pause between two passes over the archive, as a multiple of `scrub_interval_s`."""
 PAGE_SEGMENT_COUNT = 64
 DELETION_RETRY_DELAY_S = 60.0
 """The passes until then reach the segments behind the one that failed."""
@@ -80,6 +83,8 @@ class Archiver:
         self._retention_step = 0
         self._pending_state: RetentionState | None = None
         self._check_due_s = 0.0
+        self._upload_problem: str | None = None
+        self._repair_problem: str | None = None
         self._deletion_due_s: dict[tuple[int, int], float] = {}
         """For each segment whose deletion has failed, the earliest time of the next try."""
 
@@ -94,12 +99,15 @@ class Archiver:
             tasks.create_task(repeat(self.archive_segments, WORK_INTERVAL_S))
             tasks.create_task(repeat(self.repair_objects, WORK_INTERVAL_S))
             tasks.create_task(repeat(self.expire_segments, WORK_INTERVAL_S))
+            scrub_interval_s = SCRUB_INTERVAL_FACTOR * self._config.scrub_interval_s
+            await asyncio.sleep(random.uniform(0.01, 0.1) * scrub_interval_s)
+            await repeat(self.scrub_objects, scrub_interval_s)
 
     async def archive_segments(self) -> None:
         if (archive := self._store.archive) is None:
             return
         try:
-            if self._replica.archive_problem or time.monotonic() >= self._check_due_s:
+            if self._upload_problem or time.monotonic() >= self._check_due_s:
                 self._check_due_s = time.monotonic() + IDLE_CHECK_INTERVAL_S
                 await self._require_safe_archive(archive)
             while await self._archive_oldest_segments(archive):
@@ -111,14 +119,65 @@ class Archiver:
 
     async def repair_objects(self) -> None:
         """Repair a damaged object from the mirror, or find that it is readable again. Otherwise the peers supply it."""
+        store, problem = self._store, None
+        if (archive := store.archive) is None:
+            return
+        requests = await asyncio.to_thread(archive.list_repair_requests)
+        for key in {*requests, *store.damaged_segments}:
+            try:
+                await self._repair_segment(archive, key)
+            except (OSError, UnavailableError) as error:
+                problem = f"a damaged object is not repaired: {error}"
+            else:
+                if key in requests:
+                    requests[key].unlink(missing_ok=True)
+        self._repair_problem = problem
+        self._set_problem(self._upload_problem)
+
+    async def _repair_segment(self, archive: Archive, key: tuple[int, int]) -> None:
         store = self._store
-        for key in list(store.damaged_segments):
-            segment = await asyncio.to_thread(store.catalog.find_segment, *key)
-            if store.archive is not None and segment is not None and segment.is_archived:
-                with contextlib.suppress(UnavailableError):
-                    await self._require_safe_archive(store.archive)
-                    await self._run_transfer(store.archive.copy_segment, segment, store.archive.objects)
-                    store.damaged_segments.discard(key)
+        segment = await asyncio.to_thread(store.catalog.find_segment, *key)
+        if segment is None or not segment.is_archived:
+            return
+        with self._claim_segment(segment) as is_claimed:
+            if not is_claimed:
+                return
+            await self._require_safe_archive(archive)
+            try:
+                await self._run_transfer(store.decode_archived_file, segment)
+            except CorruptSegmentError:
+                await asyncio.to_thread(store.mark_damaged, segment)
+                return
+            store.damaged_segments.discard(key)
+            await self._run_transfer(archive.copy_segment, segment, archive.objects)
+        logger.warning("log_object_repaired", segment=str(segment))
+        metrics.SEGMENT_OPERATIONS.labels("repair").inc()
+
+    async def scrub_objects(self) -> None:
+        """Read every copy of every archived segment once, and request the repair of the damaged ones."""
+        if (archive := self._store.archive) is None:
+            return
+        catalog = self._store.catalog
+        rows = await asyncio.to_thread(catalog.list_streams)
+        for row in random.sample(rows, len(rows)):
+            # A pass can outlast the process, so it starts at a random segment.
+            start_index = random.randrange(row.sealed_count or 1)
+            for index, end_index in ((start_index, row.sealed_count), (0, start_index)):
+                while index < end_index:
+                    segment = await asyncio.to_thread(catalog.find_segment, row.stream_id, index)
+                    assert segment is not None
+                    index = segment.end_index
+                    if segment.is_archived and index <= end_index:
+                        await self._scrub_segment(archive, segment)
+
+    async def _scrub_segment(self, archive: Archive, segment: Segment) -> None:
+        try:
+            await self._store.budget.run_in_thread(archive.verify_segment, segment)
+        except UnavailableError as error:
+            logger.warning("log_object_unreadable", segment=str(segment), error=str(error))
+            if isinstance(error, CorruptSegmentError):
+                await asyncio.to_thread(archive.request_repair, str(segment))
+        await asyncio.sleep(len(archive.objects.stores) * segment.file_bytes / SCRUB_BYTES_PER_S)
 
     async def expire_segments(self) -> None:
         if self._config.retention_s is None or self._fetch_state is None:
@@ -199,8 +258,9 @@ class Archiver:
         return await self._store.budget.run_in_thread(function, *arguments)
 
     def _set_problem(self, problem: str | None) -> None:
-        self._replica.archive_problem = problem
-        metrics.ARCHIVE_FAILING.set(problem is not None)
+        self._upload_problem = problem
+        self._replica.archive_problem = problem or self._repair_problem
+        metrics.ARCHIVE_FAILING.set(self._replica.archive_problem is not None)
 
     async def _require_safe_archive(self, archive: Archive) -> None:
         await asyncio.to_thread(require_safe_archive, archive.objects, self._config, self._store.directory.parent)
@@ -241,6 +301,8 @@ class Archiver:
                 if archived := await client.call(request, Segment | None, PEER_TIMEOUT_S):  # type: ignore[arg-type]
                     await self._require_safe_archive(archive)
                     await self._run_transfer(archive.verify_segment, archived)
+                    if not archived.has_verified_checksum:
+                        await self._run_transfer(self._store.decode_archived_file, archived)
                     await self._evict_segment(segment, archived)
                     return True
         return False

@@ -99,7 +99,7 @@ class LossService:
                 raise UnavailableError(f"segment {segment} is archived, but log.archive is not configured")
             await asyncio.to_thread(require_safe_archive, archive.objects, self._config, self._store.directory.parent)
             with contextlib.suppress(CorruptSegmentError):
-                await asyncio.to_thread(archive.copy_segment, segment, archive.objects)
+                await asyncio.to_thread(self._store.decode_archived_file, segment)
                 return False
         try:
             await self._transfer.repair_segment(segment)

@@ -16,7 +16,7 @@ from gridtwin.log.budget import CONTROL_INTERVAL_S
 from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.log.disk import DiskState, FillForecast, classify_disk_usage, compute_free_bytes, measure_capacity
 from gridtwin.log.replica import Replica
-from gridtwin.log.segment import CorruptSegmentError, Segment, SegmentFormat, compute_file_checksum
+from gridtwin.log.segment import CorruptSegmentError, Segment, SegmentFormat, require_file_checksum
 from gridtwin.log.status import count_missing_entries
 from gridtwin.log.transfer import SegmentTransfer
 from gridtwin.runtime.config import LogConfig
@@ -196,7 +196,7 @@ class Maintenance:
             try:
                 # The child process reads the file from the page cache.
                 await store.budget.run_in_thread(store.verify_file, segment)
-                await store.codec.compact_segment(segment, store.get_sealed_path(segment), path)
+                checksum = await store.codec.compact_segment(segment, store.get_sealed_path(segment), path)
             except UnavailableError:
                 await asyncio.to_thread(store.verify_file, segment)
                 raise
@@ -204,11 +204,13 @@ class Maintenance:
                 logger.error("log_segment_not_compactable", segment=str(segment), error=str(error))
                 await asyncio.to_thread(store.keep_raw_segment, segment)
                 return
+            await store.budget.run_in_thread(require_file_checksum, path, checksum)
             compacted = msgspec.structs.replace(
                 segment,
                 format=SegmentFormat.COMPACTED,
                 file_bytes=path.stat().st_size,
-                file_checksum=await store.budget.run_in_thread(compute_file_checksum, path),
+                file_checksum=checksum,
+                has_verified_checksum=True,
             )
             await asyncio.to_thread(store.replace_segment, segment, compacted, path)
         metrics.SEGMENT_OPERATIONS.labels("compact").inc()

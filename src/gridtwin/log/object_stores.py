@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import hashlib
+import http.client
 import io
 import os
 import uuid
@@ -28,10 +29,18 @@ class MissingObjectError(CorruptSegmentError):
     """The store answers, and has no object with the key."""
 
 
+class DeniedObjectError(MissingObjectError):
+    """Status 403 for one key. Without s3:ListBucket, that is also how S3 reports absence, so it proves nothing."""
+
+
 class ObjectStore(Protocol):
     """Any failure other than a missing object raises UnavailableError."""
 
     location: str
+
+    def get_device(self) -> int | None:
+        """Return the file system's device number, or None for the S3 server, of which a cluster has only one."""
+        ...
 
     def has_object(self, key: str) -> bool: ...
 
@@ -54,6 +63,10 @@ class DirectoryObjectStore:
     def __init__(self, directory: Path) -> None:
         self.location = str(directory)
         self._directory = directory
+
+    def get_device(self) -> int | None:
+        with self._translate_errors():
+            return self._directory.stat().st_dev
 
     def has_object(self, key: str) -> bool:
         return self.find_path(key) is not None
@@ -88,7 +101,7 @@ class DirectoryObjectStore:
 
                     copy_chunks(source, write_chunk)
                     os.fsync(file.fileno())
-                if may_replace or not path.exists():
+                if may_replace or not _create_link(temporary_path, path):
                     temporary_path.replace(path)
             finally:
                 temporary_path.unlink(missing_ok=True)
@@ -106,6 +119,13 @@ class DirectoryObjectStore:
             yield
         except OSError as error:
             raise UnavailableError(f"archive {self.location} failed: {error}", RETRY_DELAY_S) from error
+
+
+def _create_link(source_path: Path, path: Path) -> bool:
+    """Return whether `path` exists now. Unlike a rename, a link never replaces a concurrent writer's file."""
+    with contextlib.suppress(OSError):  # It exists, or the file system has no hard links.
+        os.link(source_path, path)
+    return path.exists()
 
 
 ABANDONED_AGE_S = 600.0
@@ -153,6 +173,9 @@ class S3ObjectStore:
             ),
         )
 
+    def get_device(self) -> int | None:
+        return None
+
     def has_object(self, key: str) -> bool:
         try:
             with self._translate_errors(key):
@@ -167,7 +190,7 @@ class S3ObjectStore:
     @contextmanager
     def open_object(self, key: str, byte_range: range | None = None) -> Iterator[IO[bytes]]:
         options = {} if byte_range is None else {"Range": f"bytes={byte_range.start}-{byte_range.stop - 1}"}
-        with self._translate_errors(key):
+        with self._translate_errors(key, is_download=True):
             response = self._client.get_object(Bucket=self._bucket, Key=self._prefix + key, **options)
             with contextlib.closing(response["Body"]) as body:
                 yield body
@@ -193,18 +216,34 @@ class S3ObjectStore:
             self._client.delete_object(Bucket=self._bucket, Key=self._prefix + key)
 
     @contextmanager
-    def _translate_errors(self, read_key: str | None = None) -> Iterator[None]:
+    def _translate_errors(self, read_key: str | None = None, *, is_download: bool = False) -> Iterator[None]:
         from botocore.exceptions import BotoCoreError, ClientError
+        from urllib3.exceptions import HTTPError
 
         try:
             yield
-        except (BotoCoreError, ClientError, OSError) as error:
+        # Within a response's body, botocore translates only some of the errors of urllib3 and http.client.
+        except (BotoCoreError, ClientError, HTTPError, http.client.HTTPException, OSError) as error:
             code = error.response["Error"].get("Code") if isinstance(error, ClientError) and read_key else None
-            # Without s3:ListBucket, S3 answers 403 for a missing key.
-            is_hidden = code in ("403", "AccessDenied") and (read_key == MARKER_KEY or self.has_object(MARKER_KEY))
-            if is_hidden or code in ("404", "NoSuchKey"):
+            if code in ("404", "NoSuchKey"):
                 raise MissingObjectError(f"archive {self.location} has no object {read_key}") from error
+            if read_key and code in ("403", "AccessDenied") and self._may_be_missing(read_key, is_download):
+                raise DeniedObjectError(
+                    f"archive {self.location} answers 403 for {read_key}, which is either missing or denied; with "
+                    "the permission s3:ListBucket, S3 tells which"
+                ) from error
             raise UnavailableError(f"archive {self.location} failed: {error}", RETRY_DELAY_S) from error
+
+    def _may_be_missing(self, denied_key: str, is_download: bool) -> bool:
+        if is_download and self.has_object(denied_key):
+            return False
+        return denied_key == MARKER_KEY or self.has_object(MARKER_KEY)
+
+
+def is_same_location(first: str, second: str) -> bool:
+    """A trailing slash or a symbolic link makes no difference."""
+    names = {item.rstrip("/") if item.startswith("s3://") else os.path.realpath(item) for item in (first, second)}
+    return len(names) == 1
 
 
 def open_object_store(location: str, endpoint_url: str | None) -> ObjectStore:
@@ -235,8 +274,12 @@ class VerifiedObjects:
             try:
                 _copy_object(store, key, checksum)
             except CorruptSegmentError as error:
+                may_replace = not isinstance(error, MissingObjectError)
                 source.seek(0)
-                store.write_object(key, source, may_replace=not isinstance(error, MissingObjectError))
+                if may_replace and _compute_checksum(source) != checksum:
+                    raise UnavailableError(f"the source of object {key} fails its checksum") from error
+                source.seek(0)
+                store.write_object(key, source, may_replace=may_replace)
                 _copy_object(store, key, checksum)
         self.require_markers()
 
@@ -253,21 +296,31 @@ class VerifiedObjects:
         for store in self.stores:
             _copy_object(store, key, checksum)
 
-    def read_object(self, key: str, checksum: int, target: IO[bytes]) -> None:
-        """Fill `target` from the first store whose copy is intact."""
+    def read_object(self, key: str, checksum: int, target: IO[bytes]) -> bool:
+        """Fill `target` from the first store whose copy is intact, and return whether an earlier one needs repair.
+
+        Raises CorruptSegmentError only if every copy is proven to be damaged or missing.
+        """
         errors: list[UnavailableError] = []
         for store in self.stores:
             target.seek(0)
             target.truncate()
             try:
-                return _copy_object(store, key, checksum, target.write)
+                _copy_object(store, key, checksum, target.write)
             except UnavailableError as error:
                 errors.append(error)
-        # The object counts as damaged only if every store has answered.
-        raise min(errors, key=lambda error: isinstance(error, CorruptSegmentError))
+            else:
+                return any(isinstance(error, CorruptSegmentError) for error in errors)
+        for store, failure in zip(self.stores, errors, strict=True):
+            if isinstance(failure, DeniedObjectError) or not isinstance(failure, CorruptSegmentError):
+                raise UnavailableError(str(failure), RETRY_DELAY_S) from failure
+            if isinstance(failure, MissingObjectError) and not store.has_object(MARKER_KEY):
+                raise UnavailableError(f"{failure}, and lacks {MARKER_KEY!r} too; mount it", RETRY_DELAY_S) from failure
+        raise errors[0]
 
-    def read_bytes(self, key: str, checksum: int) -> bytes:
-        self.read_object(key, checksum, target := io.BytesIO())
+    def read_bytes(self, key: str, checksum: int, report_damage: Callable[[], object] = lambda: None) -> bytes:
+        if self.read_object(key, checksum, target := io.BytesIO()):
+            report_damage()
         return target.getvalue()
 
     def delete_object(self, key: str) -> None:

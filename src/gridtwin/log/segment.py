@@ -100,6 +100,8 @@ class Segment(msgspec.Struct, array_like=True):
     sealed_us: int = 0
     """The cluster time at which a catalog first stored these entries."""
     summary: SegmentSummary | None = None
+    has_verified_checksum: bool = False
+    """Whether `file_checksum` is of bytes that were decoded. Up to release 0.3.0, it could be of a corrupt file."""
 
     @property
     def end_index(self) -> int:
@@ -232,6 +234,30 @@ def compute_file_checksum(path: Path) -> int:
     with path.open("rb", buffering=0) as file:
         drop_cached_pages(file.fileno())
         return copy_chunks(file)
+
+
+def require_file_checksum(path: Path, checksum: int | None) -> None:
+    """Read a new file back from the disk. Its source is intact, so a difference is no CorruptSegmentError."""
+    if compute_file_checksum(path) != checksum:
+        raise UnavailableError(f"{path} fails its checksum after it was written")
+
+
+def verify_records(path: Path, segment: Segment) -> int:
+    """Verify the raw file on the disk, and return the checksum of the same read. Raises CorruptSegmentError."""
+    digest = xxh3_64()
+    with path.open("rb", buffering=0) as file:
+        drop_cached_pages(file.fileno())
+        for index, location in enumerate(segment.locations, segment.first_index):
+            with pace_io(size := get_record_bytes(location.payload_bytes)):
+                record = file.read(size)
+            digest.update(record)
+            header = decode_header(record, segment.stream_id)
+            checksum = xxh3_64_intdigest(memoryview(record)[HEADER_BYTES : HEADER_BYTES + location.payload_bytes])
+            if header is None or (header.entry_index, header.payload_checksum) != (index, checksum):
+                raise CorruptSegmentError(f"entry {index} of segment {segment} fails its checksum")
+        # A crash or a failed write can leave more records.
+        copy_chunks(file, digest.update)
+    return digest.intdigest()
 
 
 def recover_segment(path: Path, stream_id: int, first_index: int) -> tuple[Segment, bool]:

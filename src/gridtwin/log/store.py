@@ -34,6 +34,7 @@ from gridtwin.log.segment import (
     parse_segment_name,
     read_record,
     recover_segment,
+    verify_records,
 )
 from gridtwin.model.times import format_time, get_system_time_us
 from gridtwin.runtime.files import sync_directory
@@ -67,8 +68,11 @@ def _describe_deletion(segment: Segment) -> DataDeletedError:
 class SegmentCodec(Protocol):
     """Converts segments of readings to and from a smaller format. Only the codec interprets payloads."""
 
-    async def compact_segment(self, segment: Segment, raw_path: Path, output_path: Path) -> None:
-        """Write the compacted form of `segment`, or raise InvalidInputError if its payloads cannot be compacted."""
+    async def compact_segment(self, segment: Segment, raw_path: Path, output_path: Path) -> int:
+        """Write the compacted form of `segment`, and return the checksum of the bytes that were verified.
+
+        Raises InvalidInputError if its payloads cannot be compacted.
+        """
         ...
 
     def expand_segment(self, path: Path, indexes: Sequence[int], areas: Sequence[int] | None) -> Iterator[bytes]:
@@ -242,20 +246,22 @@ class SegmentStore:
         try:
             return self._get_archive(segment).load_index(segment)
         except CorruptSegmentError:
-            self._mark_damaged(segment)
+            self.mark_damaged(segment)
             raise
 
     def find_stored_segment(self, stream_id: int, index: int) -> Segment:
         """Return the segment as this disk has it: without locations if it is archived or deleted."""
+        if (segment := self.search_stored_segment(stream_id, index)) is None:
+            raise UnavailableError(f"this replica does not have entry {index} of stream {stream_id:016x}")
+        return segment
+
+    def search_stored_segment(self, stream_id: int, index: int) -> Segment | None:
         with self._lock:
             open_segments = list(self._open_segments.get(stream_id, ()))
         for segment in open_segments:
             if segment.first_index <= index < segment.end_index:
                 return segment
-        sealed_segment = self.catalog.find_segment(stream_id, index)
-        if sealed_segment is None:
-            raise UnavailableError(f"this replica does not have entry {index} of stream {stream_id:016x}")
-        return sealed_segment
+        return self.catalog.find_segment(stream_id, index)
 
     def read_entries(self, stream_id: int, start_index: int, end_index: int, max_bytes: int) -> list[Entry]:
         """Return entries from `start_index` on: at least one, from one segment, and little more than `max_bytes`."""
@@ -293,7 +299,7 @@ class SegmentStore:
     def read_segment(
         self, segment: Segment, indexes: Sequence[int], areas: Sequence[int] | None = None
     ) -> Iterator[Entry]:
-        read_count = 0
+        read_count, is_verified = 0, False
         while True:
             try:
                 for entry in self._read_file(segment, indexes[read_count:], areas):
@@ -301,7 +307,13 @@ class SegmentStore:
                     yield entry
                 return
             except (OSError, CorruptSegmentError) as error:
-                if self._mark_damaged(segment):
+                if segment.is_archived and not is_verified:
+                    # The file in the archive's directory or in the cache failed; another copy may be intact.
+                    is_verified = True
+                    with contextlib.suppress(OSError, CorruptSegmentError):
+                        self._get_archive(segment).fetch_segment(segment, must_verify=True)
+                        continue
+                if self.mark_damaged(segment):
                     raise CorruptSegmentError(f"segment {segment} is unreadable: {error}") from error
                 # The segment was compacted, archived or repaired during the read.
                 segment = self.find_segment(segment.stream_id, segment.first_index)
@@ -310,38 +322,59 @@ class SegmentStore:
         stored = self.find_stored_segment(segment.stream_id, segment.first_index)
         return stored == (replace(segment, locations=[]) if segment.summary else segment)
 
-    def _mark_damaged(self, segment: Segment) -> bool:
+    def mark_damaged(self, segment: Segment) -> bool:
         """Queue `segment` for repair, unless another form has replaced it."""
         with self._replacement_lock:
             if is_current := self._is_current(segment):
                 self.damaged_segments.add((segment.stream_id, segment.first_index))
             return is_current
 
-    def verify_file(self, segment: Segment) -> None:
-        """Read the local, sealed `segment` from the disk, and raise CorruptSegmentError if it is damaged."""
+    def verify_file(self, segment: Segment) -> int | None:
+        """Read the local, sealed `segment` from the disk, and return its checksum, or None if it has been replaced.
+
+        Raises CorruptSegmentError if it is damaged.
+        """
         path = self.get_sealed_path(segment)
-        try:
-            if segment.file_checksum is None:
-                is_intact = (
-                    recover_segment(path, segment.stream_id, segment.first_index)[0].end_index >= segment.end_index
-                )
-            else:
-                is_intact = compute_file_checksum(path) == segment.file_checksum
-        except OSError:
-            is_intact = False
-        if not is_intact and self._mark_damaged(segment):
+        with contextlib.suppress(OSError, CorruptSegmentError):
+            is_raw = segment.format == SegmentFormat.RAW
+            checksum = verify_records(path, segment) if is_raw else compute_file_checksum(path)
+            if segment.file_checksum in (None, checksum):
+                return checksum
+        if self.mark_damaged(segment):
             raise CorruptSegmentError(f"segment {segment} is unreadable or fails its checksum")
+        return None
+
+    def decode_file(self, segment: Segment, path: Path) -> None:
+        """Raise CorruptSegmentError unless the file at `path` yields every entry of `segment`."""
+        if segment.format == SegmentFormat.RAW:
+            verify_records(path, segment)
+            return
+        for _ in self._get_codec(segment).expand_segment(path, range(segment.first_index, segment.end_index), None):
+            pass
+
+    def decode_archived_file(self, segment: Segment) -> None:
+        """Raise CorruptSegmentError unless some copy in the archive yields every entry of `segment`."""
+        archive = self._get_archive(segment)
+        indexed = archive.load_index(segment) if segment.summary else segment
+        path = archive.download_segment(segment)
+        try:
+            self.decode_file(indexed, path)
+        finally:
+            path.unlink()
 
     def keep_raw_segment(self, segment: Segment) -> None:
         """Exclude the sealed, raw `segment` from compaction."""
         self.replace_segment(segment, self.add_file_checksum(segment))
 
     def add_file_checksum(self, segment: Segment) -> Segment:
-        self.verify_file(segment)
-        if segment.file_checksum is not None:
-            return segment
-        path = self.get_sealed_path(segment)
-        return replace(segment, file_checksum=compute_file_checksum(path), file_bytes=path.stat().st_size)
+        if (checksum := self.verify_file(segment)) is None:
+            raise UnavailableError(f"segment {segment} was replaced during its verification")
+        return replace(
+            segment,
+            file_checksum=checksum,
+            file_bytes=self.get_sealed_path(segment).stat().st_size,
+            has_verified_checksum=segment.has_verified_checksum or segment.format == SegmentFormat.RAW,
+        )
 
     def replace_segment(self, expected: Segment, segment: Segment, source_path: Path | None = None) -> None:
         with self._replacement_lock:
@@ -358,6 +391,22 @@ class SegmentStore:
             self._get_archive(segment).fetch_segment(segment) if segment.is_archived else self.get_sealed_path(segment)
         )
 
+    def verify_copy(self, segment: Segment) -> None:
+        """Make `locate_file` return a file that has the checksum of `segment`, or raise CorruptSegmentError."""
+        if not segment.is_archived:
+            self.verify_file(segment)
+            return
+        try:
+            self._get_archive(segment).fetch_segment(segment, must_verify=True)
+        except CorruptSegmentError:
+            self.mark_damaged(segment)
+            raise
+
+    def _get_codec(self, segment: Segment) -> SegmentCodec:
+        if self.codec is None:
+            raise UnavailableError(f"segment {segment} is compacted, but this replica has no codec")
+        return self.codec
+
     def _get_archive(self, segment: Segment) -> Archive:
         if self.archive is None:
             raise UnavailableError(f"segment {segment} is archived, but log.archive is not configured")
@@ -373,9 +422,7 @@ class SegmentStore:
 
     def _read_file(self, segment: Segment, indexes: Sequence[int], areas: Sequence[int] | None) -> Iterator[Entry]:
         if segment.format == SegmentFormat.COMPACTED:
-            if self.codec is None:
-                raise UnavailableError(f"segment {segment} is compacted, but this replica has no codec")
-            payloads = self.codec.expand_segment(self.locate_file(segment), indexes, areas)
+            payloads = self._get_codec(segment).expand_segment(self.locate_file(segment), indexes, areas)
             for index, payload in zip(indexes, payloads, strict=True):
                 location = segment.locations[index - segment.first_index]
                 is_first = index == segment.first_index

@@ -18,7 +18,15 @@ from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.log.entries import Entry
 from gridtwin.log.messages import LogSegmentOffer
 from gridtwin.log.replica import Replica
-from gridtwin.log.segment import Segment, SegmentFormat, SegmentWriter, compute_file_checksum
+from gridtwin.log.segment import (
+    CorruptSegmentError,
+    Deletion,
+    Segment,
+    SegmentFormat,
+    SegmentWriter,
+    compute_file_checksum,
+    verify_records,
+)
 from gridtwin.log.store import SegmentStore
 from gridtwin.protocol.rpc import RpcPool, RpcServer
 from gridtwin.runtime.config import NodeConfig
@@ -65,6 +73,19 @@ class ReadSegmentEntries(msgspec.Struct, array_like=True):
     end_index: int
 
 
+class CheckEntry(msgspec.Struct, array_like=True):
+    """Answered with an EntryCheck. A failure that says nothing about the stored entry is raised."""
+
+    stream_id: int
+    index: int
+
+
+class EntryCheck(msgspec.Struct, array_like=True):
+    is_readable: bool
+    expired_end_index: int = 0
+    """If retention has deleted the entry, the end of the deleted range."""
+
+
 class OfferEntries(msgspec.Struct, array_like=True):
     """From a former member. Answered with the first index of each stream that the receiver needs from it."""
 
@@ -81,6 +102,16 @@ def register_entry_reader(server: RpcServer, store: SegmentStore) -> None:
         store.budget.charge_bytes(sum(len(entry.payload) for entry in entries))
         return entries
 
+    def check_entry(request: CheckEntry) -> EntryCheck:
+        if (segment := store.search_stored_segment(request.stream_id, request.index)) is None:
+            return EntryCheck(False)
+        try:
+            store.read_entry(request.stream_id, request.index)
+        except (CorruptSegmentError, DataDeletedError):
+            return EntryCheck(False, segment.end_index if segment.deletion == Deletion.EXPIRED else 0)
+        return EntryCheck(True)
+
+    server.register(CheckEntry, lambda request: _serve_read(store, check_entry, request))
     server.register(ReadSegmentEntries, lambda request: _serve_read(store, read_entries, request))
 
 
@@ -142,7 +173,10 @@ class SegmentTransfer:
         return False
 
     async def repair_segment(self, segment: Segment) -> None:
-        """Replace the damaged, sealed `segment`. Each part of it may come from a different peer."""
+        """Replace the damaged, sealed `segment`. Each part of it may come from a different peer.
+
+        Raises CorruptSegmentError only if every source has answered that it has no intact copy of some entry.
+        """
         if await self.copy_compacted_segment(await self.find_matches(segment)):
             return
         repaired = Segment(segment.stream_id, segment.first_index, [])
@@ -153,9 +187,31 @@ class SegmentTransfer:
                     entries = await self._fetch_entries(segment, repaired.end_index)
                     await asyncio.to_thread(writer.write_entries, entries)
                     await self._pace_write(sum(len(entry.payload) for entry in entries))
+            except CorruptSegmentError as error:
+                checks = await self._check_entry(segment.stream_id, repaired.end_index)
+                if any(check.is_readable for check in checks):
+                    raise UnavailableError(f"a peer's copy of segment {segment} could not be read") from error
+                if not await self._has_expired(segment):
+                    raise
+                tombstone = segment.create_tombstone(Deletion.EXPIRED)
+                await asyncio.to_thread(self._store.replace_segment, segment, tombstone)
+                return
             finally:
                 writer.close()
+            try:
+                await self._store.budget.run_in_thread(verify_records, path, repaired)
+            except CorruptSegmentError as error:
+                raise UnavailableError(f"the repaired file was not stored correctly: {error}") from error
             await asyncio.to_thread(self._store.install_segment, repaired, path)
+
+    async def _check_entry(self, stream_id: int, index: int) -> list[EntryCheck]:
+        clients = [self._peers.get(node.rpc_address, CHANNEL) for node in self._list_sources()]
+        return [await client.call(CheckEntry(stream_id, index), EntryCheck, TIMEOUT_S) for client in clients]
+
+    async def _has_expired(self, segment: Segment) -> bool:
+        """A peer with an earlier retention horizon deletes the objects that the replicas share."""
+        checks = await self._check_entry(segment.stream_id, segment.first_index)
+        return any(check.expired_end_index >= segment.end_index for check in checks)
 
     async def _pace_write(self, byte_count: int) -> None:
         self._store.budget.charge_bytes(byte_count)
@@ -235,8 +291,9 @@ class SegmentTransfer:
 
     async def _copy_file(self, peer_name: str, segment: Segment) -> None:
         store = self._store
-        is_damaged = (segment.stream_id, segment.first_index) in store.damaged_segments
-        can_share = segment.is_archived and not is_damaged
+        # The existence of an object is no reason to delete a file that this replica has.
+        previous = await asyncio.to_thread(store.catalog.find_segment, segment.stream_id, segment.first_index)
+        can_share = segment.is_archived and previous is None
         if segment.deletion is not None or (
             can_share and store.archive is not None and await asyncio.to_thread(store.archive.has_segment, segment)
         ):
@@ -257,6 +314,8 @@ class SegmentTransfer:
                     await asyncio.sleep(min(0.1, PAUSE_FRACTION * (time.monotonic() - start_s)))
             if await store.budget.run_in_thread(compute_file_checksum, path) != segment.file_checksum:
                 raise UnavailableError(f"the copy of segment {segment} from {peer_name} fails its checksum")
+            if previous is not None and not segment.has_verified_checksum:
+                await store.budget.run_in_thread(store.decode_file, segment, path)
             await asyncio.to_thread(
                 store.install_segment, msgspec.structs.replace(segment, is_archived=False, summary=None), path
             )
@@ -264,10 +323,10 @@ class SegmentTransfer:
 
     def _read_chunk(self, request: ReadSegmentFile) -> bytes:
         segment = self._store.find_segment(request.stream_id, request.first_index)
-        if request.offset == 0 and not segment.is_archived:
-            self._store.verify_file(segment)
         self._store.budget.charge_bytes(min(CHUNK_BYTES, max(0, segment.file_bytes - request.offset)))
         try:
+            if request.offset == 0:
+                self._store.verify_copy(segment)
             with self._store.locate_file(segment).open("rb") as file:
                 return os.pread(file.fileno(), CHUNK_BYTES, request.offset)
         except OSError as error:
