@@ -1,6 +1,5 @@
 """A version number is never reused, however soon after a restore the metadata store is lost."""
 
-from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 from gridtwin.cluster.metadata_recovery import Snapshot, restore_metadata
@@ -9,15 +8,17 @@ from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.files import write_checked_json
 from gridtwin.versions.head import HeadWriter
 from gridtwin.versions.manifest import Manifest, encode_record
-from gridtwin.versions.witness import RESTORED_VERSION_NAME, VersionWitness
+from gridtwin.versions.witness import RESTORED_VERSION_NAME, VersionWitness, WitnessSources, read_restored_version
 from tests.log.harness import SECURITY, LogCluster, retry_call
 
 
 async def restore_and_commit(cluster, data_directory):
     """Return the first version after `metadata restore`. Its manifest never reaches the log."""
-    store, peers, witness = MemoryStore(), RpcPool(SECURITY), VersionWitness()
+    store, peers = MemoryStore(), RpcPool(SECURITY)
+    witness = VersionWitness(WitnessSources(cluster.config, peers, store))
+    witness.restored_version = read_restored_version(data_directory)
     await retry_call(restore_metadata, store, AsyncMock(), cluster.config, peers, Snapshot())
-    await witness.consult_log(SimpleNamespace(config=cluster.config, peers=peers, data_directory=data_directory))
+    await retry_call(witness.require_informed)
     peers.close()
     writer = HeadWriter(store, cluster.blobs, witness)
     await writer.read_head()

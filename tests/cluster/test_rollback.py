@@ -120,3 +120,69 @@ async def test_no_reading_of_an_added_sensor_is_rejected_or_omitted(running_clus
     status, output = await run_command("metadata", "restore", cluster.config_path)
     assert status == 0, output
     assert await count_readings(TIMEOUT_S) == 2
+
+
+async def restore_store(cluster):
+    status, output = await run_command("metadata", "restore", cluster.config_path)
+    assert status == 0, output
+    await wait_for_version(cluster, 1)
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+async def test_an_old_or_empty_store_is_neither_read_nor_written(running_cluster, tmp_path, is_emptied):
+    cluster, config_path = running_cluster, running_cluster.config_path
+    image_version = await wait_for_version(cluster, 1)
+    async with connect(cluster) as client:
+        first = await client.get_update()
+        await client.list_alarms()
+    image = copy_metadata(cluster, tmp_path)
+    if is_emptied:
+        shutil.rmtree(image)
+        image.mkdir()
+    await wait_for_version(cluster, image_version + 10)
+    sequencer_names = [node.name for node in cluster.config.get_nodes("sequencer")]
+    cluster.processes.stop(sequencer_names)  # They would delete the old head.
+    restore_metadata_image(cluster, image, ["metadata-0"])
+    await asyncio.to_thread(cluster.wait_until_ready, names=["metadata-0"])
+    try:
+        for arguments in (
+            ("credentials", "issue", config_path, "ada", "--role", "operator", "--output", tmp_path / "ada.toml"),
+            ("credentials", "revoke", config_path, "operator"),
+            ("metadata", "snapshot", config_path, tmp_path / "snapshot"),
+            ("cluster", "status", config_path),
+        ):
+            status, output = await run_command(*arguments)
+            assert (status, "gridtwin metadata restore" in output) == (1, True), (arguments, output)
+        async with connect(cluster, 1.0) as client:
+            with pytest.raises(UnavailableError):
+                await client.list_alarms()
+            with pytest.raises(UnavailableError):
+                await anext(client.iterate_closed_alarms(), None)
+            with pytest.raises(UnavailableError):
+                await client.export_past_state(first.as_of_us - 1, first.version)
+        status, output = await run_command("metadata", "restore", config_path)
+        assert status == 0, output
+    finally:
+        cluster.processes.start(sequencer_names)
+    await wait_for_version(cluster, 1)
+
+
+async def test_an_image_from_before_a_model_change_is_recognized(running_cluster, small_system, tmp_path):
+    cluster = running_cluster
+    await wait_for_version(cluster, 1)
+    image = copy_metadata(cluster, tmp_path)
+    gateway_id, bus_id = small_system.sensors.gateway_id[0].decode(), small_system.grid.buses.id[0]
+    model = EditedModel(small_system.grid, small_system.sensors)
+    model = model.add_sensor("other", gateway_id, SensorKind.VOLTAGE_PU, bus_id, 0.004)
+    model_path = save_model(model, tmp_path / "model")
+    status, output = await run_command("model", "apply", cluster.config_path, "--model", model_path)
+    assert status == 0, output
+    await wait_for_version(cluster, await wait_for_version(cluster, 1) + 20)
+    rollback_count = count_events(cluster, "metadata_store_rolled_back")
+    restore_metadata_image(cluster, image, [node.name for node in cluster.nodes])
+
+    async def is_recognized():
+        return count_events(cluster, "metadata_store_rolled_back") > rollback_count
+
+    await wait_until(is_recognized)
+    await restore_store(cluster)

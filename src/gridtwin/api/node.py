@@ -19,7 +19,6 @@ from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.http_listener import HttpListener
 from gridtwin.runtime.process import retain_freed_memory
 from gridtwin.telemetry.client import FrameClient
-from gridtwin.versions.witness import VersionWitness
 
 IDLE_CONNECTION_TIMEOUT_S = 75.0
 SHUTDOWN_TIMEOUT_S = 0.2
@@ -62,13 +61,12 @@ async def serve_http(services: Services) -> AsyncIterator[None]:
 async def run_node(context: NodeContext) -> None:
     retain_freed_memory()
     shards = ShardClient(context)
-    services = Services(context, shards, BlobStore(shards), FrameClient(shards), VersionWitness())
+    services = Services(context, shards, BlobStore(shards), FrameClient(shards))
     await asyncio.to_thread(services.models.active.elements.prepare)
     context.models.add_consumer(services.models)
     context.add_status("subscribers", lambda: services.feed.listener_count)
     async with serve_http(services), asyncio.TaskGroup() as group:
         group.create_task(services.run())
-        group.create_task(services.reader.witness.consult_log(context))
         group.create_task(export_silence_metrics(services.heads, services.reader))
         group.create_task(services.alarms.run())
         group.create_task(services.audit.run_archiving())

@@ -24,7 +24,6 @@ from gridtwin.telemetry.client import FrameClient
 from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.manifest import Manifest
 from gridtwin.versions.reader import AreaRecord, VersionReader
-from gridtwin.versions.witness import VersionWitness
 from gridtwin.whatif.dispatch import WhatIfDispatcher
 
 
@@ -35,13 +34,12 @@ class Services:
         shards: ShardClient,
         blobs: BlobStore,
         frames: FrameClient,
-        witness: VersionWitness | None = None,
     ) -> None:
         self.context = context
         self.shards = shards
         self.blobs = blobs
         self.frames = frames
-        self.reader = VersionReader(context, blobs, witness)
+        self.reader = VersionReader(context, blobs)
         self.heads = SharedHeadReader(self.reader.get_head)
         """The only source of "latest" for a client."""
         self.feed = VersionFeed(self.reader)

@@ -26,10 +26,12 @@ def run_operation(config: "ClusterConfig", operation: Callable[[Connections], Aw
     from gridtwin.metadata.factory import create_store
     from gridtwin.protocol.rpc import RpcPool
     from gridtwin.runtime.security import Security
+    from gridtwin.versions.checked_store import create_checked_store
 
     async def run_with_connections() -> Result:
         security = Security.from_config(config)
-        store, peers = create_store(config, security), RpcPool(security)
+        peers = RpcPool(security)
+        store = create_checked_store(create_store(config, security), config, peers)
         try:
             return await operation(Connections(config, store, peers, security.credentials))
         finally:

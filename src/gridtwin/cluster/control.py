@@ -21,6 +21,7 @@ from gridtwin.runtime.status import (
     fetch_node_status,
     get_release,
 )
+from gridtwin.versions.checked_store import create_checked_store
 
 POLL_INTERVAL_S = 0.2
 SETTLING_TIME_S = 1.0
@@ -39,12 +40,12 @@ async def fetch_statuses(config: ClusterConfig) -> list[NodeStatus]:
 
 
 async def fetch_publication_status(config: ClusterConfig) -> PublicationStatus:
-    store = create_store(config, Security.from_config(config))
-    try:
-        async with connect_to_nodes(config) as peers:
+    async with connect_to_nodes(config) as peers:
+        store = create_checked_store(create_store(config, Security.from_config(config)), config, peers)
+        try:
             return await check_publication(store, config, peers)
-    finally:
-        await store.close()
+        finally:
+            await store.close()
 
 
 async def restart_nodes(

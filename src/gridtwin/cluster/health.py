@@ -14,6 +14,7 @@ from gridtwin.protocol.rpc import RpcPool, call_hedged
 from gridtwin.protocol.subscription import STALE_AFTER_S
 from gridtwin.runtime.config import REPLICA_COUNT, ClusterConfig
 from gridtwin.runtime.status import NodeStatus
+from gridtwin.versions.checked_store import require_current_store
 from gridtwin.versions.manifest import HEAD_KEY, Head, Manifest, Part, PartRef, decode_record
 
 POLL_INTERVAL_S = 0.05
@@ -55,8 +56,12 @@ async def check_publication(metadata: MetadataStore, config: ClusterConfig, peer
         while manifest is None or manifest == first:
             status.version = None if manifest is None else manifest.version
             if time.monotonic() > deadline_s:
-                hint = "" if manifest else "; if the metadata store was lost, run `gridtwin metadata restore`"
-                raise UnavailableError(f"no version was published for {STALE_AFTER_S:g} s{hint}")
+                cause = ""
+                try:
+                    await require_current_store(metadata)
+                except UnavailableError as error:
+                    cause = f": {error}"
+                raise UnavailableError(f"no version was published for {STALE_AFTER_S:g} s{cause}")
             await asyncio.sleep(POLL_INTERVAL_S)
             manifest = await _fetch_manifest(metadata)
         status.version = manifest.version

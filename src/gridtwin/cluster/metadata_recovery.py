@@ -22,6 +22,7 @@ from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.credentials import PUBLIC_ROLES, CredentialRecord, CredentialRegistry, GetCredentialRecords
 from gridtwin.runtime.files import write_file_atomically
 from gridtwin.versions.answers import BUCKET_PREFIX, count_bucket_entries
+from gridtwin.versions.checked_store import get_unchecked_store
 from gridtwin.versions.manifest import HEAD_KEY, Head, Manifest, decode_record, encode_record
 
 SNAPSHOT_MAGIC = b"gridtwin metadata snapshot 1\n"
@@ -54,11 +55,14 @@ def load_snapshot(path: Path) -> Snapshot:
 async def restore_metadata(
     store: MetadataStore, registry: CredentialRegistry, config: ClusterConfig, peers: RpcPool, snapshot: Snapshot
 ) -> int:
-    """Fill the empty `store`, and return the newest version that the log holds. After a failure it may be repeated."""
-    if await store.get(HEAD_KEY) is not None:
-        raise InvalidInputError("the metadata store has a head; only an empty store is restored")
+    """Fill a lost or old `store`, and return the newest version that the log holds. It may be repeated if it fails."""
+    store = get_unchecked_store(store)
     summaries = await _fetch_summaries(config, peers)
     manifest, tag = await _fetch_newest_manifest(summaries)
+    if (entry := await store.get(HEAD_KEY)) is not None:
+        if decode_record(entry.value, Head).get_newest_version() >= tag:
+            raise InvalidInputError("the metadata store has a head that is current; only a lost or old one is restored")
+        await store.compare_and_swap(HEAD_KEY, entry.revision, None)
     for _, summary in summaries:
         stored, revision = await fetch_membership(store, config, summary.membership.shard)
         if summary.membership.epoch > stored.epoch:

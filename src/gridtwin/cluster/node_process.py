@@ -43,6 +43,8 @@ from gridtwin.runtime.process import (
 )
 from gridtwin.runtime.security import Security
 from gridtwin.runtime.status import GetNodeStatus, PrepareRestart, ProcessStatus, RestartNode, get_release
+from gridtwin.versions.checked_store import create_checked_store, get_unchecked_store, get_witness
+from gridtwin.versions.witness import WITNESS_ROLES, GetKnownVersion
 
 ROLE_MODULES: dict[Role, str] = {
     "log": "gridtwin.log.node",
@@ -104,15 +106,16 @@ def _create_context(config: ClusterConfig, node: NodeConfig) -> NodeContext:
     for directory in data_directory.parents[:2]:
         sync_directory(directory)
     clock_offset_us = round(float(os.environ.get(CLOCK_OFFSET_VARIABLE, 0)) * 1e6)
+    peers = RpcPool(security)
     return NodeContext(
         config=config,
         node=node,
         data_directory=data_directory,
         security=security,
         clock=ClusterClock(lambda: get_system_time_us() + clock_offset_us),
-        metadata=create_store(config, security, get_poll_factor(config, node)),
+        metadata=create_checked_store(create_store(config, security, get_poll_factor(config, node)), config, peers),
         server=RpcServer(node.rpc_address, security),
-        peers=RpcPool(security),
+        peers=peers,
     )
 
 
@@ -132,6 +135,10 @@ async def _run_role(context: NodeContext) -> None:
     # A log node first serves blobs, among which are the models, and waits for its own model later.
     if context.node.role not in (*STORE_ROLES, "log"):
         await context.models.is_started.wait()
+    if context.node.role in WITNESS_ROLES:
+        witness = get_witness(context.metadata)
+        context.server.register(GetKnownVersion, witness.handle_request)
+        witness.start_consultation()
     await module.run_node(context)
     raise GridtwinError(f"role={context.node.role} stopped without being cancelled")
 
@@ -182,7 +189,8 @@ async def _serve(config: ClusterConfig, node: NodeConfig) -> None:
         context.security.credentials.load_cache(cache_path)
         context.server.register(GetCredentialRecords, lambda _: context.security.credentials.get_records())
         poll_factor = get_poll_factor(config, node)
-        services.append(context.security.credentials.follow(context.metadata, cache_path, poll_factor))
+        store = get_unchecked_store(context.metadata)
+        services.append(context.security.credentials.follow(store, cache_path, poll_factor))
     tasks = [asyncio.create_task(service) for service in services]
     freeze_task = asyncio.create_task(_freeze_heap_when_ready(context))
     done, pending = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)

@@ -22,6 +22,7 @@ from gridtwin.log.status import CompactLog, GetLogStatus, LogNodeStatus
 from gridtwin.metadata.store import MetadataStore
 from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.config import REPLICA_COUNT, ClusterConfig, NodeConfig
+from gridtwin.versions.checked_store import require_current_store
 
 STATUS_TIMEOUT_S = 2.0
 COMPACTION_REQUEST_TIMEOUT_S = 30.0
@@ -94,6 +95,8 @@ async def request_drain(metadata: MetadataStore, config: ClusterConfig, name: st
 
 
 async def set_drain_request(metadata: MetadataStore, name: str, is_requested: bool) -> None:
+    await require_current_store(metadata)
+
     def update_record(record: NodeRecord | None) -> NodeRecord:
         if record is None:
             raise NotFoundError(f"log node name={name!r} has never run in this cluster")

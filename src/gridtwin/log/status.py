@@ -2,11 +2,14 @@
 
 import math
 import time
+from typing import TYPE_CHECKING
 
 import msgspec
 
-from gridtwin.log.replica import Replica
 from gridtwin.runtime.config import REPLICA_COUNT
+
+if TYPE_CHECKING:
+    from gridtwin.log.replica import Replica
 
 CURRENT_AGE_S = 10.0
 """A replica counts as caught up if it has the entries of every kind up to this age."""
@@ -62,20 +65,20 @@ def _get_age_s(time_s: float) -> float | None:
     return round(time.monotonic() - time_s, 3) if math.isfinite(time_s) else None
 
 
-def count_missing_entries(replica: Replica) -> int:
+def count_missing_entries(replica: "Replica") -> int:
     return sum(
         max(stream.durable_count, stream.committed_count, *stream.peer_counts.values()) - stream.durable_count
         for stream in replica.core.unsettled_streams.values()
     )
 
 
-def _is_any_entry_unavailable(replica: Replica) -> bool:
+def _is_any_entry_unavailable(replica: "Replica") -> bool:
     core = replica.core
     counts = {stream_id: stream.committed_count for stream_id, stream in core.unsettled_streams.items()}
     return bool(core.find_missing_entries(counts, time.monotonic()))
 
 
-def describe_replica(replica: Replica) -> LogNodeStatus:
+def describe_replica(replica: "Replica") -> LogNodeStatus:
     core = replica.core
     if core.is_draining:
         state = "draining"

@@ -224,6 +224,7 @@ class CredentialRegistry:
             revision = entry.revision if entry else 0
             if await store.compare_and_swap(_RECORD_PREFIX + subject, revision, msgspec.json.encode(record)) is None:
                 raise UnavailableError(f"the credential of name={record.principal.name!r} changed during the restore")
+        await _mark_change(store)
 
     async def refresh_if_changed(self, store: MetadataStore) -> None:
         marker = await store.get(_CHANGE_MARKER_KEY)

@@ -9,6 +9,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, Gauge, Histogram, generate_la
 from gridtwin.errors import AuthenticationError, PermissionDeniedError, UnavailableError
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.http_listener import HttpListener
+from gridtwin.versions.checked_store import get_unchecked_store
 
 MAX_CONNECTION_COUNT = 64
 LOOP_PROBE_INTERVAL_S = 0.25
@@ -57,7 +58,7 @@ async def _authorize(context: NodeContext, credential: str) -> None:
     # Nodes without a public listener do not poll for revocations. Metrics must outlive the metadata quorum.
     with contextlib.suppress(UnavailableError, TimeoutError):
         async with asyncio.timeout(REVOCATION_CHECK_TIMEOUT_S):
-            await registry.refresh_if_changed(context.metadata)
+            await registry.refresh_if_changed(get_unchecked_store(context.metadata))
     registry.authenticate(credential)
 
 

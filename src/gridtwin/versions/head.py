@@ -19,7 +19,7 @@ from gridtwin.versions.manifest import (
     decode_record,
     encode_record,
 )
-from gridtwin.versions.witness import VersionWitness
+from gridtwin.versions.witness import RESTORE_HINT, VersionWitness
 
 LOST_STORE_DELAY_S = 2.0
 
@@ -56,30 +56,43 @@ class HeadWriter:
 
     async def start_term(self) -> None:
         """Increment the term, which makes every earlier commit that is still in flight fail."""
-        if not self._witness.is_informed:
-            raise UnavailableError("no shard has said which versions it holds")
+        await self._witness.require_informed(timeout_s=0.0)
         if self.revision == 0 or self.head.get_newest_version() < self._witness.version:
             await self._compare_with_log()
         head = self.head
         if head.is_successor_lost and head.get_newest_version() <= self._witness.restored_version + 1:
             # `metadata restore` found only the backup's versions in the log. Its term is the time in milliseconds.
             head = replace(head, skipped_version=max(head.skipped_version, head.term))
+        seen_version = max(self._witness.version, self._witness.possible_version)
+        if head.manifest is not None and head.get_newest_version() < seen_version:
+            head = replace(head, is_successor_lost=True, skipped_version=seen_version)
         await self._swap_head(replace(head, term=head.term + 1))
         if head.manifest is not None:
             self._store_manifest()
 
+    async def check_head(self) -> None:
+        """Raise an error if the store is lost or has gone back in time, also while no term can start."""
+        if self._witness.is_informed and self.head.get_newest_version() < self._witness.version:
+            await self._compare_with_log()
+
     async def _compare_with_log(self) -> None:
         """Raise an error if the head is behind the log. Such a head is deleted, so that nothing builds on the store."""
-        version = await self._blob_store.find_highest_tag()
+        witness = self._witness
+        known_version, version = witness.version, await self._blob_store.find_highest_tag()
         await self.confirm_term()
+        manifest = self.head.manifest
         if version <= self.head.get_newest_version():
-            self._witness.version = version
-            return
+            if manifest is None or witness.history_id != manifest.history_id:
+                # The cluster was erased.
+                witness.version, witness.possible_version, witness.history_id = version, 0, None
+                return
+            if known_version <= self.head.get_newest_version() or self.head.is_successor_lost:
+                return
         if self.revision != 0:
             logger.error("metadata_store_rolled_back", head_version=self.head.get_newest_version())
             if await self._metadata.compare_and_swap(HEAD_KEY, self.revision, None) is None:
                 raise TermLostError(f"the head is no longer at revision={self.revision}")
-        logger.error("metadata_store_lost", logged_version=version, remedy="run `gridtwin metadata restore`")
+        logger.error("metadata_store_lost", logged_version=version, remedy=RESTORE_HINT)
         await asyncio.sleep(LOST_STORE_DELAY_S)
         raise UnavailableError(f"the metadata store has no head, but the log has {version=}")
 
@@ -118,10 +131,11 @@ class HeadWriter:
         if revision is None:
             raise TermLostError(f"the head is no longer at revision={self.revision}")
         self._set_head(head, revision)
+        self._witness.record_version(self._witness.version)
 
     def _set_head(self, head: Head, revision: int) -> None:
         self.head, self.revision, self._manifest_blob = head, revision, None
-        self._witness.version = max(self._witness.version, head.manifest.version if head.manifest else 0)
+        self._witness.record_head(head)
 
     def _store_manifest(self) -> None:
         """Start to store the head's manifest, off the critical path of the next commit.

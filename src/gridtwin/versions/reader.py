@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Sequence
+from functools import cached_property
 from typing import Any, NamedTuple
 
 from gridtwin.errors import NotFoundError, UnavailableError
@@ -12,7 +13,8 @@ from gridtwin.model.state import State
 from gridtwin.model.system import System
 from gridtwin.model.times import format_time
 from gridtwin.runtime.context import NodeContext
-from gridtwin.versions.manifest import HEAD_KEY, Ancestor, Head, Manifest, Part, PartRef, Record, decode_record
+from gridtwin.versions.checked_store import get_witness
+from gridtwin.versions.manifest import Ancestor, Manifest, Part, PartRef, Record, decode_record
 from gridtwin.versions.messages import PartStored, VersionCommitted
 from gridtwin.versions.witness import VersionWitness
 
@@ -43,14 +45,17 @@ def decode_area(record: AreaRecord) -> State:
 
 
 class VersionReader:
-    def __init__(self, context: NodeContext, blob_store: BlobStore, witness: VersionWitness | None = None) -> None:
-        self.witness = witness or VersionWitness(is_informed=True)
+    def __init__(self, context: NodeContext, blob_store: BlobStore) -> None:
         self._context = context
         self._blob_store = blob_store
         self._newest: Manifest | None = None
         self._cache: OrderedDict[BlobRef, tuple[Any, int]] = OrderedDict()
         self._cache_bytes = 0
         self._advanced = asyncio.Event()
+
+    @cached_property
+    def witness(self) -> VersionWitness:
+        return get_witness(self._context.metadata)
 
     @property
     def newest_manifest(self) -> Manifest | None:
@@ -59,16 +64,12 @@ class VersionReader:
 
     async def get_head(self) -> Manifest:
         """Return the newest version, by a linearizable read that is issued by this call."""
-        if not self.witness.is_informed:
-            raise UnavailableError("no shard has said which versions it holds", 0.1)
-        known_version = self.witness.version
-        stored = await self._context.metadata.get(HEAD_KEY)
-        head = Head(0, None) if stored is None else decode_record(stored.value, Head)
+        head = await self.witness.require_current_head(self._context.metadata)
         if (manifest := head.manifest) is None or head.is_successor_lost:
             raise UnavailableError("no version has been published yet", 0.5)
-        if manifest.version < known_version:
-            self._require_same_history(manifest)
-            raise UnavailableError(f"the metadata store has version={manifest.version}, after {known_version=}", 1.0)
+        self._require_same_history(manifest)
+        if manifest.version < self.witness.possible_version:
+            raise UnavailableError("no version has been published since the cluster started", 0.25)
         self._observe(manifest)
         return manifest
 
@@ -80,7 +81,7 @@ class VersionReader:
             raise NotFoundError(f"version={version} is not published; expected 1 to {newest.version}")
         manifest = await self._find_oldest(newest, lambda ancestor: ancestor.version >= version)
         if manifest.version != version:
-            raise NotFoundError(f"version={version} was skipped when the metadata store or a backup was restored")
+            raise NotFoundError(f"version={version} was skipped at a restore or a start of the whole cluster")
         return manifest
 
     async def find_version_at(self, time_us: int) -> Manifest:
@@ -127,7 +128,7 @@ class VersionReader:
 
     async def follow(self) -> AsyncIterator[Manifest]:
         """Yield committed manifests in increasing order, skipping those that a slow caller missed."""
-        self._context.server.register(VersionCommitted, lambda message: self._observe(message.manifest))
+        self._context.server.register(VersionCommitted, self._handle_commit)
         self._context.server.register(PartStored, lambda message: self._cache_record(message.blob, message.data, Part))
         poll_task = asyncio.create_task(self._poll_head())
         version = 0
@@ -179,9 +180,12 @@ class VersionReader:
         if self._newest is not None and manifest.history_id != self._newest.history_id:
             raise UnavailableError("the cluster's data was erased while this node was running; restart it", 5.0)
 
+    def _handle_commit(self, message: VersionCommitted) -> None:
+        self._require_same_history(message.manifest)
+        self.witness.record_version(message.manifest.version)
+        self._observe(message.manifest)
+
     def _observe(self, manifest: Manifest) -> None:
-        self._require_same_history(manifest)
-        self.witness.record_version(manifest.version)
         if self._newest is None or manifest.version > self._newest.version:
             self._newest = manifest
             self._advanced.set()

@@ -20,6 +20,7 @@ from gridtwin.rollout.activation import ChangeTracker, store_initial_model
 from gridtwin.rollout.records import ActivateModel, ModelChange
 from gridtwin.runtime.context import NodeContext
 from gridtwin.versions.answers import AnswerStore
+from gridtwin.versions.checked_store import get_witness
 from gridtwin.versions.head import HeadWriter, TermLostError
 from gridtwin.versions.lateness import MAX_LAG_STEP_US, LagController
 from gridtwin.versions.links import check_worker_links
@@ -42,7 +43,7 @@ from gridtwin.versions.messages import (
     create_generations,
 )
 from gridtwin.versions.statistics import PipelineStatistics
-from gridtwin.versions.witness import VersionWitness
+from gridtwin.versions.witness import VersionWitness, read_restored_version
 
 TICK_S = 0.025
 MIN_ATTEMPT_TIMEOUT_S = 0.55
@@ -207,9 +208,12 @@ class Sequencer:
             timeout_s = UNHEARD_LEADER_TIMEOUT_S if is_unheard else self._monitor.suspicion_timeout_s + jitter_s
             if has_committed or was_store_down:
                 self._leader_heard_at_s = self._running_s - 2 * HEARTBEAT_INTERVAL_S * has_committed
-            elif revision != -1 and self._running_s - self._leader_heard_at_s >= timeout_s and self._select_workers():
-                await self._writer.start_term()
-                return
+            elif revision != -1 and self._running_s - self._leader_heard_at_s >= timeout_s:
+                if self._select_workers():
+                    await self._writer.start_term()
+                    return
+                # No worker has the model of a head that is from before a model change.
+                await self._writer.check_head()
             revision = self._writer.revision
 
     async def _lead(self) -> None:
@@ -453,11 +457,11 @@ class Sequencer:
 async def run_node(context: NodeContext) -> None:
     home_worker = assign_areas(context.system.partition, len(context.config.get_nodes("worker"))).tolist()
     blob_store = BlobStore(ShardClient(context))
-    witness = VersionWitness()
+    witness = get_witness(context.metadata)
+    witness.restored_version = read_restored_version(context.data_directory)
     sequencer = Sequencer(context, blob_store, home_worker, random.Random(), witness)
     await asyncio.gather(
         sequencer.run(),
-        witness.consult_log(context),
         store_initial_model(context, sequencer.changes, sequencer.get_led_manifest),
         AnswerStore(context.metadata, blob_store).run_sweeps(),
     )

@@ -8,63 +8,190 @@ import asyncio
 import contextlib
 import math
 import time
-from collections import Counter
+from collections import defaultdict
+from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
-from gridtwin.errors import UnavailableError
+from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.log.membership import fetch_changed_memberships
 from gridtwin.log.status import GetLogStatus, LogNodeStatus
-from gridtwin.runtime.config import NodeConfig
-from gridtwin.runtime.context import NodeContext
+from gridtwin.metadata.store import MetadataStore
+from gridtwin.protocol.rpc import RpcPool
+from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.files import read_checked_json
+from gridtwin.versions.manifest import HEAD_KEY, Head, decode_record
 
 REQUEST_TIMEOUT_S = 2.0
+PEER_TIMEOUT_S = 1.0
 POLL_INTERVAL_S = 0.05
-ABSENT_SHARD_TIMEOUT_S = 5.0
-"""After one shard has answered, the others are awaited for this long. A version needs only one shard."""
+REFRESH_INTERVAL_S = 1.0
+"""A witness that has had no news for this long asks the sequencers and API nodes before it is relied on."""
+REFRESH_TIMEOUT_S = 0.25
+WITNESS_ROLES = ("sequencer", "api")
+"""These roles follow every version, and answer GetKnownVersion."""
 RESTORED_VERSION_NAME = "restored-version.json"
-"""In the directory of a sequencer that was restored from a backup."""
+"""In the directory of a node that was restored from a backup."""
+RESTORE_HINT = "run `gridtwin metadata restore`"
+
+
+class GetKnownVersion(msgspec.Struct):
+    """Answered with a KnownVersion by a witness that is informed."""
+
+
+class KnownVersion(msgspec.Struct):
+    version: int
+    possible_version: int
+    history_id: str | None
+
+
+class WitnessSources(NamedTuple):
+    config: ClusterConfig
+    peers: RpcPool
+    metadata: MetadataStore
+    """It supplies only the addresses of replicas that `config` lacks."""
+
+
+def read_restored_version(data_directory: Path) -> int:
+    with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+        return read_checked_json(data_directory / RESTORED_VERSION_NAME, int)
+    return 0
 
 
 class VersionWitness:
-    def __init__(self, is_informed: bool = False) -> None:
+    def __init__(self, sources: WitnessSources | None = None) -> None:
+        """Without `sources`, the witness knows only the versions that it is given."""
         self.version = 0
         """It has been committed, so an intact head has at least this version."""
-        self.is_informed = is_informed
+        self.possible_version = 0
+        """Clients may have seen it before a cold start, since a manifest reaches the log only after its commit."""
+        self.history_id: str | None = None
+        """The one to which `version` belongs."""
+        self.is_informed = sources is None
         """Whether `version` covers the time before this process started."""
         self.restored_version = 0
         """The newest version of the backup that this node was restored from. Clients may have seen any later one."""
+        self._sources = sources
+        self._awaited_shards = set(range(sources.config.total_shard_count if sources else 0))
+        self._refreshed_at_s = -math.inf
+        self._consultation: asyncio.Task[None] | None = None
+        self._refresh: asyncio.Task[dict[str, KnownVersion]] | None = None
 
     def record_version(self, version: int) -> None:
         """`version` is from a leading sequencer, whose own witness was informed."""
-        self.version, self.is_informed = max(self.version, version), True
+        self.version, self.is_informed, self._refreshed_at_s = max(self.version, version), True, time.monotonic()
 
-    async def consult_log(self, context: NodeContext) -> None:
-        """Return once the witness is informed. Any two replicas of a shard have all of its manifests together."""
-        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
-            self.restored_version = read_checked_json(context.data_directory / RESTORED_VERSION_NAME, int)
-        reply_counts: Counter[int] = Counter()
-        requests = [
-            asyncio.create_task(self._ask_node(context, node, reply_counts)) for node in context.config.get_nodes("log")
-        ]
-        deadline_s = math.inf
-        try:
+    def record_head(self, head: Head) -> None:
+        if head.manifest is not None:
+            self.version = max(self.version, head.manifest.version)
+            self.history_id = self.history_id or head.manifest.history_id
+
+    def handle_request(self, _: GetKnownVersion) -> KnownVersion:
+        if not self.is_informed:
+            raise UnavailableError("the witness is not informed")
+        return KnownVersion(self.version, self.possible_version, self.history_id)
+
+    async def require_current_head(self, metadata: MetadataStore) -> Head:
+        """Return the head by a linearizable read, or raise UnavailableError unless it is proven to be current."""
+        await self.require_informed()
+        known_version = self.version
+        stored = await metadata.get(HEAD_KEY)
+        head = Head(0, None) if stored is None else decode_record(stored.value, Head)
+        if head.get_newest_version() < known_version:
+            if head.manifest is None:
+                raise UnavailableError(f"the metadata store is empty, after {known_version=}; {RESTORE_HINT}", 1.0)
+            if self.history_id not in (None, head.manifest.history_id):
+                raise UnavailableError("the cluster's data was erased while this node was running; restart it", 5.0)
+            raise UnavailableError(
+                f"the metadata store has gone back to version={head.manifest.version}, after {known_version=}; "
+                f"{RESTORE_HINT}",
+                1.0,
+            )
+        self.record_head(head)
+        return head
+
+    async def require_informed(self, timeout_s: float = REQUEST_TIMEOUT_S + PEER_TIMEOUT_S) -> None:
+        """Bring `version` up to date, or raise UnavailableError."""
+        if not self.is_informed:
+            self.start_consultation(prefers_peers=True)
+            deadline_s = time.monotonic() + timeout_s
             while not self.is_informed:
-                await asyncio.sleep(POLL_INTERVAL_S)
-                if shard_count := sum(count >= 2 for count in reply_counts.values()):
-                    deadline_s = min(deadline_s, time.monotonic() + ABSENT_SHARD_TIMEOUT_S)
-                self.is_informed |= shard_count == context.config.total_shard_count or time.monotonic() > deadline_s
-        finally:
-            for request in requests:
-                request.cancel()
+                if time.monotonic() >= deadline_s:
+                    raise UnavailableError(
+                        f"the metadata store cannot be verified until shards {sorted(self._awaited_shards)} report "
+                        "their newest version; start all of their log nodes, with an empty directory if a disk is lost"
+                    )
+                await asyncio.sleep(POLL_INTERVAL_S / 5)
+        elif self._sources is not None and time.monotonic() - self._refreshed_at_s > REFRESH_INTERVAL_S:
+            if self._refresh is None or self._refresh.done():
+                self._refresh = asyncio.create_task(self._ask_peers(self._sources, REFRESH_TIMEOUT_S))
+            await asyncio.shield(self._refresh)
 
-    async def _ask_node(self, context: NodeContext, node: NodeConfig, reply_counts: Counter[int]) -> None:
-        client, delay_s = context.peers.get(node.rpc_address), POLL_INTERVAL_S
-        while True:
+    def start_consultation(self, prefers_peers: bool = False) -> None:
+        """With `prefers_peers` the log is asked only if no other witness is informed, which saves connections."""
+        if self._consultation is None:
+            self._consultation = asyncio.create_task(self._consult_cluster(prefers_peers))
+
+    async def _consult_cluster(self, prefers_peers: bool) -> None:
+        """Return once the witness is informed: by another one that is, or else by every shard."""
+        sources, delay_s = self._sources, POLL_INTERVAL_S
+        while sources is not None and not self.is_informed:
+            replies = await self._ask_peers(sources, PEER_TIMEOUT_S)
+            if not (replies and prefers_peers) and not self.is_informed:
+                await self._ask_log(sources, REFRESH_TIMEOUT_S if replies else REQUEST_TIMEOUT_S)
+            if self.is_informed:
+                return
+            if replies or not self._awaited_shards:
+                has_sequencer = any(node.name in replies for node in sources.config.get_nodes("sequencer"))
+                has_every_api_node = all(node.name in replies for node in sources.config.get_nodes("api"))
+                is_exact = bool(replies) and (has_sequencer or has_every_api_node)
+                if not is_exact or max(reply.version for reply in replies.values()) < self.version:
+                    self.possible_version = max(self.possible_version, self.version + 1)
+                self.record_version(self.version)
+                return
+            await asyncio.sleep(delay_s := min(1.5 * delay_s, 10 * POLL_INTERVAL_S))
+
+    async def _ask_peers(self, sources: WitnessSources, timeout_s: float) -> dict[str, KnownVersion]:
+        """Return the replies of the informed witnesses by node name."""
+        replies: dict[str, KnownVersion] = {}
+
+        async def ask_peer(node: NodeConfig) -> None:
+            with contextlib.suppress(GridtwinError):
+                client = sources.peers.get(node.rpc_address)
+                reply = await client.call(GetKnownVersion(), KnownVersion, timeout_s)
+                self.history_id = self.history_id or reply.history_id
+                if reply.history_id not in (None, self.history_id):
+                    return  # One of the two has been running since before the cluster was erased.
+                replies[node.name] = reply
+                self.version = max(self.version, reply.version)
+                if not self.is_informed:
+                    self.possible_version = max(self.possible_version, reply.possible_version)
+
+        await asyncio.gather(*(ask_peer(node) for node in sources.config.nodes if node.role in WITNESS_ROLES))
+        self._refreshed_at_s = time.monotonic()
+        return replies
+
+    async def _ask_log(self, sources: WitnessSources, timeout_s: float) -> None:
+        """A shard's manifests are all on its members together, and on any two of them that are in good standing."""
+        nodes = {node.name: node for node in sources.config.get_nodes("log")}
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            memberships = await asyncio.wait_for(fetch_changed_memberships(sources.metadata), REFRESH_TIMEOUT_S)
+            nodes = {node.name: node for membership in memberships for node in membership.members} | nodes
+        replies: defaultdict[int, dict[str, LogNodeStatus]] = defaultdict(dict)
+
+        async def ask_node(node: NodeConfig) -> None:
             with contextlib.suppress(UnavailableError):
-                status = await client.call(GetLogStatus(needs_version=True), LogNodeStatus, REQUEST_TIMEOUT_S)
+                client = sources.peers.get(node.rpc_address)
+                status = await client.call(GetLogStatus(needs_version=True), LogNodeStatus, timeout_s)
                 if status.shard is not None:
                     self.version = max(self.version, status.version or 0)
-                    reply_counts[status.shard] += 1
-                    return
-            await asyncio.sleep(delay_s := min(1.5 * delay_s, 10 * POLL_INTERVAL_S))
+                    (statuses := replies[status.shard])[node.name] = status
+                    newest = max(statuses.values(), key=lambda item: item.epoch)
+                    standing_count = sum(item.state in ("serving", "catching_up") for item in statuses.values())
+                    if standing_count >= 2 or all(peer.name in statuses for peer in newest.peers):
+                        self._awaited_shards.discard(status.shard)
+
+        await asyncio.gather(
+            *(ask_node(node) for node in nodes.values() if node.shard in (None, *self._awaited_shards))
+        )
