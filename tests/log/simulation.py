@@ -78,8 +78,6 @@ class Node:
     disk: Disk
     process: Process | None = None
     disk_images: list = field(default_factory=list)
-    lost_keys: set = field(default_factory=set)
-    """What the disk has lost since the node last regained its standing from all peers."""
     paused_until_s: float = 0.0
     disk_stalled_until_s: float = 0.0
     fails_next_write: bool = False
@@ -103,8 +101,6 @@ class Simulation:
         self.published = set()
         self.head_counts = {}
         """The cut of the newest version."""
-        self.excused = set()
-        """Lost before any version named them, and the other holder was out of contact or removed."""
         self.event_counts = Counter()
         self._events = []
         self._event_number = 0
@@ -149,10 +145,7 @@ class Simulation:
 
     def replace_disk(self, name, disk=None):
         self.crash(name)
-        node = self.nodes[name]
-        disk = disk or Disk(Identity(name))
-        node.lost_keys |= node.disk.list_keys() - disk.list_keys()
-        node.disk = disk
+        self.nodes[name].disk = disk or Disk(Identity(name))
 
     def isolate(self, name):
         self.blocked_links |= {link for other in self.nodes for link in ((name, other), (other, name))}
@@ -287,7 +280,6 @@ class Simulation:
         core.is_epoch_confirmed = True
         if core.is_in_standing:
             disk.identity = replace(disk.identity, is_in_standing=True)
-        core.is_disk_confirmed = disk.identity.is_in_standing
         if not core.has_published_entries or core.has_silent_peer(self.now_s):
             core.require_entries(self.head_counts)
             core.has_published_entries = True
@@ -374,14 +366,6 @@ class Simulation:
                 self.published.update(self._check_two_disks(*action))
             else:
                 self.schedule(0.05, self._apply_notice, node, process, action.membership)
-        if core.is_in_standing and node.lost_keys:
-            is_holder_absent = (
-                core.has_silent_peer(self.now_s) if core.is_disk_confirmed else core.get_suspects(self.now_s)
-            )
-            if core.membership.is_replacing_member or is_holder_absent:
-                self.excused |= {key for key in node.lost_keys if key[1] >= self.head_counts.get(key[0], 0)}
-                self.event_counts["unnoticed_loss"] += 1
-            node.lost_keys = set()
         self._check_completeness(node, core.live_completeness, [StreamKind.LIVE])
         self._check_completeness(node, core.history_completeness, list(StreamKind))
 
@@ -410,7 +394,7 @@ class Simulation:
         for key, time_s in reversed(self.acknowledged.items()):
             if time_s < previous_s:
                 break
-            if time_s < tracker.complete_s and get_stream_kind(key[0]) in kinds and key not in self.excused:
+            if time_s < tracker.complete_s and get_stream_kind(key[0]) in kinds:
                 assert self.is_visible(node.name, key), f"{node.name} claims to be complete but lacks entry {key}"
 
 

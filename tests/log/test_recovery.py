@@ -43,14 +43,15 @@ def find_segment_file(cluster, name, pattern):
     return max(cluster.get_shard_directory(name).glob(pattern), key=lambda path: path.stat().st_size)
 
 
-async def test_two_replicas_recover_from_a_total_outage_with_torn_tails(cluster):
+async def test_replicas_recover_from_a_total_outage_with_torn_tails(cluster):
     await cluster.stop("b0")
     await append_payloads(cluster)
     await cluster.stop("a0", "c0")
     path = find_segment_file(cluster, "a0", "open/*")
     with path.open("ab") as file:
         file.write(path.read_bytes()[: BLOCK_BYTES // 2])
-    await cluster.start("a0", "b0")
+    cluster.wipe("c0")
+    await cluster.start(*NAMES)
     assert set(await cluster.read_payloads("b0")) == PAYLOADS
 
 

@@ -15,6 +15,7 @@ from gridtwin.log.entries import Entry
 from gridtwin.log.membership import fetch_membership
 from gridtwin.log.recovery import open_store
 from gridtwin.log.segment import BLOCK_BYTES, EntryLocation, Segment
+from gridtwin.metadata.memory import MemoryStore
 from tests.log.harness import LogCluster, flip_byte, retry_call, wait_until
 from tests.log.test_recovery import (
     NAMES,
@@ -51,23 +52,47 @@ async def leave_the_only_copy_on_b0(cluster, is_published):
     await cluster.start("a0", "c0", "s0")
 
 
-async def test_survivors_that_lack_the_published_cut_refuse_reads_and_keep_the_absent_member(cluster):
-    await leave_the_only_copy_on_b0(cluster, is_published=True)
+@pytest.mark.parametrize("is_published", [False, True])
+async def test_survivors_that_may_lack_entries_refuse_reads_and_keep_the_absent_member(cluster, is_published):
+    await leave_the_only_copy_on_b0(cluster, is_published)
     await cluster.append("c0", b"stored meanwhile")
-    await wait_until(lambda: all(cluster[name].core.is_in_standing for name in ("a0", "c0")))
+    await wait_until(lambda: all(cluster[name].core.has_published_entries for name in ("a0", "c0")))
     for name in ("a0", "c0"):
         with pytest.raises(UnavailableError):
             await cluster[name].wait_until_complete(REPLACE_AFTER_S)
-        assert cluster.services[name].get_status().state == "incomplete"
+        status = cluster.services[name].get_status()
+        assert status.state == ("incomplete" if is_published else "recovering")
+        assert "without b0; start it" in status.describe_problem()
     assert (await fetch_membership(cluster.metadata, cluster.config, 0))[0].epoch == 0
     await cluster.start("b0")
     for name in ("a0", "c0"):
         assert set(await cluster.read_payloads(name)) == PAYLOADS | {b"stored meanwhile"}
 
 
+async def test_an_empty_disk_is_not_trusted_although_the_metadata_store_is_empty_too(cluster):
+    await cluster.stop("c0")
+    await append_payloads(cluster)
+    await cluster.stop("a0", "b0")
+    cluster.wipe("a0")
+    cluster.metadata = MemoryStore()
+    await cluster.start("a0", "c0")
+    for name in ("a0", "c0"):
+        with pytest.raises(UnavailableError):
+            await cluster[name].wait_until_complete(REPLACE_AFTER_S)
+    await cluster.start("b0")
+    assert set(await cluster.read_payloads("a0")) == PAYLOADS
+
+
 async def test_the_entries_of_a_member_that_returns_after_its_replacement_are_merged(cluster):
     await leave_the_only_copy_on_b0(cluster, is_published=False)
+    # An empty node stands in for b0, until it is replaced and the real disk is found.
+    disk = (cluster.directory / "b0").rename(cluster.directory / "b0-disk")
+    await cluster.start("b0")
+    await cluster.wait_until_serving(*NAMES)
+    await cluster.stop("b0")
     await wait_until(lambda: has_members(cluster, "s0", {"a0", "c0", "s0"}))
+    cluster.wipe("b0")
+    disk.rename(cluster.directory / "b0")
     await cluster.start("b0")
     await wait_until(lambda: {entry.payload for entry in cluster.delivered["s0"]} == PAYLOADS)
     await cluster.stop("b0", "a0")
@@ -111,13 +136,16 @@ async def test_a_truncation_below_the_recorded_committed_count_costs_the_standin
         await cluster["a0"].wait_until_complete(2.0)
 
 
-async def test_survivors_that_hold_the_published_cut_resume_although_one_has_lost_its_disk(cluster):
+async def test_a_shard_resumes_once_an_empty_node_stands_in_for_the_member_that_never_returns(cluster):
     await append_payloads(cluster)
     await cluster.publish_cut(await cluster["c0"].wait_until_complete(60))
     await cluster.stop(*NAMES)
     cluster.wipe("a0")
-    await cluster.start("a0", "c0", "s0")
+    cluster.wipe("b0")
+    await cluster.start(*NAMES, "s0")
     assert set(await asyncio.wait_for(cluster.read_payloads("a0"), 60)) == PAYLOADS
+    await cluster.wait_until_serving(*NAMES)
+    await cluster.stop("b0")
     await wait_until(lambda: has_members(cluster, "s0", {"a0", "c0", "s0"}))
 
 

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from gridtwin.log.core import ReplicationCore
-from tests.log.simulation import DISK_FAULTS, Simulation, copy_disk, run_schedule
+from tests.log.simulation import DISK_FAULTS, LIMITS, Simulation, copy_disk, run_schedule
 
 SCHEDULES_PER_CASE = 500
 
@@ -20,7 +20,7 @@ def test_random_schedules_keep_every_invariant_and_converge(first_seed):
     assert acknowledged_count > 5 * SCHEDULES_PER_CASE
     for event in ("fetch", "epoch", "power_loss", "write_failure", "drain", *DISK_FAULTS):
         assert event_counts[event] > 20
-    for event in ("unnoticed_loss", "donation", "salvage"):
+    for event in ("donation", "salvage"):
         assert event_counts[event] > 0
 
 
@@ -52,14 +52,15 @@ class ReusesIndexesAfterWriteFailure(ReplicationCore):
         self._own_streams = own_streams
 
 
-class IgnoresTheNewestVersion(ReplicationCore):
-    def require_entries(self, counts):
-        pass
+class TrustsItsDiskWhileAPeerIsSilent(ReplicationCore):
+    def handle_tick(self, now_s):
+        self.is_in_standing |= self.has_published_entries and self.has_silent_peer(now_s)
+        super().handle_tick(now_s)
 
 
 class TrustsItsDiskWhileAllPeersAnswer(ReplicationCore):
     def handle_tick(self, now_s):
-        self.is_in_standing |= self.is_disk_confirmed and self.has_published_entries
+        self.is_in_standing |= self.has_published_entries and not self.has_silent_peer(now_s)
         super().handle_tick(now_s)
 
 
@@ -70,7 +71,7 @@ class TrustsItsDiskWhileAllPeersAnswer(ReplicationCore):
         TrustsAnyDisk,
         SkipsRedundancyCheck,
         ReusesIndexesAfterWriteFailure,
-        IgnoresTheNewestVersion,
+        TrustsItsDiskWhileAPeerIsSilent,
         TrustsItsDiskWhileAllPeersAnswer,
     ],
 )
@@ -109,8 +110,8 @@ def test_survivors_keep_the_union_of_their_entries(simulation):
     simulation.advance_until(lambda: all(simulation.is_visible(name, key) for name in "BC" for key in keys))
 
 
-def test_a_replaced_member_returns_the_entries_that_its_peer_lost_unnoticed():
-    """Refutes "a removed member has nothing that the survivors lack"."""
+def test_a_member_is_not_replaced_while_it_may_have_entries_that_its_peer_lost_unnoticed():
+    """Refutes "an absent member has nothing that the survivors lack"."""
     simulation = Simulation(seed=1, spare_count=1)
     simulation.advance_until(lambda: len(simulation.records) == 4 and simulation.is_converged())
     simulation.is_metadata_available = False
@@ -122,13 +123,14 @@ def test_a_replaced_member_returns_the_entries_that_its_peer_lost_unnoticed():
     simulation.is_metadata_available = True
     for name in "AC":
         simulation.start(name)
-    simulation.advance_until(lambda: "D" in simulation.membership.names)
+    simulation.advance(5 * LIMITS.replacement_timeout_s)
+    assert simulation.membership.epoch == 0
     simulation.start("B")
     simulation.advance_until(lambda: all(simulation.is_visible(name, key) for name in "AC" for key in keys), 20)
 
 
-def test_two_restarted_replicas_recover_without_the_third(simulation):
-    """Refutes "a restarted replica needs a peer in good standing"."""
+def test_two_restarted_replicas_store_entries_but_are_complete_only_once_the_third_answers(simulation):
+    """Refutes "a restarted replica needs a peer in good standing", and "two restarted replicas hold everything"."""
     keys = append_entries(simulation, "C", 5)
     for name in "ABC":
         simulation.crash(name)
@@ -136,6 +138,9 @@ def test_two_restarted_replicas_recover_without_the_third(simulation):
     for name in "AB":
         simulation.start(name)
     keys += append_entries(simulation, "A", 1)
+    simulation.advance(5 * LIMITS.replacement_timeout_s)
+    assert all(simulation.get_core(name).live_completeness.complete_s < restart_s for name in "AB")
+    simulation.start("C")
     simulation.advance_until(lambda: simulation.get_core("B").live_completeness.complete_s > restart_s)
     assert all(simulation.is_visible("B", key) for key in keys[:-1])
 

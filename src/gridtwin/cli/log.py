@@ -53,8 +53,8 @@ def show_status(
             table.add_row(*_format_row(name, status))
         Console(width=250, markup=False).print(table)
         for name, status in statuses.items():
-            if status.archive_problem:
-                typer.echo(f"{name}: {status.archive_problem}")
+            if status.shard is not None and (problem := status.describe_problem()):
+                typer.echo(f"{name}: {problem}")
     if any(status.needs_attention for status in statuses.values()):
         raise typer.Exit(1)
 

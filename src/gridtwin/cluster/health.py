@@ -9,10 +9,11 @@ import msgspec
 from gridtwin.errors import UnavailableError
 from gridtwin.log.blobs import GetBlob
 from gridtwin.log.membership import fetch_membership
+from gridtwin.log.status import LogNodeStatus
 from gridtwin.metadata.store import MetadataStore
 from gridtwin.protocol.rpc import RpcPool, call_hedged
 from gridtwin.protocol.subscription import STALE_AFTER_S
-from gridtwin.runtime.config import REPLICA_COUNT, ClusterConfig
+from gridtwin.runtime.config import ClusterConfig
 from gridtwin.runtime.status import NodeStatus
 from gridtwin.versions.checked_store import require_current_store
 from gridtwin.versions.manifest import HEAD_KEY, Head, Manifest, Part, PartRef, decode_record
@@ -37,14 +38,21 @@ def is_serving(status: NodeStatus) -> bool:
 
 def is_healthy(status: NodeStatus) -> bool:
     """Return whether the node is serving, and has no alarm, damaged segment or missing peer."""
-    if status.process is None or not is_serving(status):
-        return False
-    log = status.process.details.get("log", {})
-    if log.get("state") == "serving":
-        is_intact = log["disk_state"] == "normal" and not log["damaged_segment_count"]
-        is_intact &= not log.get("archive_problem")
-        return is_intact and (len(log["peers"]) == REPLICA_COUNT - 1 or not log["epoch"])
-    return not status.process.details.get("etcd", {}).get("alarms")
+    return describe_problem(status) is None
+
+
+def describe_problem(status: NodeStatus) -> str | None:
+    """Return why the node is not healthy, or None if it is."""
+    if status.process is None:
+        return "it is unreachable; start it, or read the end of its log"
+    details = status.process.details
+    if "log" in details and (problem := msgspec.convert(details["log"], LogNodeStatus).describe_problem()):
+        return problem
+    if alarms := details.get("etcd", {}).get("alarms"):
+        return f"etcd has {alarms=}"
+    if not status.process.is_ready:
+        return "its server is in no quorum; start or restart the members" if status.role == "etcd" else "it is starting"
+    return None
 
 
 async def check_publication(metadata: MetadataStore, config: ClusterConfig, peers: RpcPool) -> PublicationStatus:

@@ -22,7 +22,7 @@ from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.credentials import PUBLIC_ROLES, CredentialRecord, CredentialRegistry, GetCredentialRecords
 from gridtwin.runtime.files import write_file_atomically
 from gridtwin.versions.answers import BUCKET_PREFIX, count_bucket_entries
-from gridtwin.versions.checked_store import get_unchecked_store
+from gridtwin.versions.checked_store import get_unchecked_store, require_current_store
 from gridtwin.versions.manifest import HEAD_KEY, Head, Manifest, decode_record, encode_record
 
 SNAPSHOT_MAGIC = b"gridtwin metadata snapshot 1\n"
@@ -36,6 +36,7 @@ class Snapshot(msgspec.Struct):
 
 
 async def save_snapshot(store: MetadataStore, registry: CredentialRegistry, path: Path) -> None:
+    await require_current_store(store)
     if await store.get(HEAD_KEY) is None:
         raise UnavailableError(f"the metadata store is empty, so {path} is left as it is")
     await registry.refresh_if_changed(store)

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import Any
 
-from gridtwin.cluster.health import PublicationStatus, is_healthy
+from gridtwin.cluster.health import PublicationStatus, describe_problem, is_healthy
 from gridtwin.runtime.status import NodeStatus
 
 HEADINGS = ("NODE", "HOST", "STATE", "UPTIME S", "MEAN CORES", "MEMORY MIB", "CLOCK ERROR MS", "DETAILS")
@@ -13,6 +13,7 @@ def format_statuses(statuses: Sequence[NodeStatus], publication: PublicationStat
     rows = [HEADINGS, *(_format_row(status) for status in statuses)]
     widths = [max(len(row[column]) for row in rows) for column in range(len(HEADINGS))]
     lines = ["  ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)).rstrip() for row in rows]
+    lines += [f"{status.name}: {problem}" for status in statuses if (problem := describe_problem(status))]
     lines.append(f"{sum(map(is_healthy, statuses))} of {len(statuses)} nodes are healthy")
     if publication.problem is None:
         lines.append(f"Current, complete versions are being published; the newest is {publication.version}")

@@ -12,7 +12,6 @@ from gridtwin.log.membership import (
     NodeRecord,
     fetch_changed_memberships,
     fetch_membership,
-    fetch_node_record,
     fetch_node_records,
     get_initial_membership,
     update_node_record,
@@ -73,12 +72,14 @@ async def compact_log(nodes: Iterable[NodeConfig], peers: RpcPool, timeout_s: fl
 
 async def wait_until_replaced(metadata: MetadataStore, config: ClusterConfig, peers: RpcPool, name: str) -> None:
     """Return when node `name` is in no shard, and its former shard has three members that hold all of its history."""
-    record = await fetch_node_record(metadata, name)
+    record = next((item for item in await fetch_node_records(metadata) if item.node.name == name), None)
     while record is not None and record.shard is not None:
         membership, _ = await fetch_membership(metadata, config, record.shard)
         if name not in membership.names and len(membership.members) == REPLICA_COUNT:
             statuses = await asyncio.gather(*(fetch_log_status(member, peers) for member in membership.members))
-            if all(status.state == "serving" and status.epoch == membership.epoch for status in statuses):
+            if {(item.state, item.shard, item.epoch) for item in statuses} == {
+                ("serving", record.shard, membership.epoch)
+            }:
                 return
         await asyncio.sleep(POLL_INTERVAL_S)
 

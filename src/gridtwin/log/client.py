@@ -8,6 +8,7 @@ from collections.abc import Collection
 from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.membership import fetch_changed_memberships, get_initial_membership
@@ -89,8 +90,8 @@ class ShardClient:
         deadline_s: float,
         channel: str,
     ) -> asyncio.Future[Response]:
-        """Send `request` to one replica; `deadline_s` is on the monotonic clock."""
-        client = self._context.peers.get(member.rpc_address, channel)
+        """Send `request` to one of the result of `get_members`; `deadline_s` is on the monotonic clock."""
+        client = self._context.peers.get(member.rpc_address, channel, member.shard)
         return client.send_request(request, response_type, max(0.0, deadline_s - time.monotonic()))
 
     def order_members(self, shard: int, channel: str) -> list[NodeConfig]:
@@ -99,7 +100,7 @@ class ShardClient:
         if time.monotonic() >= self._ping_due_s.get((shard, channel), 0.0):
             self._ping_due_s[shard, channel] = time.monotonic() + STANDBY_INTERVAL_S
             for member in members:
-                self._context.peers.get(member.rpc_address, channel).notify(LogPing())
+                self._context.peers.get(member.rpc_address, channel, shard).notify(LogPing())
         names = [member.name for member in members]
         preferred_name = self._preferred_names.get((shard, channel))
         first = names.index(preferred_name) if preferred_name in names else (self._node_index + shard) % len(members)
@@ -119,4 +120,6 @@ class ShardClient:
             for membership in await fetch_changed_memberships(self._context.metadata):
                 shard = membership.shard
                 if shard < self.total_shard_count and membership.epoch > self._memberships[shard].epoch:
-                    self._memberships[shard] = membership
+                    # The configuration gives a former spare no shard.
+                    members = tuple(replace(member, shard=shard) for member in membership.members)
+                    self._memberships[shard] = replace(membership, members=members)

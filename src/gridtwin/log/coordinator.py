@@ -32,6 +32,7 @@ from gridtwin.log.replica import Replica
 from gridtwin.log.status import GetLogStatus, LogNodeStatus
 from gridtwin.metadata.polling import get_poll_factor
 from gridtwin.runtime.config import NodeConfig
+from gridtwin.versions.checked_store import is_store_known_outdated
 
 if TYPE_CHECKING:
     from gridtwin.runtime.context import NodeContext
@@ -74,7 +75,8 @@ class Coordinator:
             try:
                 await self._register_disk()
                 for candidate in await fetch_changed_memberships(self._context.metadata):
-                    if self._name in candidate.names and (membership is None or candidate.epoch > membership.epoch):
+                    is_newer = membership is None or candidate.epoch > membership.epoch
+                    if self._name in candidate.names and is_newer and self._get_shard() in (None, candidate.shard):
                         await asyncio.to_thread(self._identity.update, membership=candidate)
                         return candidate
             except (OSError, UnavailableError) as error:
@@ -94,6 +96,11 @@ class Coordinator:
             poll_task.cancel()
             notice_task.cancel()
 
+    def _get_shard(self) -> int | None:
+        """Return the only shard that this node may serve, or None if it has never served one."""
+        membership = self._identity.value.membership
+        return self._context.node.shard if membership is None else membership.shard
+
     def _is_member(self) -> bool:
         membership = self._identity.value.membership
         return membership is None or self._name in membership.names
@@ -110,7 +117,7 @@ class Coordinator:
         while self._is_member():
             try:
                 await self._synchronize(replica)
-                is_urgent = core.is_draining or core.membership.is_replacing_member
+                is_urgent = core.is_draining or core.membership.is_replacing_member or not core.is_epoch_confirmed
             except (OSError, UnavailableError) as error:
                 logger.debug("log_coordination_failed", error=str(error))
                 is_urgent = not core.is_in_standing
@@ -123,7 +130,10 @@ class Coordinator:
         await self._adopt_membership(replica, membership)
         if not self._is_member():
             return
-        core.is_epoch_confirmed = True
+        if not core.is_epoch_confirmed and core.has_silent_peer(time.monotonic()):
+            # An old store may name members that have been removed.
+            is_outdated = await is_store_known_outdated(context.metadata)
+            core.is_epoch_confirmed |= not is_outdated
         record = await self._register_disk()
         if core.is_in_standing and not self._identity.value.is_in_standing:
             await asyncio.to_thread(self._identity.update, is_in_standing=True)
@@ -131,7 +141,6 @@ class Coordinator:
             await asyncio.to_thread(self._identity.update, common_record_version=record_version)
             replica.stored_record_version = record_version
         # A disk can lose its newest entries without a trace. While all members are in contact, they show each other.
-        core.is_disk_confirmed = self._identity.value.is_in_standing
         if not core.has_published_entries or core.has_silent_peer(time.monotonic()):
             published = await fetch_published_entries(context.metadata, replica.shard, context.config.shard_count)
             if not replica.require_entries(published):
@@ -152,16 +161,17 @@ class Coordinator:
         """Return the node's record, after replacing its disk token if that is due."""
         metadata, node = self._context.metadata, self._context.node
         record = await fetch_node_record(metadata, self._name)
-        if record is not None and time.monotonic() - self._registered_s < TOKEN_INTERVAL_S:
+        # After a loss or a rollback of the metadata store, only the node knows which shard a former spare has served.
+        shard = self._get_shard()
+        is_recent = time.monotonic() - self._registered_s < TOKEN_INTERVAL_S
+        if record is not None and shard in (None, record.shard) and is_recent:
             return record
         token = secrets.randbits(53)
         await asyncio.to_thread(self._identity.propose_token, record, token)
-        # After the loss of the metadata store, only the node knows which shard a former spare has served.
-        membership = self._identity.value.membership
-        shard = node.shard if membership is None else membership.shard
 
         def replace_token(current: NodeRecord | None) -> NodeRecord:
-            return msgspec.structs.replace(current or NodeRecord(node, token, shard), node=node, disk_token=token)
+            current = current or NodeRecord(node, token, shard)
+            return NodeRecord(node, token, current.shard if shard is None else shard, current.is_drain_requested)
 
         record = await update_node_record(metadata, self._name, replace_token)
         assert record is not None
@@ -180,22 +190,26 @@ class Coordinator:
             if await self._claim_spare(membership, name) and find_removable_member(core, time.monotonic()) == name:
                 changed = membership.remove_member(name)
         elif can_add_member(core, time.monotonic()) and (spare := await self._claim_spare(membership, None)):
-            changed = membership.add_member(spare)
+            changed = membership.add_member(*spare)
         if changed is not None and await store_membership(metadata, changed, revision):
             await self._adopt_membership(replica, changed)
 
-    async def _claim_spare(self, membership: Membership, replaced_name: str | None) -> NodeConfig | None:
-        """Return a running spare that is reserved for this shard, or None if there is none."""
+    async def _claim_spare(
+        self, membership: Membership, replaced_name: str | None
+    ) -> tuple[NodeConfig, int | None] | None:
+        """Return a running spare that is reserved for this shard and its instance ID, or None if there is none."""
         metadata = self._context.metadata
         for record in rank_spares(await fetch_node_records(metadata), membership, replaced_name):
             try:
-                await self._context.peers.get(record.node.rpc_address).call(
+                status = await self._context.peers.get(record.node.rpc_address).call(
                     GetLogStatus(), LogNodeStatus, SPARE_TIMEOUT_S
                 )
             except UnavailableError:
                 continue
+            if status.state != "spare" or status.former_shard not in (None, membership.shard):
+                continue
             if record.shard is not None or await update_node_record(metadata, record.node.name, _claim(membership)):
-                return record.node
+                return record.node, status.spare_instance_id
         return None
 
 

@@ -6,8 +6,8 @@ Rules (docs/log.md gives the reasons):
 2. An entry is committed once two members have reported it synced, and visible where it is committed and synced.
 3. A peer's reports count only while it is a member and until another incarnation of it is accepted.
 4. A replica is in good standing if every acknowledged entry that it lacks is on both other members. It is so once every
-   member has found its own entries on two members after seeing it restart. Only while a member is out of contact does
-   it rely on the entries that the newest version names instead; after known damage, only once that member is suspect.
+   member has found its own entries on two members after seeing it restart. Nothing weaker suffices, because a disk can
+   lose its newest entries without a trace.
 5. A replica stores nothing until it has confirmed its epoch, with the metadata store or with every peer.
 
 The caller passes monotonic times, calls `handle_tick` after the delay that it last returned, and executes
@@ -65,8 +65,6 @@ class ReplicationCore:
         self.live_completeness = CompletenessTracker([StreamKind.LIVE])
         self.history_completeness = CompletenessTracker(list(StreamKind))
         self.is_in_standing = False
-        self.is_disk_confirmed = False
-        """The caller sets this if the metadata store has the disk's token and the disk shows no damage."""
         self.has_published_entries = False
         """The caller sets this once it has passed all that the newest version names to `require_entries`."""
         self.salvageable_indexes: dict[int, Collection[int]] = {}
@@ -77,7 +75,6 @@ class ReplicationCore:
         """The caller sets this too, after it has read the membership from the metadata store and applied it."""
         self.is_draining = False
         self.disk_state = DiskState.NORMAL
-        self._has_required_entries = False
         self._random = random_source
         self._incarnation = random_source.randrange(1, 2**63)
         self._sequence = 0
@@ -136,7 +133,6 @@ class ReplicationCore:
 
     def require_entries(self, counts: Mapping[int, int]) -> None:
         """Note that the entries below `counts` are committed. The replica is not complete until it shows them."""
-        self._has_required_entries |= bool(counts)
         for stream_id, count in counts.items():
             self._update_stream(self._get_stream(stream_id), count)
 
@@ -469,9 +465,6 @@ class ReplicationCore:
     def _update_standing(self, now_s: float) -> None:
         statuses = self.get_current_statuses(now_s)
         if len(statuses) < len(self.peers):
-            is_given_up = self._has_required_entries and bool(self.get_suspects(now_s))
-            is_trusted = self.is_disk_confirmed and self.has_silent_peer(now_s)
-            self.is_in_standing |= self.has_published_entries and (is_trusted or is_given_up)
             return
         self.is_epoch_confirmed = True
         if self.membership.is_replacing_member and not self.has_published_entries:

@@ -37,15 +37,15 @@ async def donate_entries(context: "NodeContext", shard: int, store: SegmentStore
             membership, _ = await fetch_membership(context.metadata, context.config, shard)
             for member in membership.members:
                 with contextlib.suppress(GridtwinError):
-                    await _donate_to_member(context, member, store, dict(counts))
+                    await _donate_to_member(context, member, shard, store, dict(counts))
         await asyncio.sleep(OFFER_INTERVAL_S)
 
 
 async def _donate_to_member(
-    context: "NodeContext", member: NodeConfig, store: SegmentStore, counts: dict[int, int]
+    context: "NodeContext", member: NodeConfig, shard: int, store: SegmentStore, counts: dict[int, int]
 ) -> None:
     """Return once the member misses nothing that is readable here, or makes no progress."""
-    client = context.peers.get(member.rpc_address, CHANNEL)
+    client = context.peers.get(member.rpc_address, CHANNEL, shard)
     previous_indexes = None
     while True:
         start_indexes = await client.call(OfferEntries(context.node, counts), dict[int, int], OFFER_TIMEOUT_S)

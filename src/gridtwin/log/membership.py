@@ -18,6 +18,8 @@ class Membership(msgspec.Struct, frozen=True):
     shard: int
     epoch: int
     members: tuple[NodeConfig, ...]
+    spare_instance_id: int | None = None
+    """Of the process that this epoch added. It was running before, so it cannot have lost an entry of this epoch."""
 
     @property
     def names(self) -> list[str]:
@@ -30,8 +32,8 @@ class Membership(msgspec.Struct, frozen=True):
     def remove_member(self, name: str) -> "Membership":
         return Membership(self.shard, self.epoch + 1, tuple(node for node in self.members if node.name != name))
 
-    def add_member(self, node: NodeConfig) -> "Membership":
-        return Membership(self.shard, self.epoch + 1, (*self.members, node))
+    def add_member(self, node: NodeConfig, instance_id: int | None = None) -> "Membership":
+        return Membership(self.shard, self.epoch + 1, (*self.members, node), instance_id)
 
 
 class NodeRecord(msgspec.Struct, frozen=True):
@@ -75,8 +77,11 @@ async def fetch_node_record(metadata: MetadataStore, name: str) -> NodeRecord | 
 
 
 async def fetch_node_records(metadata: MetadataStore) -> list[NodeRecord]:
+    """A member has the shard of its membership, since a restore of the store leaves its record as old as it is."""
     stored = await metadata.list_prefix(NODE_PREFIX)
-    return [msgspec.json.decode(stored[key].value, type=NodeRecord) for key in sorted(stored)]
+    records = [msgspec.json.decode(stored[key].value, type=NodeRecord) for key in sorted(stored)]
+    shards = {name: item.shard for item in await fetch_changed_memberships(metadata) for name in item.names}
+    return [msgspec.structs.replace(record, shard=shards.get(record.node.name, record.shard)) for record in records]
 
 
 async def update_node_record(

@@ -112,6 +112,7 @@ class Replica:
         self._execute_actions()
 
     def register_handlers(self, server: RpcServer) -> None:
+        server.shard = self.shard
         server.register(LogStatus, self.handle_message)
         server.register(LogEntries, self.handle_message)
         server.register(LogFetch, self.handle_message)
@@ -142,7 +143,7 @@ class Replica:
     def get_peer_client(self, name: str, channel: str) -> RpcClient:
         for member in self.core.membership.members:
             if member.name == name:
-                return self._pool.get(member.rpc_address, channel)
+                return self._pool.get(member.rpc_address, channel, self.shard)
         raise UnavailableError(f"log node {name} is not a member of shard {self.shard}")
 
     def set_membership(self, membership: Membership) -> None:

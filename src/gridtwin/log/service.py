@@ -1,6 +1,7 @@
 """Runs the log in a node: as a spare until the node is a member of a shard, then as a replica until it is removed."""
 
 import asyncio
+import secrets
 from collections.abc import Callable, Coroutine
 from typing import TYPE_CHECKING, Any
 
@@ -55,6 +56,7 @@ class LogService:
         self._run_application = run_application
         self._codec = codec
         self._is_spare = True
+        self._spare_instance_id = secrets.randbits(53)
         self._fetch_retention_state = fetch_retention_state
         self._objects = open_archive_objects(config)
         context.data_directory.mkdir(parents=True, exist_ok=True)
@@ -74,11 +76,17 @@ class LogService:
             membership = coordinator.get_own_membership() or await self._run_spare(coordinator)
             self._is_spare = False
             await self._run_replica(coordinator, membership)
-            self._is_spare = True
+            self._is_spare, self._spare_instance_id = True, secrets.randbits(53)
 
     def get_status(self) -> LogNodeStatus:
         if self.replica is None:
-            return LogNodeStatus("spare" if self._is_spare else "starting")
+            membership = self._identity.value.membership
+            former_shard = None if membership is None else membership.shard
+            return LogNodeStatus(
+                "spare" if self._is_spare else "starting",
+                former_shard=former_shard,
+                spare_instance_id=self._spare_instance_id,
+            )
         return describe_replica(self.replica)
 
     async def _report_status(self, request: GetLogStatus) -> LogNodeStatus:
@@ -113,6 +121,7 @@ class LogService:
         replica = self.replica = Replica(
             context.node.name, membership, store, stored_counts, context.peers, self.limits
         )
+        replica.core.is_in_standing = membership.spare_instance_id == self._spare_instance_id
         replica.core.salvageable_indexes = list_salvageable_indexes(damaged_files)
         try:
             transfer = SegmentTransfer(replica, context.peers, context.clock.get_time_us)

@@ -13,6 +13,7 @@ if TYPE_CHECKING:
 
 CURRENT_AGE_S = 10.0
 """A replica counts as caught up if it has the entries of every kind up to this age."""
+ABSENT_AGE_S = 1.0
 
 
 class GetLogStatus(msgspec.Struct):
@@ -51,14 +52,47 @@ class LogNodeStatus(msgspec.Struct):
     days_until_full: float | None = None
     """Until live readings are refused, at the last hour's rate. None while the free space is not declining."""
     archive_problem: str | None = None
+    former_shard: int | None = None
+    """Of a spare that has been a member. It joins no other shard."""
+    spare_instance_id: int | None = None
+    """Random each time that the node becomes a spare."""
+
+    @property
+    def absent_names(self) -> list[str]:
+        """The peers that are out of contact."""
+        max_age_s = CURRENT_AGE_S if self.state == "serving" else ABSENT_AGE_S
+        return [peer.name for peer in self.peers if peer.contact_age_s is None or peer.contact_age_s > max_age_s]
 
     @property
     def needs_attention(self) -> bool:
         """A node that is in no shard needs none, even if it is unreachable."""
-        is_healthy = self.state == "serving" and self.disk_state == "normal" and not self.damaged_segment_count
-        return self.shard is not None and not (
-            is_healthy and not self.archive_problem and len(self.peers) == REPLICA_COUNT - 1
-        )
+        is_short = len(self.peers) < REPLICA_COUNT - 1
+        return self.shard is not None and (is_short or self.describe_problem() is not None)
+
+    def describe_problem(self) -> str | None:
+        """Return the cause and the administrator's next step, or None for a spare or a healthy replica."""
+        return "; ".join(filter(None, (self._describe_replica_problem(), self.archive_problem))) or None
+
+    def _describe_replica_problem(self) -> str | None:
+        absent = " and ".join(self.absent_names)
+        if absent and self.state in ("recovering", "incomplete"):
+            return (
+                f"shard={self.shard} cannot prove its reads complete without {absent}; start it with the disk that "
+                "it has, or with an empty directory if that disk is lost for good"
+            )
+        if self.state == "incomplete":
+            return f"no member has some committed entries; see `gridtwin log accept-loss` for shard={self.shard}"
+        if self.state not in ("serving", "spare"):
+            return f"it is {self.state}"
+        if absent:
+            return f"member {absent} does not serve shard={self.shard}; start it, or run `gridtwin log add` for a spare"
+        if self.epoch and len(self.peers) < REPLICA_COUNT - 1:
+            return f"shard={self.shard} lacks a member; start a spare, or run `gridtwin log add` for one"
+        if self.disk_state != "normal":
+            return f"it has disk_state={self.disk_state}; free some space"
+        if self.damaged_segment_count:
+            return f"it has {self.damaged_segment_count} damaged segments, which it repairs if a peer has them"
+        return None
 
 
 def _get_age_s(time_s: float) -> float | None:

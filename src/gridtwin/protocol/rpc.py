@@ -116,6 +116,7 @@ class _ServerConnection(_Connection):
         super().__init__(MAX_HELLO_BYTES)
         self._server = server
         self._is_authenticated = False
+        self._shard: int | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -134,6 +135,8 @@ class _ServerConnection(_Connection):
             self._authenticate(frame)
             return
         try:
+            if self._shard is not None and self._server.shard not in (None, self._shard):
+                raise UnavailableError(f"the node serves shard={self._server.shard}; expected shard={self._shard}")
             if frame.name not in self._server.handlers:
                 # A starting node listens before its role has registered every handler.
                 raise UnavailableError(f"node has no handler for message type {frame.name!r}")
@@ -155,6 +158,7 @@ class _ServerConnection(_Connection):
         if not any(hmac.compare_digest(frame.body, token) for token in self._server.security.accepted_node_tokens):
             raise AuthenticationError("the node token does not match this cluster's")
         self._is_authenticated = True
+        self._shard = int(frame.name) if frame.name.isdigit() else None
         self._server.unauthenticated.remove_connection(self)
         self._hello_timer.cancel()
         self.parser.max_body_bytes = MAX_BODY_BYTES
@@ -192,6 +196,8 @@ class RpcServer:
     def __init__(self, address: Address, security: NodeSecurity) -> None:
         self.address = address
         self.security = security
+        self.shard: int | None = None
+        """Of the log. Every message on a connection for another shard is refused."""
         self.handlers: dict[bytes, tuple[Callable[[memoryview], Any], Callable[[Any], Any]]] = {}
         self.connections: set[_ServerConnection] = set()
         self.unauthenticated = ConnectionLimiter("rpc", compute_connection_limit(MAX_UNAUTHENTICATED_COUNT, 0.125))
@@ -237,8 +243,9 @@ class _ClientConnection(_Connection):
 class RpcClient:
     """One connection, opened on first use and again after each failure. No message is ever resent."""
 
-    def __init__(self, address: Address, security: NodeSecurity) -> None:
+    def __init__(self, address: Address, security: NodeSecurity, shard: int | None = None) -> None:
         self.address = address
+        self._hello_name = b"" if shard is None else b"%d" % shard
         self.connection_count = 0
         """Increases with each new connection; notifications sent on an earlier one may have been lost."""
         self._security = security
@@ -341,7 +348,7 @@ class RpcClient:
         except OSError as error:
             self.handle_disconnection(None, repr(error))
             return
-        hello = encode_frame(FrameKind.HELLO, PROTOCOL_VERSION, b"", self._security.node_token)
+        hello = encode_frame(FrameKind.HELLO, PROTOCOL_VERSION, self._hello_name, self._security.node_token)
         transport.writelines([*hello, *self._queued_pieces])
         self._connection, self._connect_task = connection, None
         self._queued_pieces, self._queued_bytes = [], 0
@@ -360,13 +367,16 @@ class RpcClient:
 class RpcPool:
     def __init__(self, security: NodeSecurity) -> None:
         self._security = security
-        self._clients: dict[tuple[Address, str], RpcClient] = {}
+        self._clients: dict[tuple[Address, str, int | None], RpcClient] = {}
 
-    def get(self, address: Address, channel: str = "") -> RpcClient:
-        """Return the client for `address`. Each `channel` is its own connection, so bulk data delays no other."""
-        key = (address, channel)
+    def get(self, address: Address, channel: str = "", shard: int | None = None) -> RpcClient:
+        """Return the client for `address`. Each `channel` is its own connection, so bulk data delays no other.
+
+        With `shard`, a log node that serves another shard refuses every message.
+        """
+        key = (address, channel, shard)
         if key not in self._clients:
-            self._clients[key] = RpcClient(address, self._security)
+            self._clients[key] = RpcClient(address, self._security, shard)
         return self._clients[key]
 
     def find_clients(self, addresses: Container[Address]) -> list[RpcClient]:

@@ -2,7 +2,7 @@
 
 A frame is FRAME_HEADER (body length, kind, name length, request ID), the message type's name in ASCII, and a
 MessagePack body. The first frame of a connection is HELLO, whose request ID is PROTOCOL_VERSION and whose body is the
-node token.
+node token. Its name is empty, or the number of the log shard for which all later messages are meant.
 """
 
 import struct

@@ -1,5 +1,6 @@
 """The metadata store as nodes and commands use it: nothing is read from or written to one that is lost or old."""
 
+import contextlib
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -9,7 +10,7 @@ from gridtwin.metadata.store import MetadataStore, Versioned
 from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.config import ClusterConfig
 from gridtwin.versions.manifest import HEAD_KEY
-from gridtwin.versions.witness import VersionWitness, WitnessSources
+from gridtwin.versions.witness import PEER_TIMEOUT_S, VersionWitness, WitnessSources, fetch_head
 
 UNCHECKED_WRITE_PREFIXES = (HEAD_KEY, NODE_PREFIX, "models/initial")
 """The head is what the check reads. Log nodes need their records and a model to start, and a restore needs them."""
@@ -73,6 +74,14 @@ def get_unchecked_store(store: MetadataStore) -> MetadataStore:
 def get_witness(store: MetadataStore) -> VersionWitness:
     """Return the witness that checks `store`, or one without sources if there is none."""
     return store.witness if isinstance(store, CheckedStore) else VersionWitness()
+
+
+async def is_store_known_outdated(store: MetadataStore) -> bool:
+    """For ingest, which must continue while the witness cannot be informed."""
+    witness = get_witness(store)
+    with contextlib.suppress(UnavailableError):
+        await witness.require_informed(PEER_TIMEOUT_S)
+    return witness.version > (await fetch_head(store)).get_newest_version()
 
 
 async def require_current_store(store: MetadataStore) -> None:

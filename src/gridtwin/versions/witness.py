@@ -53,6 +53,11 @@ class WitnessSources(NamedTuple):
     """It supplies only the addresses of replicas that `config` lacks."""
 
 
+async def fetch_head(metadata: MetadataStore) -> Head:
+    stored = await metadata.get(HEAD_KEY)
+    return Head(0, None) if stored is None else decode_record(stored.value, Head)
+
+
 def read_restored_version(data_directory: Path) -> int:
     with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
         return read_checked_json(data_directory / RESTORED_VERSION_NAME, int)
@@ -95,9 +100,7 @@ class VersionWitness:
     async def require_current_head(self, metadata: MetadataStore) -> Head:
         """Return the head by a linearizable read, or raise UnavailableError unless it is proven to be current."""
         await self.require_informed()
-        known_version = self.version
-        stored = await metadata.get(HEAD_KEY)
-        head = Head(0, None) if stored is None else decode_record(stored.value, Head)
+        known_version, head = self.version, await fetch_head(metadata)
         if head.get_newest_version() < known_version:
             if head.manifest is None:
                 raise UnavailableError(f"the metadata store is empty, after {known_version=}; {RESTORE_HINT}", 1.0)
