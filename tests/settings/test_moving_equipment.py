@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 
 import pytest
 
@@ -60,11 +61,31 @@ def cluster(tmp_path_factory):
         yield system, supervisor.config_path
 
 
-async def wait_for_state(client, net, expected_settings):
+def get_flows(net):
+    return dict(net.res_line.p_from_mw) | {TAP_ID + index: mw for index, mw in net.res_trafo.p_hv_mw.items()}
+
+
+def measure_flow_error(document, net):
+    published_mw = {branch["id"]: branch["p_from_mw"]["value"] for branch in document["branches"]}
+    return max(
+        math.inf if published_mw[key] is None else abs(published_mw[key] - mw) for key, mw in get_flows(net).items()
+    )
+
+
+async def check_what_if(client, version, expected_mw, tolerance_mw):
+    job = await client.run_what_if([Action("lose_branch", LOST_LINE_ID)], version=version)
+    flows_mw = {item.branch_id: item.p_from_mw for item in job.result.flow_changes}
+    assert len(flows_mw) >= 8
+    assert flows_mw == pytest.approx({key: expected_mw[key] for key in flows_mw}, abs=tolerance_mw)
+    assert job.result.base_mismatch_mw < 0.1
+
+
+async def wait_for_state(client, net, expected_settings, max_error_mw):
     deadline_s = asyncio.get_running_loop().time() + TIMEOUT_S
     while True:
         document = await client.get_state()
-        if get_settings(document) == expected_settings and is_estimate_right(document, net):
+        is_right = get_settings(document) == expected_settings and is_estimate_right(document, net)
+        if is_right and measure_flow_error(document, net) <= max_error_mw:
             return document
         assert asyncio.get_running_loop().time() < deadline_s, (
             document.get("settings", []),
@@ -82,17 +103,15 @@ async def test_versions_and_what_ifs_follow_right_and_stuck_position_sensors(clu
                 actual, reported = actual | change, reported | (change if is_reported else {})
                 net, expected = create_network(actual), expect_settings(actual, reported)
                 field.set_network(net, reported)
-                document = await wait_for_state(client, net, expected)
-                version = document["version"]
-
-                job = await client.run_what_if([Action("lose_branch", LOST_LINE_ID)], version=version)
-                net.line.loc[LOST_LINE_ID, "in_service"] = False
-                solve_network(net)
-                expected_mw = dict(net.res_line.p_from_mw) | {TAP_ID + i: mw for i, mw in net.res_trafo.p_hv_mw.items()}
-                flows_mw = {item.branch_id: item.p_from_mw for item in job.result.flow_changes}
-                assert len(flows_mw) >= 8
-                assert flows_mw == pytest.approx({key: expected_mw[key] for key in flows_mw}, abs=0.1), actual
-                assert job.result.base_mismatch_mw < 0.1
+                document = await wait_for_state(client, net, expected, 0.2)
+                version, outage = document["version"], create_network(actual)
+                outage.line.loc[LOST_LINE_ID, "in_service"] = False
+                expected_mw = get_flows(solve_network(outage))
+                # The first version may mix readings from before and after the move. A what-if inherits the error of
+                # each branch, plus at most that of the lost one.
+                await check_what_if(client, version, expected_mw, 0.1 + 2 * measure_flow_error(document, net))
+                settled = await wait_for_state(client, net, expected, 0.01)
+                await check_what_if(client, settled["version"], expected_mw, 0.1)
 
                 if not is_reported:
                     past = await client.export_past_state(parse_time(document["as_of"]), version)
