@@ -47,8 +47,6 @@ def estimate_files(
 ) -> Estimate:
     model = read_model_with_sensors(model_path, sensors_path, frequency_hz)
     notes = list(model.notes)
-    if model.is_frequency_assumed:
-        notes.append("The model states no frequency, so its lines have their charging at 50 Hz (see --frequency-hz)")
     assert model.sensors is not None
     system = build_system(model.grid, model.sensors, area_count or choose_area_count(model.grid))
     if readings_path is not None:

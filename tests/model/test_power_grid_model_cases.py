@@ -57,7 +57,10 @@ def run_case(directory, temporary_directory, rejects_bad_data=True):
         return json.loads((directory / name).read_text())["data"]
 
     if not (directory / "update_batch.json").exists():
-        yield estimate_files(directory / "input.json", rejects_bad_data=rejects_bad_data), read_data("sym_output.json")
+        yield (
+            estimate_files(directory / "input.json", rejects_bad_data=rejects_bad_data, frequency_hz=50),
+            read_data("sym_output.json"),
+        )
         return
     for update, output in zip(read_data("update_batch.json"), read_data("sym_output_batch.json"), strict=True):
         data = read_data("input.json")
@@ -65,7 +68,10 @@ def run_case(directory, temporary_directory, rejects_bad_data=True):
             changes = {row["id"]: row for row in rows}
             data[table] = [row | changes.get(row["id"], {}) for row in data[table]]
         (temporary_directory / "input.json").write_text(json.dumps({"data": data}))
-        yield estimate_files(temporary_directory / "input.json", rejects_bad_data=rejects_bad_data), output
+        yield (
+            estimate_files(temporary_directory / "input.json", rejects_bad_data=rejects_bad_data, frequency_hz=50),
+            output,
+        )
 
 
 @pytest.mark.skipif(not CASES, reason=f"the external test data is not in {CASE_DIRECTORY}")

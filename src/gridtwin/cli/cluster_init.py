@@ -46,14 +46,14 @@ def create_cluster(
 
     from gridtwin.cluster.initialization import get_profile_path, initialize_cluster, require_empty_directory
     from gridtwin.cluster.layout import choose_layout, choose_multi_host_layout
-    from gridtwin.cluster.placement import read_hosts_file
+    from gridtwin.cluster.placement import read_hosts_file, split_hosts
     from gridtwin.runtime.config_file import load_config
     from gridtwin.runtime.process import get_core_count
 
     if (model is None) == (scenario is None) or (scenario and (sensors or areas)):
         raise InvalidInputError("give either --model, with optional --sensors and --areas, or --scenario")
     require_empty_directory(directory)
-    host_list = hosts.replace(",", " ").split()
+    host_list = split_hosts(hosts)
     if hosts_file:
         host_list += read_hosts_file(hosts_file)
     settings: dict[str, Any] = {}
@@ -69,7 +69,10 @@ def create_cluster(
         from gridtwin.model.importers.system import import_system
 
         assert model is not None
-        system = import_system(model, sensors, areas, frequency_hz)
+        notes: list[str] = []
+        system = import_system(model, sensors, areas, frequency_hz, notes)
+        for note in notes:
+            typer.echo(note, err=True)
         bus_count = len(system.grid.buses)
         if len(host_list) > 1:
             layout = choose_multi_host_layout(bus_count, len(host_list))

@@ -1,9 +1,11 @@
 """Assigns the nodes of a layout to hosts and ports."""
 
 import fcntl
+import re
 import socket
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -55,18 +57,32 @@ def parse_host(text: str) -> Host:
     """Parse `HOST` or `HOST@FAILURE_DOMAIN`."""
     name, _, failure_domain = text.strip().partition("@")
     validate_host(name)
+    if re.search("[@,;]", failure_domain):
+        raise InvalidInputError(
+            f"host={text[:80]!r} has @, a comma or a semicolon in its failure domain; expected one HOST@FAILURE_DOMAIN"
+        )
     return Host(name, failure_domain.strip() or None)
+
+
+def split_hosts(text: str) -> list[str]:
+    """Split at commas. In a list without commas, spaces separate hosts, unless they could be part of a domain."""
+    if "," in text:
+        return [item.strip() for item in text.split(",") if item.strip()]
+    words = text.split()
+    if any("@" in word and "@" not in following for word, following in pairwise(words)):
+        raise InvalidInputError(f"hosts={text[:80]!r} is ambiguous; separate the hosts by commas")
+    return words
 
 
 def read_hosts_file(path: Path) -> list[str]:
     """Return the `HOST` or `HOST@FAILURE_DOMAIN` on each line. `#` starts a comment."""
     hosts = []
     for line_number, line in enumerate(decode_text(read_file(path)).split("\n"), 1):
-        words = line.partition("#")[0].split()
+        text = line.partition("#")[0].strip()
         # Two words are usually an address and its name. As two hosts, one machine could get two replicas of a shard.
-        if len(words) > 1:
+        if len(text.partition("@")[0].split()) > 1 or text.count("@") > 1 or re.search("[,;]", text):
             raise InvalidInputError(f"{path}: line {line_number} is {line[:80]!r}; expected one host per line")
-        hosts += words
+        hosts += [text] if text else []
     if not hosts:
         raise InvalidInputError(f"{path} lists no host; expected one host per line")
     return hosts

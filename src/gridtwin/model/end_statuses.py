@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from gridtwin.arrays import FloatArray
+from gridtwin.arrays import FloatArray, RecordArray
 from gridtwin.model.generation import POWER_RESOLUTION_PU
 from gridtwin.model.sensors import Position
-from gridtwin.model.state import Label, Reason, State
+from gridtwin.model.state import Label, Reason
 from gridtwin.model.system import System
 
 FLOW_SIGMAS = 6.0
@@ -17,18 +17,19 @@ def get_model_end_statuses(system: System) -> FloatArray:
     return np.column_stack([branches.is_from_closed, branches.is_to_closed]).astype(np.float64)
 
 
-def derive_end_statuses(system: System, state: State) -> FloatArray:
-    """Return 1 (closed), 0 (open) or NaN (unknown), shape (branch_count, 2), for a `state` of all areas in order.
+def derive_end_statuses(system: System, branch_cells: RecordArray, positions: RecordArray) -> FloatArray:
+    """Return 1 (closed), 0 (open) or NaN (unknown), shape (branch_count, 2).
 
+    `branch_cells` and `positions` are `State.branches` and `State.breakers` for all areas in order.
     An end without a sensor has the model's status, unless the published flows and their reasons differ from it.
     """
     breakers, status = system.breakers, get_model_end_statuses(system)
     ends, has_sensor = (breakers.branch_index, breakers.side), np.zeros(status.shape, np.bool_)
     has_sensor[ends] = True
-    is_unknown = state.breakers["label"] == Label.UNKNOWN
-    status[ends] = np.where(is_unknown, np.nan, state.breakers["position"] == Position.CLOSED)
+    is_unknown = positions["label"] == Label.UNKNOWN
+    status[ends] = np.where(is_unknown, np.nan, positions["position"] == Position.CLOSED)
 
-    cells = state.branches[:, :4].reshape(-1, 2, 2)
+    cells = branch_cells[:, :4].reshape(-1, 2, 2)
     tolerance = FLOW_SIGMAS * cells["sigma"] + POWER_RESOLUTION_PU * system.grid.base_mva
     has_flow, reason = (np.abs(cells["value"]) > tolerance).any(axis=2), cells["reason"][:, :, 0]
     status[~has_sensor & has_flow] = 1

@@ -146,7 +146,7 @@ def _choose_positions(
     system: System, state: State, is_dead: BoolArray
 ) -> tuple[BoolArray, BoolArray, BoolArray, BoolArray]:
     """Return which ends are closed, followed by the first three fields of `Assumptions`."""
-    status, breakers = derive_end_statuses(system, state).T, system.breakers
+    status, breakers = derive_end_statuses(system, state.branches, state.breakers).T, system.breakers
     is_assumed, has_sensor, report = np.isnan(status), np.zeros(status.shape, np.bool_), np.zeros_like(status)
     has_sensor[breakers.side, breakers.branch_index] = True
     report[breakers.side, breakers.branch_index] = state.breakers["last_report_position"]

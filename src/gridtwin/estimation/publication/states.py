@@ -12,6 +12,7 @@ from gridtwin.estimation.network.layout import Tables
 from gridtwin.estimation.network.tables import TableBuilder
 from gridtwin.estimation.parameters import MISFIT_TIME_S, VOLATILITY_TIME_S
 from gridtwin.estimation.publication import agreement, discounts, labels, silence
+from gridtwin.estimation.publication.loadings import CurrentLoadings
 from gridtwin.estimation.publication.rejections import SensorIndex, list_rejections
 from gridtwin.estimation.publication.settings import NO_PARAMETERS
 from gridtwin.model.frame import Frame
@@ -50,6 +51,7 @@ class StateBuilder:
         starts = (system.partition.branch_start, system.partition.breaker_start)
         self._branch_count, self._breaker_count = (int(start[area + 1] - start[area]) for start in starts)
         self.row_counts = tables.own_count, self._branch_count, self._breaker_count
+        self._loadings = CurrentLoadings(system.grid.branches, self._first_branch, self._branch_count)
         self._sensor_index = _create_sensor_index(system, builder, area, len(quantity_map))
         gateways = slice(*system.partition.gateway_start[area : area + 2])
         self._flush_interval_s = system.sensors.gateway_flush_interval_s[gateways]
@@ -170,6 +172,7 @@ class StateBuilder:
         branches = np.zeros((self._branch_count, len(BRANCH_COLUMNS)), ANALOG_DTYPE)
         labels.label_buses(tables, self._base_mva, buses, energized)
         labels.label_branches(tables, tie_table, self._base_mva, branches)
+        self._loadings.write_loadings(tables, tie_table, buses, branches)
         agreement.withhold_disagreeing_ties(tables, tie_table, self._base_mva, branches)
         if has_discounts:
             discounts.withhold_discounted_values(tables, self._base_mva, buses, branches)

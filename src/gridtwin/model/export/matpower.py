@@ -10,9 +10,10 @@ from numpy.typing import NDArray
 
 from gridtwin.arrays import FloatArray, RecordArray
 from gridtwin.errors import InvalidInputError
+from gridtwin.model.end_statuses import derive_end_statuses, get_model_end_statuses
 from gridtwin.model.export.selection import get_names, round_sigmas, round_values, select_elements, select_settings
-from gridtwin.model.grid import BranchKind, Grid
-from gridtwin.model.sensors import Position
+from gridtwin.model.graph import find_components, find_group_maxima
+from gridtwin.model.grid import BranchKind, Grid, get_end_buses
 from gridtwin.model.settings import apply_settings, fill_reported_values
 from gridtwin.model.state import Label, SettingKind, State
 from gridtwin.model.system import System
@@ -48,21 +49,26 @@ def encode_matpower(system: System, state: State, areas: Sequence[int] | None, h
     number = grid.buses.id + max(0, 1 - int(grid.buses.id.min()))
 
     label_names = np.array([*get_names(Label), "model"], object)
-    end_status = np.column_stack([grid.branches.is_from_closed, grid.branches.is_to_closed]).astype(np.float64)
-    end_label = np.full(end_status.shape, len(label_names) - 1)
-    breakers = state.breakers[breaker_rows.state_index]
-    ends = system.breakers.branch_index[breaker_rows.system_index], system.breakers.side[breaker_rows.system_index]
-    end_status[ends] = np.where(breakers["label"] == Label.UNKNOWN, np.nan, breakers["position"] == Position.CLOSED)
-    end_label[ends] = breakers["label"]
+    breakers = state.breakers[breaker_rows.state_index[np.argsort(breaker_rows.system_index)]]
+    branch_cells = state.branches[branch_rows.state_index[np.argsort(branch_order)]]
+    end_status = derive_end_statuses(system, branch_cells, breakers)
+    is_refuted = end_status != get_model_end_statuses(system)
+    end_label = np.select([np.isnan(end_status), is_refuted], [Label.UNKNOWN, Label.INFERRED], len(label_names) - 1)
+    end_label[system.breakers.branch_index, system.breakers.side] = breakers["label"]
     status = np.where((end_status == 0).any(axis=1), 0, end_status.min(axis=1))
     shunt = _compute_shunts(grid, end_status)[bus_order] * grid.base_mva
 
     generators = grid.generators
     is_source = grid.buses.is_slack.copy()
     is_source[generators.bus_index[generators.is_in_service & ~np.isnan(generators.voltage_setpoint_pu)]] = True
-    is_source = is_source[bus_order]
+    # Each island needs a reference bus: a slack bus, or else its first source, or else its first bus.
+    island = find_components(len(buses), *get_end_buses(grid)[status != 0].T)[1][bus_order]
+    is_reference = buses.is_slack.copy()
+    is_reference[find_group_maxima(island, 1 * buses.is_slack + is_source[bus_order])] = True
     is_de_energized = (energized["label"] != Label.UNKNOWN) & (energized["value"] == 0)
-    bus_type = np.select([is_de_energized, buses.is_slack, is_source], [4, 3, 2], 1)
+    is_reference &= buses.is_slack | ~is_de_energized
+    is_source = is_source[bus_order] | is_reference
+    bus_type = np.select([is_de_energized, is_reference, is_source], [4, 3, 2], 1)
     is_nominal = branches.kind != BranchKind.TRANSFORMER
     members = {
         "bus": _format_matrix(

@@ -66,14 +66,19 @@ class GridBuilder:
         ratio: _Column = 1,
         shift_deg: _Column = 0,
         rating_mva: _Column = np.nan,
+        is_rated_by_current: bool = False,
     ) -> None:
-        """Add pi-model branches. One without impedance, shunts or ratio becomes a coupler."""
+        """Add pi-model branches. One without impedance, shunts or ratio becomes a coupler.
+
+        With `is_rated_by_current`, `rating_mva` is the rated current at the base voltage.
+        """
 
         def expand_column(values: Any) -> FloatArray:
             return np.full(len(branch_id), values, np.float64)
 
         is_coupler = (impedance == 0) & (shunts[0] == 0) & (shunts[1] == 0) & (ratio == 1) & (shift_deg == 0)
         rating = expand_column(rating_mva)
+        rating[(rating == 0) | (rating >= UNLIMITED_MW)] = np.nan
         self._branches.append(
             Branches(
                 id=branch_id,
@@ -89,9 +94,10 @@ class GridBuilder:
                 to_susceptance_pu=expand_column(np.imag(shunts[1])),
                 ratio=expand_column(ratio),
                 shift_deg=expand_column(shift_deg),
-                rating_mva=np.where((rating == 0) | (rating >= UNLIMITED_MW), np.nan, rating),
+                rating_mva=rating,
                 is_from_closed=is_closed[0],
                 is_to_closed=is_closed[1],
+                rating_voltage_pu=np.where(is_rated_by_current & ~np.isnan(rating), 1.0, np.nan),
             )
         )
 

@@ -1,5 +1,6 @@
 """Typed access to the columns of a CSV file. Errors name the row, the column and the value."""
 
+import difflib
 import itertools
 import re
 from collections.abc import Callable, Mapping, Sequence
@@ -20,6 +21,22 @@ from gridtwin.model.validation import MAX_TEXT_BYTES, format_value
 _INTEGER = r"^[+-]?\d+$"
 _GROUPED_NUMBER = r"^[+-]?[1-9]\d{{0,2}}(({0}\d{{3}})+{1}\d+|({0}\d{{3}}){{2,}})$"
 """With the group separator and the decimal separator as arguments. One group alone could be a fraction."""
+_MIN_HEADER_SIMILARITY = 0.8
+
+
+def _compact(header: str) -> str:
+    return re.sub(r"[\W_]", "", header)
+
+
+def _is_similar(header: str, name: str) -> bool:
+    """Return whether `header` is an abbreviation or a misspelling of `name`, or has a prefix or another unit."""
+    stem, compact_header = _compact(name.removesuffix("_s")), _compact(header)
+    return (
+        (header.startswith(name[:4]) and header.split("_")[0] in name)
+        or compact_header.startswith(stem)
+        or compact_header.endswith((stem, _compact(name)))
+        or difflib.SequenceMatcher(None, compact_header, stem).ratio() >= _MIN_HEADER_SIMILARITY
+    )
 
 
 class CsvTable:
@@ -31,6 +48,10 @@ class CsvTable:
         """`aliases` has a regular expression for the other headers of an optional column."""
         text = decode_text(content)
         header_start, header_end, self._delimiter, names = find_header(text, required)
+        for name in optional:
+            names = (
+                names if name in names else [name if _compact(other) == _compact(name) else other for other in names]
+            )
         for name, pattern in aliases.items():
             names = names if name in names else [name if re.fullmatch(pattern, other) else other for other in names]
         self._names, self._header_row_number = names, 1 + text.count("\n", 0, header_start)
@@ -40,7 +61,7 @@ class CsvTable:
             if names.count(name) > 1:
                 raise InvalidInputError(f"the header has column {name} more than once")
         for name, other in itertools.product(optional, self.ignored_names):
-            if name not in names and other.startswith(name[:4]) and other.split("_")[0] in name:
+            if name not in names and _is_similar(other, name):
                 raise InvalidInputError(f"column {format_value(other)} is unknown; rename it to {name} or remove it")
         body, self.commented_row_count = remove_comments(text[header_end:], self._delimiter, len(required))
         columns, long_rows = read_columns(body, self._delimiter, len(names), self._header_row_number + 1)

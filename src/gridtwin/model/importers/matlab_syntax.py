@@ -38,6 +38,8 @@ _PRECEDENCE = {
 _UNARY_SYMBOLS = ("-", "+", "~", "!")
 _SEPARATORS = (";", ",", "\n")
 _BLOCK_ENDS = ("end", "endif", "endfor", "endfunction", "else", "elseif", "function", "")
+_BLOCK_STARTS = ("function", "if", "for", "parfor", "while", "switch", "try")
+_BLOCK_CLOSERS = ("end", "endfunction", "endif", "endfor", "endparfor", "endwhile", "endswitch", "end_try_catch")
 _UNSUPPORTED_KEYWORDS = ("while", "switch", "try", "global", "persistent", "parfor", "break", "continue")
 
 
@@ -83,7 +85,7 @@ class Parser:
         self._move_to(0)
 
     def parse_file(self) -> tuple[list[str], list[Statement]]:
-        """Return the outputs and the body of the main function or script. Later functions are never called."""
+        """Return the outputs and the body of the main function or script. Other functions are never called."""
         outputs = ["mpc"]
         self._skip_separators()
         if self._accept("function"):
@@ -92,6 +94,8 @@ class Parser:
             while self._token not in ("\n", ";", ""):
                 self._advance()
         body = self._parse_block()
+        while self._token == "function" and self._skip_function():
+            body += self._parse_block()
         if self._token in ("end", "endfunction"):
             self._advance()
             self._skip_separators()
@@ -114,6 +118,26 @@ class Parser:
         token = self._token
         self._move_to(self._end)
         return token
+
+    def _skip_function(self) -> bool:
+        """Skip the function that starts here. Return whether it has an `end`, after which the code around it goes on.
+
+        In a file whose functions have no `end`, this skips all the rest.
+        """
+        block_depth = bracket_depth = 0
+        is_after_value = False
+        while self._token:
+            is_transpose = self._token == "'" and is_after_value and not self._has_space
+            if not is_transpose and (quoted := _QUOTED.match(self._text, self._start)):
+                self._end = quoted.end()
+            is_after_value = self._token_kind != "symbol" or self._token in (")", "]", "}", "'", ".'")
+            token = self._advance()
+            bracket_depth += (token in ("(", "[", "{")) - (token in (")", "]", "}"))
+            if bracket_depth == 0:
+                block_depth += (token in _BLOCK_STARTS) - (token in _BLOCK_CLOSERS)
+                if block_depth == 0:
+                    return True
+        return False
 
     def _accept(self, token: str) -> bool:
         is_present = self._token == token

@@ -1,5 +1,6 @@
 """Conversion of a MATPOWER case to a `Grid`."""
 
+import re
 from collections.abc import Sequence
 from enum import IntEnum
 
@@ -14,8 +15,12 @@ from gridtwin.model.settings import MAX_POSITION_COUNT, create_uniform_shunt_ste
 from gridtwin.model.tables import concatenate_tables, encode_names, find_rows, join_text
 from gridtwin.model.validation import require_rows, require_unique
 
-_UNSUPPORTED_FIELDS = ("bus3p", "buslink", "line3p", "xfmr3p", "busdc", "convdc", "branchdc", "userfcn")
-"""Three-phase and DC networks, and callbacks that change the case."""
+_UNSUPPORTED_FIELD = re.compile(
+    r"(bus|conv|branch|gen|load|line)_?dc|dc_?(bus|conv|branch|gen|load|grid)\w*|\w+3p|buslink|userfcn|"
+    r"hvdc|vsc|lcc|svc|statcom|tcsc|upfc|facts|storage|switch|load|shunt",
+    re.IGNORECASE,
+)
+"""The tables in which extensions of the format put elements, and callbacks that change the case."""
 
 
 class BusType(IntEnum):
@@ -27,8 +32,8 @@ class BusType(IntEnum):
 
 def parse_matpower(text: str) -> Grid:
     case = parse_case_file(text)
-    for name in _UNSUPPORTED_FIELDS:
-        if name in case.members and np.size(case.members[name]) > 0:
+    for name in case.members:
+        if _UNSUPPORTED_FIELD.fullmatch(name) and np.size(case.members[name]) > 0:
             raise InvalidInputError(f"mpc.{name} cannot be modelled; expected a case without it")
     base_mva = case.get_matrix("baseMVA", 1)
     if base_mva.size != 1 or not base_mva.item() > 0:

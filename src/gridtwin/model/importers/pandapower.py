@@ -103,6 +103,7 @@ def _add_lines(builder: GridBuilder, network: Network, frequency_hz: float) -> N
         impedance=ohm_per_km * length_km / parallel / base_kv**2,
         shunts=(shunt, shunt),
         rating_mva=3**0.5 * base_kv * rows.get_numbers("max_i_ka", np.nan) * parallel * rows.get_numbers("df", 1),
+        is_rated_by_current=True,
     )
 
 
@@ -111,13 +112,14 @@ def _add_transformers(builder: GridBuilder, network: Network) -> None:
     terminals = Terminals(network.get_branch_ids("trafo"), rows.get_names(), *network.locate_ends("trafo"))
     add_transformers(builder, network, "trafo", [terminals])
     rows = network["trafo3w"]
-    star, is_star_closed = np.arange(len(rows), dtype=np.int32) + len(network["bus"]), np.ones(len(rows), np.bool_)
+    star = np.arange(len(rows), dtype=np.int32) + len(network["bus"])
+    is_bus_used = network["bus"].get_flags("in_service", True)
     windings = [
         Terminals(
             network.get_branch_ids("trafo3w", index),
             [f"{name} {WINDINGS[index]}" for name in rows.get_names()],
             [star, bus] if index else [bus, star],
-            [is_star_closed, is_closed] if index else [is_closed, is_star_closed],
+            [is_bus_used[bus], is_closed] if index else [is_closed, is_bus_used[bus]],
         )
         for index, (bus, is_closed) in enumerate(zip(*network.locate_ends("trafo3w"), strict=True))
     ]
@@ -157,6 +159,7 @@ def _add_impedances_and_switches(builder: GridBuilder, network: Network) -> None
         * np.exp(1j * np.arctan2(1, network.options.switch_rx_ratio))
         / base_kv**2,
         rating_mva=3**0.5 * base_kv * rows.get_numbers("in_ka", np.nan),
+        is_rated_by_current=True,
     )
 
 
@@ -240,7 +243,10 @@ def _convert_measurements(grid: Grid, network: Network) -> Model:
     # pandapower's estimator has no equation for current angles either.
     is_current_angle = table.get_texts("measurement_type") == "ia"
     notes = describe_skipped(table.id[is_current_angle], "are current angles")
-    table = table.select(~is_current_angle)
+    # JSON has no infinity, so pandapower writes an infinite std_dev as null.
+    is_unweighted = np.isnan(table.get_numbers("std_dev", np.nan)) & ("std_dev" in table.columns) & ~is_current_angle
+    notes += describe_skipped(table.id[is_unweighted], "have no finite std_dev")
+    table = table.select(~is_current_angle & ~is_unweighted)
     element_type, quantity = table.get_texts("element_type"), table.get_texts("measurement_type")
     appliance_tables = (*_LOAD_TABLES, *_GENERATOR_TABLES)
     for name in (*appliance_tables, *_CONVERTER_TABLES):

@@ -114,6 +114,8 @@ class Network(dict[str, Records]):
     def locate_ends(self, name: str) -> tuple[list[IndexArray], list[BoolArray]]:
         """Return, for each side of a branch table, the bus index and whether the end is connected."""
         buses, is_connected = zip(*(self.locate_buses(name, f"{side}_bus") for side in SIDES[name]), strict=True)
+        if name in ("trafo", "impedance"):  # Only a line stays connected at one end if its other bus is out of service.
+            is_connected = tuple(np.all(is_connected, axis=0) for _ in is_connected)
         switches = self["switch"]
         opened = switches.select((switches.get_texts("et") == SWITCH_TYPES.get(name)) & ~switches.get_flags("closed"))
         element = opened.find_references("element", name, self[name].id)

@@ -42,6 +42,10 @@ class Terminals:
 def add_transformers(builder: GridBuilder, network: Network, name: str, windings: Sequence[Terminals]) -> None:
     """Add the table `name`, trafo or trafo3w, which has one or three `windings`."""
     table, characteristics = network[name], network["trafo_characteristic_table"]
+    # From format 3 on, a tap changer without a type has no effect. Earlier files have no column for the type.
+    for prefix in ("tap", "tap2") if (network.format_version or (2, 0)) >= (3, 0) else ():
+        if not {f"{prefix}_changer_type", f"{prefix}_phase_shifter"} & {*table.columns}:
+            table = table.with_numbers(f"{prefix}_changer_type", np.full(len(table), None))
     initial = table.get_numbers("tap_pos", np.nan)
     owner, position = list_positions(
         table.get_numbers("tap_min", np.nan), table.get_numbers("tap_max", np.nan), initial

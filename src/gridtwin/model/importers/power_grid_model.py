@@ -1,5 +1,6 @@
 """Conversion of a power-grid-model JSON input dataset (SI units) to a `Model`."""
 
+import re
 from collections import defaultdict
 from dataclasses import replace
 from typing import Any
@@ -29,6 +30,9 @@ _BRANCH_TABLES = ("line", "link", "generic_branch", "transformer")
 _SENSOR_TABLES = ("sym_voltage_sensor", "sym_power_sensor", "sym_current_sensor")
 _IGNORED_TABLES = ("fault", "transformer_tap_regulator")
 _THREE_WINDING = "three_winding_transformer"
+_INT8_FIELD = re.compile(r"tap_(pos|nom|min|max|side)|clock(_1[23])?|\w*status\w*|\w*type")
+_UNSET_INT8 = -128
+"""power-grid-model reads this value of an 8-bit attribute as null."""
 
 # The values of measured_terminal_type.
 _BRANCH_TERMINALS, _WINDING_TERMINALS, _SHUNT_TERMINAL, _NODE_TERMINAL = (0, 1), (6, 7, 8), 3, 9
@@ -117,7 +121,8 @@ def _read_table(name: str, rows: list[Any], attributes: Any) -> Records:
                 f"attributes, and at most {MAX_FIELD_COUNT} attributes for each component type"
             )
         for field in list(row)[: MAX_FIELD_COUNT + 1]:
-            columns[field][index] = row[field]
+            is_unset = row[field] == _UNSET_INT8 and _INT8_FIELD.fullmatch(field)
+            columns[field][index] = None if is_unset else row[field]
     return create_records(name[:80], columns["id"], columns)
 
 
@@ -183,6 +188,7 @@ def _add_branches(builder: GridBuilder, tables: _Tables, frequency_hz: float) ->
                 ratio=ratio,
                 shift_deg=shift_deg,
                 rating_mva=rating,
+                is_rated_by_current=name == "line",
             )
 
 

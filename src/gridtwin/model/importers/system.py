@@ -21,12 +21,14 @@ MAX_GATEWAY_SENSOR_COUNT = 65_536
 def read_model_with_sensors(model_path: Path, sensors_path: Path | None, frequency_hz: float | None = None) -> Model:
     """Read a model. The sensors in `sensors_path` replace its own sensors and measurements."""
     model = read_model(model_path, frequency_hz)
+    if model.is_frequency_assumed:
+        raise InvalidInputError(f"{model_path} states no frequency, and lines have capacitance; pass --frequency-hz")
     if sensors_path is not None:
         from gridtwin.model.importers.telemetry_csv import read_sensors  # Imports pyarrow.
 
         notes: list[str] = []
         sensors = read_sensors(sensors_path, model.grid, notes)
-        model = Model(model.grid, sensors, notes=tuple(notes), is_frequency_assumed=model.is_frequency_assumed)
+        model = Model(model.grid, sensors, notes=tuple(notes))
     if model.sensors is None:
         raise InvalidInputError(f"model={str(model_path)!r} contains no sensors; pass --sensors")
     return model
@@ -57,8 +59,6 @@ def read_cluster_model(
     assert model.sensors is not None
     if notes is not None:
         notes += model.notes
-    if model.is_frequency_assumed:
-        raise InvalidInputError(f"{model_path} states no frequency, and lines have capacitance; pass --frequency-hz")
     if len(model.sensors) == 0:
         raise InvalidInputError(f"sensors={str(sensors_path)!r} has no rows; expected at least one sensor")
     count = np.bincount(model.sensors.gateway_index, minlength=len(model.sensors.gateway_id))
