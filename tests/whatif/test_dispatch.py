@@ -21,11 +21,19 @@ def create_worker(*replies):
     return SimpleNamespace(call=AsyncMock(side_effect=replies))
 
 
+def create_answers():
+    keys = set()
+    return AsyncMock(
+        put_answer=AsyncMock(side_effect=lambda key, _: keys.add(key)),
+        list_chunks=AsyncMock(side_effect=lambda key: [None] * (key in keys)),
+    )
+
+
 def create_dispatcher(*workers, answers=None):
     context = MagicMock()
     context.config.get_nodes.return_value = [SimpleNamespace(rpc_address=worker) for worker in workers]
     context.peers.get = lambda worker: worker
-    return WhatIfDispatcher(context, answers or AsyncMock())
+    return WhatIfDispatcher(context, answers or create_answers())
 
 
 def list_message_types(worker):
@@ -78,6 +86,17 @@ async def test_resubmitted_job_is_not_cancelled_by_the_death_of_its_worker():
     assert SubmitWhatIf not in list_message_types(second)
     first.call.side_effect = UnavailableError("closed")
     assert (await dispatcher.wait_for_job(REQUEST, "operator", 0)).status == "queued"
+
+
+async def test_job_stays_cancelled_after_its_worker_restarts():
+    system, answers = load_unlimited_system("case14"), create_answers()
+    for _ in range(2):
+        dispatcher = create_dispatcher(start_idle_worker(system), answers=answers)
+        assert (await dispatcher.submit_job(REQUEST, "operator")).status == "queued"
+        await dispatcher.cancel_job(REQUEST.compute_id())
+        restarted = start_idle_worker(system)
+        progress = await create_dispatcher(restarted, answers=answers).wait_for_job(REQUEST, "viewer", 0)
+        assert (progress.status, list_message_types(restarted)) == ("cancelled", [GetWhatIfProgress])
 
 
 async def test_burst_delays_the_admission_of_another_owner_by_one_job():

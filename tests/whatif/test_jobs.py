@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from gridtwin.client.operator import OperatorClient
-from gridtwin.errors import NotFoundError, PermissionDeniedError
+from gridtwin.errors import InvalidInputError, NotFoundError, PermissionDeniedError
 from gridtwin.model.state import concatenate_states
 from gridtwin.protocol.what_if import Action
 from gridtwin.whatif.study import hash_state
@@ -52,6 +52,8 @@ async def test_job_runs_again_on_the_same_version_after_its_worker_dies(client, 
 async def test_bad_requests_are_named(client, running_cluster):
     with pytest.raises(NotFoundError, match="branch id=987654"):
         await client.submit_what_if([Action("lose_branch", 987654)])
+    with pytest.raises(InvalidInputError, match="id"):
+        await client.submit_what_if([Action("lose_branch", 2**64)])
     with pytest.raises(NotFoundError, match="version=1000000000"):
         await client.submit_what_if([], version=10**9)
     with pytest.raises(NotFoundError, match="0" * 32):

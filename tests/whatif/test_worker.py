@@ -23,11 +23,13 @@ async def worker(monkeypatch):
     system, handlers = load_unlimited_system("case14"), {}
     context, reader, answers = MagicMock(system=system), AsyncMock(), AsyncMock()
     context.server.register = handlers.__setitem__
+    answers.list_chunks.return_value = []
     reader.get_manifest.return_value = SimpleNamespace(version=1, as_of_us=0, committed_at_us=0)
     reader.read_states.return_value, reader.read_areas.return_value = [create_exact_state(system)], []
     reader.load_model.return_value = system
     control = SimpleNamespace(is_held=threading.Event(), is_released=threading.Event(), holds_result=False)
     control.send, control.result_count = lambda message: handlers[type(message)](message), 0
+    control.answers = answers
     control.get_stored_keys = lambda: [call.args[0] for call in answers.put_answer.call_args_list]
 
     def hold_job():
@@ -93,3 +95,20 @@ async def test_cancelled_jobs_leave_the_queue(worker):
     for version in range(2 * MAX_JOBS_PER_OWNER):
         progress = worker.send(CancelWhatIf(await submit_job(worker, 3, version)))
     assert (progress.status, progress.open_job_count) == ("cancelled", 0)
+
+
+async def test_worker_that_missed_a_cancellation_stores_nothing(worker):
+    job_id = await submit_job(worker, 3)
+    worker.answers.list_chunks.side_effect = lambda key: [None] if key.endswith(f"{job_id}/0") else []
+    worker.is_released.set()
+    assert (await worker.send(WaitForWhatIf(job_id, TIMEOUT_S))).status == "cancelled"
+    assert worker.get_stored_keys() == []
+
+
+async def test_cancellation_is_not_confirmed_while_the_result_is_stored(worker):
+    statuses = []
+    job_id = await submit_job(worker, 3)
+    worker.answers.put_answer.side_effect = lambda *_: statuses.append(worker.send(CancelWhatIf(job_id)).status)
+    worker.is_released.set()
+    await wait_until_done(worker, job_id)
+    assert statuses == ["running"]

@@ -17,7 +17,7 @@ class Action(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """`id` is a breaker's, branch's or generator's ID, or a substation's name or row number."""
 
     type: Literal["open_breaker", "close_breaker", "lose_branch", "lose_generator", "lose_substation"]
-    id: int | Annotated[str, msgspec.Meta(max_length=256)]
+    id: Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)] | Annotated[str, msgspec.Meta(max_length=256)]
 
 
 class WhatIfRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -1,4 +1,6 @@
-"""An API node's side of what-if jobs. It owns none: asking about a job that no worker has submits it again."""
+"""An API node's side of what-if jobs. It owns none: asking about a job that no worker has submits it again,
+unless it is cancelled.
+"""
 
 import asyncio
 import time
@@ -16,6 +18,7 @@ from gridtwin.protocol.rpc import RpcClient, call_hedged
 from gridtwin.protocol.what_if import WhatIfRequest
 from gridtwin.runtime.context import NodeContext
 from gridtwin.versions.answers import AnswerStore
+from gridtwin.whatif.cancellations import is_job_cancelled, set_job_cancelled
 from gridtwin.whatif.messages import (
     CancelWhatIf,
     ForgetWhatIf,
@@ -61,6 +64,7 @@ class WhatIfDispatcher:
         """Validate, queue and store `request`, whose version is set. A cancelled or failed job runs again."""
         job_id = request.compute_id()
         replies = await self._ask_workers(GetWhatIfProgress(job_id))
+        await set_job_cancelled(self._answers, job_id, False)
         _, progress = await _find_or_submit_job(replies, _PRECEDENCE[:3], SubmitWhatIf(request, owner))
         # Every worker records a cancellation. That record would become the job's status if its new worker died.
         calls = (
@@ -115,10 +119,14 @@ class WhatIfDispatcher:
         return progress
 
     async def _assign_worker(self, request: WhatIfRequest, owner: str) -> _WorkerReply:
-        replies = await self._ask_workers(GetWhatIfProgress(request.compute_id()))
+        job_id = request.compute_id()
+        replies = await self._ask_workers(GetWhatIfProgress(job_id))
+        if all(progress.status is None for _, progress in replies) and await is_job_cancelled(self._answers, job_id):
+            return replies[0][0], WhatIfProgress("cancelled", 0)
         return await _find_or_submit_job(replies, _PRECEDENCE, SubmitWhatIf(request, owner))
 
     async def cancel_job(self, job_id: str) -> None:
+        await set_job_cancelled(self._answers, job_id, True)
         await self._ask_workers(CancelWhatIf(job_id))
 
     async def list_switched_breakers(self, version: int) -> list[str]:

@@ -31,6 +31,7 @@ from gridtwin.versions.reader import VersionReader
 from gridtwin.versions.warmup import warm_up_kernels
 from gridtwin.whatif import warmup
 from gridtwin.whatif.actions import ActionResolver, Outage
+from gridtwin.whatif.cancellations import is_job_cancelled
 from gridtwin.whatif.messages import (
     CancelWhatIf,
     ForgetWhatIf,
@@ -65,6 +66,8 @@ class _Job:
     status: JobStatus = "queued"
     step_count: int = 0
     error: str | None = None
+    is_storing: bool = False
+    """From then on it cannot be cancelled."""
     has_ended: asyncio.Event = field(default_factory=asyncio.Event)
 
     def report_step(self) -> None:
@@ -145,7 +148,11 @@ class WhatIfWorker:
         records = await self._reader.read_areas(manifest, range(system.partition.area_count))
         if stale_areas := [record.area for record in records if not record.has_frame]:
             result.warnings.append(f"The version was stale in areas {stale_areas}, which had no telemetry.")
+        # A worker that was paused or cut off has missed the cancellation's message.
+        if await is_job_cancelled(self._answers, job.id):
+            job.status = "cancelled"
         job.raise_if_cancelled()
+        job.is_storing = True
         await self._answers.put_answer(get_result_key(job.id), zstandard.compress(msgspec.json.encode(result), 1))
 
     async def _resolve_request(self, request: WhatIfRequest) -> tuple[Manifest, System, Outage]:
@@ -178,7 +185,7 @@ class WhatIfWorker:
 
     def _cancel_job(self, message: CancelWhatIf) -> WhatIfProgress:
         job = self._jobs.get(message.job_id) or _Job(message.job_id)
-        if job.status in ("queued", "running"):
+        if job.status in ("queued", "running") and not job.is_storing:
             job.status = "cancelled"
             job.has_ended.set()
             self._queue.remove_job(job)
