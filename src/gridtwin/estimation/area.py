@@ -408,6 +408,8 @@ class Area:
         sparse.substitute_backward(structure)
         are_variances_new = self._variances.update_rows(structure)
         sparse.project_solution(tables, structure)
+        if are_variances_new:
+            self._variances.find_critical_rows()
         was_weak = self._relaxation.was_weak and not has_local_round
         # The last step is never shortened: all areas must publish the same boundary voltages.
         fraction = physics.take_step(tables, structure, current.remaining_count > 0)

@@ -11,7 +11,7 @@ import numpy as np
 from gridtwin.arrays import FloatArray
 from gridtwin.estimation.compilation import compile_allocating, compile_entry
 from gridtwin.estimation.network.layout import CRITICAL_SIDE, Structure, Tables
-from gridtwin.estimation.parameters import CRITICAL_REDUNDANCY
+from gridtwin.estimation.parameters import CRITICAL_REDUNDANCY, DIFFERENCE_TOLERANCE
 from gridtwin.estimation.solver.sparse import compute_probe, is_effect_significant, multiply_covariance
 
 
@@ -21,9 +21,11 @@ def draw_critical_errors(tables: Tables, errors: FloatArray) -> tuple[bool, bool
     has_critical = has_new = False
     for index in range(2 * tables.link_start):
         row = tables.rows[index]
-        is_critical = (
-            row.weight * row.variance > 1 - CRITICAL_REDUNDANCY and row.reading_weight > 0 and row.sensor_count <= 1
-        )
+        redundancy = 1 - row.weight * row.variance
+        # A reused covariance makes the redundancy inexact. The residual is exact, and a critical row has none.
+        has_no_residual = row.weight * row.residual**2 < CRITICAL_REDUNDANCY**2
+        is_critical = redundancy < CRITICAL_REDUNDANCY or (redundancy < DIFFERENCE_TOLERANCE and has_no_residual)
+        is_critical &= row.reading_weight > 0 and row.sensor_count <= 1
         has_critical, has_new = has_critical or is_critical, has_new or (is_critical and errors[index] == 0)
         errors[index] = math.sqrt(row.weight) * compute_probe(1.0, 0.0, index, 1) if is_critical else 0.0
     return has_critical, has_new

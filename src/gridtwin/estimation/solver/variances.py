@@ -32,7 +32,8 @@ class Variances:
     def request_update(self, structure: Structure, are_overwritten: bool, is_exact: bool, is_live: bool) -> None:
         """Call this once a round's weights are set. `are_overwritten` if screening has replaced the rows' variances."""
         change = sparse.measure_weight_change(self._tables)
-        modes = self._tables.ends["mode"].tobytes()
+        # The rows of a bus that was not solved have no variance by which to measure a change of their weights.
+        modes = self._tables.ends["mode"].tobytes() + self._tables.buses["is_solved"].tobytes()
         self._block.needs_covariance |= (
             is_exact
             or change > URGENT_WEIGHT_CHANGE
@@ -60,13 +61,16 @@ class Variances:
         """Compute the variances after a solve if they are due, and return whether they were."""
         if is_due := self._block.has_new_covariance or self._needs_variances:
             sparse.compute_variances(self._tables, structure, True)
-            self._has_critical, has_new_critical = critical.draw_critical_errors(self._tables, self._critical_errors)
-            self.has_new_critical |= has_new_critical
             self._variance_structure, self._needs_variances, self._variance_age = structure, False, 0
         is_current = self._block.needs_covariance and self._block.has_new_covariance
         self._tables.variance_error[0] = 0.0 if is_current else VARIANCE_ERROR
         self._block.needs_covariance &= not is_current
         return is_due
+
+    def find_critical_rows(self) -> None:
+        """Call this once the rows have new variances, and the residuals of the same solve."""
+        self._has_critical, has_new_critical = critical.draw_critical_errors(self._tables, self._critical_errors)
+        self.has_new_critical |= has_new_critical
 
     def finish_attempt(self, structure: Structure) -> None:
         if self.has_new_critical:

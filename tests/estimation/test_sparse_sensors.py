@@ -1,0 +1,49 @@
+"""Labels, flags and sigmas of small grids in which few readings decide each value."""
+
+import numpy as np
+import pytest
+
+from gridtwin.estimation.local import estimate_frames
+from gridtwin.model.state import Label, ValueFlag
+from tests.estimation.timeline import LOADS, Timeline, create_chain_system, create_ring_system, list_points
+
+VOLTAGE = "voltage_pu", 1, "", 0.002
+
+
+@pytest.mark.parametrize("area_count", [1, 2])
+@pytest.mark.parametrize("silence_s", [0.2, 1.4, 1.8])
+def test_the_first_version_with_readings_has_their_sigmas(silence_s, area_count):
+    breakers = [name for name in list_points() if name.startswith("cb")]
+    timeline = Timeline(create_ring_system(area_count, omitted=breakers))
+    timeline.silent_gateways = {f"g{bus}" for bus in LOADS}
+    timeline.advance(silence_s)
+    timeline.silent_gateways = set()
+    first, last = timeline.advance(0.1), timeline.advance(4)
+    assert (first.branches["sigma"][:, :4] > 0.5 * last.branches["sigma"][:, :4]).all()
+
+
+@pytest.mark.parametrize("area_count", [1, 4])
+def test_the_only_active_power_meter_is_critical_in_every_version(area_count):
+    points = [VOLTAGE, VOLTAGE, ("p_injection_mw", 8, "", 0.4), ("q_injection_mvar", 8, "", 0.4)]
+    timeline = Timeline(create_chain_system([(0, 0)] * 7 + [(30, 5)], (0.002, 0.01, 0), points, area_count))
+    for step in range(10):
+        timeline.change_load(8, 4 * (-1) ** step + 3)
+        timeline.advance(1)
+    flags = np.array([sample.state.buses["flags"][timeline.find_bus(8), 2] for sample in timeline.samples[2:]])
+    assert (flags == ValueFlag.CRITICAL).all()
+
+
+@pytest.mark.parametrize("is_live", [False, True])
+@pytest.mark.parametrize(
+    ("load", "kind", "current_sides", "column"),
+    [((-50, 15), "q_flow_mvar", ["from"], 0), ((40, -25), "p_flow_mw", ["from", "to"], 1)],
+)
+def test_a_current_does_not_give_a_flow_the_sign_that_its_loss_leaves_open(load, kind, current_sides, column, is_live):
+    points = [VOLTAGE, (kind, 1, "from", 0.4), (kind, 1, "to", 0.4)]
+    points += [("current_ka", 1, side, 0.002) for side in current_sides]
+    system = create_chain_system([(0, 0), load], (0.04, 0.08, 0.02), points)
+    for seed in range(24):
+        timeline = Timeline(system, seed)
+        state = timeline.advance(2 if is_live else 0.1)
+        state = state if is_live else estimate_frames(system, timeline.samples[-1].frames, timeline.as_of_us)
+        assert state.branches["label"][0, column] == Label.UNKNOWN, seed
