@@ -178,7 +178,9 @@ class Timeline:
     def _update_truth(self):
         sensors, is_closed = self.system.sensors, self._is_closed.copy()
         grid = apply_settings(self.system.grid, self._settings)
-        flow = solve_power_flow(grid, is_from_closed=is_closed[:, 0], is_to_closed=is_closed[:, 1], load_p_mw=self.load_p_mw)
+        flow = solve_power_flow(
+            grid, is_from_closed=is_closed[:, 0], is_to_closed=is_closed[:, 1], load_p_mw=self.load_p_mw
+        )
         assert flow.is_converged, "the power flow diverges"
         voltage, injection = flow.voltage_pu, flow.injection_mva
         buses = np.column_stack([np.abs(voltage), np.angle(voltage, deg=True), injection.real, injection.imag])

@@ -16,9 +16,11 @@ from gridtwin.estimation.measurements.bursts import BurstFilter
 from gridtwin.estimation.measurements.expiry import discount_expired_gateways, expire_silent_gateways
 from gridtwin.estimation.measurements.failures import FailureDetector
 from gridtwin.estimation.measurements.frames import normalize_frame
+from gridtwin.estimation.measurements.setting_changes import SettingChanges
 from gridtwin.estimation.measurements.settings import ReportedSettings
 from gridtwin.estimation.network import breakers, cuts, islands, layout, physics, reports, ties
 from gridtwin.estimation.network.layout import Structure
+from gridtwin.estimation.network.operations import OperationHistory
 from gridtwin.estimation.network.snapshot import TableSnapshot
 from gridtwin.estimation.network.tables import TableBuilder, set_branch_parameters
 from gridtwin.estimation.parameters import (
@@ -71,7 +73,7 @@ class Area:
     ) -> None:
         partition = system.partition
         self.index = area
-        self._builder, self._base_mva = builder, system.grid.base_mva
+        self._system, self._builder, self._base_mva = system, builder, system.grid.base_mva
         self._max_residual = MAX_TRUSTED_SIGMAS if rejects_bad_data else np.inf
         self._rejects_bad_data = rejects_bad_data
         self.tables, self._quantity_map, self._boundary_buses = builder.create_tables(area)
@@ -104,6 +106,9 @@ class Area:
     def _clear_history(self) -> None:
         self._states.clear_history()
         self._settings.reset()
+        max_age_us = self._builder.max_reading_age_us
+        self._operations = OperationHistory(self.tables, self._quantity_map, self._frame_counts[1], max_age_us)
+        self._setting_changes = SettingChanges(self._system, self.index, self.tables, self._settings, max_age_us)
         self._is_cold = self._is_flat = self._needs_screening = True
         self.explainer.clear()
         self._is_late = np.ones(self._gateway_count, np.bool_)
@@ -111,7 +116,7 @@ class Area:
         self._is_live = False
         self._previous_error, self._step_fraction, self._failure_count = np.inf, 1.0, 0
         self._has_frame = self._has_failed = self._is_estimated = self._has_pocket = self._is_top_row_global = False
-        self._is_unsettled = self._has_suspicious_rows = self._needs_retest = False
+        self._is_unsettled = self._has_suspicious_rows = self._needs_retest = self._is_weakness_untested = False
         self._was_unsettled = self._is_relaxation_pending = self._is_next_attempt_near = False
         self._conflicts = ConflictTimer(len(self.tables.rows))
         self._loaded_at_us = self._elapsed_us = 0
@@ -164,7 +169,12 @@ class Area:
         """Start an attempt: apply the conclusion, and screen the readings if anything changed."""
         tables = self.tables
         self._has_frame, self._has_failed, self._is_estimated = frame is not None, False, False
-        self._frame = frame = self._load_settings(normalize_frame(frame, self.index, self._frame_counts))
+        whole_frame = normalize_frame(frame, self.index, self._frame_counts)
+        self._frame = self._load_settings(whole_frame)
+        has_new_change = self._setting_changes.record_changes(whole_frame.quantities, as_of_us)
+        frame = self._operations.filter_frame(self._frame, as_of_us, tie_table)
+        has_new_change |= self._operations.has_new_operation
+        self._operations.has_new_operation = False
         tables.point[:] = tables.estimate_point
         self.residual_score = 0.0
         if self._failure_count >= MAX_FAILURE_COUNT:
@@ -197,7 +207,7 @@ class Area:
             self._is_flat = False
         has_returned |= self._failures.update_failures(frame.excluded, as_of_us)
         is_needed |= is_surprising
-        if is_unpredicted and self.explainer.has_slow_sensors and self._rejects_bad_data:
+        if (is_unpredicted or has_new_change) and self.explainer.has_slow_sensors and self._rejects_bad_data:
             # Without redundancy, an old reading beside a new one leaves no residual.
             self.explainer.request_search(Urgency.DEFERRABLE)
         if self.explainer.has_open_positions:
@@ -219,6 +229,12 @@ class Area:
         # Screening is repeated unless the attempt completes.
         self._needs_screening = True
 
+    def spread_restorations(self, frame: Frame | None, as_of_us: int, tie_table: RecordArray) -> bool:
+        """Tell the neighbours of the closings in the next attempt's `frame`. Return whether any is new to them."""
+        frame = normalize_frame(frame, self.index, self._frame_counts)
+        reported = self._operations.record_operations(frame, as_of_us)
+        return self._operations.spread_restorations(reported, as_of_us, tie_table)
+
     def record_earlier_frame(self, frame: Frame, as_of_us: int) -> None:
         """Note the readings of an earlier time, so that those of the next attempt show their steps and repeats."""
         frame = self._bursts.filter_frame(normalize_frame(frame, self.index, self._frame_counts), as_of_us)[0]
@@ -237,7 +253,8 @@ class Area:
         return self.wants_evidence or self.residual_score >= URGENT_SIGMAS
 
     def collect_evidence(self) -> Evidence:
-        return self.explainer.collect_evidence(self._frame.gateway_age_us, self._failures.has_failed)
+        evidence = self.explainer.collect_evidence(self._frame.gateway_age_us, self._failures.has_failed)
+        return evidence._replace(setting_changes=self._setting_changes.list_changes(self._loaded_at_us))
 
     def _apply_conclusion(self, keeps_pocket: bool = False) -> bool:
         """Derive verdicts, energization and positions. Return whether the area's topology has changed."""
@@ -418,9 +435,9 @@ class Area:
         # Far from the solution, the losses' share of the information says nothing about the solution's.
         is_near = not self._is_cold or (error < DISTORTION_SIGMAS and current.is_settled)
         is_near |= current.index >= MAX_APPROACH_ROUND_COUNT
-        self._is_relaxation_pending = self._relaxation.relax_branches(
-            tie_table, structure, are_variances_new and is_near
-        )
+        is_test_due = are_variances_new or self._is_weakness_untested
+        self._is_weakness_untested = is_test_due and not is_near
+        self._is_relaxation_pending = self._relaxation.relax_branches(tie_table, structure, is_test_due and is_near)
         # Another round delays the whole grid, so a warm live attempt leaves local problems to the next attempt.
         may_defer = self._is_next_attempt_near and fraction == 1 and error < DISTORTION_SIGMAS
         if self._is_relaxation_pending and current.remaining_count > 0 and not (may_defer and was_weak):
@@ -515,6 +532,8 @@ class Area:
         self._elapsed_us = 0
         if is_changed:
             self.explainer.apply_verdicts()
+        if self._is_weakness_untested and tables.link_start > tables.current_start:
+            return Change.MODEL  # A current's weight would hide a weak flow from the test that this round has skipped.
         is_corroborated, is_refuted, is_contradicted = residuals.corroborate_currents(tables, self._structure, is_exact)
         if is_contradicted:
             self.explainer.request_search(Urgency.DEFERRABLE)
@@ -543,6 +562,7 @@ class Area:
         relaxation.count_undetermined_rows(tables)
         relaxation.exclude_weak_rows(tables)
         self._states.load_fault_kernels()
+        self._operations.load_fault_kernels(self._frame.quantities)
         relaxation.relax_unmeasured_branches(tables, np.zeros(self._gateway_count, np.bool_))
         critical.add_critical_errors(tables, structure, np.zeros(len(tables.rows)))
         critical.mark_dependent_rows(tables, structure, np.zeros(len(tables.rows)))
@@ -590,6 +610,7 @@ class Area:
         self._variances.finish_attempt(self._structure)
         has_discounts = self.explainer.has_discounts and not self.explainer.has_slow_sensors
         state = self._states.create_state(frame, breaker_states, tie_table, is_live, has_discounts, is_grid_silent)
+        self._operations.withhold_unconfirmed_restorations(state)
         if is_distorted:
             tables.estimate_point[:] = tables.point
         parameters = self._states.list_parameters(self.explainer.findings)

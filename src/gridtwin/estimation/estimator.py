@@ -125,6 +125,7 @@ class Estimator:
     def reset(self) -> None:
         """Forget every estimate and verdict, so that the next result equals that of a new estimator."""
         self._searches, self.model_sigma = None, 0.0
+        self._tie_table["supply_time_ms"] = 0
         for area in self._areas.values():
             area.reset()
 
@@ -175,6 +176,9 @@ class Estimator:
         blocks = {area.index: area.block for area in areas}
         budget = Budget(0 if is_live else self.max_offline_solve_count)
         preloaded, self._preloaded = self._preloaded, {}
+        for _ in () if is_live else areas:  # Live, a restoration crosses one area in each attempt.
+            if not sum(a.spread_restorations(frames.get(a.index), int(as_of_us), self._tie_table) for a in areas):
+                break
         for area in areas:
             if area.index not in preloaded or preloaded[area.index] is not frames.get(area.index):
                 area.load_frame(frames.get(area.index), int(as_of_us), self._tie_table, is_live)

@@ -7,7 +7,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, RecordArray
 from gridtwin.estimation.alignment import parameters
-from gridtwin.estimation.alignment.events import EventFit, FitMemory, Operation
+from gridtwin.estimation.alignment.events import EventFit, FitMemory, Operation, SettingEvent
 from gridtwin.estimation.alignment.observations import ROW_DTYPE, STEP_DTYPE
 from gridtwin.estimation.alignment.sensitivities import CURRENT, VOLTAGE, Sensitivities, Surroundings
 from gridtwin.estimation.explanations.evidence import Evidence
@@ -16,6 +16,7 @@ from gridtwin.estimation.measurements.readings import MIN_VOLTAGE_PU
 from gridtwin.estimation.network.layout import DOUBT_DTYPE, OPEN
 from gridtwin.estimation.parameters import EVENT_SPREAD_US, MAX_PROMPT_AGE_US, STEP_MEMORY_US
 from gridtwin.model.frame import NO_AGE_US
+from gridtwin.model.state import SettingKind
 from gridtwin.model.system import System
 
 SHIFT_FIELDS = ("shift", "shift_variance", "aligned_value", "is_step_open", "event_age_us")
@@ -50,6 +51,29 @@ def _gather_steps(region: Region, area_evidence: Mapping[int, Evidence]) -> Reco
         steps["row"] = 2 * elements[steps["row"] // 2] + steps["row"] % 2
         parts.append(steps[steps["row"] >= 0])
     return np.concatenate(parts, dtype=parts[0].dtype, casting="no")
+
+
+def _gather_setting_changes(region: Region, area_evidence: Mapping[int, Evidence]) -> RecordArray:
+    """Return the changes of the region's settings, with the region's ends and buses."""
+    parts = []
+    for source in region.sources:
+        evidence = area_evidence[source.area]
+        changes = evidence.setting_changes.copy()
+        if len(changes):
+            indices = np.full((2, max(len(evidence.ends), len(evidence.shunts))), -1)
+            indices[0, source.source_buses], indices[1, source.source_ends] = source.buses, source.ends
+            changes["index"] = indices[1 * (changes["kind"] == SettingKind.TAP_POSITION), changes["index"]]
+        parts.append(changes[changes["index"] >= 0])
+    return np.concatenate(parts, dtype=parts[0].dtype, casting="no")
+
+
+def _create_setting_event(model: Sensitivities, change: RecordArray, ends: RecordArray, as_of_us: int) -> SettingEvent:
+    start_us, end_us = as_of_us - int(change["start_age_us"]), as_of_us - int(change["end_age_us"])
+    return SettingEvent(
+        (int(change["kind"]), int(change["index"]), end_us),
+        (min(start_us, end_us) - EVENT_SPREAD_US, end_us + parameters.CLOCK_TOLERANCE_US),
+        *model.predict_setting_effects(change, ends),
+    )
 
 
 def _create_rows(model: Sensitivities, readings: RecordArray, is_usable: BoolArray, as_of_us: int) -> RecordArray:
@@ -114,8 +138,11 @@ class Aligner:
             return None
         readings, region_steps = evidence.readings, _gather_steps(region, area_evidence)
         oldest_us = readings["confirmed_age_us"][np.isfinite(readings["variance"])].max(initial=0)
-        ages_us = region_steps["end_age_us"], evidence.ends["change_age_us"]
-        if oldest_us <= max(min(column.min(initial=NO_AGE_US) for column in ages_us), MAX_PROMPT_AGE_US):
+        evidence = evidence._replace(setting_changes=_gather_setting_changes(region, area_evidence))
+        # Further steps may be about to arrive, but a reported change may have none until the next scan.
+        step_age_us = max(region_steps["end_age_us"].min(initial=NO_AGE_US), MAX_PROMPT_AGE_US)
+        ages_us = evidence.ends["change_age_us"], evidence.setting_changes["end_age_us"]
+        if oldest_us <= min(column.min(initial=step_age_us) for column in ages_us):
             if self._network is not None and self._network.bus_count == region.bus_count:
                 self._mark_opened_lines(evidence, as_of_us)
             return None
@@ -149,7 +176,9 @@ class Aligner:
         rows = _create_rows(model, readings[model.elements].ravel(), is_usable[model.elements].repeat(2), as_of_us)
         steps = _create_steps(model, rows, region_steps, as_of_us)
         fit = EventFit(model, rows, steps, as_of_us)
-        yield from fit.run(operations, self._memory)
+        changes = evidence.setting_changes[evidence.setting_changes["end_age_us"] < oldest_us]
+        settings = [_create_setting_event(model, change, evidence.ends, as_of_us) for change in changes]
+        yield from fit.run(operations, settings, self._memory)
         self._memory = fit.create_memory()
         self._mark_opened_lines(evidence, as_of_us)
 

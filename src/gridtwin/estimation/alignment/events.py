@@ -56,6 +56,17 @@ class Operation(NamedTuple):
         return any(event.branches == self.branches and event.overlaps(*self.window_us) for event in events)
 
 
+class SettingEvent(NamedTuple):
+    """A reported change of a setting, whose effects follow from the model."""
+
+    key: tuple[int, int, int]
+    """Identifies it in a later fit."""
+    window_us: tuple[int, int]
+    effects: FloatArray
+    variances: FloatArray
+    """Of the effects, from the error of the change's size."""
+
+
 @dataclass(frozen=True)
 class Event:
     effects: FloatArray
@@ -92,6 +103,7 @@ class FitMemory(NamedTuple):
     seen_us: Int64Array = np.zeros(0, np.int64)
     is_refuted: BoolArray = np.zeros(0, np.bool_)
     """No event was plausible for the step. Later evidence of one would be a step itself."""
+    setting_keys: frozenset[tuple[int, int, int]] = frozenset()
 
 
 def _compute_shares(scores: FloatArray) -> FloatArray:
@@ -112,15 +124,23 @@ class EventFit:
         self._keys = steps["end_us"] % (1 << 40) * len(rows) + steps["observation"]["row"]
         self._seen_us, self._is_refuted = np.full(len(steps), as_of_us), np.zeros(len(steps), np.bool_)
         self.events: list[Event] = []
+        self._setting_keys: set[tuple[int, int, int]] = set()
         self.is_surprising: BoolArray = np.zeros(len(rows), np.bool_)
         """The rows that an event has shifted much, unless the previous fit knew that event."""
 
     def create_memory(self) -> FitMemory:
-        return FitMemory(tuple(self.events), self._keys, self._seen_us, self._is_refuted)
+        return FitMemory(tuple(self.events), self._keys, self._seen_us, self._is_refuted, frozenset(self._setting_keys))
 
-    def run(self, operations: list[Operation], memory: FitMemory) -> Generator[None, None, None]:
+    def run(
+        self, operations: list[Operation], settings: list[SettingEvent], memory: FitMemory
+    ) -> Generator[None, None, None]:
         """Yield after each new event. One in `memory` is only fitted again if new readings concern it."""
         previous = [event for event in memory.events if event.times_us[-1] <= self._as_of_us]
+        for setting in settings:
+            self._apply_setting(setting, is_new=setting.key not in memory.setting_keys)
+            if setting.key not in memory.setting_keys:  # Its steps may have arrived before its report.
+                previous = [event for event in previous if not event.overlaps(*setting.window_us)]
+            yield
         operations = [item for item in operations if item.window_us[1] > self._oldest_us]
         reported = [item for item in operations if not item.is_among(previous)]
         _, own, known = np.intersect1d(self._keys, memory.keys, return_indices=True)
@@ -140,7 +160,29 @@ class EventFit:
         yield from self._explain_steps()
         for event in self.events[known_count:]:
             if not any(item.overlaps(event.time_us, event.time_us) for item in previous):
-                self.is_surprising |= event.effects[0] ** 2 > self._rows["absence"]["threshold"] ** 2
+                squares = event.effects[0] ** 2 + event.effects[1] * bool(event.branches)
+                self.is_surprising |= squares > self._rows["absence"]["threshold"] ** 2
+
+    def _apply_setting(self, setting: SettingEvent, is_new: bool) -> None:
+        """Advance the older readings, unless the newer ones refute the change."""
+        rows, (start_us, end_us) = self._rows, setting.window_us
+        times_us = np.arange(min(end_us, self._as_of_us), start_us - 1, -parameters.TIME_BIN_US)[::-1].copy()
+        variances = self._widen_shared_variances(setting.variances, end_us)
+        effects = self._mix_effects(np.stack([setting.effects, variances])[:, None], np.ones(1))
+        scores = self._score_times(effects[0], times_us, 0)
+        gain = scores.max() if not setting.variances.any() else max(scores.max(), 0.0)
+        probability = float(expit((gain + parameters.OPERATION_GAIN) / 2))
+        if probability >= parameters.MIN_PROBABILITY:
+            apply_event(rows, self._steps, effects, times_us, _compute_shares(scores), 0, probability)
+        self._setting_keys.add(setting.key)
+        if is_new:
+            self.is_surprising |= effects[0] ** 2 + effects[1] > rows["absence"]["threshold"] ** 2
+
+    def _widen_shared_variances(self, variances: FloatArray, time_us: int) -> FloatArray:
+        """All readings from before a reported change share the error of its size, so their number must not hide it."""
+        rows = self._rows
+        count = np.count_nonzero(rows["has_reading"] & (rows["confirmed_us"] < time_us) & (variances > rows["noise"]))
+        return variances * max(count / parameters.SHARED_ERROR_SIGMAS**2, 1.0)
 
     def _explain_steps(self) -> Generator[None, None, None]:
         """Fit an event to the largest step that is still open, until none is."""
@@ -288,7 +330,10 @@ class EventFit:
         probability = float(expit(np.log(shares.sum()) - (fits.costs[order[0]] + excess) / 2))
         effects = np.zeros((3, len(self._rows)))
         if probability >= parameters.MIN_PROBABILITY:
-            effects = self._mix_effects(self._predict_effects(candidates, fits, plausible), shares / shares.sum())
+            predictions = self._predict_effects(candidates, fits, plausible)
+            if seed_row < 0:
+                predictions[1] = self._widen_shared_variances(predictions[1], time_us)
+            effects = self._mix_effects(predictions, shares / shares.sum())
             error = self._measure_relative_error(observations, best)
             # Any flow around a loop looks like the opening of one of its lines, until that line's own readings show it.
             is_line = candidates.lines[order[0]] >= 0

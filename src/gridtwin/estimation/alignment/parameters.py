@@ -12,6 +12,9 @@ UNCONFIRMED_LINE_ERROR = 0.6
 """Fitted: the same for the opening of a line that neither its statuses nor its own flow readings have shown."""
 COUPLING_ERROR = 0.06
 """Fitted: the share of an effect on P that may appear in Q through the losses, and the reverse."""
+SHARED_ERROR_SIGMAS = 2.0
+"""Derived: an error of one sigma in the size of a reported change is at most this many sigmas of the estimates. Three
+sigmas of that size are then no false value."""
 COLLAPSE_PU = 0.5
 """Derived: a larger step of a voltage de-energizes or restores its bus, which no linearization describes."""
 

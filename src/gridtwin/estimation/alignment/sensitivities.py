@@ -16,6 +16,7 @@ from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int
 from gridtwin.estimation.alignment import likelihood, parameters
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
+from gridtwin.model.state import SettingKind
 
 MIN_IMPEDANCE_PU = 1e-4
 """A coupler has this impedance, so that 32 bits resolve the flow that bypasses it."""
@@ -176,6 +177,27 @@ class Sensitivities:
         patterns = self.patterns[np.array(branches) - len(self._network.branch_ends)]
         patterns["scale"] *= sizes[:, None]
         return np.asarray(patterns.reshape(1, -1))
+
+    def predict_setting_effects(self, change: RecordArray, ends: RecordArray) -> tuple[FloatArray, FloatArray]:
+        """Return the effect of `change` (SETTING_CHANGE_DTYPE) on each row, and the variance from its `sigmas`."""
+        network, index, amplitude = self._network, int(change["index"]), complex(change["change"])
+        patterns = np.zeros(2, PATTERN_DTYPE)
+        patterns["columns"][:, 0], patterns["factors"][:, 0], patterns["own_rows"] = 2 * index + np.arange(2), 1.0, -1
+        if change["kind"] == SettingKind.TAP_POSITION:
+            branch = int(np.argmax(network.branch_ends[:, 0] == index))
+            patterns, end = self.patterns[branch - len(network.branch_ends), :2], ends[index]
+            impedance = end["impedance"] if abs(end["impedance"]) >= MIN_IMPEDANCE_PU else 1j * MIN_IMPEDANCE_PU
+            amplitude = -np.conj(amplitude / impedance) / abs(end["tap"]) ** 2 * self._is_closed[branch]
+        elif change["kind"] == SettingKind.SHUNT_STEP:
+            patterns["factors"][1, 0] = network.capacity_shares[index] == 0
+            patterns["own_rows"][:, 0] = self.element_rows[self._region.bus_count + index] + np.arange(2)
+            patterns["own_factors"][:, 0] = -1.0 * self._is_live[index]
+        else:  # The responses have the unit take up a share of its own loss.
+            patterns["factors"][0, 0] /= max(1 - network.capacity_shares[index], MIN_BYPASS_SHARE)
+        effects = (patterns["factors"][:, :, None] * self.responses[patterns["columns"]]).sum(axis=1, dtype=np.float64)
+        parts, positions = np.nonzero(patterns["own_rows"] >= 0)
+        np.add.at(effects, (parts, patterns["own_rows"][parts, positions]), patterns["own_factors"][parts, positions])
+        return np.array([amplitude.real, amplitude.imag]) @ effects, change["sigmas"] ** 2 @ effects**2
 
     def compute_responses(self, evidence: Evidence) -> Generator[None, None, None]:
         """Complete the object, in steps of about a millisecond."""

@@ -102,7 +102,7 @@ class Changes:
     def has_lasting_effect(self) -> bool:
         """Whether the known change concerns readings that are not about to be reported."""
         is_slow = self._readings["confirmed_age_us"] > parameters.MAX_PROMPT_AGE_US
-        return bool(self.get_variances(0)[is_slow].any())
+        return bool(self.get_variances(0)[is_slow | (self._readings["change_variance"] > 0)].any())
 
     @cached_property
     def _steps(self) -> Steps:

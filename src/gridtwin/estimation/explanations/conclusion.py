@@ -12,6 +12,7 @@ import numpy as np
 from gridtwin.arrays import BoolArray, ByteArray, ComplexArray, FloatArray, Int64Array, RecordArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.connections import find_connection_doubts, free_connections
+from gridtwin.estimation.explanations.energization import find_idle_buses, find_live_readings
 from gridtwin.estimation.explanations.equations import ANY_POSITION, CLOSED_BRANCH
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, KNOWN_CHANGE, Explanation, Hypothesis, Kind
@@ -331,6 +332,13 @@ def _test_positions(search: Search, analysis: Analysis, branches: Int64Array, re
     is_zero: BoolArray = np.asarray((flows**2 < limit * variances).all(axis=2))
     charging_variances = variances + (parameters.POSITION_PARAMETER_SIGMA * 2 * charging) ** 2
     is_charging: BoolArray = np.asarray(((flows - charging) ** 2 < limit * charging_variances).all(axis=2))
+    if (is_zero & ~is_charging).any():  # A line draws no charging from a bus that may be de-energized.
+        assumptions = analysis.assumptions
+        is_live = find_live_readings(
+            region, assumptions.measured, search.scorer.variances + assumptions.added_variances
+        )
+        is_idle = find_idle_buses(region, search.scorer.evidence, is_live, assumptions.models == CLOSED_BRANCH)
+        is_charging |= is_zero & is_idle[layout.end_bus[ends]]
     links = layout.link_start + branches
     link_variances = analysis.variances[links] + parameters.LOOP_SIGMA**2
     link_variances += parameters.POSITION_PARAMETER_SIGMA**2 * analysis.sensitivities[links]

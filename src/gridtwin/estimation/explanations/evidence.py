@@ -74,6 +74,19 @@ END_DTYPE = np.dtype(
     align=True,
 )
 
+SETTING_CHANGE_DTYPE = np.dtype(
+    [
+        ("change", "<c8"),  # Of a tap's logarithm, or of the power that a shunt or a generator injects.
+        ("sigmas", "<f4", 2),  # Of the P and Q of a generator's `change`.
+        ("index", "<i4"),  # The from end of a tap's branch, or else a bus.
+        ("start_age_us", "<i4"),
+        ("end_age_us", "<i4"),
+        ("kind", "u1"),
+    ],
+    align=True,
+)
+"""A reported change of a setting of this SettingKind, which happened between the two ages."""
+
 
 class Evidence(NamedTuple):
     readings: RecordArray
@@ -84,6 +97,8 @@ class Evidence(NamedTuple):
     """Complex: the power that each bus's nominal shunt draws at 1 per unit of voltage."""
     steps: RecordArray
     """STEP_DTYPE: those within STEP_MEMORY_US. A region's evidence has none."""
+    setting_changes: RecordArray = np.zeros(0, SETTING_CHANGE_DTYPE)
+    """Those that a reading may precede. They fill the rest of a payload, so a worker of 0.3.0 ignores them."""
 
 
 def create_evidence(bus_count: int, end_count: int, step_count: int = 0) -> Evidence:
@@ -105,4 +120,4 @@ def decode_evidence(payload: Payload) -> Evidence:
     for table in evidence:
         table.reshape(-1).view(np.uint8)[:] = np.frombuffer(payload, np.uint8, table.nbytes, offset)
         offset += table.nbytes
-    return evidence
+    return evidence._replace(setting_changes=np.frombuffer(payload, SETTING_CHANGE_DTYPE, offset=offset).copy())

@@ -13,6 +13,7 @@ import numpy as np
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, Int64Array
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.changes import Changes
+from gridtwin.estimation.explanations.energization import find_expected_zeros
 from gridtwin.estimation.explanations.equations import ANY_END_OPEN, ANY_POSITION, CLOSED_BRANCH
 from gridtwin.estimation.explanations.score import Assumptions, Scorer
 from gridtwin.estimation.measurements.readings import MAX_READING_PU
@@ -120,9 +121,14 @@ class Hypotheses:
             zero_counts >= parameters.MIN_ZERO_COUNT
         )
         # Where most readings repeat, the feed has no noise, and a gateway that repeats its readings is not frozen.
-        is_static = 2 * np.count_nonzero(readings["is_repeated"]) > len(gateways)
+        is_static = np.bool_(2 * np.count_nonzero(readings["is_repeated"]) > len(gateways))
         has_repeats = np.bincount(gateways, readings["is_repeated"] & ~readings["is_zero"]) > 0
         has_failed |= (np.bincount(gateways, readings["is_discordant"]) > 0) & ~(is_static & has_repeats)
+        if (suspects := np.flatnonzero(has_failed & (zero_counts > 0))).size:
+            # The meters of a de-energized bus or an open branch may clamp to 0.
+            is_expected = find_expected_zeros(self.region, self.evidence, suspects)[:, None].repeat(2, axis=1)
+            is_odd = np.where(readings["is_zero"], ~is_expected[is_present], readings["is_repeated"] & ~is_static)
+            has_failed[suspects] = np.bincount(gateways, is_odd)[suspects] > 0
         is_marked = (2 * np.bincount(gateways, readings["is_zero"] | readings["is_repeated"]) > counts) & (counts > 1)
         is_marked |= has_zero_voltage & (zero_counts > 1)
         return np.flatnonzero(has_failed).tolist(), np.flatnonzero(is_marked).tolist()

@@ -10,6 +10,7 @@ from gridtwin.arrays import ByteArray, FloatArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.compilation import compile_entry
 from gridtwin.estimation.explanations import equations
+from gridtwin.estimation.explanations.energization import find_idle_buses, find_live_readings
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region
 from gridtwin.estimation.measurements.readings import LINEAR_CURRENT_SIGMAS
@@ -134,7 +135,11 @@ class Scorer:
         flows[:paired] = np.where(np.isnan(flows[:paired]), opposite, flows[:paired])
         point = np.concatenate([np.zeros((bus_count, 2)), np.nan_to_num(flows)])
         point[:bus_count, 1] = np.where(np.abs(measured[:bus_count, 1] - 1) < 0.2, measured[:bus_count, 1], 1.0)
-        point[:bus_count, 1][measured[:bus_count, 1] < 0.1] = 0.0
+        # The prior of a voltage has two modes, and a solve stays in the one in which it starts.
+        is_live = find_live_readings(self.region, assumptions.measured, self.variances + assumptions.added_variances)
+        is_joined = (assumptions.models == equations.CLOSED_BRANCH) | (assumptions.models == equations.ANY_POSITION)
+        is_idle = find_idle_buses(self.region, self.evidence, is_live, is_joined)
+        point[:bus_count, 1][is_idle | (measured[:bus_count, 1] < 0.1)] = 0.0
         return point
 
     def solve(

@@ -113,7 +113,8 @@ END_DTYPE = np.dtype(
         ("is_doubted", "?"),  # Its sensor says closed but may be stuck, so `report` is UNREPORTED.
         ("may_be_cut", "?"),  # Likewise, because it lies between live and dead buses.
         ("cut_evidence", "u1"),  # While it lies there, a code for what the readings say about its two buses.
-        ("has_been_closed", "?"),  # In the model, or by a report.
+        ("has_been_closed", "?"),  # By a report or, without a breaker sensor, in the model.
+        ("is_inferred_open", "?"),  # Flows have shown its branch open without a report, and not closed since.
         ("is_distrusted", "?"),  # The conclusion doubts all statuses of its gateway.
         ("is_refuted", "?"),  # Its sensor says open, and flows have refuted that, so `report` is UNREPORTED.
         ("is_own", "?"),
@@ -282,6 +283,7 @@ TIE_END_DTYPE = np.dtype(
         ("flags", "<u2"),
         ("plausible", "u1"),
         ("assumed_far_report", "u1"),
+        ("supply_time_ms", "<u2"),  # Of a closing that may have energized the tie from here; see `operations`.
         ("correction", CORRECTION_DTYPE),
     ],
     align=True,

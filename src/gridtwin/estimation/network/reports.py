@@ -47,16 +47,19 @@ from gridtwin.estimation.parameters import (
     STEP_MEMORY_US,
     TRANSIENT_REFRESH_US,
 )
-from gridtwin.model.frame import NO_AGE_US, QuantityFlag
+from gridtwin.model.frame import NO_AGE_US, Evidence, QuantityFlag
+from gridtwin.model.sensors import MAX_READING_AGE_US
 
 _SCANNED = int(QuantityFlag.SCANNED)
+_OUTDATED = int(Evidence.EXPIRED), int(Evidence.SEQUENCE_GAP)
 
 
 @compile_helper
 def is_presumed_closed(end: RecordArray) -> bool:
     """A present report of an opening does not count, because a search decides whether to believe it."""
     is_unchanged = end["opened_at_us"] == 0 or end["report"] == OPEN or end["is_refuted"]
-    return bool(end["has_been_closed"] and is_unchanged and not (end["is_doubted"] or end["may_be_cut"]))
+    is_doubted = end["is_doubted"] or end["may_be_cut"] or end["is_inferred_open"]
+    return bool(end["has_been_closed"] and is_unchanged and not is_doubted)
 
 
 @compile_helper
@@ -68,7 +71,7 @@ def _may_be_open(tables: Tables, index: int) -> bool:
 
 
 @compile_helper
-def _has_dropped(tables: Tables, index: int, since_us: int) -> bool:
+def has_dropped(tables: Tables, index: int, since_us: int) -> bool:
     """Return whether the P reading of end `index` has stepped to zero after `since_us`."""
     fact = tables.facts[2 * (tables.flow_start + index)]
     if fact.step_time_us <= since_us or not fact.is_present:
@@ -110,7 +113,7 @@ def _is_drop_explained(tables: Tables, index: int, bus_index: int, as_of_us: int
                 continue
             if max(end.opened_at_us, far_end.opened_at_us) > since_us:
                 return True
-            if end.tie_slot >= 0 and _has_dropped(tables, other, since_us):
+            if end.tie_slot >= 0 and has_dropped(tables, other, since_us):
                 return True
             if OPEN not in (end.report, far_end.report):
                 is_idle = _is_idle(tables, other // 2)
@@ -130,8 +133,8 @@ def _has_opened_unreported(branch: RecordArray, end: RecordArray) -> bool:
 def _has_operated(tables: Tables, index: int) -> bool:
     """Return whether end `index` has reported anything new, or the far end has reclosed."""
     end, far_end = tables.ends[index], tables.ends[index ^ 1]
-    has_reclosed = far_end.report == CLOSED and far_end.change_age_us < NO_AGE_US
-    return bool(end.report == OPEN or end.is_override or end.change_age_us < NO_AGE_US or has_reclosed)
+    has_reclosed = far_end.report == CLOSED and far_end.change_age_us <= MAX_READING_AGE_US
+    return bool(end.report == OPEN or end.is_override or end.change_age_us <= MAX_READING_AGE_US or has_reclosed)
 
 
 @compile_allocating_helper
@@ -146,8 +149,8 @@ def _may_be_stuck(tables: Tables, index: int, as_of_us: int) -> bool:
     if far_end.report == UNREPORTED and _has_opened_unreported(tables.branches[index // 2], far_end):
         return True
     since_us = max(as_of_us - STEP_MEMORY_US, end.confirmed_at_us)
-    near = index if _has_dropped(tables, index, since_us) else index ^ 1
-    if not _has_dropped(tables, near, since_us):
+    near = index if has_dropped(tables, index, since_us) else index ^ 1
+    if not has_dropped(tables, near, since_us):
         return bool(end.is_doubted)
     # What explains a drop may be reported after it, so this is decided again for as long as the step is remembered.
     return not (
@@ -163,7 +166,7 @@ def _track_refutation(tables: Tables, index: int, as_of_us: int) -> None:
     if end.report == CLOSED or end.is_override:
         end.is_refuted, end.refuted_at_us = False, 0
     elif end.is_refuted:
-        has_ended = _has_dropped(tables, index, end.refuted_at_us) or _has_dropped(tables, index ^ 1, end.refuted_at_us)
+        has_ended = has_dropped(tables, index, end.refuted_at_us) or has_dropped(tables, index ^ 1, end.refuted_at_us)
         if has_ended or accepted < BOTH_CLOSED:
             end.is_refuted, end.refuted_at_us = False, 0
     elif end.report == OPEN and accepted == BOTH_CLOSED and not end.is_distrusted:  # It is evidence against a gateway.
@@ -187,14 +190,18 @@ def void_doubted_reports(tables: Tables, breakers: RecordArray, as_of_us: int, i
             end.opened_at_us, end.has_been_closed = 0, True
         elif end.report == UNREPORTED and end.breaker >= 0 and breakers[end.breaker].sensor_position == OPEN:
             end.opened_at_us = max(end.opened_at_us, 1)  # An expired report.
+        elif end.report == UNREPORTED and end.breaker >= 0 and breakers[end.breaker].evidence in _OUTDATED:
+            end.has_been_closed |= breakers[end.breaker].sensor_position == CLOSED
         elif end.report == OPEN and end.opened_at_us == 0:
             end.opened_at_us = as_of_us - (end.change_age_us if end.change_age_us < NO_AGE_US or is_first else 0)
     for index in range(len(ends)):
-        end = ends[index]
+        end, accepted = ends[index], tables.branches[index // 2].accepted
+        end.is_inferred_open |= accepted < BOTH_CLOSED and OPEN not in (end.report, ends[index ^ 1].report)
+        end.is_inferred_open &= accepted != BOTH_CLOSED
         if end.breaker < 0:
             continue
         _track_refutation(tables, index, as_of_us)
-        if end.is_doubted and tables.branches[index // 2].accepted & ~(TO_CLOSED if index % 2 else FROM_CLOSED) == 0:
+        if end.is_doubted and accepted & ~(TO_CLOSED if index % 2 else FROM_CLOSED) == 0:
             end.is_doubted, end.confirmed_at_us = False, as_of_us
         if end.is_doubted or end.report == CLOSED:
             is_suspected = _may_be_stuck(tables, index, as_of_us)
@@ -270,7 +277,10 @@ def _test_opening(tables: Tables, index: int) -> tuple[bool, bool]:
         row, past = tables.rows[row_index], tables.history[row_index]
         if row.reading_weight == 0:
             continue
+        # An alignment has widened an older reading for this very opening, which one gateway's report cannot justify.
+        fact, is_corroborated = tables.facts[row_index], _has_two_sources(first, second)
         is_large = is_refuted(row.measured, past.variance, 0.0)
+        is_large |= is_refuted(fact.value, fact.variance, 0.0) and not is_corroborated
         # A newer reading that shows a flow must leave a residual, so that a search decides.
         if (past.oldest_age_us + EVENT_SPREAD_US if is_large else row.age_us) <= change_age_us:
             return False, False

@@ -10,7 +10,13 @@ from gridtwin.estimation.network.layout import Tables
 from gridtwin.estimation.parameters import MAX_CONDITIONAL_SIGMA
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.grid import Branches
-from gridtwin.model.sensors import FIRST_BRANCH_KIND, IS_DISCRETE, SensorKind
+from gridtwin.model.sensors import (
+    FIRST_BRANCH_KIND,
+    IS_DISCRETE,
+    MAX_READING_AGE_US,
+    SensorKind,
+    compute_max_reading_age_us,
+)
 from gridtwin.model.settings import count_setting_quantities
 from gridtwin.model.system import System
 
@@ -69,6 +75,8 @@ class TableBuilder:
         grid = system.grid
         # Rounding errors must stay below the information of a single voltage sensor, however coarse that is.
         self._min_voltage_sigma = MIN_VOLTAGE_SIGMA / (MAX_CONDITIONAL_SIGMA * np.sqrt(boundary.voltage_pivot))
+        self.max_reading_age_us = int(compute_max_reading_age_us(system.sensors).max(initial=MAX_READING_AGE_US))
+        """A reported change is remembered this long, because a search compares it with other areas' readings too."""
         is_status = system.sensors.kind == SensorKind.GENERATOR_STATUS
         self.is_source = np.array(grid.buses.is_slack)
         self.is_source[grid.generators.bus_index[grid.generators.is_in_service]] = True
@@ -86,8 +94,8 @@ class TableBuilder:
     def _create_branches(self, branch_index: RecordArray, is_tie: RecordArray) -> tuple[RecordArray, RecordArray]:
         ends, branches = create_ends(self._system.grid.branches, self._system.grid.base_mva, branch_index, is_tie)
         branches["link_weight"] = self._min_voltage_sigma**-2
-        ends["has_been_closed"] = ends["report"] == layout.CLOSED
         ends["report"][self._has_breaker[branch_index]] = layout.UNREPORTED
+        ends["has_been_closed"] = ends["report"] == layout.CLOSED
         ends["tie_slot"] = self._boundary.end_slot[branch_index]
         ends["breaker"] = ends["current_element"] = -1
         ends["change_age_us"] = NO_AGE_US

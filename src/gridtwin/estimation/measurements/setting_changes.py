@@ -1,0 +1,98 @@
+"""Remembers the reported changes of taps, shunts and generators, so that no older reading refutes one."""
+
+import numpy as np
+
+from gridtwin.arrays import RecordArray
+from gridtwin.estimation.explanations.evidence import SETTING_CHANGE_DTYPE
+from gridtwin.estimation.measurements.settings import ReportedSettings
+from gridtwin.estimation.network.layout import Tables
+from gridtwin.model.generation import LOAD_ERROR_FRACTION
+from gridtwin.model.state import SettingKind
+from gridtwin.model.system import System
+
+CHANGE_HISTORY_DTYPE = np.dtype(
+    [
+        ("start_us", "i8"),  # The latest time at which the old position was confirmed.
+        ("end_us", "i8"),  # The earliest time at which the new one was.
+        ("setting", "i4"),
+        ("old_position", "f4"),
+        ("new_position", "f4"),
+        ("injection", "c8"),  # For a generator: the estimate at its bus before the change.
+    ]
+)
+
+
+class SettingChanges:
+    def __init__(self, system: System, area: int, tables: Tables, settings: ReportedSettings, max_age_us: int) -> None:
+        """`max_age_us` is the greatest age at which any reading of the grid counts."""
+        self._grid, self._tables, self._settings, self._max_age_us = system.grid, tables, settings, max_age_us
+        self._first_bus = int(system.partition.bus_start[area])
+        self._first_branch = int(system.partition.branch_start[area])
+        self.positions = np.full(len(settings.rows), np.nan)
+        """The latest usable report of each setting."""
+        self.confirmed_at_us = np.zeros(len(settings.rows), np.int64)
+        self.changes = np.zeros(0, CHANGE_HISTORY_DTYPE)
+
+    def record_changes(self, quantities: RecordArray, as_of_us: int) -> bool:
+        """Call this after the settings have loaded the frame of `quantities`. Return whether one has changed."""
+        settings = self._settings
+        if len(settings.rows) == 0:
+            return False
+        times_us = np.int64(as_of_us) - quantities["newest_age_us"][-len(settings.rows) :]
+        reported = settings.rows["reported_value"]
+        changed = np.flatnonzero(settings.is_fresh & (np.abs(reported - self.positions) > 0))
+        if len(changed) or len(self.changes):
+            new = np.zeros(len(changed), CHANGE_HISTORY_DTYPE)
+            new["setting"], new["start_us"], new["end_us"] = changed, self.confirmed_at_us[changed], times_us[changed]
+            new["old_position"], new["new_position"] = self.positions[changed], reported[changed]
+            new["injection"] = [self._get_injection(setting) for setting in changed.tolist()]
+            changes = np.concatenate([self.changes, new])
+            self.changes = changes[np.abs(as_of_us - changes["end_us"]) <= self._max_age_us]
+        np.copyto(self.positions, reported, where=settings.is_fresh)
+        np.copyto(self.confirmed_at_us, times_us, where=settings.is_fresh)
+        return len(changed) > 0
+
+    def _get_injection(self, setting: int) -> complex:
+        kind, element = self._settings.rows[["kind", "element_index"]][setting].tolist()
+        if kind != SettingKind.GENERATOR_STATUS:
+            return 0j
+        row = 2 * (self._tables.injection_start + self._grid.generators.bus_index[element] - self._first_bus)
+        return complex(*np.nan_to_num(self._tables.estimates[row : row + 2]))
+
+    def list_changes(self, as_of_us: int) -> RecordArray:
+        """Return the changes (SETTING_CHANGE_DTYPE) of the settings whose present report is usable."""
+        changes = self.changes[self._settings.is_fresh[self.changes["setting"]]]
+        listed = np.zeros(len(changes), SETTING_CHANGE_DTYPE)
+        listed["kind"] = self._settings.rows["kind"][changes["setting"]]
+        for name in ("start", "end"):
+            listed[f"{name}_age_us"] = np.clip(as_of_us - changes[f"{name}_us"], 0, self._max_age_us)
+        for record, change in zip(listed, changes, strict=True):
+            record["index"], record["change"], record["sigmas"] = self._measure_change(change)
+        return listed
+
+    def _measure_change(self, change: RecordArray) -> tuple[int, complex, float | tuple[float, float]]:
+        grid, settings, setting = self._grid, self._settings, int(change["setting"])
+        kind, element = settings.rows[["kind", "element_index"]][setting].tolist()
+        if kind == SettingKind.GENERATOR_STATUS:
+            generators, bus = grid.generators, grid.generators.bus_index[element]
+            load = complex(grid.buses.load_p_mw[bus], grid.buses.load_q_mvar[bus]) / grid.base_mva
+            output, is_alone = complex(change["injection"]) + load, np.count_nonzero(generators.bus_index == bus) == 1
+            if change["new_position"] == 0:
+                # The sensitivities hold the bus's voltage, so they say little about reactive power without the unit.
+                active_sigma = LOAD_ERROR_FRACTION * abs(load) + abs(output.real) * (not is_alone)
+                return bus - self._first_bus, -output.real * is_alone, (active_sigma, abs(output) + active_sigma)
+            capacity_mw = min(np.nan_to_num(generators.max_p_mw[element]), 10 * grid.base_mva)
+            return bus - self._first_bus, 0j, max(capacity_mw, abs(generators.p_mw[element])) / grid.base_mva
+        old, new = (
+            settings.table_rows[setting][settings.positions[setting] == change[name]].item()
+            for name in ("old_position", "new_position")
+        )
+        if kind == SettingKind.TAP_POSITION:
+            taps = grid.taps
+            shift_rad = np.radians(taps.shift_deg[new] - taps.shift_deg[old])
+            return 2 * (element - self._first_branch), complex(np.log(taps.ratio[new] / taps.ratio[old]), shift_rad), 0
+        steps = grid.shunt_steps
+        conductance, susceptance = (
+            column[new] - column[old] for column in (steps.conductance_pu, steps.susceptance_pu)
+        )
+        return steps.bus_index[new] - self._first_bus, complex(-conductance, susceptance), 0

@@ -1,0 +1,63 @@
+"""De-energized buses whose sensors are all correct, and gateways whose zeros are not."""
+
+import pytest
+
+from gridtwin.estimation.local import estimate_frames
+from gridtwin.model.sensors import Position
+from gridtwin.model.state import Label
+from tests.estimation.timeline import FEEDER_ID, Timeline, create_ring_system, list_points
+
+BUS_2_ENDS = {1: 1, 2: 0, 7: 0}
+"""The branches at bus 2, each with its side there."""
+
+
+def estimate_last_frames(timeline):
+    return estimate_frames(timeline.system, timeline.samples[-1].frames, timeline.as_of_us)
+
+
+@pytest.mark.parametrize("area_count", [1, 3])
+@pytest.mark.parametrize("charging_pu", [0.2, 0.4, 0.5])
+@pytest.mark.parametrize("omitted", [["v2"], ["v2", "cb1to"]], ids=["reported", "unreported"])
+def test_a_closed_breaker_at_a_dead_bus_without_a_voltage_sensor_is_not_open(omitted, charging_pu, area_count):
+    timeline = Timeline(create_ring_system(area_count, omitted=omitted, charging_pu=charging_pu))
+    timeline.advance(1)
+    for branch_id in (2, 7):
+        timeline.switch_branch(branch_id, False)
+    timeline.advance(1)
+    timeline.switch_branch(1, False, [0])
+    live = timeline.advance(7)
+    assert timeline.list_lasting_errors() == []
+    for state in (live, estimate_last_frames(timeline)):
+        assert timeline.list_errors(timeline.time_s, state) == timeline.list_rejected_sensors(state) == []
+        assert (state.energized["label"] != Label.UNKNOWN).all()
+
+
+@pytest.mark.parametrize("area_count", [1, 3])
+@pytest.mark.parametrize("ends", [BUS_2_ENDS, {FEEDER_ID: 0}], ids=["busbar", "feeder"])
+def test_meters_that_clamp_to_zero_at_a_dead_bus_are_no_failed_gateway(ends, area_count):
+    timeline = Timeline(create_ring_system(area_count))
+    timeline.has_zero_clamp = True
+    timeline.advance(1)
+    for branch_id, side in ends.items():
+        timeline.switch_branch(branch_id, False, [side])
+    live = timeline.advance(3)
+    assert timeline.list_lasting_errors() == []
+    for state in (live, estimate_last_frames(timeline)):
+        assert timeline.list_errors(timeline.time_s, state) == timeline.list_rejected_sensors(state) == []
+        assert (state.energized["label"] != Label.UNKNOWN).all()
+        breakers = state.breakers[[timeline.find_breaker(*end) for end in ends.items()]]
+        assert (breakers["label"] == Label.OBSERVED).all()
+
+
+@pytest.mark.parametrize("has_far_meters", [False, True])
+def test_a_restarted_gateway_with_zeros_and_open_statuses_is_still_distrusted(has_far_meters):
+    power_sensors = [name for name, point in list_points().items() if name[0] in "pq" and point[0] != 2]
+    timeline = Timeline(create_ring_system(omitted=[] if has_far_meters else power_sensors))
+    timeline.advance(1)
+    for name, (bus_id, kind, *_) in list_points().items():
+        if bus_id == 2:
+            timeline.filters[name] = lambda _, value=Position.OPEN * (kind == "breaker"): value
+    timeline.scan_sensors()
+    state = timeline.advance(3)
+    assert timeline.list_lasting_errors() == []
+    assert "p2" in timeline.list_rejected_sensors(state)
