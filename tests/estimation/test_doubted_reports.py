@@ -5,7 +5,7 @@ import pytest
 
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
-from gridtwin.model.frame import QuantityFlag
+from gridtwin.model.frame import Evidence, QuantityFlag
 from gridtwin.model.grid import get_end_buses
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, SensorKind
 from gridtwin.model.state import Label
@@ -221,7 +221,11 @@ def test_the_flow_of_an_unreported_line_has_a_sigma_that_covers_its_opening(is_t
     set_reports(case, [branch], None)
     case.is_present[case.find_sensors(FLOW_KINDS, branch)] = False
     case.is_present[case.find_sensors(POWER_KINDS[:2], get_end_buses(system.grid)[branch])] = False
-    state = case.estimate()
+    frames = case.get_frames()
+    for end in get_ends([branch]):
+        area, row = case.find_breaker_row(*end)
+        frames[area].breakers[["evidence", "sensor_position"]][row] = Evidence.EXPIRED, Position.CLOSED
+    state = estimate_frames(system, frames, case.as_of_us)
     assert state.breakers["label"][case.find_breaker(branch, 0)] == Label.UNKNOWN
     assert (state.branches["label"][branch, :4] == Label.INFERRED).all()
     assert 3 < abs(state.branches["value"][branch, 0]) / state.branches["sigma"][branch, 0] < 5

@@ -4,7 +4,7 @@ import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components
 
-from gridtwin.arrays import BoolArray, FloatArray, IndexArray
+from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region
 from gridtwin.estimation.measurements.readings import DEAD_VOLTAGE_PU, SIGNIFICANT_SIGMAS
@@ -40,7 +40,7 @@ def find_idle_buses(region: Region, evidence: Evidence, is_live: BoolArray, is_j
     return np.asarray(np.bincount(parts, ~is_idle)[parts] == 0)
 
 
-def find_expected_zeros(region: Region, evidence: Evidence, suspects: IndexArray) -> BoolArray:
+def find_expected_zeros(region: Region, evidence: Evidence, suspects: Int64Array) -> BoolArray:
     """Return the reading elements that must be zero, by the evidence of other gateways than `suspects`.
 
     They are on a branch that these gateways show open, or at a bus that only such branches could supply.

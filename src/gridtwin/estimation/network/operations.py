@@ -17,13 +17,14 @@ from gridtwin.estimation.network.breakers import get_estimated_flow, is_refuted
 from gridtwin.estimation.network.layout import BOTH_CLOSED, CLOSED, LIVE, OPEN, Tables
 from gridtwin.estimation.parameters import EVENT_SPREAD_US
 from gridtwin.model.frame import NO_AGE_US, Evidence, Frame
+from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import Label, Reason, State
 
 BREAKER_HISTORY_DTYPE = np.dtype([("changed_at_us", "i8"), ("position", "u1")], align=True)
 """The latest usable position, and the time at which it was first reported; 0 if that is unknown."""
 BUS_HISTORY_DTYPE = np.dtype(
     [
-        ("live_since_us", "i8"),  # 0 while it is not known to be live.
+        ("dead_until_us", "i8"),  # Up to this time, it was not known to be live.
         ("restored_at_us", "i8"),  # Of the latest closing that may have energized it; 0 without a recent one.
         ("has_obsolete_zero", "?"),  # Of its voltage.
     ],
@@ -48,9 +49,10 @@ def _extend_change_ages(breakers: RecordArray, history: RecordArray, as_of_us: i
         previous_us = past.changed_at_us
         if breaker.change_age_us < NO_AGE_US:
             past.changed_at_us = as_of_us - breaker.change_age_us
+        elif 0 < past.position != breaker.position and breaker.evidence == _FRESH:  # It was reported late.
+            past.changed_at_us = min(breaker.last_report_time_us, as_of_us - MAX_READING_AGE_US - 1)
         elif 0 < past.position != breaker.position:
-            is_fresh = breaker.evidence == _FRESH
-            past.changed_at_us = breaker.last_report_time_us if is_fresh else as_of_us - breaker.evidence_age_us
+            past.changed_at_us = as_of_us - breaker.evidence_age_us
         past.position = breaker.position
         if past.changed_at_us > 0 and 0 <= as_of_us - past.changed_at_us <= max_age_us:
             breaker.change_age_us = as_of_us - past.changed_at_us
@@ -66,6 +68,12 @@ def _is_reported_open(end: RecordArray, breakers: RecordArray) -> bool:
         return bool(end["is_own"] and end["report"] == OPEN)
     breaker = breakers[end["breaker"]]
     return bool(breaker.evidence in (_FRESH, _OVERRIDE) and breaker.position == OPEN)
+
+
+@compile_helper
+def _was_live(tables: Tables, buses: RecordArray, index: int, time_us: int) -> bool:
+    """Return whether bus `index` has been live since before the event at `time_us`."""
+    return bool(tables.buses[index].energization == LIVE and buses[index].dead_until_us < time_us - EVENT_SPREAD_US)
 
 
 @compile_helper
@@ -89,6 +97,7 @@ def _spread_restorations(
     history: RecordArray,
     tie_table: RecordArray,
     times_us: tuple[int, int],
+    has_estimate: bool,
 ) -> tuple[bool, bool]:
     """Spread the time of each closing over the connected buses that were not live before it.
 
@@ -99,14 +108,15 @@ def _spread_restorations(
     has_restoration, is_growing = False, True
     for index in range(tables.own_count):
         bus = buses[index]
-        bus.live_since_us = (bus.live_since_us or as_of_us) * (tables.buses[index].energization == LIVE)
+        if tables.buses[index].energization != LIVE and has_estimate:
+            bus.dead_until_us = as_of_us
         bus.restored_at_us *= oldest_us <= bus.restored_at_us <= as_of_us
         has_restoration |= bus.restored_at_us > 0
     while is_growing:
         is_growing = False
         for index in range(len(ends)):
             end, far_end = ends[index], ends[index ^ 1]
-            if not end.is_own or 0 < buses[end.bus].live_since_us < oldest_us:
+            if not end.is_own or _was_live(tables, buses, widen_integer(end.bus), oldest_us):
                 continue
             if _is_reported_open(end, breakers) or _is_reported_open(far_end, breakers):
                 continue
@@ -116,8 +126,8 @@ def _spread_restorations(
             elif tie_table[far_end.tie_slot].supply_time_ms > 0:
                 age_ms = (as_of_us // 1000 + 1 - tie_table[far_end.tie_slot].supply_time_ms) % TIE_TIME_PERIOD_MS
                 time_us = max(time_us, (as_of_us // 1000 - age_ms) * 1000)
-            bus = buses[end.bus]
-            if time_us > max(bus.restored_at_us, oldest_us) and not 0 < bus.live_since_us < time_us - EVENT_SPREAD_US:
+            bus, was_live = buses[end.bus], _was_live(tables, buses, widen_integer(end.bus), time_us)
+            if time_us > max(bus.restored_at_us, oldest_us) and not was_live:
                 bus.restored_at_us, has_restoration, is_growing = time_us, True, True
     is_changed = False
     for index in tables.tie_ends:
@@ -177,7 +187,7 @@ class OperationHistory:
         self._tables, self._quantity_map, self._max_age_us = tables, quantity_map, max_age_us
         self.breakers = np.zeros(breaker_count, BREAKER_HISTORY_DTYPE)
         self.buses = np.zeros(tables.own_count, BUS_HISTORY_DTYPE)
-        self._has_restoration = False
+        self._has_restoration = self._has_estimate = False
         self.has_new_operation = False
         """Whether an operation has been recorded since the caller last cleared this."""
 
@@ -189,8 +199,9 @@ class OperationHistory:
 
     def spread_restorations(self, breakers: RecordArray, as_of_us: int, tie_table: RecordArray) -> bool:
         """Return whether that has changed what the area tells its neighbours."""
+        times_us = as_of_us, as_of_us - self._max_age_us
         self._has_restoration, is_changed = _spread_restorations(
-            self._tables, self.buses, breakers, self.breakers, tie_table, (as_of_us, as_of_us - self._max_age_us)
+            self._tables, self.buses, breakers, self.breakers, tie_table, times_us, self._has_estimate
         )
         return is_changed
 
@@ -198,6 +209,7 @@ class OperationHistory:
         """Return `frame` with the breakers of `record_operations`, and without obsolete zeros."""
         breakers, quantities = self.record_operations(frame, as_of_us), frame.quantities
         self.spread_restorations(breakers, as_of_us, tie_table)
+        self._has_estimate = True
         if self._has_restoration:
             quantities, self.buses["has_obsolete_zero"] = quantities.copy(), False
             _remove_obsolete_zeros(self._tables, self._quantity_map, self.buses, quantities, as_of_us)
