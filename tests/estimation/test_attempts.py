@@ -97,7 +97,7 @@ async def test_reused_variances_follow_losses_of_sensors_and_trips(system):
     ends = [(branch, 0) for branch in find_meshed_branches(system, True, 3)]
     for step in range(7):
         case = create_case_without_currents(system, step, open_ends=ends if step in (2, 3) else ())
-        case.is_present &= ~(is_silent[case.home_bus] & (step in (4, 5)))
+        case.time_us[is_silent[case.home_bus] & (step in (4, 5))] -= 10_000_000  # These readings have expired.
         if step in (2, 4):  # For one version, branches whose flow has vanished are under test.
             assert get_errors(case, await estimate_distributed(case, area_worker, estimators)).max() < 5
         assert_close(await estimate_distributed(case, area_worker, estimators), case.estimate())
