@@ -16,6 +16,9 @@ const [BATCH, HELLO, ACKNOWLEDGEMENT, WELCOME, REDIRECT, FAILURE, REFUSAL, REJEC
 const [PREFIX_SIZE, HEADER_SIZE, READING_SIZE, MAX_READING_COUNT] = [8, 56, 10, 65536];
 const FLUSH_INTERVAL_MS = 100;
 const RESPONSE_TIMEOUT_MS = 2000;
+const OFFLINE_HEARTBEAT_INTERVAL_US = 4e6;
+const [MAX_CLOCK_ERROR_US, MAX_JITTER_US, MAX_IDLE_US, MAX_UNPROVEN_DURATION_US] = [1e6, 1e5, 2.1e6, 30e6];
+const [CLOCK_UNSYNCHRONIZED, FUTURE, IS_OF_OTHER_CLOCK] = [64, 128, 1];
 const POSITIONS = new Map([["intermediate", 0], ["open", 1], ["closed", 2], ["bad", 3]]);
 
 const [address, gatewayId, caPath] = process.argv.slice(2);
@@ -33,18 +36,62 @@ let readings = [];
 let isInputOpen = true;
 let nextBatchId = 1;
 let reportedUntilUs = 0;
-const unacknowledged = new Map(); // Batch ID to { message, sentAtMs, retryAtMs }.
+const unacknowledged = new Map(); // Batch ID to { message, epoch, untilUs, sentAtMs, retryAtMs }.
 
 function exitWithError(message) {
   console.error(message);
   process.exit(1);
 }
 
-// Strictly increasing, so that two readings of one sensor never share an identity.
-let lastTimeUs = 0;
-function getTimeUs() {
-  lastTimeUs = Math.max(lastTimeUs + 1, Date.now() * 1000);
+const getMonotonicUs = () => Math.round(performance.now() * 1000);
+let lastMonotonicUs = getMonotonicUs();
+let lastTimeUs = Date.now() * 1000;
+// An epoch is a period without a step of the clock. Its quality is null until a Welcome has decided it.
+let epoch = { offsetUs: lastTimeUs - lastMonotonicUs, quality: null, verifiedAtUs: 0 };
+let clusterOffsetsUs = null; // Bounds on the cluster clock minus the monotonic clock.
+
+// Strictly increasing within an epoch, so that two readings of one sensor never share an identity.
+// After a step of the clock or a pause of the process, the reported interval starts again.
+function advanceTime() {
+  const [beforeUs, clockUs, afterUs] = [getMonotonicUs(), Date.now() * 1000, getMonotonicUs()];
+  const offsetUs = Math.min(Math.max(epoch.offsetUs, clockUs - afterUs), clockUs - beforeUs);
+  const timeUs = Math.max(clockUs, afterUs + offsetUs - MAX_JITTER_US);
+  const maxStepUs = epoch.quality ? MAX_JITTER_US : MAX_CLOCK_ERROR_US;
+  const hasStepped = Math.abs(offsetUs - epoch.offsetUs) > maxStepUs || lastTimeUs - timeUs > MAX_CLOCK_ERROR_US;
+  const hasGap = hasStepped || afterUs - lastMonotonicUs > MAX_IDLE_US;
+  if (hasGap && wireIndices) flushReadings(lastTimeUs);
+  if (hasStepped) {
+    [epoch, lastTimeUs] = [{ quality: null, verifiedAtUs: 0 }, 0];
+    socket?.destroy(); // Only a new connection can verify the clock.
+    socket = null;
+  }
+  [epoch.offsetUs, lastMonotonicUs, lastTimeUs] = [offsetUs, afterUs, Math.max(lastTimeUs + 1, timeUs)];
+  if (hasGap) reportedUntilUs = lastTimeUs;
   return lastTimeUs;
+}
+
+function computeClockQuality({ offsetUs, quality }) {
+  if (!clusterOffsetsUs) return quality;
+  const [maxLeadUs, minLeadUs] = clusterOffsetsUs.map((clusterOffsetUs) => offsetUs - clusterOffsetUs);
+  if (minLeadUs > MAX_CLOCK_ERROR_US) return FUTURE;
+  if (maxLeadUs < -MAX_CLOCK_ERROR_US) return CLOCK_UNSYNCHRONIZED;
+  return Math.max(maxLeadUs, -minLeadUs) <= MAX_CLOCK_ERROR_US ? 0 : quality;
+}
+
+// The node checks only the present clock, and only since the Welcome, so the gateway flags earlier readings itself.
+function encodeTransmission(batch) {
+  const message = Buffer.from(batch.message);
+  let quality = batch.untilUs <= epoch.verifiedAtUs + MAX_UNPROVEN_DURATION_US ? epoch.quality : null;
+  if (batch.epoch !== epoch) {
+    quality = batch.epoch.quality === 0 ? 0 : computeClockQuality(batch.epoch);
+    message.writeUInt16LE(IS_OF_OTHER_CLOCK, 6);
+  }
+  if (quality) {
+    message.fill(0, 32, 48); // No claim.
+    for (let offset = HEADER_SIZE; offset < message.length; offset += READING_SIZE) message[offset + 6] |= quality;
+  }
+  message.writeBigInt64LE(BigInt(getMonotonicUs() + epoch.offsetUs), 48);
+  return message;
 }
 
 function createMessage(type, size) {
@@ -56,7 +103,8 @@ function createMessage(type, size) {
 }
 
 function encodeHello() {
-  const content = Buffer.from(JSON.stringify({ gateway_id: gatewayId, credential, needs_sensors: !wireIndices }));
+  const hello = { gateway_id: gatewayId, credential, needs_sensors: !wireIndices, time_us: Date.now() * 1000 };
+  const content = Buffer.from(JSON.stringify(hello));
   const message = createMessage(HELLO, PREFIX_SIZE + content.length);
   content.copy(message, PREFIX_SIZE);
   return message;
@@ -78,10 +126,9 @@ function encodeBatch(batchId, fromUs, untilUs) {
   return message;
 }
 
-function flushReadings() {
-  const untilUs = getTimeUs();
+function flushReadings(untilUs) {
   const message = encodeBatch(nextBatchId, reportedUntilUs, untilUs);
-  unacknowledged.set(nextBatchId, { message, sentAtMs: null, retryAtMs: 0 });
+  unacknowledged.set(nextBatchId, { message, epoch, untilUs, sentAtMs: null, retryAtMs: 0 });
   [nextBatchId, reportedUntilUs, readings] = [(nextBatchId + 1) >>> 0, untilUs, []];
 }
 
@@ -91,21 +138,23 @@ function addReading(line) {
     if (sensorId) console.error(`sensor_id=${sensorId} is not one of this gateway's sensors`);
     return;
   }
-  if (readings.length === MAX_READING_COUNT || (readings.length && getTimeUs() - readings[0].timeUs > 10e6)) {
-    flushReadings();
+  if (readings.length === MAX_READING_COUNT || (readings.length && lastTimeUs - readings[0].timeUs > 10e6)) {
+    flushReadings(lastTimeUs);
   }
-  readings.push({ wireIndex: wireIndices.get(sensorId), value: POSITIONS.get(text) ?? Number(text), timeUs: getTimeUs() });
+  const timeUs = advanceTime();
+  readings.push({ wireIndex: wireIndices.get(sensorId), value: POSITIONS.get(text) ?? Number(text), timeUs });
 }
 
 function handleTick() {
-  if (readings.length || (isInputOpen && socket)) flushReadings();
+  const timeUs = advanceTime();
+  const needsHeartbeat = socket || timeUs - reportedUntilUs >= OFFLINE_HEARTBEAT_INTERVAL_US;
+  if (readings.length || (isInputOpen && needsHeartbeat)) flushReadings(timeUs);
   if (!isInputOpen && !unacknowledged.size) process.exit(0);
   const nowMs = performance.now();
   for (const batch of socket ? unacknowledged.values() : []) {
     if (batch.sentAtMs === null && nowMs >= batch.retryAtMs) {
-      batch.message.writeBigInt64LE(BigInt(getTimeUs()), 48);
       batch.sentAtMs = nowMs;
-      socket.write(Buffer.from(batch.message));
+      socket.write(encodeTransmission(batch));
     } else if (batch.sentAtMs !== null && nowMs - batch.sentAtMs > RESPONSE_TIMEOUT_MS) {
       socket.destroy();
       break;
@@ -113,7 +162,7 @@ function handleTick() {
   }
 }
 
-function handleMessage(connection, message) {
+function handleMessage(connection, helloTimeUs, message) {
   const type = message.readUInt8(4);
   if (type === ACKNOWLEDGEMENT) {
     unacknowledged.delete(message.readUInt32LE(8));
@@ -122,6 +171,11 @@ function handleMessage(connection, message) {
   const content = JSON.parse(message.subarray(PREFIX_SIZE));
   if (type === WELCOME || type === REDIRECT) replicas = content.replicas;
   if (type === WELCOME) {
+    const timeUs = advanceTime();
+    if (content.time_us) {
+      clusterOffsetsUs = [content.time_us - getMonotonicUs(), content.time_us - helloTimeUs];
+      [epoch.quality, epoch.verifiedAtUs] = [computeClockQuality(epoch), timeUs];
+    }
     socket = connection;
     connection.setTimeout(0);
     if (!wireIndices) startReading(content.sensors.ids);
@@ -138,8 +192,8 @@ function handleMessage(connection, message) {
 }
 
 function startReading(sensorIds) {
+  reportedUntilUs = lastTimeUs;
   wireIndices = new Map(sensorIds.map((sensorId, index) => [sensorId, index]));
-  reportedUntilUs = getTimeUs();
   createInterface({ input: process.stdin }).on("line", addReading).on("close", () => (isInputOpen = false));
   setInterval(handleTick, FLUSH_INTERVAL_MS);
 }
@@ -147,6 +201,7 @@ function startReading(sensorIds) {
 function connectToNextReplica() {
   const [host, port] = replicas[connectionCount++ % replicas.length];
   const connection = caPath ? tls.connect({ host, port, ca: readFileSync(caPath) }) : net.connect({ host, port });
+  const helloTimeUs = getMonotonicUs();
   let received = Buffer.alloc(0);
   connection.setNoDelay(true).setTimeout(5 * RESPONSE_TIMEOUT_MS, () => connection.destroy());
   connection.write(encodeHello());
@@ -154,7 +209,7 @@ function connectToNextReplica() {
     received = Buffer.concat([received, data]);
     while (received.length >= PREFIX_SIZE && received.length >= received.readUInt32LE(0)) {
       const size = received.readUInt32LE(0);
-      handleMessage(connection, received.subarray(0, size));
+      handleMessage(connection, helloTimeUs, received.subarray(0, size));
       received = received.subarray(size);
     }
   });

@@ -28,7 +28,7 @@ from gridtwin.telemetry.messages import MAX_PAGE_READING_COUNT, ReadingsRequest
 from gridtwin.telemetry.scan import read_reading_page
 from gridtwin.telemetry.table import TelemetryTable
 from gridtwin.telemetry.warmup import warm_up_kernels
-from tests.telemetry.support import FrameView, create_system, get_area, get_layout, get_sensor
+from tests.telemetry.support import FrameView, create_system, get_area, get_gateway, get_layout, get_sensor
 
 TIMEOUT_S = 60.0
 
@@ -38,6 +38,18 @@ async def wait_until(is_satisfied):
     while not is_satisfied():
         assert time.monotonic() < deadline_s, "the condition did not become true"
         await asyncio.sleep(0.005)
+
+
+async def wait_until_reported(shard, time_us):
+    await wait_until(lambda: any(end_us > time_us for _, end_us in shard.list_intervals()))
+
+
+class AdjustableClock:
+    def __init__(self, offset_s=0.0):
+        self.offset_s = offset_s
+
+    def __call__(self):
+        return get_system_time_us() + round(self.offset_s * 1e6)
 
 
 class MemoryLog:
@@ -203,12 +215,20 @@ class Shard:
     def read_values(self, sensor_id):
         return self.read_readings(sensor_id)["value"].astype(np.float64).tolist()
 
-    def build_view(self):
-        now_us = get_system_time_us()
-        table = TelemetryTable(get_layout(), [0, 1], now_us)
+    def build_view(self, as_of_us=None):
+        as_of_us = as_of_us or get_system_time_us()
+        return FrameView(self._build_table(as_of_us).build_frames([0, 1], as_of_us))
+
+    def list_intervals(self):
+        """Return the disjoint intervals that gw-a has reported, newest first."""
+        intervals = self._build_table(get_system_time_us()).intervals[get_gateway("gw-a")]
+        return intervals[intervals[:, 1] > 0].tolist()
+
+    def _build_table(self, as_of_us):
+        table = TelemetryTable(get_layout(), [0, 1], as_of_us)
         for entry in self.entries:
             table.add_entry(entry.payload)
-        return FrameView(table.build_frames([0, 1], now_us))
+        return table
 
 
 @contextlib.asynccontextmanager

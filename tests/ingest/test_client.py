@@ -8,15 +8,16 @@ import numpy as np
 import pytest
 
 from gridtwin.client.gateway_addresses import AddressBook
+from gridtwin.client.gateway_clock import GatewayClock
 from gridtwin.client.gateway_delivery import Callbacks, Delivery
 from gridtwin.client.gateway_link import Link
-from gridtwin.client.gateway_readings import ReadingBuffer
 from gridtwin.client.spool import Spool
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.ingest.admission import MAX_PENDING_BYTES
 from gridtwin.model.frame import Evidence
+from gridtwin.model.sensors import Quality
 from gridtwin.model.times import get_system_time_us
-from gridtwin.protocol.batch import MAX_READING_COUNT, READING_DTYPE, Batch, create_batches
+from gridtwin.protocol.batch import MAX_READING_COUNT, Batch, create_batches
 from gridtwin.protocol.gateway import SensorTable
 from gridtwin.runtime.config import Address
 from tests.ingest.harness import TIMEOUT_S, wait_until
@@ -65,7 +66,8 @@ async def test_an_invalid_reading_raises_and_loses_no_other(shard, arguments, ca
         with pytest.raises(InvalidInputError, match=cause):
             client.report(*arguments)
         await client.drain(TIMEOUT_S)
-    assert shard.read_values("v") == [1.5]
+    readings = shard.read_readings("v")[["value", "quality"]].tolist()
+    assert readings == [(1.5, Quality.GOOD), *[(0, Quality.INVALID)] * (arguments[0] == "v")]
 
 
 @pytest.mark.parametrize("fault", ["stall", "failure", "stop"])
@@ -297,6 +299,30 @@ def test_a_damaged_spool_yields_its_intact_batches_and_is_kept(tmp_path):
     assert (len(list(tmp_path.glob("*.spool"))), len(list(tmp_path.glob("*.corrupt")))) == (0, 1)
 
 
+@pytest.mark.parametrize("damage", ["size too large", "size of two records", "zeroed sector"])
+def test_a_damaged_size_in_a_spool_hides_no_later_record(tmp_path, damage):
+    spool = Spool(tmp_path, "gw-a")
+    locations = spool.write_batches([Batch(bytes([1]) * 20, number) for number in range(1, 31)])
+    spool.close()
+    (path,) = tmp_path.glob("*.spool")
+    offset, size = locations[1].offset + 4, locations[1].size
+    patch = {
+        "size too large": (1 << 30).to_bytes(4, "little"),
+        "size of two records": (2 * size - 4).to_bytes(4, "little"),
+        "zeroed sector": bytes(512),
+    }[damage]
+    data = bytearray(path.read_bytes())
+    data[offset : offset + len(patch)] = patch
+    path.write_bytes(data)
+    spool = Spool(tmp_path, "gw-a")
+    batches = [batch for batch in map(spool.read_batch, spool.recovered) if batch]
+    for location in spool.recovered:
+        spool.release_batch(location)
+    spool.close()
+    assert [batch.base_time_us for batch in batches] == [1, *range(9 if damage == "zeroed sector" else 3, 31)]
+    assert len(list(tmp_path.glob("*.corrupt"))) == 1
+
+
 async def test_draining_does_not_wait_for_heartbeats(shard):
     async with shard.create_client() as client:
         for log in shard.logs:
@@ -310,23 +336,7 @@ async def test_a_change_with_a_future_time_ends_the_use_of_the_previous_position
         client.report("cb-change", "closed")
         await wait_until(lambda: has_position(shard, CLOSED))
         client.report("cb-change", "open", get_system_time_us() + 3600 * 10**6)
-        await wait_until(lambda: shard.build_view().get_breaker("cb-change")["evidence"] == Evidence.SEQUENCE_GAP)
-
-
-def test_a_change_that_a_stall_made_old_is_repeated_in_the_batch_that_claims_its_time():
-    buffer = ReadingBuffer(SensorTable(["cb"], [0], [0]), NOW_US)
-    buffer.add_reading("cb", "open", NOW_US + 1, 0, NOW_US + 1)
-    recent, other = buffer.take_batches(NOW_US + 6_000_000)
-    assert [np.frombuffer(batch.body, READING_DTYPE)["value"].tolist() for batch in recent + other] == [[OPEN], [OPEN]]
-    assert recent[0].base_time_us == NOW_US + 6_000_000
-
-
-def test_an_analog_report_that_a_stall_made_old_is_in_the_batch_that_claims_its_time():
-    buffer = ReadingBuffer(SensorTable(["p"], [], []), NOW_US)
-    for offset_us, value in ((-5, 1.0), (2, 3.0), (1, 2.0)):
-        buffer.add_reading("p", value, NOW_US + offset_us, 0, NOW_US + 2)
-    recent, other = buffer.take_batches(NOW_US + 6_000_000, NOW_US)
-    assert [np.frombuffer(batch.body, READING_DTYPE)["value"].tolist() for batch in recent + other] == [[3], [1, 2]]
+        await wait_until(lambda: shard.build_view().get_breaker("cb-change")["evidence"] == Evidence.BAD_QUALITY)
 
 
 async def test_only_the_newest_batches_are_resent_after_leaving_a_slow_replica(shard, monkeypatch):
@@ -353,7 +363,7 @@ async def test_only_the_newest_batches_are_resent_after_leaving_a_slow_replica(s
 def test_a_link_that_becomes_slow_but_is_not_full_carries_every_flush(monkeypatch):
     clock = SimpleNamespace(monotonic=lambda: now_s)
     monkeypatch.setattr("gridtwin.client.gateway_delivery.time", clock)
-    callbacks = Callbacks(None, None, None, print, print, get_system_time_us)
+    callbacks = Callbacks(None, None, None, print, print, GatewayClock(get_system_time_us, 1.0))
     delivery = Delivery(AddressBook([Address("127.0.0.1", 1)]), lambda _: None, None, callbacks)
     live = delivery.live
     live.link.connection = SimpleNamespace(retry_time_s=0.0, transport=SimpleNamespace(write=len))

@@ -78,7 +78,7 @@ async def test_a_batch_that_was_sent_with_the_hello_proves_nothing(shard):
 
 def test_a_lasting_lag_without_proof_renews_the_connection():
     class Connection:
-        welcome_time_us = 0
+        start_time_us, welcome_time_us = 10**15, 0
 
     monitor, connection = ClockMonitor(1), Connection()
 
@@ -88,7 +88,7 @@ def test_a_lasting_lag_without_proof_renews_the_connection():
         monitor.check_batches([connection], bytearray(HEADER_DTYPE.itemsize), results, 10**15 + now_us)
         return results["verdict"][0]
 
-    period_us = MAX_UNPROVEN_DURATION_US * 2 // 3
-    leads_us = [-1_500_000, -1_500_000, 0, -1_500_000, -1_500_000, -1_500_000]
+    period_us = MAX_UNPROVEN_DURATION_US // 10
+    leads_us = [-1_500_000] * 11 + [0] + [-1_500_000] * 12
     verdicts = [check_batch(index * period_us, lead_us) for index, lead_us in enumerate(leads_us)]
-    assert verdicts == [Verdict.LIVE] * 5 + [Verdict.CLOCK_UNVERIFIED]
+    assert verdicts == [Verdict.LIVE] * 23 + [Verdict.CLOCK_UNVERIFIED]

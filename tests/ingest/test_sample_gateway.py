@@ -1,11 +1,15 @@
 import asyncio
 import os
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
 
-from tests.ingest.harness import TIMEOUT_S, start_shard
+from gridtwin.model.sensors import Quality
+from gridtwin.model.times import get_system_time_us
+from gridtwin.runtime.files import write_file_atomically
+from tests.ingest.harness import TIMEOUT_S, start_shard, wait_until, wait_until_reported
 from tests.telemetry.support import CLOSED
 
 SAMPLE_PATH = Path(__file__).parents[2] / "examples" / "gateway.mjs"
@@ -34,3 +38,40 @@ async def test_the_javascript_gateway_follows_a_redirect_and_delivers_its_readin
         assert process.returncode == 0
         assert b"value=nan of sensor_id='p1'" in errors
         assert (shard.read_values("v"), shard.read_values("cb-change")) == ([1.25, 1.5], [CLOSED])
+
+
+CLOCK_MODULE = """
+const [getSystemTime, { readFileSync }] = [Date.now, require("node:fs")];
+Date.now = () => getSystemTime() + 1000 * Number(readFileSync(process.env.OFFSET_PATH));
+"""
+
+
+@pytest.mark.skipif(shutil.which("node") is None, reason="the sample gateway needs Node.js")
+async def test_the_javascript_gateway_follows_steps_of_its_clock_and_claims_no_pause(shard, tmp_path):
+    module_path, offset_path = tmp_path / "clock.cjs", tmp_path / "offset"
+    module_path.write_text(CLOCK_MODULE)
+    offset_path.write_text("0")
+    process = await asyncio.create_subprocess_exec(
+        *("node", "--require", module_path, SAMPLE_PATH, str(shard.addresses[0]), "gw-a"),
+        env={**os.environ, "GRIDTWIN_CREDENTIAL": shard.get_credential("gw-a"), "OFFSET_PATH": str(offset_path)},
+        stdin=asyncio.subprocess.PIPE,
+    )
+    try:
+        for value, offset_s in enumerate((0, 3600, 0, -10, 0)):
+            changed_us = get_system_time_us()
+            write_file_atomically(offset_path, str(offset_s).encode())
+            process.stdin.write(f"v {value}\n".encode())
+            await wait_until(lambda value=value: value in shard.read_values("v"))
+        qualities = dict(shard.read_readings("v")[["value", "quality"]].tolist())
+        assert qualities == {0: 0, 1: Quality.FUTURE, 2: 0, 3: Quality.CLOCK_UNSYNCHRONIZED, 4: 0}
+        await wait_until_reported(shard, changed_us)
+        assert shard.list_intervals()[0][0] >= changed_us - 1000
+        process.send_signal(signal.SIGSTOP)
+        await asyncio.sleep(2.5)
+        resumed_us = get_system_time_us()
+        process.send_signal(signal.SIGCONT)
+        await wait_until_reported(shard, resumed_us)
+        assert shard.list_intervals()[0][0] >= resumed_us - 100_000
+    finally:
+        process.kill()
+        await process.wait()

@@ -161,7 +161,7 @@ async def test_batches_are_classified_by_event_time_and_not_by_channel(shard):
         assert shard.entries[-1].kind == expected
 
 
-@pytest.mark.parametrize(("age_s", "clock_lead_s"), [(-3600, 0), (0, 3600)])
+@pytest.mark.parametrize(("age_s", "clock_lead_s"), [(-3600, 0), (-3600, 3600)])
 async def test_a_reading_from_the_future_is_stored_and_marked(shard, age_s, clock_lead_s):
     connection = await shard.connect()
     connection.writer.write(create_message(1, age_s=age_s, clock_lead_s=clock_lead_s))

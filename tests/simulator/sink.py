@@ -42,7 +42,7 @@ class Sink:
         return await loop.create_server(lambda: SinkConnection(self), "127.0.0.1", 0, ssl=ssl_context, backlog=4096)
 
     def answer_batch(self, hello, message):
-        batch_id = batch.HEADER.unpack_from(message)[3]
+        batch_id = batch.HEADER.unpack_from(message)[4]
         if hello.gateway_id == self.rejected_gateway_id:
             return wire.encode_control(wire.Rejection(batch_id, "rejected by the test", is_whole_batch=True))
         if self.refuses_first_batch and hello.gateway_id not in self.refused_gateway_ids:

@@ -1,6 +1,7 @@
 """GatewayClient: sends one gateway's readings to the cluster until each is acknowledged."""
 
 import asyncio
+import math
 import ssl
 import time
 from collections.abc import Callable, Sequence
@@ -10,15 +11,16 @@ from typing import Any, Self
 import structlog
 
 from gridtwin.client.gateway_addresses import AddressBook
+from gridtwin.client.gateway_clock import ClockChange, ClockEpoch, ClockStatus, GatewayClock
 from gridtwin.client.gateway_delivery import BacklogSource, Callbacks, Delivery
 from gridtwin.client.gateway_link import SslContextSource
 from gridtwin.client.gateway_readings import ReadingBuffer
 from gridtwin.client.spool import Spool
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
-from gridtwin.model.sensors import Quality
+from gridtwin.model.sensors import MAX_READING_AGE_US, Quality
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol import gateway as wire
-from gridtwin.protocol.batch import MAX_BODY_SIZE, MAX_EVENT_TIME_US, READING_SIZE, Batch, Body
+from gridtwin.protocol.batch import MAX_BODY_SIZE, MAX_CLOCK_LEAD_US, MAX_EVENT_TIME_US, READING_SIZE, Batch, Body
 from gridtwin.runtime.config import Address
 from gridtwin.runtime.profile import ConnectionProfile
 
@@ -26,6 +28,10 @@ __all__ = ["BacklogSource", "GatewayClient"]
 
 TICK_INTERVAL_S = 0.04
 MAX_UNFLUSHED_READING_COUNT = 50_000
+MAX_FLUSH_DELAY_S = 2.0
+"""A flush that is later than this shows a pause of the process, rather than a loaded machine."""
+OFFLINE_HEARTBEAT_INTERVAL_US = 4_000_000
+"""Keeps each claim below MAX_CLAIM_US while no batch can be sent."""
 
 logger = structlog.get_logger()
 
@@ -68,6 +74,7 @@ class GatewayClient:
         clock: Returns the gateway's time in microseconds since the epoch.
         on_refused: Informs only; the client retries by itself.
         on_rejected: Receives the readings that can never be stored. By default they are logged.
+        on_gap: Called after a pause of the process or a step of its clock. Report every on-change sensor again.
     """
 
     def __init__(
@@ -86,6 +93,7 @@ class GatewayClient:
         on_refused: Callable[[Batch, wire.Refusal], None] | None = None,
         on_rejected: Callable[[Batch, wire.Rejection], None] | None = None,
         on_connected: Callable[[], None] | None = None,
+        on_gap: Callable[[], None] | None = None,
     ) -> None:
         if not addresses:
             raise InvalidInputError("addresses is empty; expected at least one log node")
@@ -95,16 +103,20 @@ class GatewayClient:
         self._credential = credential
         self._flush_interval_s = flush_interval_s
         self._max_buffered_bytes = max_buffered_bytes
-        self._clock = clock
+        max_idle_s = min((flush_interval_s or math.inf) + MAX_FLUSH_DELAY_S, MAX_READING_AGE_US / 1e6)
+        self._clock = GatewayClock(clock, max_idle_s)
         self._on_connected = on_connected
+        self._on_gap = on_gap
         self._spool = None if spool_directory is None else Spool(Path(spool_directory), gateway_id)
         sensors = self._spool.sensors if self._spool else None
-        self._buffer = None if sensors is None else ReadingBuffer(sensors, clock())
-        self._reported_until_us = 0 if flush_interval_s is None else clock()
+        self._buffer = None if sensors is None else ReadingBuffer(sensors, self._clock.time_us)
+        self._reported_until_us = 0 if flush_interval_s is None else self._clock.time_us
         self._flush_timer: asyncio.TimerHandle | None = None
         self._ticker: _Ticker | None = None
         self._is_closed = False
-        callbacks = Callbacks(on_acknowledged, on_refused, on_rejected, self._handle_welcome, self._create_hello, clock)
+        callbacks = Callbacks(
+            on_acknowledged, on_refused, on_rejected, self._handle_welcome, self._create_hello, self._clock
+        )
         get_ssl_context = ssl_context if callable(ssl_context) else lambda _: ssl_context
         address_book = AddressBook(addresses, None if spool_directory is None else Path(spool_directory))
         self._delivery = Delivery(address_book, get_ssl_context, self._spool, callbacks)
@@ -181,32 +193,32 @@ class GatewayClient:
         buffer = self._get_buffer()
         if len(buffer) >= MAX_UNFLUSHED_READING_COUNT:
             self.flush()
-        now_us = self._clock()
+        now_us = self._advance_time()
         try:
             self._check_capacity()
         except UnavailableError:
-            self.report_gap(now_us)  # The caller may drop this reading.
+            buffer.forget_positions(sensor_id)  # The caller may drop this reading.
+            self._open_gap(max(self._reported_until_us + 1, now_us))
             raise
-        if buffer.add_reading(sensor_id, value, now_us if event_time_us is None else event_time_us, quality, now_us):
-            self._reported_until_us = max(self._reported_until_us + 1, now_us)
+        is_clock_slow = self._clock.epoch.status == ClockStatus.SLOW
+        buffer.add_reading(sensor_id, value, event_time_us, quality, now_us, is_clock_slow)
 
     def report_gap(self, time_us: int) -> None:
         """Declare that on-change reports up to `time_us` may be missing. Report every position again afterwards."""
-        self._reported_until_us = max(self._reported_until_us + 1, time_us)
+        self._advance_time()
         if self._buffer is not None:
             self._buffer.forget_positions()
+        self._open_gap(max(self._reported_until_us + 1, time_us))
 
     def flush(self) -> None:
         """Send the reported readings now, or a heartbeat if there are none."""
-        now_us = self._clock()
-        claimed_us = self._reported_until_us or now_us
-        recent, other = self._buffer.take_batches(now_us, claimed_us) if self._buffer is not None else ([], [])
-        for batch in other:
-            self._delivery.submit_replay(batch)
-        if not recent and self._delivery.live.can_send(time.monotonic()):
-            recent = [Batch(b"", now_us)]
-        if recent:
-            self._submit_parts(recent, now_us)
+        now_us = self._advance_time()
+        needs_heartbeat = self._delivery.live.can_send(time.monotonic())
+        if self._buffer is not None:
+            self._buffer.add_repetitions(now_us)
+            has_capacity = self._delivery.buffered_bytes <= self._max_buffered_bytes
+            needs_heartbeat |= has_capacity and now_us - self._reported_until_us >= OFFLINE_HEARTBEAT_INTERVAL_US
+        self._submit_readings(now_us, self._clock.epoch, needs_heartbeat)
 
     def submit_encoded(self, body: Body, base_time_us: int, reported_until_us: int, token: Any = None) -> None:
         """Send rows of READING_DTYPE, which contain every on-change report since the last `reported_until_us`.
@@ -221,15 +233,17 @@ class GatewayClient:
             )
         if len(body) % READING_SIZE:
             raise InvalidInputError(f"body has {len(body)} bytes; expected a multiple of {READING_SIZE}")
+        self._advance_time()
         previous_us = self._reported_until_us
+        epoch = self._clock.find_epoch(Batch(b"", base_time_us, 0, reported_until_us))
         if len(body) <= MAX_BODY_SIZE and 0 < previous_us <= reported_until_us:
             self._reported_until_us = reported_until_us
-            self._delivery.submit_live(Batch(body, base_time_us, previous_us, reported_until_us, token))
+            self._delivery.submit_live(Batch(body, base_time_us, previous_us, reported_until_us, token), epoch)
             return
         view = memoryview(body)
         starts = range(0, len(body) or 1, MAX_BODY_SIZE)
         parts = [Batch(view[start : start + MAX_BODY_SIZE], base_time_us, token=token) for start in starts]
-        self._submit_parts(parts, reported_until_us)
+        self._submit_parts(parts, reported_until_us, epoch)
 
     async def wait_until_connected(self, timeout_s: float = 30.0) -> None:
         """Raises the log node's error at once if it refuses the credential, and UnavailableError on a timeout."""
@@ -277,7 +291,49 @@ class GatewayClient:
         # Heartbeats do not count: on a slow link one is always in flight.
         return not self._delivery.unacknowledged_reading_count and not self._delivery.replay.remaining_reading_count
 
-    def _submit_parts(self, parts: list[Batch], reported_until_us: int) -> None:
+    def _advance_time(self) -> int:
+        """Return the present time. No claim or repetition may cover a pause or a step of the clock before it."""
+        clock, buffer = self._clock, self._buffer
+        previous_us, epoch = clock.time_us, clock.epoch
+        change = clock.advance_time()
+        # Without a buffer, the caller of `submit_encoded` states the time that it has covered.
+        if change is ClockChange.NONE or (buffer is None and change is not ClockChange.STEP):
+            return clock.time_us
+        if buffer is not None:
+            buffer.record_step(clock.step_us, clock.time_us)
+        if change is ClockChange.ADJUSTMENT:
+            return clock.time_us
+        if change is ClockChange.STEP:
+            self._delivery.renew_links()
+        if buffer is not None and not self._is_closed:
+            is_unclaimed = self._flush_interval_s is not None and previous_us > self._reported_until_us
+            self._submit_readings(previous_us, epoch, is_unclaimed)
+            buffer.suspend_repetitions(clock.time_us)
+        self._open_gap(clock.time_us)
+        logger.warning("gateway_interrupted", gateway_id=self.gateway_id, cause=change.name, step_us=clock.step_us)
+        if self._on_gap is not None and self._ticker is not None and not self._is_closed:
+            asyncio.get_running_loop().call_soon(self._on_gap)
+        return clock.time_us
+
+    def _open_gap(self, end_us: int) -> None:
+        self._reported_until_us = end_us
+        if self._buffer is not None:
+            self._buffer.record_gap(end_us)
+
+    def _submit_readings(self, now_us: int, epoch: ClockEpoch, needs_heartbeat: bool) -> None:
+        """Submit the buffer's readings, and claim the time of `epoch` up to `now_us`."""
+        claimed_us = self._reported_until_us or now_us
+        claimed, other = self._buffer.take_batches(now_us, claimed_us, epoch.start_us) if self._buffer else ([], [])
+        for batch in other:
+            age_us = now_us - batch.base_time_us
+            is_in_epoch = -MAX_CLOCK_LEAD_US <= age_us <= now_us - epoch.start_us + MAX_CLOCK_LEAD_US
+            is_live = -MAX_CLOCK_LEAD_US <= age_us <= MAX_READING_AGE_US
+            submit = self._delivery.submit_live if is_live else self._delivery.submit_replay
+            submit(batch, epoch if is_in_epoch else None)
+        if claimed or needs_heartbeat:
+            self._submit_parts(claimed or [Batch(b"", now_us)], now_us, epoch)
+
+    def _submit_parts(self, parts: list[Batch], reported_until_us: int, epoch: ClockEpoch | None) -> None:
         """All parts but the last claim one microsecond, so that the loss of any part is a sequence gap."""
         if reported_until_us:
             if not self._reported_until_us:
@@ -292,7 +348,7 @@ class GatewayClient:
                     self._reported_until_us = max(self._reported_until_us, reported_until_us)
                 part.reported_until_us = self._reported_until_us
         for part in parts:
-            self._delivery.submit_live(part)
+            self._delivery.submit_live(part, epoch)
 
     def _flush_periodically(self) -> None:
         assert self._flush_interval_s is not None
@@ -300,19 +356,21 @@ class GatewayClient:
         self.flush()
 
     def _create_hello(self, channel: wire.Channel) -> wire.Hello:
-        if self._buffer is None:
-            return wire.Hello(self.gateway_id, self._credential, channel, self._flush_interval_s is not None)
-        return wire.Hello(self.gateway_id, self._credential, channel, False, self._buffer.sensor_table_hash)
+        needs_sensors = self._buffer is None and self._flush_interval_s is not None
+        table_hash = None if self._buffer is None else self._buffer.sensor_table_hash
+        time_us = int(self._clock.read_time_us())
+        return wire.Hello(self.gateway_id, self._credential, channel, needs_sensors, table_hash, time_us)
 
     def _handle_welcome(self, welcome: wire.Welcome) -> None:
+        now_us = self._advance_time()
         if welcome.sensors is not None and self._spool is not None:
             self._spool.save_sensors(welcome.sensors)
         if welcome.sensors is not None and self._buffer is not None:
-            self._buffer.set_sensors(welcome.sensors, self._clock())
+            self._buffer.set_sensors(welcome.sensors, now_us)
         if self._buffer is None and welcome.sensors is not None:
-            self._buffer = ReadingBuffer(welcome.sensors, self._clock())
+            self._buffer = ReadingBuffer(welcome.sensors, now_us)
         elif self._buffer is not None and self._flush_interval_s is not None:
-            self._buffer.is_integrity_due = True
+            self._buffer.request_repetitions()
             self.flush()
         if self._on_connected is not None:
             self._on_connected()

@@ -13,10 +13,11 @@ import msgspec
 import structlog
 
 from gridtwin.client.gateway_addresses import AddressBook
+from gridtwin.client.gateway_clock import ClockEpoch, GatewayClock
 from gridtwin.client.gateway_link import Link, SslContextSource
 from gridtwin.client.spool import Location, Spool
 from gridtwin.protocol import gateway as wire
-from gridtwin.protocol.batch import HEADER_SIZE, MAX_READING_COUNT, READING_SIZE, Batch, encode_batch
+from gridtwin.protocol.batch import HEADER_SIZE, MAX_READING_COUNT, READING_SIZE, Batch
 
 LIVE_TIMEOUT_S = 0.2
 REPLAY_TIMEOUT_S = 5.0
@@ -57,7 +58,7 @@ class Callbacks:
     on_rejected: Callable[[Batch, wire.Rejection], None] | None
     on_welcome: Callable[[wire.Welcome], None]
     create_hello: Callable[[wire.Channel], wire.Hello]
-    clock: Callable[[], int]
+    clock: GatewayClock
 
 
 class _Item(msgspec.Struct, gc=False, eq=False):
@@ -66,6 +67,8 @@ class _Item(msgspec.Struct, gc=False, eq=False):
     reading_count: int
     submitted_s: float
     token: Any = None
+    epoch: ClockEpoch | None = None
+    """Of the clock that stamped the readings, if that is known."""
     sent_s: float = 0.0
     location: Location | None = None
     is_done: bool = False
@@ -101,6 +104,9 @@ class _Channel:
     def create_hello(self) -> wire.Hello:
         return self.delivery.callbacks.create_hello(self.name)
 
+    def record_cluster_time(self, time_us: int, requested_at_us: int) -> None:
+        self.delivery.callbacks.clock.record_cluster_time(time_us, requested_at_us)
+
     def get_response_wait_s(self, now_s: float) -> float:
         for item in self.in_flight.values():
             wait_s = now_s - max(item.sent_s, self._get_retry_time_s()) - 2 * self.lag_s
@@ -129,7 +135,7 @@ class _Channel:
         """Register `item` as in flight and return its message."""
         assert item.batch is not None
         self._batch_id = batch_id = (self._batch_id + 1) & 0xFFFFFFFF
-        message = encode_batch(item.batch, batch_id, self.delivery.callbacks.clock())
+        message = self.delivery.callbacks.clock.encode_batch(item.batch, batch_id, item.epoch)
         item.sent_s = now_s
         self.in_flight[batch_id] = item
         self.in_flight_bytes += len(message)
@@ -343,7 +349,9 @@ class _ReplayChannel(_Channel):
                     self.retry_time_s = now_s + SPOOL_DELAY_S
                     return None
         batch = self.source.read_batch(min(credit, MAX_READING_COUNT)) if self.source else None
-        return None if batch is None else self.delivery.create_item(batch, now_s)
+        if batch is None:
+            return None
+        return self.delivery.create_item(batch, now_s, self.delivery.callbacks.clock.find_epoch(batch))
 
 
 class Delivery:
@@ -361,21 +369,21 @@ class Delivery:
         self._unspooled: deque[_Item] = deque()
         self._spool_task: asyncio.Task[None] | None = None
         self._next_spool_s = 0.0
-        for location in spool.recovered if spool else ():
+        for location, epoch in zip(spool.recovered, spool.recovered_epochs, strict=True) if spool else ():
             self.unacknowledged_count += 1
             self.unacknowledged_reading_count += location.reading_count
-            self.replay.enqueue_item(_Item(None, location.reading_count, 0.0, location=location))
+            self.replay.enqueue_item(_Item(None, location.reading_count, 0.0, epoch=epoch, location=location))
 
-    def submit_live(self, batch: Batch) -> None:
+    def submit_live(self, batch: Batch, epoch: ClockEpoch | None = None) -> None:
         now_s = time.monotonic()
-        item, live = self.create_item(batch, now_s), self.live
+        item, live = self.create_item(batch, now_s, epoch), self.live
         if live.can_send(now_s):  # Ahead of any queued batch.
             live.write_message(live.encode_item(item, now_s))
         else:
             live.queue.append(item)
 
-    def submit_replay(self, batch: Batch) -> None:
-        self.replay.enqueue_item(self.create_item(batch, time.monotonic()))
+    def submit_replay(self, batch: Batch, epoch: ClockEpoch | None) -> None:
+        self.replay.enqueue_item(self.create_item(batch, time.monotonic(), epoch))
 
     def handle_tick(self, now_s: float, lag_s: float) -> None:
         """`lag_s` is how late this process ran the tick; responses may have waited in its sockets meanwhile."""
@@ -397,6 +405,12 @@ class Delivery:
         self.live.link.close()
         self.replay.link.close()
 
+    def renew_links(self) -> None:
+        """Replace every connection, standbys included, because only a new one can verify a clock."""
+        if self.live.link.is_open:
+            self.close_links()
+            self.live.link.open()
+
     async def spool_remaining(self) -> None:
         """Write every unacknowledged batch to the spool; raises OSError if that fails."""
         if self._spool_task is not None:
@@ -404,8 +418,8 @@ class Delivery:
         if items := self._take_unspooled(float("inf")):
             await self._spool_items(items)
 
-    def create_item(self, batch: Batch, now_s: float) -> _Item:
-        item = _Item(batch, batch.reading_count, now_s, batch.token)
+    def create_item(self, batch: Batch, now_s: float, epoch: ClockEpoch | None) -> _Item:
+        item = _Item(batch, batch.reading_count, now_s, batch.token, epoch)
         self.buffered_bytes += HEADER_SIZE + len(batch.body)
         self.unacknowledged_count += 1
         self.unacknowledged_reading_count += item.reading_count
@@ -463,8 +477,9 @@ class Delivery:
         items = [item for item in items if item.batch is not None]
         if not items:
             return
+        batches, epochs = [item.batch for item in items if item.batch], [item.epoch for item in items]
         try:
-            locations = await asyncio.to_thread(self._spool.write_batches, [item.batch for item in items if item.batch])
+            locations = await asyncio.to_thread(self._spool.write_batches, batches, epochs)
         except OSError:
             self._unspooled.extendleft(reversed(items))
             raise

@@ -12,6 +12,7 @@ import structlog
 
 from gridtwin.client.gateway_addresses import AddressBook
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError, create_error
+from gridtwin.model.times import get_monotonic_time_us
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.gateway import MessageType
 from gridtwin.protocol.gateway_tls import TlsLayer, has_handshake_backlog
@@ -41,6 +42,9 @@ logger = structlog.get_logger()
 class LinkOwner(Protocol):
     def create_hello(self) -> wire.Hello: ...
 
+    def record_cluster_time(self, time_us: int, requested_at_us: int) -> None:
+        """A Welcome has `time_us`; its Hello was sent at the monotonic time `requested_at_us`."""
+
     def handle_connection(self, welcome: wire.Welcome) -> None:
         """Another connection is in use; what was sent earlier can still get a late response."""
 
@@ -67,10 +71,12 @@ class _Connection(asyncio.Protocol):
         self.greeting: asyncio.Future[wire.Welcome | wire.Redirect | GridtwinError]
         self.greeting = asyncio.get_running_loop().create_future()
         self._link = link
+        self._hello_time_us = 0
         self._splitter = wire.MessageSplitter(wire.MAX_RESPONSE_SIZE)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        self._hello_time_us = get_monotonic_time_us()
         self.transport.write(wire.encode_control(self._link.owner.create_hello()))
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -98,7 +104,10 @@ class _Connection(asyncio.Protocol):
             if message_type == MessageType.REDIRECT:
                 self.greeting.set_result(wire.decode_control(message, wire.Redirect))
             else:
-                self.greeting.set_result(wire.decode_control(message, wire.Welcome))
+                welcome = wire.decode_control(message, wire.Welcome)
+                if welcome.time_us is not None:
+                    owner.record_cluster_time(welcome.time_us, self._hello_time_us)
+                self.greeting.set_result(welcome)
         elif message_type == MessageType.ACKNOWLEDGEMENT and len(message) == wire.ACKNOWLEDGEMENT.size:
             owner.handle_acknowledgement(wire.ACKNOWLEDGEMENT.unpack(message)[3])
         elif message_type == MessageType.REFUSAL:

@@ -1,7 +1,9 @@
 """A gateway's disk queue for the batches that are not acknowledged yet."""
 
+import contextlib
 import errno
 import fcntl
+import itertools
 import os
 import struct
 import threading
@@ -14,8 +16,19 @@ from typing import NamedTuple
 import msgspec
 import structlog
 
+from gridtwin.client.gateway_clock import ClockEpoch, ClockStatus, read_boot_id
 from gridtwin.errors import InvalidInputError
-from gridtwin.protocol.batch import HEADER_SIZE, MAX_BATCH_SIZE, READING_SIZE, Batch, decode_batch, encode_batch
+from gridtwin.protocol.batch import (
+    BATCH_MESSAGE_TYPE,
+    FORMAT_VERSION,
+    HEADER,
+    HEADER_SIZE,
+    MAX_BATCH_SIZE,
+    READING_SIZE,
+    Batch,
+    decode_batch,
+    encode_batch,
+)
 from gridtwin.protocol.gateway import SensorTable
 from gridtwin.runtime.files import sync_directory, write_file_atomically
 
@@ -26,6 +39,9 @@ MAX_SEGMENT_BYTES = 4 << 20
 _RECORD_PREFIX = struct.Struct("<II")
 """The CRC-32 of the batch message that follows, and the message's own first field, its size."""
 _CHECKSUM_SIZE = 4
+_BATCH_TAG = bytes([BATCH_MESSAGE_TYPE, FORMAT_VERSION])
+"""Follows _RECORD_PREFIX in every record."""
+_SECTOR_SIZE = 512
 
 logger = structlog.get_logger()
 
@@ -64,8 +80,10 @@ class Spool:
             self._lock_directory()
             self._identity = self._load_identity(gateway_id)
             numbers = sorted(int(path.stem) for path in directory.glob("*.spool") if path.stem.isdecimal())
-            self.recovered = [location for number in numbers for location in self._scan_segment(number)]
+            records = [record for number in numbers for record in self._scan_segment(number)]
+            self.recovered = [location for location, _ in records]
             """The batches that an earlier process left, oldest first."""
+            self.recovered_epochs = [epoch for _, epoch in records]
         except BaseException:
             self.close()
             raise
@@ -81,9 +99,9 @@ class Spool:
         self._identity.sensors = sensors
         write_file_atomically(self._identity_path, msgspec.json.encode(self._identity))
 
-    def write_batches(self, batches: Sequence[Batch]) -> list[Location]:
-        """Append and sync `batches`. After an OSError none of them counts as spooled."""
-        messages = [encode_batch(batch, 0, 0) for batch in batches]
+    def write_batches(self, batches: Sequence[Batch], epochs: Sequence[ClockEpoch | None] = ()) -> list[Location]:
+        """Append and sync `batches`, with the epochs that stamped them. After an OSError none counts as spooled."""
+        messages = [_encode_message(batch, epoch) for batch, epoch in itertools.zip_longest(batches, epochs)]
         records = [zlib.crc32(message).to_bytes(_CHECKSUM_SIZE, "little") + message for message in messages]
         with self._mutex:
             if self._segment_size >= MAX_SEGMENT_BYTES or not self._unreleased_counts[self._segment_number]:
@@ -121,9 +139,8 @@ class Spool:
             if error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM):
                 raise
             record = b""
-        message = record[_CHECKSUM_SIZE:]
-        if len(record) == location.size and zlib.crc32(message) == _RECORD_PREFIX.unpack_from(record)[0]:
-            return decode_batch(message)
+        if _check_record(record, 0) == location.size:
+            return decode_batch(record[_CHECKSUM_SIZE:])
         logger.error("spool_record_corrupt", path=str(path), offset=location.offset)
         self._corrupt_segments.add(location.segment_number)
         return None
@@ -168,23 +185,73 @@ class Spool:
             )
         return identity
 
-    def _scan_segment(self, number: int) -> list[Location]:
+    def _scan_segment(self, number: int) -> list[tuple[Location, ClockEpoch | None]]:
+        """Damaged bytes between two records are listed like one record, for which `read_batch` returns None."""
         path = self._get_path(number)
-        file_size = path.stat().st_size
-        locations = []
+        data = _read_segment(path)
+        records: list[tuple[Location, ClockEpoch | None]] = []
         offset = 0
-        with path.open("rb") as file:
-            while len(prefix := os.pread(file.fileno(), _RECORD_PREFIX.size, offset)) == _RECORD_PREFIX.size:
-                message_size = _RECORD_PREFIX.unpack(prefix)[1]
-                size = _CHECKSUM_SIZE + message_size
-                if not HEADER_SIZE <= message_size <= MAX_BATCH_SIZE or offset + size > file_size:
-                    break
-                locations.append(Location(number, offset, size))
-                offset += size
-        if offset < file_size:
-            logger.warning("spool_tail_unreadable", path=str(path), offset=offset, file_size=file_size)
+        while (record := _find_record(data, offset)) is not None:
+            start, size = record
+            if start > offset:
+                self._corrupt_segments.add(number)
+                records.append((Location(number, offset, max(start - offset, _CHECKSUM_SIZE + HEADER_SIZE)), None))
+            records.append((Location(number, start, size), _decode_epoch(data, start + _CHECKSUM_SIZE)))
+            offset = start + size
+        if offset < len(data):
+            logger.warning("spool_tail_unreadable", path=str(path), offset=offset, file_size=len(data))
             self._corrupt_segments.add(number)
-        self._unreleased_counts[number] = len(locations)
-        if not locations:
+        self._unreleased_counts[number] = len(records)
+        if not records:
             self._remove_segment(number)
-        return locations
+        return records
+
+
+def _encode_message(batch: Batch, epoch: ClockEpoch | None) -> bytes:
+    """The flags hold the epoch's status, the batch ID the boot ID, and `sent_at_us` the epoch's offset."""
+    if epoch is None:
+        return encode_batch(batch, 0, 0)
+    return encode_batch(batch, read_boot_id(), epoch.offset_us or 0, epoch.status)
+
+
+def _decode_epoch(data: bytes, offset: int) -> ClockEpoch | None:
+    _, _, _, status, boot_id, *_, offset_us = HEADER.unpack_from(data, offset)
+    if status not in list(ClockStatus):
+        return None
+    return ClockEpoch(offset_us if boot_id and boot_id == read_boot_id() else None, ClockStatus(status))
+
+
+def _read_segment(path: Path) -> bytes:
+    """Return the file's bytes, with zeros for each sector that cannot be read."""
+    with path.open("rb", buffering=0) as file:
+        try:
+            return file.read()
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+        data = bytearray(path.stat().st_size)
+        for offset in range(0, len(data), _SECTOR_SIZE):
+            with contextlib.suppress(OSError):
+                sector = os.pread(file.fileno(), _SECTOR_SIZE, offset)
+                data[offset : offset + len(sector)] = sector
+        return bytes(data)
+
+
+def _check_record(data: bytes, offset: int) -> int:
+    """Return the size of the record at `offset`, or 0 if no intact one starts there."""
+    if offset + _RECORD_PREFIX.size > len(data):
+        return 0
+    checksum, message_size = _RECORD_PREFIX.unpack_from(data, offset)
+    message = memoryview(data)[offset + _CHECKSUM_SIZE :][:message_size]
+    is_plausible = HEADER_SIZE <= message_size <= MAX_BATCH_SIZE and len(message) == message_size
+    return _CHECKSUM_SIZE + len(message) if is_plausible and zlib.crc32(message) == checksum else 0
+
+
+def _find_record(data: bytes, offset: int) -> tuple[int, int] | None:
+    """Return the offset and the size of the first intact record from `offset` on. No damaged size is followed."""
+    while (tag_offset := data.find(_BATCH_TAG, offset + _RECORD_PREFIX.size)) >= 0:
+        offset = tag_offset - _RECORD_PREFIX.size
+        if size := _check_record(data, offset):
+            return offset, size
+        offset += 1
+    return None

@@ -10,18 +10,28 @@ from typing import Protocol
 
 import numpy as np
 
-from gridtwin.arrays import RecordArray
+from gridtwin.arrays import IndexArray, Int64Array, RecordArray
 from gridtwin.ingest.validation import Verdict
-from gridtwin.model.sensors import Quality
-from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, LIVE_WINDOW_US, MAX_CLOCK_LEAD_US, READING_DTYPE
+from gridtwin.model.sensors import MAX_READING_AGE_US, Quality
+from gridtwin.protocol.batch import (
+    HEADER_DTYPE,
+    HEADER_SIZE,
+    LIVE_WINDOW_US,
+    MAX_CLOCK_LEAD_US,
+    MAX_EVENT_TIME_US,
+    MAX_UNPROVEN_DURATION_US,
+    READING_DTYPE,
+)
 
 MAX_CLOCK_LAG_US = MAX_CLOCK_LEAD_US
-MAX_UNPROVEN_DURATION_US = 30_000_000
-"""A connection whose batches all lag for this long is renewed, which exposes a clock that has drifted."""
+MAX_LEAD_CHANGE_US = 500_000
+"""A gateway's lead that differs from its verified one by more than this may be caused by this node's clock."""
 
 
 class ClockedConnection(Protocol):
     is_closing: bool
+    start_time_us: int
+    """The cluster time of the Hello."""
     welcome_time_us: int
     """The cluster time before every transmission of a batch, or 0 if the gateway did not wait for the Welcome."""
 
@@ -31,52 +41,101 @@ class _Lag:
 
     def __init__(self, start_us: int) -> None:
         self.start_us = start_us
-        self.is_clock_slow = False
+        self.proven_us = 0
+        """The clock is slow by at least this much."""
+        self.sent_at_us = 0
+        """Of the last batch."""
+        self.was_idle = False
+
+    @property
+    def is_clock_slow(self) -> bool:
+        return self.proven_us > MAX_CLOCK_LAG_US
 
 
 class ClockMonitor:
     """Checks the batches of one channel. Connections without lag cost no work in Python."""
 
     def __init__(self, gateway_count: int) -> None:
-        self._last_sent_at_us = np.zeros(gateway_count, np.int64)
+        self._last_sent_at_us, self._correct_at_us, self._verified_lead_us = np.zeros((3, gateway_count), np.int64)
         self._lags: dict[ClockedConnection, _Lag] = {}
 
     def add_gateways(self, count: int) -> None:
-        self._last_sent_at_us = np.append(self._last_sent_at_us, np.zeros(count, np.int64))
+        arrays = self._last_sent_at_us, self._correct_at_us, self._verified_lead_us
+        self._last_sent_at_us, self._correct_at_us, self._verified_lead_us = np.pad(arrays, ((0, 0), (0, count)))
 
     def remove_closed_connections(self) -> None:
         self._lags = {connection: lag for connection, lag in self._lags.items() if not connection.is_closing}
+
+    def get_unchecked_times_us(self, connections: Sequence[ClockedConnection], gateways: IndexArray) -> Int64Array:
+        """Return `unchecked_since_us` for each batch: the start of its connection, or its clock's last correct time."""
+        return np.maximum([connection.start_time_us for connection in connections], self._correct_at_us[gateways])
+
+    def check_leads(self, results: RecordArray, is_time_verified: bool) -> None:
+        """Set the verdict of the batches that are ahead of this node's clock, unless that is known to be right.
+
+        `is_time_verified` says that the cluster clock was sampled after the batches arrived.
+        """
+        leads_us, gateways = results["max_lead_us"], results["gateway_index"]
+        is_ahead = leads_us > MAX_CLOCK_LEAD_US
+        if is_time_verified:
+            self._verified_lead_us[gateways] = leads_us
+        else:
+            is_unverified = is_ahead & (np.abs(leads_us - self._verified_lead_us[gateways]) > MAX_LEAD_CHANGE_US)
+            results["verdict"][is_unverified] = Verdict.LEAD_UNVERIFIED
+        self._verified_lead_us[gateways[~is_ahead]] = 0
 
     def check_batches(
         self, connections: Sequence[ClockedConnection], payload: bytearray, results: RecordArray, now_us: int
     ) -> None:
         """Flag the readings of slow clocks in the validated `payload`, and set the verdict of undecidable batches."""
         leads_us, gateways = results["clock_lead_us"], results["gateway_index"]
-        lagging: dict[ClockedConnection, _Lag] = {}
-        for row in np.flatnonzero((leads_us < -MAX_CLOCK_LAG_US) & (results["verdict"] <= Verdict.REPLAY)).tolist():
-            connection, lead_us = connections[row], int(leads_us[row])
-            lag = lagging[connection] = lagging.get(connection) or self._lags.get(connection) or _Lag(now_us)
-            sent_at_us = now_us + lead_us
-            lag.is_clock_slow |= sent_at_us < connection.welcome_time_us - MAX_CLOCK_LAG_US
-            if lag.is_clock_slow:
-                _flag_batch(payload, int(results["offset"][row]), sent_at_us + MAX_CLOCK_LEAD_US)
-            elif (
-                lead_us < -LIVE_WINDOW_US
-                or sent_at_us < self._last_sent_at_us[gateways[row]] - MAX_CLOCK_LAG_US
-                or now_us - lag.start_us > MAX_UNPROVEN_DURATION_US
-            ):
-                results["verdict"][row] = Verdict.CLOCK_UNVERIFIED
-        self._last_sent_at_us[gateways] = now_us + np.minimum(leads_us, 0)
-        if self._lags:
-            for connection in self._lags.keys() & connections:
-                del self._lags[connection]
-        self._lags |= lagging
+        is_checked = (results["verdict"] <= Verdict.REPLAY) & (results["stamped_from_us"] < MAX_EVENT_TIME_US)
+        is_lagging = leads_us < -MAX_CLOCK_LAG_US
+        is_selected = is_checked & is_lagging
+        if self._lags or is_selected.any():
+            watched = {*self._lags, *(connections[row] for row in np.flatnonzero(is_selected).tolist())}
+            is_selected = is_checked & np.array([connection in watched for connection in connections])
+        for row in np.flatnonzero(is_selected).tolist():
+            self._check_batch(connections[row], payload, results[row : row + 1], now_us)
+        self._last_sent_at_us[gateways[is_checked]] = now_us + np.minimum(leads_us[is_checked], 0)
+        is_correct = is_checked & (np.abs(leads_us) <= MAX_CLOCK_LAG_US)
+        self._correct_at_us[gateways[is_correct]] = now_us + np.minimum(leads_us[is_correct], 0)
+
+    def _check_batch(self, connection: ClockedConnection, payload: bytearray, result: RecordArray, now_us: int) -> None:
+        lead_us, offset, gateway, from_us = result[
+            ["clock_lead_us", "offset", "gateway_index", "stamped_from_us"]
+        ].item()
+        sent_at_us, lag = now_us + lead_us, self._lags.pop(connection, None)
+        # A delay only adds to a lag, so a smaller one means that the clock has been set forward.
+        if lag is not None and -lead_us < max(MAX_CLOCK_LAG_US, lag.proven_us - MAX_CLOCK_LAG_US):
+            header = np.frombuffer(payload, HEADER_DTYPE, 1, offset)[0]
+            if lag.is_clock_slow and header["reported_from_us"] <= lag.sent_at_us < header["reported_until_us"]:
+                header["reported_from_us"] = header["reported_until_us"] = 0  # It starts on the slow clock.
+            lag = None
+        if lead_us >= -MAX_CLOCK_LAG_US:
+            return
+        lag = self._lags[connection] = lag or _Lag(now_us)
+        lag.proven_us = max(lag.proven_us, connection.welcome_time_us - sent_at_us)
+        last_us = self._last_sent_at_us[gateway]
+        # A connection that was idle, as a standby is, has missed any step of the clock.
+        lag.was_idle |= sent_at_us - max(last_us, lag.sent_at_us, connection.start_time_us) > MAX_READING_AGE_US
+        lag.sent_at_us = sent_at_us
+        if lag.is_clock_slow:
+            _flag_batch(payload, offset, from_us, sent_at_us + MAX_CLOCK_LEAD_US)
+        elif (
+            lag.was_idle
+            or lead_us < -LIVE_WINDOW_US
+            or sent_at_us < last_us - MAX_CLOCK_LAG_US
+            or now_us - lag.start_us > MAX_UNPROVEN_DURATION_US
+        ):
+            result["verdict"] = Verdict.CLOCK_UNVERIFIED
 
 
-def _flag_batch(payload: bytearray, offset: int, until_us: int) -> None:
-    """Flag the readings and void the claim up to `until_us`. A later event time is not from the slow clock."""
+def _flag_batch(payload: bytearray, offset: int, from_us: int, until_us: int) -> None:
+    """Flag the readings and void the claim in [from_us, until_us]. Other event times are not from the slow clock."""
     header = np.frombuffer(payload, HEADER_DTYPE, 1, offset)[0]
     stamps = np.frombuffer(payload, READING_DTYPE, header["reading_count"], offset + HEADER_SIZE)["stamp"]
-    stamps[(stamps >> 8).astype(np.int64) <= until_us - header["base_time_us"]] |= int(Quality.CLOCK_UNSYNCHRONIZED)
-    if header["reported_from_us"] <= until_us:
+    times_us = header["base_time_us"] + (stamps >> 8).astype(np.int64)
+    stamps[(times_us >= from_us) & (times_us <= until_us)] |= int(Quality.CLOCK_UNSYNCHRONIZED)
+    if header["reported_from_us"] <= until_us and header["reported_until_us"] >= from_us:
         header["reported_from_us"] = header["reported_until_us"] = 0

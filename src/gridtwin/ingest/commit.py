@@ -4,7 +4,7 @@ import asyncio
 import functools
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -23,8 +23,11 @@ from gridtwin.log.segment import RECORD_VERSION, get_record_bytes
 from gridtwin.protocol.batch import READING_SIZE
 from gridtwin.protocol.gateway import ACKNOWLEDGEMENT, Refusal, RefusalCause, encode_control
 from gridtwin.protocol.packing import BatchPacker, copy_batches
+from gridtwin.runtime.clock import ClusterClock
 
 MAX_GROUP_BYTES = 2 << 20
+MAX_DEFERRED_BYTES = 16 << 20
+"""Of the batches that wait while the node verifies its clock."""
 MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 4.0
 DISK_SHARE_RETRY_DELAY_S = 1.0
@@ -44,6 +47,7 @@ _CLOCK_MESSAGE = (
     "sent_at_us is behind the cluster clock; reconnect and wait for the Welcome, so that a slow clock can be "
     "distinguished from a delay"
 )
+_LEAD_MESSAGE = "the batch is ahead of the cluster clock, which this node cannot verify at present"
 
 
 class WritableLog(Protocol):
@@ -103,14 +107,15 @@ class Committer:
         log: WritableLog,
         admission: Admission[GatewayConnection],
         shares: GatewayShares,
-        get_time_us: Callable[[], int],
+        clock: ClusterClock,
     ) -> None:
         self.replayed_reading_count = self.written_reading_count = self.written_bytes = 0
         self.points = points
         self._log = log
         self._admission = admission
         self._shares = shares
-        self._get_time_us = get_time_us
+        self._clock = clock
+        self._deferred_bytes: dict[asyncio.Task[None], int] = {}
         self._packer = BatchPacker()
         self._retry_time_s = self._commit_time_s = 0.0
         self._acknowledged_readings = {
@@ -128,15 +133,28 @@ class Committer:
     def commit_batches(
         self, connections: list[GatewayConnection], messages: list[bytes], clocks: ClockMonitor, scheduled_s: float
     ) -> None:
-        now_s, now_us = time.monotonic(), self._get_time_us()
+        now_s = time.monotonic()
         self._admission.record_group(now_s - scheduled_s, now_s - self._commit_time_s)
         self._commit_time_s = now_s
+        self._store_batches(connections, messages, clocks, scheduled_s, self._clock.get_time_us(), False)
+
+    def _store_batches(
+        self,
+        connections: list[GatewayConnection],
+        messages: list[bytes],
+        clocks: ClockMonitor,
+        scheduled_s: float,
+        now_us: int,
+        is_time_verified: bool,
+    ) -> None:
         payload = bytearray().join(messages)
         results = np.zeros(len(connections), RESULT_DTYPE)
+        gateways = np.array([connection.gateway_index for connection in connections], np.int32)
+        results["unchecked_since_us"] = clocks.get_unchecked_times_us(connections, gateways)
         acknowledgements = np.empty(len(connections) * _ACKNOWLEDGEMENT_SIZE, np.uint8)
         validate_batches(
             np.frombuffer(payload, np.uint8),
-            np.array([connection.gateway_index for connection in connections], np.int32),
+            gateways,
             self.points.catalog.point_start,
             self.points.is_breaker,
             self.points.is_on_change,
@@ -145,6 +163,7 @@ class Committer:
             acknowledgements,
         )
         self.points.mark_batches(np.frombuffer(payload, np.uint8), results)
+        clocks.check_leads(results, is_time_verified)
         clocks.check_batches(connections, payload, results, now_us)
         self._shares.check_batches(results, self._log.free_bytes)
         flawless_count, reading_count, min_time_us, max_time_us = self._admission.admit_batches(
@@ -156,6 +175,8 @@ class Committer:
             return
 
         self._answer_exceptions(connections, messages, results)
+        if deferred := np.flatnonzero(results["verdict"] == Verdict.LEAD_UNVERIFIED).tolist():
+            self._defer_batches([connections[row] for row in deferred], [messages[row] for row in deferred], clocks)
         for kind, rows in _divide_entries(results):
             selected = results[rows]
             responses = _Responses(
@@ -167,10 +188,34 @@ class Committer:
             min_time_us, max_time_us = int(selected["min_time_us"].min()), int(selected["max_time_us"].max())
             self._append_entry(kind, payload, selected, min_time_us, max_time_us, responses)
 
+    def _defer_batches(self, connections: list[GatewayConnection], messages: list[bytes], clocks: ClockMonitor) -> None:
+        """Store the batches once the clock is verified, because a flag also voids every good copy of a reading."""
+        arrival_s = time.monotonic()
+
+        def refuse_batches() -> None:
+            for connection, message in zip(connections, messages, strict=True):
+                _refuse_batches(connection, [message], "unavailable", 4 * MIN_RETRY_DELAY_S, _LEAD_MESSAGE)
+
+        async def store_batches() -> None:
+            if await self._clock.verify_time():
+                now_s = time.monotonic()
+                arrival_us = self._clock.get_time_us() - round((now_s - arrival_s) * 1e6)
+                self._store_batches(connections, messages, clocks, now_s, arrival_us, True)
+            else:
+                refuse_batches()
+
+        if sum(self._deferred_bytes.values()) > MAX_DEFERRED_BYTES:
+            refuse_batches()
+        else:
+            task = asyncio.create_task(store_batches())
+            self._deferred_bytes[task] = sum(map(len, messages))
+            task.add_done_callback(self._deferred_bytes.pop)
+
     def _answer_exceptions(
         self, connections: list[GatewayConnection], messages: list[bytes], results: RecordArray
     ) -> None:
         rows = np.flatnonzero((results["verdict"] > Verdict.REPLAY) | (results["invalid_count"] > 0))
+        rows = rows[results["verdict"][rows] != Verdict.LEAD_UNVERIFIED]
         refused: defaultdict[tuple[GatewayConnection, int], list[bytes]] = defaultdict(list)
         for row, verdict in zip(rows.tolist(), results["verdict"][rows].tolist(), strict=True):
             connection, message = connections[row], messages[row]

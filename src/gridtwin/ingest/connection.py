@@ -48,7 +48,7 @@ class GatewayConnection(asyncio.Protocol):
         self.principal: Principal | None = None
         self.channel: wire.Channel = "live"
         self.backlog_reading_count = 0
-        self.welcome_time_us = 0
+        self.start_time_us = self.welcome_time_us = 0
         self.gateway_connections: list[GatewayConnection] = []
         """All that this gateway has to this node."""
         self.write: Callable[[bytes], None] = _discard_message

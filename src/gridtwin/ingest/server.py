@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from typing import NoReturn
 
+import msgspec
 import numpy as np
 
 from gridtwin.arrays import FloatArray
@@ -30,6 +31,7 @@ from gridtwin.log.client import ShardClient
 from gridtwin.log.entries import StreamKind
 from gridtwin.log.replica import Replica
 from gridtwin.protocol import gateway as wire
+from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US
 from gridtwin.protocol.gateway_tls import TlsLayer
 from gridtwin.protocol.sensor_table import create_sensor_table
 from gridtwin.rollout.per_model import PerModel
@@ -73,12 +75,13 @@ class IngestServer:
         self._shares = GatewayShares(sensor_counts, context.config.ingest.max_gateway_bytes_per_s)
         self._fallbacks = list_fallback_addresses(context.config, replica.shard)
         self._announced_replicas = [member.public_address for member in replica.get_members()]
-        self._committer = Committer(self._points, replica, self._admission, self._shares, context.clock.get_time_us)
+        self._committer = Committer(self._points, replica, self._admission, self._shares, context.clock)
         self._collectors = {
             channel: GroupCollector(self._committer, len(self._points.catalog.gateways))
             for channel in ("live", "replay")
         }
         self._replay_readings_per_s = 0.0
+        self._welcome_tasks: set[asyncio.Task[None]] = set()
         warm_up_kernels()
 
     async def run(self) -> None:
@@ -139,10 +142,24 @@ class IngestServer:
         sensors = create_sensor_table(points.catalog, gateway) if hello.needs_sensors or is_outdated else None
         if hello.channel == "live" and (hello.needs_sensors or cached_hash is not None):
             self._table_hashes[connection] = points.get_table_hash(gateway)
-        connection.welcome_time_us = self._context.clock.get_time_us()
+        connection.start_time_us = connection.welcome_time_us = now_us = self._context.clock.get_time_us()
         table_hash = sensors.compute_hash() if sensors else None
-        connection.send_control(wire.Welcome(replicas, sensors, table_hash, address=address, fallbacks=self._fallbacks))
+        welcome = wire.Welcome(replicas, sensors, table_hash, address=address, fallbacks=self._fallbacks)
+        if hello.time_us is None:
+            connection.send_control(welcome)
+        elif abs(hello.time_us - now_us) <= MAX_CLOCK_LEAD_US:
+            connection.send_control(msgspec.structs.replace(welcome, time_us=now_us))
+        else:
+            task = asyncio.create_task(self._send_verified_welcome(connection, welcome))
+            self._welcome_tasks.add(task)
+            task.add_done_callback(self._welcome_tasks.discard)
         return self._collectors[hello.channel].add_batch
+
+    async def _send_verified_welcome(self, connection: GatewayConnection, welcome: wire.Welcome) -> None:
+        """The gateway flags its readings by the Welcome's time, so this node's clock must not be the wrong one."""
+        clock = self._context.clock
+        time_us = clock.get_time_us() if await clock.verify_time() else None
+        connection.send_control(msgspec.structs.replace(welcome, time_us=time_us))
 
     def _refuse_unknown(self, error: GridtwinError) -> NoReturn:
         """The gateway may come from a replica that has activated a later model."""

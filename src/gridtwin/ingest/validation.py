@@ -1,6 +1,7 @@
 """Validates, marks and classifies the batches of one group commit, in place and in one kernel call."""
 
 from enum import IntEnum
+from typing import Any
 
 import numpy as np
 
@@ -13,6 +14,7 @@ from gridtwin.protocol.batch import (
     HAS_FUTURE_READINGS,
     HEADER_DTYPE,
     HEADER_SIZE,
+    IS_OF_OTHER_CLOCK,
     LIVE_WINDOW_US,
     MAX_CLAIM_DISTANCE_US,
     MAX_CLOCK_LEAD_US,
@@ -41,6 +43,8 @@ class Verdict(IntEnum):
     """Set by the clock check: the batch was either delayed or stamped by a slow clock."""
     OVER_RATE_SHARE = 8
     OVER_DISK_SHARE = 9
+    LEAD_UNVERIFIED = 10
+    """Set by the clock check: either the batch is from the future, or this node's clock is behind."""
 
 
 RESULT_DTYPE = np.dtype(
@@ -48,6 +52,9 @@ RESULT_DTYPE = np.dtype(
         ("min_time_us", "<i8"),
         ("max_time_us", "<i8"),
         ("clock_lead_us", "<i8"),
+        ("max_lead_us", "<i8"),  # Of the readings, the claim and the clock that stamped them.
+        ("unchecked_since_us", "<i8"),  # An input: the cluster time from which the gateway's clock may be wrong, or 0.
+        ("stamped_from_us", "<i8"),  # The lowest event time that counts as from that clock, or MAX_EVENT_TIME_US.
         ("offset", "<i4"),
         ("size", "<i4"),
         ("gateway_index", "<i4"),
@@ -60,17 +67,18 @@ RESULT_DTYPE = np.dtype(
 _ACKNOWLEDGEMENT_SIZE = ACKNOWLEDGEMENT.size
 _ACKNOWLEDGEMENT_TAG = MessageType.ACKNOWLEDGEMENT | FORMAT_VERSION << 8
 _FUTURE = int(Quality.FUTURE)
+_CLOCK_UNSYNCHRONIZED = int(Quality.CLOCK_UNSYNCHRONIZED)
 _MAX_POSITION = float(max(Position))
 
 
 @compile_leaf_kernel
 def _validate_readings(
-    readings: RecordArray, is_breaker: BoolArray, is_on_change: BoolArray, max_offset_us: int
+    readings: RecordArray, is_breaker: BoolArray, is_on_change: BoolArray, min_offset_us: int, max_offset_us: int
 ) -> tuple[int, int, int, int, bool]:
     """Move the valid readings to the front, and mark those after `max_offset_us` as FUTURE.
 
     Returns their count, their lowest and highest offset, the highest unmarked offset or -1, and whether an on-change
-    report became unusable.
+    report became unusable. So is an unsynchronized one before `min_offset_us`, which would replace no earlier report.
     """
     count = 0
     low_us, high_us, newest_us = MAX_OFFSET_US, -1, -1
@@ -91,6 +99,8 @@ def _validate_readings(
             has_lost_report |= is_on_change[wire_index]
         else:
             newest_us = max(newest_us, offset_us)
+            if reading["stamp"] & _CLOCK_UNSYNCHRONIZED and offset_us < min_offset_us:
+                has_lost_report |= is_on_change[wire_index]
         low_us, high_us = min(low_us, offset_us), max(high_us, offset_us)
         if count != index:
             readings[count] = readings[index]
@@ -104,6 +114,20 @@ def _has_marked_reading(readings: RecordArray) -> bool:
     for index in range(len(readings)):
         flags |= readings[index]["stamp"]
     return flags & _FUTURE != 0
+
+
+@compile_leaf_kernel
+def _find_stamped_from_us(header: Any, unchecked_since_us: int, clock_lead_us: int) -> int:
+    """Return the lowest event time that the clock of `sent_at_us` can have stamped while it was unchecked.
+
+    An earlier reading may be a copy of a good one, from before a reboot or a step of that clock.
+    """
+    if header["flags"] & IS_OF_OTHER_CLOCK:
+        return MAX_EVENT_TIME_US
+    from_us = unchecked_since_us + clock_lead_us - MAX_CLOCK_LEAD_US if unchecked_since_us else 0
+    if header["reported_until_us"] and abs(header["reported_until_us"] - header["sent_at_us"]) <= MAX_CLOCK_LEAD_US:
+        from_us = min(from_us, header["reported_from_us"])  # The gateway has just flushed this batch.
+    return int(from_us)
 
 
 @compile_leaf_kernel
@@ -143,16 +167,25 @@ def validate_batches(
             result["verdict"] = Verdict.INVALID_INTERVAL.value
             continue
 
-        is_clock_ahead = result["clock_lead_us"] > MAX_CLOCK_LEAD_US
+        lead_us = result["clock_lead_us"]
+        result["stamped_from_us"] = from_us = _find_stamped_from_us(header, result["unchecked_since_us"], lead_us)
+        if from_us == MAX_EVENT_TIME_US:
+            lead_us = 0
+        max_us = now_us + MAX_CLOCK_LEAD_US
+        if lead_us > MAX_CLOCK_LEAD_US:
+            max_us = min(max_us, from_us - 1)
         start, end = gateway_sensor_start[gateway], gateway_sensor_start[gateway + 1]
         readings = body.view(READING_DTYPE)
         count, low_us, high_us, newest_us, has_lost_report = _validate_readings(
             readings,
             is_breaker[start:end],
             is_on_change[start:end],
-            -1 if is_clock_ahead else now_us + MAX_CLOCK_LEAD_US - base_us,
+            header["reported_from_us"] - MAX_CLOCK_LEAD_US - base_us,
+            max_us - base_us,
         )
-        if has_lost_report or is_clock_ahead or until_us > now_us + MAX_CLOCK_LEAD_US or not until_us:
+        result["max_lead_us"] = max(lead_us, until_us - now_us, base_us + high_us - now_us if count else 0)
+        is_distant = count > 0 and abs(until_us - base_us) >= MAX_CLAIM_DISTANCE_US
+        if has_lost_report or is_distant or until_us > max_us or not until_us:
             header["reported_from_us"] = header["reported_until_us"] = until_us = 0
         header["flags"] = HAS_FUTURE_READINGS if _has_marked_reading(readings[:count]) else 0
         header["reading_count"] = count
@@ -162,7 +195,7 @@ def validate_batches(
         if count:
             min_time_us, max_time_us = base_us + low_us, base_us + high_us
             is_live = newest_us >= 0 and base_us + newest_us >= now_us - LIVE_WINDOW_US
-            if abs(until_us - base_us) < MAX_CLAIM_DISTANCE_US and until_us:
+            if until_us:
                 min_time_us, max_time_us = min(min_time_us, until_us), max(max_time_us, until_us)
         else:
             min_time_us = max_time_us = until_us or now_us

@@ -8,11 +8,17 @@ from gridtwin.errors import InvalidInputError
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _MICROSECOND = timedelta(microseconds=1)
 MAX_TIME_US = (datetime.max.replace(tzinfo=UTC) - _EPOCH) // _MICROSECOND
+_MONOTONIC_CLOCK_ID = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
 
 
 def get_system_time_us() -> int:
     """Return this machine's wall clock. Nodes take event times from the cluster clock instead."""
     return time.time_ns() // 1000
+
+
+def get_monotonic_time_us() -> int:
+    """Return a monotonic time that, on Linux, also advances while the machine is suspended."""
+    return time.clock_gettime_ns(_MONOTONIC_CLOCK_ID) // 1000
 
 
 def format_time(time_us: int) -> str:

@@ -24,7 +24,7 @@ HEADER_DTYPE = np.dtype(
         ("size", "<u4"),  # Of the whole message, in bytes.
         ("message_type", "u1"),
         ("format_version", "u1"),
-        ("flags", "<u2"),  # Set by the log node.
+        ("flags", "<u2"),  # The log node replaces the gateway's IS_OF_OTHER_CLOCK with its own flags.
         ("batch_id", "<u4"),  # Chosen by the gateway, and repeated in the response.
         ("reading_count", "<u4"),  # Set by the log node: the valid readings, which it moves to the front.
         ("gateway_index", "<u4"),  # Set by the log node, from the credential: the gateway's permanent key.
@@ -35,7 +35,7 @@ HEADER_DTYPE = np.dtype(
         ("sent_at_us", "<i8"),  # The gateway's clock at this transmission.
     ]
 )
-HEADER = struct.Struct("<IBB2xI12xqqqq")
+HEADER = struct.Struct("<IBBHI12xqqqq")
 """The fields of HEADER_DTYPE that a gateway sets."""
 
 HEADER_SIZE = HEADER_DTYPE.itemsize
@@ -47,6 +47,8 @@ MAX_BATCH_SIZE = HEADER_SIZE + MAX_BODY_SIZE
 MAX_EVENT_TIME_US = 1 << 54
 """Event times lie in (0, MAX_EVENT_TIME_US), which ends in the year 2540."""
 
+IS_OF_OTHER_CLOCK = 1
+"""A gateway's header flag: the clock that gave `sent_at_us` stamped none of the readings, so it causes no flag."""
 HAS_FUTURE_READINGS = 1
 """A header flag: the log node marked at least one reading as Quality.FUTURE."""
 ADDED_POINT_SHIFT = 1
@@ -58,6 +60,8 @@ LIVE_WINDOW_US = 10_000_000
 """A batch whose newest reading is older than this is replay, on whichever connection it arrives."""
 MAX_CLOCK_LEAD_US = 1_000_000
 """A reading or a gateway clock that is further ahead of the cluster clock is marked as Quality.FUTURE."""
+MAX_UNPROVEN_DURATION_US = 30_000_000
+"""A connection whose batches all lag for this long is renewed, which exposes a clock that has drifted."""
 INTEGRITY_INTERVAL_US = 10_000_000
 """The longest time between two reports of an on-change breaker, which bounds how far a reader of the log looks back."""
 MAX_CLAIM_US = 16_000_000
@@ -94,13 +98,14 @@ def encode_added_counts(added_point_count: IndexArray) -> IndexArray:
     return np.minimum(added_point_count, MAX_ADDED_POINT_COUNT) << ADDED_POINT_SHIFT
 
 
-def encode_batch(batch: Batch, batch_id: int, sent_at_us: int) -> bytes:
+def encode_batch(batch: Batch, batch_id: int, sent_at_us: int, flags: int = 0) -> bytes:
     """Return the message that carries `batch`."""
     body = batch.body
     header = HEADER.pack(
         HEADER_SIZE + len(body),
         BATCH_MESSAGE_TYPE,
         FORMAT_VERSION,
+        flags,
         batch_id,
         batch.base_time_us,
         batch.reported_from_us,
@@ -112,7 +117,7 @@ def encode_batch(batch: Batch, batch_id: int, sent_at_us: int) -> bytes:
 
 def decode_batch(message: bytes) -> Batch:
     """Return the batch in a message from `encode_batch`."""
-    _, _, _, _, base_time_us, reported_from_us, reported_until_us, _ = HEADER.unpack_from(message)
+    *_, base_time_us, reported_from_us, reported_until_us, _ = HEADER.unpack_from(message)
     return Batch(message[HEADER_SIZE:], base_time_us, reported_from_us, reported_until_us)
 
 

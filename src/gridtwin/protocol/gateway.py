@@ -60,6 +60,8 @@ class Hello(msgspec.Struct, frozen=True, omit_defaults=True):
     needs_sensors: bool = False
     sensor_table_hash: str | None = None
     """From an earlier Welcome. The log node refuses the connection if the wire indices have changed since."""
+    time_us: int | None = None
+    """The gateway's clock. With it, the Welcome has the cluster's."""
 
     def __repr__(self) -> str:
         return f"Hello(gateway_id={self.gateway_id!r}, channel={self.channel!r})"
@@ -79,6 +81,8 @@ class Welcome(msgspec.Struct, frozen=True, omit_defaults=True):
     """The node's own. A gateway that dialled another is behind a proxy or NAT."""
     fallbacks: list[Address] = []
     """Other log nodes, which may become replicas or can redirect to them."""
+    time_us: int | None = None
+    """The cluster clock between the Hello and this message, if the Hello had `time_us` and the node could verify it."""
 
 
 class Redirect(msgspec.Struct, frozen=True):

@@ -1,15 +1,15 @@
 """The cluster clock: the median of a few nodes' wall clocks, tracked on this node's monotonic clock."""
 
 import asyncio
+import contextlib
 import statistics
-import time
 from collections.abc import Callable, Sequence
 
 import msgspec
 from prometheus_client import Gauge
 
 from gridtwin.errors import GridtwinError
-from gridtwin.model.times import get_system_time_us
+from gridtwin.model.times import get_monotonic_time_us, get_system_time_us
 from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 
@@ -19,9 +19,11 @@ MAX_DISAGREEMENT_US = 1_000_000
 """Two clocks that are further apart than this need a third to decide between them."""
 SAMPLE_TIMEOUT_S = 1.0
 STARTUP_INTERVAL_S = 0.1
+MIN_INTERVAL_S = 0.05
+"""Between two rounds of samples, however often `verify_time` is called."""
+VERIFICATION_TIMEOUT_S = 2.5
 
 _SOURCE_ROLE_ORDER = ("sequencer", "api", "log", "worker", "etcd", "metadata", "history", "whatif")
-_MONOTONIC_CLOCK_ID = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
 
 LOCAL_CLOCK_ERROR = Gauge("gridtwin_clock_error_seconds", "This node's wall clock minus the cluster clock.")
 
@@ -32,10 +34,6 @@ class GetWallTime(msgspec.Struct):
 
 class WallTime(msgspec.Struct, array_like=True):
     time_us: int
-
-
-def get_monotonic_time_us() -> int:
-    return time.clock_gettime_ns(_MONOTONIC_CLOCK_ID) // 1000
 
 
 def select_candidates(config: ClusterConfig) -> list[NodeConfig]:
@@ -67,6 +65,9 @@ class ClusterClock:
         self._offset_us = get_wall_us() - get_monotonic_us()
         self._source_offsets_us: dict[str, int] = {}
         self.synchronized = asyncio.Event()
+        self._next_round: asyncio.Future[bool] | None = None
+        """While `follow` runs: whether the round of samples that starts next finds a majority."""
+        self._is_round_requested = asyncio.Event()
 
     def get_time_us(self) -> int:
         return self._get_monotonic_us() + self._offset_us
@@ -96,12 +97,28 @@ class ClusterClock:
         self.synchronized.set()
         return True
 
+    async def verify_time(self) -> bool:
+        """Sample the sources again, and return whether they determine the time. Without `follow` there are none.
+
+        The monotonic clock of a paused virtual machine stands still, so this clock is behind until its next sample.
+        """
+        if self._next_round is None:
+            return True
+        self._is_round_requested.set()
+        try:
+            return await asyncio.wait_for(asyncio.shield(self._next_round), VERIFICATION_TIMEOUT_S)
+        except TimeoutError:
+            return False
+
     async def follow(self, config: ClusterConfig, peers: RpcPool) -> None:
         """Sample the sources until cancelled. While too few answer, the time advances on the monotonic clock."""
         candidates = select_candidates(config)
         # Each source serves about 100 requests per second at most.
         interval_s = min(max(len(config.nodes) / 100, 1.0), 10.0)
+        self._next_round = asyncio.get_running_loop().create_future()
         while True:
+            this_round, self._next_round = self._next_round, asyncio.get_running_loop().create_future()
+            self._is_round_requested.clear()
             sources: list[str] = []
             for start in range(0, len(candidates), SOURCE_COUNT):
                 group = candidates[start : start + SOURCE_COUNT]
@@ -109,9 +126,12 @@ class ClusterClock:
                 sources += [node.name for node, is_fresh in zip(group, has_answered, strict=True) if is_fresh]
                 if len(sources) >= 3:
                     break
-            self.adopt_median(sources, len(candidates))
+            this_round.set_result(self.adopt_median(sources, len(candidates)))
             LOCAL_CLOCK_ERROR.set(self.get_local_error_us() / 1e6)
-            await asyncio.sleep(interval_s if self.synchronized.is_set() else STARTUP_INTERVAL_S * interval_s)
+            await asyncio.sleep(MIN_INTERVAL_S)
+            delay_s = interval_s if self.synchronized.is_set() else STARTUP_INTERVAL_S * interval_s
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._is_round_requested.wait(), delay_s - MIN_INTERVAL_S)
 
     async def _sample_source(self, node: NodeConfig, peers: RpcPool) -> bool:
         sent_us = self._get_monotonic_us()

@@ -28,6 +28,7 @@ class NoncompliantClient(GatewayClient):
 
     def restart_reported_interval(self, time_us: int) -> None:
         """Forget the intervals that were reported, as a restarted program does."""
+        self._advance_time()
         self._reported_until_us = time_us
 
     def grant_own_credit(self, reading_count: int) -> None:
