@@ -85,7 +85,7 @@ class Area:
         self._gateway_count = int(partition.gateway_start[area + 1] - partition.gateway_start[area])
         breaker_count = int(partition.breaker_start[area + 1] - partition.breaker_start[area])
         self._settings = ReportedSettings(system, area)
-        self._setting_labeller = SettingLabeller(system, area, self._settings)
+        self._setting_labeller = SettingLabeller(system, area, self._settings, self.tables.buses)
         self._first_bus, self._first_branch = int(partition.bus_start[area]), int(partition.branch_start[area])
         self._frame_counts = len(self._quantity_map) + len(self._settings.rows), breaker_count, self._gateway_count
         self._offsets = np.zeros((len(self._boundary_buses), 2))
@@ -159,7 +159,6 @@ class Area:
         self.load_start(state)
         self._is_cold = self._is_flat
         self._states.adopt_state(state)
-        self._settings.adopt_reports(state.settings)
         if self._rejects_bad_data and len(rows := self._states.find_rejected_rows()):
             # The conclusion of the next search replaces these doubts.
             self.tables.doubts["added_variance"][rows], self.tables.doubts["is_rejected"][rows] = np.inf, True
@@ -169,6 +168,7 @@ class Area:
         """Start an attempt: apply the conclusion, and screen the readings if anything changed."""
         tables = self.tables
         self._has_frame, self._has_failed, self._is_estimated = frame is not None, False, False
+        self._is_live = is_live
         whole_frame = normalize_frame(frame, self.index, self._frame_counts)
         self._frame = self._load_settings(whole_frame)
         has_new_change = self._setting_changes.record_changes(whole_frame.quantities, as_of_us)
@@ -195,7 +195,6 @@ class Area:
         )
         if is_live:
             expire_silent_gateways(tables, frame.gateway_age_us)
-        self._is_live = is_live
         reports.void_doubted_reports(tables, frame.breakers, as_of_us, self._is_cold)
         cuts.void_possible_cuts(tables, tie_table, self._is_cold)
         steps.discount_hidden_steps(tables, tie_table, max(elapsed_us, 0))
@@ -264,8 +263,13 @@ class Area:
         if conclusion is not None and conclusion.is_unexplained.any():
             tables.buses["is_unexplained"][: tables.own_count] |= conclusion.is_unexplained
             self._has_pocket = True
+        distrusted_gateways = self.explainer.distrusted_status_gateways
+        is_setting_changed = self._settings.mark_unknown_settings(
+            tables, self._failures.has_failed, distrusted_gateways
+        )
         is_impossible = self.explainer.apply_verdicts()
         is_changed, has_exact_zero = readings.classify_buses(tables)
+        is_changed |= is_setting_changed
         is_undecided = breakers.choose_positions(tables)
         reports.mark_unconfirmed_openings(tables, self._is_live)
         if self._rejects_bad_data and (is_impossible or is_changed or is_undecided):
@@ -337,11 +341,12 @@ class Area:
 
     def _load_settings(self, frame: Frame) -> Frame:
         """Apply the reported taps and shunt steps, and return the rest of `frame`."""
-        frame, changed = self._settings.load_frame(frame)
+        frame, changed = self._settings.load_frame(frame, self._is_live)
         if changed is not None:
             set_branch_parameters(self.tables, changed.branch_index - self._first_branch, changed.branches)
             for name in ("shunt", "nominal_shunt"):
                 self.tables.buses[name][changed.bus_index - self._first_bus] = changed.shunt_admittance_pu.conj()
+            self.explainer.restart_search()
             self._needs_screening = True
         return frame
 

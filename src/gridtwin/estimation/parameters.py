@@ -84,6 +84,10 @@ CLUSTER_HOP_COUNT = 2
 
 TAP_SIGMA = 0.05
 """Derived: tap changers span about 10% each way."""
+SETTING_RANGE_SIGMAS = 2.0
+"""Derived: the table of a setting without a usable report spans this many sigmas, so that no position misfits."""
+MAX_PRIOR_SHARE = 0.25
+"""Derived: with more of its information from priors, such a setting's estimate could be off by over one sigma."""
 SHIFT_SIGMA_RAD = 0.1
 """Fitted: a few steps of a phase shifter."""
 IMPEDANCE_SIGMA = 0.3

@@ -23,6 +23,7 @@ from gridtwin.estimation.explanations.rivals import divide_rivals, measure_rival
 from gridtwin.estimation.explanations.score import Analysis, Assumptions
 from gridtwin.estimation.explanations.search import Search, Steps
 from gridtwin.estimation.explanations.transformations import check_transformations
+from gridtwin.estimation.explanations.unknown_settings import find_estimated_settings
 from gridtwin.estimation.network.layout import (
     ALL_HYPOTHESES,
     BOTH_CLOSED,
@@ -75,6 +76,9 @@ class Conclusion:
     corrections: RecordArray
     """CORRECTION_DTYPE, for each end."""
     shunt_corrections: ComplexArray
+    is_tap_estimated: BoolArray
+    """For each end, whether its branch's tap has no usable report, and the readings determine it."""
+    is_shunt_estimated: BoolArray
     has_missing_load: BoolArray
     is_unexplained: BoolArray
     distrusted_gateways: list[int]
@@ -104,7 +108,11 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     lasting, obsolete, is_rejected = _divide_variances(search, plausible, shared)
     assumptions.added_variances[: len(lasting)] = np.maximum(lasting, obsolete)
     # An injection reading excludes the shunt, so it constrains the flows only as far as the shunt is known.
-    for rows, shunt_variance in (hypotheses.get_effect(item) for item in shared if item.kind == Kind.SHUNT):
+    shunts = {
+        *np.flatnonzero(hypotheses.has_unknown_shunt).tolist(),
+        *(h.subject for h in shared if h.kind == Kind.SHUNT),
+    }
+    for rows, shunt_variance in (hypotheses.get_effect(Hypothesis(Kind.SHUNT, bus)) for bus in shunts):
         assumptions.added_variances.flat[rows] = np.maximum(assumptions.added_variances.flat[rows], shunt_variance)
     is_near = _count_hops(search, (h for h in disturbances if h.kind != Kind.MODEL)) <= parameters.HIDDEN_HOP_COUNT
     reports = _select_reports(search, shared, disturbances, obsolete, is_near)
@@ -125,15 +133,16 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     corrections = np.zeros(region.branch_count, CORRECTION_DTYPE)
     shunt_corrections, variances = np.zeros(region.bus_count, np.complex128), np.zeros_like(lasting)
     findings: list[tuple[float, float, int, int, bool]] = []
-    if hypotheses.model_sigma or any(item.kind in PARAMETER_KINDS for item in shared):
+    settings = find_estimated_settings(hypotheses, analysis)
+    estimated = shared | settings.hypotheses
+    if hypotheses.model_sigma or any(item.kind in PARAMETER_KINDS for item in estimated):
         held = close_outer_loops(search.scorer, analysis) if hypotheses.model_sigma else analysis
-        is_out_of_range = _estimate_corrections(search, held, shared, corrections, shunt_corrections)
+        is_out_of_range = _estimate_corrections(search, held, estimated, corrections, shunt_corrections)
         is_unexplained[layout.end_bus[: 2 * region.branch_count][is_out_of_range.repeat(2)]] = True
-        variances, is_distorted = yield from _measure_parameter_variances(search, analysis, shared)
+        variances, is_distorted = yield from _measure_parameter_variances(search, analysis, estimated)
         is_near |= region.hop_counts[is_distorted].min(axis=0, initial=99) <= parameters.HIDDEN_HOP_COUNT
-        findings = _list_findings(
-            search, analysis, [*plausible, *[hidden] * bool(hidden)], corrections, shunt_corrections
-        )
+        alternatives = [item | settings.hypotheses for item in [*plausible, *[hidden] * bool(hidden)]]
+        findings = _list_findings(search, analysis, alternatives, corrections, shunt_corrections)
     protection_variances = yield from measure_protection_variances(search, analysis, is_near, connections.line_powers)
     protection_variances += yield from measure_rival_variances(search, rivals)
     has_missing_load = np.zeros(region.bus_count, np.bool_)
@@ -141,7 +150,8 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     has_missing_load[layout.constrained_buses] |= connections.is_balance_free[layout.constrained_buses]
     lasting[region.bus_count + np.flatnonzero(connections.is_balance_free)] = np.inf
     protection_variances[region.bus_count : 2 * region.bus_count] += connections.injection_variances[:, None]
-    is_affected = is_unexplained | (connections.injection_variances > 0)
+    is_affected = is_unexplained | (connections.injection_variances > 0) | hypotheses.has_unknown_shunt
+    is_affected[layout.end_bus[2 * np.flatnonzero(hypotheses.has_unknown_tap)]] = True
     for hypothesis in disturbances - {KNOWN_CHANGE}:
         is_affected[hypotheses.find_buses(hypothesis)] = True
     is_affected |= (variances > analysis.variances[: len(variances)] / 2)[: region.bus_count, 1]
@@ -180,6 +190,8 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
         reports=select(hypotheses.branch_ends["report"], *branches),
         corrections=select(corrections, *branches),
         shunt_corrections=select(shunt_corrections, *buses),
+        is_tap_estimated=select(settings.is_tap_estimated, *branches),
+        is_shunt_estimated=select(settings.is_shunt_estimated, *buses),
         has_missing_load=select(has_missing_load, *buses),
         is_unexplained=select(is_unexplained, *buses),
         distrusted_gateways=[item.subject for item in shared if item.kind in GATEWAY_KINDS - {Kind.WRONG_STATUSES}],

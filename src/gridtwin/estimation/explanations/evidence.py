@@ -33,6 +33,7 @@ READING_DTYPE = np.dtype(
         ("is_discordant", "?"),  # FailureDetector has found its gateway frozen, restarted or disagreeing.
         # `alignment` sets these in a region's evidence.
         ("is_switched", "?"),  # Its bus is de-energized or newly cut off, or recently was.
+        ("has_unknown_shunt", "?"),  # The area sets this for an injection, as in its tables.
         ("open_step_size", "<f4"),  # What the events leave of `step_size`.
         ("shift_variance", "<f4"),  # The part of `variance` that advancing the value has added.
         ("change_variance", "<f4"),  # For an event since the reading whose nature is open.
@@ -70,6 +71,7 @@ END_DTYPE = np.dtype(
         ("is_late", "?"),
         ("may_have_opened", "?"),  # An event of `alignment` says so, and no status does.
         ("is_aligned", "?"),  # `alignment` has accounted for what its operation did to the energized buses.
+        ("has_unknown_tap", "?"),
     ],
     align=True,
 )

@@ -117,6 +117,8 @@ class Explainer:
         self.model_costs = np.zeros(LEVEL_COUNT)
         """The recent conclusions' mean score of each of GRID_MODEL_SIGMAS."""
         self._model_sigma = 0.0
+        self.distrusted_status_gateways: list[int] = []
+        """Those whose statuses and settings a plausible explanation doubts, as indices within the area."""
         self.extent = 0
         """An index into HALO_BUS_COUNTS."""
         self.woken_areas: frozenset[int] = frozenset()
@@ -254,6 +256,12 @@ class Explainer:
         if self._running is None or self._running.urgency < urgency:
             self.request_search(urgency)
 
+    def restart_search(self) -> None:
+        """Call this after changing a nominal parameter, to which a running search's corrections would not apply."""
+        if self._running is not None:
+            self._idle_at_us = self._running.requested_at_us
+            self._request, self._running = max(self._request, self._running.urgency), None
+
     def request_challenge(self) -> None:
         """Have the conclusion's hypotheses tested even if they still fit: they may have become unnecessary."""
         self.request_search(Urgency.DEFERRABLE)
@@ -332,6 +340,10 @@ class Explainer:
         verdicts.write_evidence(
             self._tables, gateway_age_us, is_discordant, self._first_gateway, self._as_of_us, self._evidence
         )
+        own_count = self._tables.own_count
+        injections = self._evidence.readings[own_count : 2 * own_count, 1]
+        injections["has_unknown_shunt"] = self._tables.buses["has_unknown_shunt"][:own_count]
+        self._evidence.ends["has_unknown_tap"] = self._tables.branches["has_unknown_tap"].repeat(2)
         return self._evidence._replace(steps=verdicts.list_steps(self._tables, self._as_of_us))
 
     def start_search(self, area_evidence: Mapping[int, Evidence], is_live: bool) -> None:
@@ -433,10 +445,23 @@ class Explainer:
             self.woken_areas |= conclusion.affected_areas - {self._area}
         branches["may_be_bounded"][own_ends // 2] = is_bounded
         self._covers_openings = bool(conclusion.positions.any() and conclusion.opening_variances.any())
+        self._adopt_settings(conclusion)
         gateways = [item.subject - self._first_gateway for item in conclusion.shared if item.kind in STATUS_KINDS]
+        self.distrusted_status_gateways = gateways
         ends["is_distrusted"] = np.isin(ends["gateway"], gateways) if gateways else False
         ends["assumed_report"].reshape(-1, 2)[own_ends // 2] = conclusion.reports[own_ends]
         buses["has_missing_load"] = conclusion.has_missing_load
+
+    def _adopt_settings(self, conclusion: Conclusion) -> None:
+        """Give their equations to the unknown taps and shunts that `conclusion` has estimated, and to no others."""
+        for table, is_estimated, unknown_name, free_name in (
+            (self._tables.branches, conclusion.is_tap_estimated[::2], "has_unknown_tap", "is_tap_free"),
+            (self._tables.buses, conclusion.is_shunt_estimated, "has_unknown_shunt", "is_shunt_free"),
+        ):
+            own = table[: len(is_estimated)]
+            if (is_estimated & own[free_name]).any():
+                self.woken_areas |= conclusion.affected_areas - {self._area}
+            own[free_name] = own[unknown_name] & ~is_estimated
 
     def release_bounded_branches(self) -> None:
         """Stop covering unreported openings as soon as every branch that lacked a report has one."""

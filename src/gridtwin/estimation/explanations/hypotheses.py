@@ -79,6 +79,10 @@ class Hypotheses:
         self.branch_ends = evidence.ends[: 2 * region.branch_count].reshape(-1, 2)
         self._reports = np.ascontiguousarray(self.branch_ends["report"])
         self._has_stepped = evidence.readings["step_size"].ravel() > 0
+        self.has_unknown_tap: BoolArray = self.branch_ends["has_unknown_tap"][:, 0]
+        self.has_unknown_shunt: BoolArray = evidence.readings["has_unknown_shunt"][region.bus_count :, 1][
+            : region.bus_count
+        ]
         self.changes = self.get_changes(frozenset())
         self._change_effects: dict[tuple[int, Changes], tuple[Int64Array, FloatArray]] = {}
         self._effects: dict[Hypothesis, tuple[Int64Array, FloatArray | float]] = {}
@@ -193,7 +197,19 @@ class Hypotheses:
 
     @cached_property
     def shunt_variances(self) -> FloatArray:
-        return np.asarray(np.maximum(np.abs(self.evidence.shunts), parameters.MIN_SHUNT_SIGMA_PU) ** 2)
+        sigmas = np.maximum(np.abs(self.evidence.shunts), self.region.shunt_sigmas * self.has_unknown_shunt)
+        return np.asarray(np.maximum(sigmas, parameters.MIN_SHUNT_SIGMA_PU) ** 2)
+
+    @cached_property
+    def _setting_priors(self) -> tuple[FloatArray, FloatArray]:
+        """The added variance of each row, and each branch's impedance sigma, that every explanation assumes."""
+        layout, added = self.region.layout, np.zeros(self._scorer.measured.shape)
+        sigmas = self.region.tap_sigmas * self.has_unknown_tap[:, None]
+        added[layout.link_start : layout.balance_start] = sigmas[:, :2] ** 2
+        for bus in np.flatnonzero(self.has_unknown_shunt).tolist():
+            rows, variance = self.get_effect(Hypothesis(Kind.SHUNT, bus))
+            added.flat[rows] = variance
+        return added.ravel(), np.maximum(sigmas[:, 2], self.model_sigma)
 
     @cached_property
     def load_costs(self) -> FloatArray:
@@ -355,8 +371,8 @@ class Hypotheses:
         return reports
 
     def create_assumptions(self, explanation: Explanation) -> Assumptions:
-        measured, added = self._scorer.measured, np.zeros(self._scorer.measured.size)
-        impedance_sigmas, bus_count = np.full(self.region.branch_count, self.model_sigma), self.region.bus_count
+        measured, bus_count = self._scorer.measured, self.region.bus_count
+        added, impedance_sigmas = (prior.copy() for prior in self._setting_priors)
         for hypothesis in explanation:
             kind, subject, level = hypothesis
             rows, variances = self.get_effect(hypothesis, explanation)

@@ -17,7 +17,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.sparse import csr_array
 
-from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array
 from gridtwin.estimation import parameters
 from gridtwin.estimation.boundary.blocks import Boundary
 from gridtwin.estimation.compilation import compile_entry
@@ -75,6 +75,14 @@ def _count_hops(layout: RegionLayout, paired_end_count: int, queue: IndexArray, 
                     distances[layout.end_bus[end ^ 1]] = distances[bus] + 1
 
 
+def _compute_sigmas(values: FloatArray, owners: IndexArray, owner_count: int) -> FloatArray:
+    """Return a sigma that covers the range of each owner's `values`; 0 for an owner without any."""
+    lowest, highest = np.full(owner_count, np.inf), np.full(owner_count, -np.inf)
+    np.minimum.at(lowest, owners, values)
+    np.maximum.at(highest, owners, values)
+    return np.asarray(np.maximum(highest - lowest, 0.0) / parameters.SETTING_RANGE_SIGMAS)
+
+
 class Region:
     def __init__(self, builder: "RegionBuilder", area: int, buses: Int64Array) -> None:
         """`buses` are indices in the system, those of `area` first."""
@@ -98,6 +106,7 @@ class Region:
         self.has_shunt: BoolArray = builder.has_shunt[buses]
         self.is_transformer: BoolArray = builder.is_transformer[branches]
         self.is_phase_shifter: BoolArray = builder.is_phase_shifter[branches]
+        self.tap_sigmas, self.shunt_sigmas = builder.tap_sigmas[branches], builder.shunt_sigmas[buses]
         current_ends = np.flatnonzero(builder.has_current[ends]).astype(np.int32)
         far_bus = np.concatenate([end_bus[np.arange(2 * len(branches)) ^ 1], end_bus[2 * len(branches) :]])
         self.element_bus, self.element_far_bus = (
@@ -199,6 +208,13 @@ class RegionBuilder:
         taps, steps = system.grid.taps, system.grid.shunt_steps
         self.is_phase_shifter, self.has_shunt = branches.shift_deg != 0, system.grid.buses.shunt_susceptance_pu != 0
         self.is_phase_shifter[taps.branch_index[taps.shift_deg != 0]] = self.has_shunt[steps.bus_index] = True
+        impedances = np.log(np.maximum(np.hypot(taps.resistance_pu, taps.reactance_pu), 1e-12))
+        columns = np.radians(taps.shift_deg), np.log(taps.ratio), impedances
+        self.tap_sigmas = np.column_stack([_compute_sigmas(item, taps.branch_index, len(branches)) for item in columns])
+        """For each branch whose tap is unknown: of its shift, and relative to its ratio and to its impedance."""
+        _, first_rows, shunts = np.unique(steps.shunt_id, return_index=True, return_inverse=True)
+        shunt_sigmas = _compute_sigmas(steps.susceptance_pu, shunts.astype(np.int32), len(first_rows))
+        self.shunt_sigmas = np.bincount(steps.bus_index[first_rows], shunt_sigmas, len(self.bus_area))
         # An area's own branches precede the ties that it shares with their from ends' areas.
         local_branch = np.arange(len(branches)) - partition.branch_start[self.bus_area[self.end_bus[:, 0]]]
         local_end = 2 * local_branch[:, None] + np.arange(2)

@@ -286,6 +286,8 @@ def set_weights(tables: Tables, structure: Structure, is_isolated: bool, is_exac
             row.weight = row.reading_weight if bus.is_solved and row.verdict == ACCEPTED else 0.0
             if row_index >= injection and bus.zero_injection_weight > 0 and bus.is_solved:
                 row.weight = bus.zero_injection_weight
+        if bus.is_shunt_free:
+            rows[injection + 1].weight = 0.0
         if angle.reading_weight > 0:
             angle.measured = bus.angle_reading + bus.island_rate * bus.angle_age_s
         if is_isolated or not bus.uses_angles:
@@ -306,7 +308,8 @@ def set_weights(tables: Tables, structure: Structure, is_isolated: bool, is_exac
             continue
         row = rows[2 * end.current_element]
         row.weight = 0.0
-        if is_solved and not (is_isolated or tables.branches[index // 2].is_relaxed) and is_current_large(tables, end):
+        is_relaxed = tables.branches[index // 2].is_relaxed or tables.branches[index // 2].is_tap_free
+        if is_solved and not (is_isolated or is_relaxed) and is_current_large(tables, end):
             is_paired = is_usable(rows[first_row]) and is_usable(rows[first_row + 1])
             far_row = 2 * (tables.flow_start + (index ^ 1))
             is_paired |= end.mode != MODE_FREE and is_usable(rows[far_row]) and is_usable(rows[far_row + 1])

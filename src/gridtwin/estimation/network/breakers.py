@@ -177,7 +177,7 @@ def assign_modes(tables: Tables, is_isolated: bool) -> bool:
         branch.modelled = modelled
         for side in range(2):
             end, closed_here = ends[2 * index + side], TO_CLOSED if side else FROM_CLOSED
-            if modelled == BOTH_CLOSED and branch.is_relaxed and end.is_own:
+            if modelled == BOTH_CLOSED and (branch.is_relaxed or branch.is_tap_free) and end.is_own:
                 end.mode = MODE_FREE
             elif modelled == BOTH_CLOSED:
                 end.mode = MODE_SHORT if branch.is_short else MODE_SERIES

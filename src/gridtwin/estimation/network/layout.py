@@ -89,6 +89,8 @@ BUS_DTYPE = np.dtype(
         ("has_readings", "?"),
         ("energization", "u1"),
         ("has_missing_load", "?"),
+        ("has_unknown_shunt", "?"),  # A sensor of a switched shunt has no usable report.
+        ("is_shunt_free", "?"),  # No conclusion has estimated that shunt either, so the balance of Q is unused.
         ("is_unexplained", "?"),  # No explanation fits here, or the search has not ended.
         ("has_live_reading", "?"),  # Of its voltage, whatever the verdict.
         ("is_solved", "?"),
@@ -162,6 +164,8 @@ BRANCH_DTYPE = np.dtype(
         ("accepted", "u1"),  # The hypotheses that are modelled and published.
         ("modelled", "u1"),  # The same; 0 for a tie in an isolated solve.
         ("is_relaxed", "?"),  # Closed, but with free flows, because the readings determine them too weakly.
+        ("has_unknown_tap", "?"),  # Its position sensor has no usable report.
+        ("is_tap_free", "?"),  # No conclusion has estimated that tap either, so the branch counts as relaxed.
         ("is_unconfirmed", "?"),  # Reported open, but with free flows until a reading shows that its flow has ended.
         ("is_overdue", "?"),  # Unconfirmed for so long that its positions are withheld too.
         ("may_be_bounded", "?"),  # By the area's conclusion. A tie needs that of both areas.

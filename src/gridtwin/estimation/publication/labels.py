@@ -16,6 +16,7 @@ from gridtwin.estimation.measurements.readings import (
     is_outdated,
     is_rejected,
     is_significant,
+    is_usable,
 )
 from gridtwin.estimation.network import layout
 from gridtwin.estimation.network.breakers import get_evidence_age, select_hypotheses
@@ -115,6 +116,16 @@ def _write_row(
 
 
 @compile_inline
+def _write_reading(target: RecordArray, row: RecordArray, scale: float) -> None:
+    """Write a value that no equation relates to other readings."""
+    if is_usable(row):
+        _write_value(target, row["measured"] * scale, scale / math.sqrt(row["reading_weight"]), _OBSERVED, _MEASURED)
+        target["flags"] = _CRITICAL
+    else:
+        _write_value(target, 0.0, 0.0, _UNKNOWN, _SENSOR_REJECTED if is_rejected(row) else _UNOBSERVABLE)
+
+
+@compile_inline
 def _write_zero(target: RecordArray, row: RecordArray, reason: int) -> None:
     """Write a value that is exactly zero; it is observed if a reading agrees."""
     is_confirmed = row["reading_weight"] > 0 and row["measured"] ** 2 * row["reading_weight"] < 25
@@ -159,6 +170,8 @@ def label_buses(tables: Tables, base_mva: float, values: RecordArray, energized:
                 _write_value(target, 0.0, 0.0, _UNKNOWN, _DE_ENERGIZED if bus.energization == DEAD else _CONTRADICTED)
             elif not bus.is_solved:
                 _write_value(target, 0.0, 0.0, _UNKNOWN, _UNOBSERVABLE)
+            elif column == 3 and bus.is_shunt_free:
+                _write_reading(target, rows[row_index], base_mva)
             elif column == 1 and not bus.has_reference:
                 _write_value(target, 0.0, 0.0, _UNKNOWN, _NO_ANGLE_REFERENCE)
             else:

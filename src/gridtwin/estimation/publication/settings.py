@@ -7,8 +7,8 @@ import numpy as np
 from gridtwin.arrays import BoolArray, FloatArray, RecordArray
 from gridtwin.estimation.measurements.settings import ReportedSettings
 from gridtwin.model.frame import RejectionReason
-from gridtwin.model.generation import estimate_generation, sum_scheduled_generation
-from gridtwin.model.sensors import ElementType, SensorKind
+from gridtwin.model.generation import OUTPUT_SIGMAS, POWER_RESOLUTION_PU, estimate_generation, sum_scheduled_generation
+from gridtwin.model.sensors import ElementType
 from gridtwin.model.settings import SETTING_ELEMENT_TYPES, compute_shunt_changes
 from gridtwin.model.state import (
     REJECTION_DTYPE,
@@ -21,7 +21,6 @@ from gridtwin.model.state import (
     concatenate_records,
 )
 from gridtwin.model.system import System
-from gridtwin.model.validation import find_element_buses
 
 POSITION_SIGMAS = 4.0
 """A position is possible if its parameter is within this many sigmas of the estimated one."""
@@ -29,25 +28,28 @@ NO_PARAMETERS = np.zeros(0, SETTING_DTYPE)
 
 
 class SettingLabeller:
-    def __init__(self, system: System, area: int, reports: ReportedSettings) -> None:
-        self._grid, self._reports = system.grid, reports
+    def __init__(self, system: System, area: int, reports: ReportedSettings, buses: RecordArray) -> None:
+        """`buses` is the table of the area's `Tables`."""
+        self._grid, self._reports, self._buses = system.grid, reports, buses
         self._first_bus = int(system.partition.bus_start[area])
         rows = reports.rows
         self._conflict_since_us = np.zeros(len(rows), np.int64)
         if len(rows) == 0:
             return
-        self._bus_index = find_element_buses(system.grid, SETTING_ELEMENT_TYPES[rows["kind"]], rows["element_index"])
-        first, stop = system.gateway_sensor_start[system.partition.gateway_start[area : area + 2]]
-        setting = system.sensor_target_index[first:stop] - reports.quantity_rows[0]
-        is_member = (system.sensors.kind[first:stop] != SensorKind.BREAKER) & (setting >= 0)
-        self._sensors, self._sensor_setting = first + np.flatnonzero(is_member), setting[is_member]
-
+        self._bus_index, self._sensors, self._sensor_setting = (
+            reports.bus_index,
+            reports.sensors,
+            reports.sensor_setting,
+        )
         is_loaded = ~system.grid.buses.is_zero_injection[self._bus_index]
         self._loaded_shunts = np.flatnonzero((rows["kind"] == SettingKind.SHUNT_STEP.value) & is_loaded)
         generators = system.grid.generators
         self._statuses = np.flatnonzero(rows["kind"] == SettingKind.GENERATOR_STATUS.value)
         self._generator_buses, self._status_bus = np.unique(self._bus_index[self._statuses], return_inverse=True)
         self._scheduled_mw = sum_scheduled_generation(system.grid)[self._generator_buses]
+        load_p_mw = system.grid.buses.load_p_mw[self._generator_buses]
+        self._has_load = (load_p_mw != 0) | (system.grid.buses.load_q_mvar[self._generator_buses] != 0)
+        self._has_negative_load = load_p_mw < 0
         monitored = rows["element_index"][self._statuses]
         self._min_p_mw = generators.min_p_mw[monitored]
         self._max_p_mw = np.maximum(generators.max_p_mw, generators.p_mw)[monitored].clip(0, 1e9)
@@ -85,9 +87,22 @@ class SettingLabeller:
         since_us = self._conflict_since_us
         since_us[:] = np.where(since_us == 0, as_of_us, since_us) * is_conflict
         rejections = self._add_rejections(state.rejections, is_conflict) if is_conflict.any() else state.rejections
+        if not reports.is_fresh.all():
+            parameters = self._add_free_shunts(parameters, state)
         if len(parameters):
             rows = concatenate_records([rows, _sort_settings(parameters)])
         return replace(state, settings=rows, rejections=rejections)
+
+    def _add_free_shunts(self, parameters: RecordArray, state: State) -> RecordArray:
+        """List as unknown each shunt that keeps the published reactive injection of its bus from balancing."""
+        is_free = self._buses["is_shunt_free"][: len(state.buses)] & (state.buses["label"][:, 3] != Label.UNKNOWN.value)
+        shunts = np.zeros(np.count_nonzero(is_free), SETTING_DTYPE)
+        shunts["kind"], shunts["element_index"] = SettingKind.SHUNT_MVAR, self._first_bus + np.flatnonzero(is_free)
+        shunts["value"] = shunts["sigma"] = shunts["reported_value"] = np.nan
+        shunts["reason"] = Reason.UNOBSERVABLE
+        is_shunt = parameters["kind"] == SettingKind.SHUNT_MVAR.value
+        is_replaced = is_shunt & np.isin(parameters["element_index"], shunts["element_index"])
+        return concatenate_records([parameters[~is_replaced], shunts])
 
     def _find_suspects(self, parameters: RecordArray) -> list[int]:
         """Return the taps and shunts at whose branch or bus a parameter is in doubt."""
@@ -128,6 +143,13 @@ class SettingLabeller:
                 is_certain &= found["label"][0] != Label.UNKNOWN.value
                 is_possible &= ~(np.abs(values - found["value"][0]) > POSITION_SIGMAS * found["sigma"][0])
         is_fresh, is_selected = self._reports.is_fresh[index], np.ones(1, np.bool_)
+        if (
+            is_fresh
+            and SettingKind.SHUNT_MVAR in tables
+            and self._buses["has_unknown_shunt"][element_index - self._first_bus]
+        ):
+            row["flags"] = ValueFlag.CRITICAL.value  # Another shunt at its bus can explain any difference.
+            return
         if is_certain and is_fresh and is_possible[positions == row["reported_value"]].any():
             return
         if is_certain and is_alone and is_possible.sum() == 1:
@@ -151,21 +173,27 @@ class SettingLabeller:
             return np.asarray(np.bincount(bus, values)[bus], np.float64)
 
         is_alone = (sum_by_bus(np.ones(len(bus))) == 1) & ~self._has_unmonitored_source
-        has_output = is_alone & (np.abs(p_mw) > 2 * tolerance_mw) & ~is_dead
+        # A schedule determines nothing. Beside a load, the injection is only a lower bound of the generation.
+        is_exact, cells = ~self._has_load[bus], state.buses[local_buses[bus], 2]
+        margin_mw = 2 * (OUTPUT_SIGMAS * cells["sigma"] + POWER_RESOLUTION_PU * self._grid.base_mva)
+        min_p_mw = np.where(self._has_negative_load[bus], -np.inf, cells["value"] - margin_mw)
+        is_pumping = is_exact & (self._min_p_mw < 0) & (p_mw < -margin_mw)
+        has_output = is_alone & ((min_p_mw > 0) | is_pumping) & ~is_dead
         # A unit without a minimum output may be online at 0 MW, so an idle bus only puts its report in doubt.
-        is_stopped = is_dead | (is_idle & (self._min_p_mw > 2 * tolerance_mw))
-        is_too_low = p_mw + 2 * tolerance_mw < sum_by_bus(np.where(is_online, self._min_p_mw, 0)) / 2
-        is_too_high = p_mw - 2 * tolerance_mw > 1.5 * sum_by_bus(self._max_p_mw * ~is_offline)
+        is_stopped = is_dead | (is_exact & is_idle & (self._min_p_mw > 2 * tolerance_mw))
+        is_too_low = is_exact & (p_mw + margin_mw < sum_by_bus(np.where(is_online, self._min_p_mw, 0)) / 2)
+        is_too_high = min_p_mw > 1.5 * sum_by_bus(self._max_p_mw * ~is_offline)
         is_doubted = (is_online & is_idle) | (is_online & is_too_low & ~is_alone & ~self._has_unmonitored_source)
         is_doubted |= is_offline & is_too_high & ~self._has_unmonitored_source
         _set_values(rows, is_doubted, np.nan, Label.UNKNOWN, Reason.CONTRADICTED)
-        _set_values(rows, has_output & ~is_online, 1, Label.INFERRED, Reason.INFERRED_FROM_FLOWS)
+        # Generation that the model nets with the load can make a bus export, so that only puts a report in doubt.
+        is_running = has_output & is_exact
+        _set_values(rows, is_running & ~is_online, 1, Label.INFERRED, Reason.INFERRED_FROM_FLOWS)
         _set_values(rows, is_stopped & ~is_offline, 0, Label.INFERRED, Reason.INFERRED_FROM_FLOWS)
         # The unit's own breaker may well be closed on a de-energized bus.
-        is_conflict = (has_output & is_offline) | (is_stopped & is_online & ~is_dead)
-        is_unchecked = (np.isnan(p_mw) | (is_online & (np.abs(p_mw) <= tolerance_mw))) & (
-            rows["label"] == Label.OBSERVED.value
-        )
+        is_conflict = (is_running & is_offline) | (is_stopped & is_online & ~is_dead)
+        is_unchecked = np.isnan(p_mw) | np.where(is_exact, is_online & (np.abs(p_mw) <= tolerance_mw), ~has_output)
+        is_unchecked &= rows["label"] == Label.OBSERVED.value
         rows["flags"] = ValueFlag.CONFLICT.value * is_conflict + ValueFlag.CRITICAL.value * is_unchecked
 
     def _add_rejections(self, rejections: RecordArray, is_conflict: BoolArray) -> RecordArray:

@@ -141,4 +141,5 @@ def mark_unsettled_buses(
         buses[index].is_conflicted = hop_count[index] > 0 and has_suspicious
         if buses[index].zero_injection_weight > 0 and buses[index].is_solved:
             row = 2 * (tables.injection_start + index)
-            buses[index].is_unsettled |= max(abs(estimates[row]), abs(estimates[row + 1])) > MAX_IMBALANCE_PU
+            reactive = 0.0 if buses[index].is_shunt_free else estimates[row + 1]
+            buses[index].is_unsettled |= max(abs(estimates[row]), abs(reactive)) > MAX_IMBALANCE_PU
