@@ -9,11 +9,11 @@ from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.errors import AuthenticationError, NotFoundError, UnavailableError
 from gridtwin.metadata.factory import create_store
-from gridtwin.runtime.profile import load_gateway_profiles
+from gridtwin.runtime.profile import load_gateway_profiles, load_profile
 from gridtwin.runtime.security import Security
 from gridtwin.versions.answers import BUCKET_PREFIX, _Bucket
 from gridtwin.versions.manifest import decode_record
-from tests.cluster.test_commands import run_command
+from tests.cluster.test_commands import fetch_url, run_command
 from tests.polling import TIMEOUT_S, retry_while_unavailable, wait_until
 
 
@@ -63,6 +63,26 @@ async def test_lost_metadata_store_is_restored_without_reusing_a_version(running
     assert (await list_answer_buckets(cluster)).items() >= buckets.items()
     assert buckets
     assert "revoked       operator" in await run_in_thread("credentials", "list", config_path)
+
+
+async def test_a_node_with_an_empty_disk_learns_the_revocations_without_the_metadata_store(running_cluster, tmp_path):
+    cluster, profile_path = running_cluster, tmp_path / "ada.toml"
+    await run_in_thread("credentials", "issue", cluster.config_path, "ada", "--role=viewer", "--output", profile_path)
+    await run_in_thread("credentials", "revoke", cluster.config_path, "ada")
+    for node in cluster.config.get_nodes("log"):
+        path = cluster.get_log_path(node.name).with_suffix("") / "revocations.json"
+        await asyncio.to_thread(
+            wait_until, lambda path=path: path.exists() and '"ada","generation":2' in path.read_text()
+        )
+    names = ["metadata-0", *(node.name for node in cluster.config.get_nodes("api"))]
+    for name in names:
+        cluster.wipe_node(name, restart=False)
+    cluster.processes.start(names)
+    await asyncio.to_thread(cluster.wait_until_ready, names=names)
+    profile = load_profile(profile_path)
+    url = f"{profile.get_url(profile.addresses[0])}/v1/time"
+    assert (await asyncio.to_thread(fetch_url, url, profile.credential))[0] == 401
+    await run_in_thread("metadata", "restore", cluster.config_path)
 
 
 def test_damaged_snapshot_is_refused(running_cluster, tmp_path):

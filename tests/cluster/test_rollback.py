@@ -9,12 +9,16 @@ import pytest
 
 from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path
-from gridtwin.errors import UnavailableError
+from gridtwin.errors import NotFoundError, UnavailableError
+from gridtwin.log.blobs import BlobRef, PutBlob
+from gridtwin.metadata.factory import create_store
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.times import get_system_time_us
+from gridtwin.protocol.rpc import RpcPool
 from gridtwin.rollout.follower import POLL_INTERVAL_S
 from gridtwin.verification.model_edits import EditedModel
-from tests.polling import TIMEOUT_S
+from gridtwin.versions.manifest import HEAD_KEY, Head, decode_record, encode_record
+from tests.polling import TIMEOUT_S, retry_while_unavailable
 from tests.rollout.support import SteadyField, run_command, save_model, wait_until
 
 
@@ -186,3 +190,28 @@ async def test_an_image_from_before_a_model_change_is_recognized(running_cluster
 
     await wait_until(is_recognized)
     await restore_store(cluster)
+
+
+async def test_a_cold_start_awaits_every_log_node_and_skips_one_number(running_cluster):
+    cluster, names = running_cluster, [node.name for node in running_cluster.nodes]
+    await wait_for_version(cluster, 1)
+    cluster.processes.stop([node.name for node in cluster.nodes if node.role in ("sequencer", "worker")])
+    store, peers = create_store(cluster.config, cluster.security), RpcPool(cluster.security)
+    head = decode_record((await retry_while_unavailable(store.get, HEAD_KEY)).value, Head)
+    request = PutBlob(encode_record(head.manifest), head.manifest.version)  # As the sequencer does after a commit.
+    await retry_while_unavailable(peers.get(cluster.config.get_node("log-0-0").rpc_address).call, request, BlobRef, 5.0)
+    peers.close()
+    await store.close()
+    cluster.processes.stop(names, signal.SIGKILL)
+    cluster.processes.start([name for name in names if name != "log-0-2"])
+    try:
+        await asyncio.to_thread(cluster.wait_until_ready, names=["sequencer-0"])
+        status, output = await run_command("cluster", "status", cluster.config_path)
+        assert (status, "start all of their log nodes" in output) == (1, True), output
+    finally:
+        cluster.start_node("log-0-2")
+    await wait_for_version(cluster, head.manifest.version + 1)
+    # The head's manifest is in the log, so its successor may have been committed and lost.
+    async with connect(cluster) as client:
+        with pytest.raises(NotFoundError, match="skipped"):
+            await client.get_version(head.manifest.version + 1)

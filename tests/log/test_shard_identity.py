@@ -3,16 +3,20 @@
 import pytest
 from msgspec.structs import replace
 
-from gridtwin.errors import InvalidInputError, UnavailableError
-from gridtwin.log.administration import request_drain
+from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
+from gridtwin.log.administration import request_drain, set_drain_request
 from gridtwin.log.blobs import BlobRef, PutBlob
+from gridtwin.log.client import ShardClient
 from gridtwin.log.membership import (
+    NODE_PREFIX,
     Membership,
     fetch_membership,
     fetch_node_record,
     store_membership,
     update_node_record,
 )
+from gridtwin.log.status import GetLogStatus, LogNodeStatus
+from gridtwin.runtime.config import NodeConfig
 from tests.log.harness import LogCluster, retry_call, wait_until
 from tests.log.test_recovery import has_members, wait_until_registered
 
@@ -46,3 +50,29 @@ async def test_a_request_for_another_shard_is_refused(cluster):
     assert (await retry_call(cluster.client.call, 0, PutBlob(b"x"), BlobRef, 5.0)).shard == 0
     with pytest.raises(UnavailableError, match="serves shard=0; expected shard=1"):
         await cluster.client.call(1, PutBlob(b"x"), BlobRef, 30.0)
+
+
+async def test_a_new_client_finds_a_shard_whose_initial_members_are_all_gone(cluster):
+    await cluster.stop("a1", "b1", "c1")
+    # In the configuration of this client, the stopped nodes are the initial members of shard 0.
+    nodes = tuple(replace(node, shard={0: 1, 1: 0}.get(node.shard)) for node in cluster.config.nodes)
+    context = cluster._create_context(NodeConfig("command", "api", 0))
+    context.config = replace(cluster.config, nodes=nodes)
+    assert await ShardClient(context).call(0, GetLogStatus(), LogNodeStatus, 60.0)
+
+
+async def test_a_shard_that_this_node_does_not_know_yet_gives_a_retry_signal(tmp_path):
+    async with LogCluster(tmp_path) as cluster:
+        with pytest.raises(GridtwinError) as error:
+            await cluster.blobs.get(BlobRef(1, 2, 0, 0))
+    assert isinstance(error.value, UnavailableError)
+
+
+async def test_a_drain_request_outlasts_the_loss_of_its_record(cluster):
+    await wait_until(lambda: cluster.services["a0"].get_status().state == "spare")
+    stored = await cluster.metadata.get(NODE_PREFIX + "a0")
+    await cluster.metadata.compare_and_swap(NODE_PREFIX + "a0", stored.revision, None)
+    await wait_until_registered(cluster, "a0")
+    assert (await fetch_node_record(cluster.metadata, "a0")).is_drain_requested
+    await set_drain_request(cluster.metadata, "a0", False)
+    await wait_until(lambda: not cluster.services["a0"]._identity.value.is_drain_requested)

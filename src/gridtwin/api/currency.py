@@ -2,11 +2,15 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Iterable, Mapping
-from typing import Generic, TypeVar
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
+from functools import partial
+from typing import Any, Generic, TypeVar
 
 from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.protocol.rpc import call_hedged
 from gridtwin.protocol.subscription import STALE_AFTER_S
+from gridtwin.runtime.context import NodeContext
+from gridtwin.telemetry.messages import RelayWatermark
 
 Head = TypeVar("Head")
 
@@ -14,6 +18,7 @@ HEAD_TIMEOUT_S = 3.0
 READY_HEAD_DELAY_S = 0.4
 """A node whose head read has been pending for this long reports that it is not ready, so that clients fail over."""
 POLL_INTERVAL_S = 0.25
+RELAY_TIMEOUT_S = 0.5
 WATERMARK_RETRY_DELAY_S = 0.02
 """Shorter than an attempt, so that a shard that returns is confirmed before its first version arrives."""
 
@@ -73,6 +78,18 @@ class SharedHeadReader(Generic[Head]):
             self._failure = f"the latest version cannot be confirmed: {str(error) or 'timeout'}"
         self._pending_since_s = None
         return head
+
+
+async def fetch_watermark(context: NodeContext, get_watermark: Callable[[int], Awaitable[int]], shard: int) -> int:
+    """Ask the shard, and then through each sequencer: versions can reach this node while its links to the log fail."""
+
+    async def ask_shard() -> int:
+        return await get_watermark(shard)
+
+    clients = (context.peers.get(node.rpc_address) for node in context.config.get_nodes("sequencer"))
+    attempts: list[Callable[[], Coroutine[Any, Any, int]]] = [ask_shard]
+    attempts += (partial(client.call, RelayWatermark(shard), int, RELAY_TIMEOUT_S) for client in clients)
+    return (await call_hedged(attempts, POLL_INTERVAL_S))[1]
 
 
 class CurrencyMonitor:

@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 from collections.abc import Iterator, Sequence
+from functools import partial
 
 from gridtwin.api.access import AccessControl
 from gridtwin.api.alarms import AlarmService
 from gridtwin.api.audit import AuditLog
-from gridtwin.api.currency import CurrencyMonitor, SharedHeadReader
+from gridtwin.api.currency import CurrencyMonitor, SharedHeadReader, fetch_watermark
 from gridtwin.api.feed import VersionFeed
 from gridtwin.api.model_services import ModelServices
 from gridtwin.api.render_jobs import EncodedVersion
@@ -77,7 +78,8 @@ class Services:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self.heads.run())
                 group.create_task(self.feed.run())
-                group.create_task(self.currency.run(self.frames.get_watermark, range(self.context.config.shard_count)))
+                get_watermark = partial(fetch_watermark, self.context, self.frames.get_watermark)
+                group.create_task(self.currency.run(get_watermark, range(self.context.config.shard_count)))
         finally:
             await self.renderer.close()
 

@@ -108,6 +108,7 @@ def rotate_key(
     """Replace the cluster key. After each step, mirror the secrets to every machine and run `cluster restart`."""
     from gridtwin.cluster import key_rotation
     from gridtwin.cluster.initialization import CLIENTS_DIRECTORY_NAME, save_profiles
+    from gridtwin.log.administration import fetch_memberships
     from gridtwin.runtime.config_file import load_config, resolve_config_path
     from gridtwin.runtime.security import Security
 
@@ -122,7 +123,8 @@ def rotate_key(
         registry = key_rotation.create_next_registry(paths)
         run_operation(config, lambda cluster: registry.refresh_if_changed(cluster.store))
         directory = resolve_config_path(config_path).parent / CLIENTS_DIRECTORY_NAME
-        save_profiles(config, system, registry, directory)
+        memberships = run_operation(config, lambda cluster: fetch_memberships(cluster.store, config))
+        save_profiles(config, system, registry, directory, memberships)
         key_rotation.switch_key(paths)
         typer.echo(f"Rewrote the profiles in {directory}. Distribute them, and issue every other credential again.")
     typer.echo(

@@ -7,7 +7,7 @@ import typer
 
 from gridtwin.cli.connections import Connections, create_context, run_operation
 from gridtwin.cli.options import ConfigArgument, print_progress
-from gridtwin.errors import UnavailableError
+from gridtwin.errors import InvalidInputError, UnavailableError
 
 if TYPE_CHECKING:
     from gridtwin.log.status import LogNodeStatus
@@ -64,21 +64,32 @@ def add_node(
     name: NameArgument,
     host: Annotated[str, typer.Option(help="The machine on which it will run.")] = "127.0.0.1",
     port: Annotated[int | None, typer.Option(help="The first of its three ports. Default: unused ones.")] = None,
-    failure_domain: Annotated[str | None, typer.Option(help="Its rack or site. Default: its host.")] = None,
+    failure_domain: Annotated[str | None, typer.Option(help="Its rack or site. Default: that of its host.")] = None,
 ) -> None:
     """Add a spare log node to the configuration. Once it runs, it can replace a failed or drained replica."""
     from msgspec.structs import replace
 
     from gridtwin.cluster.placement import allocate_ports
     from gridtwin.runtime.certificates import certify_hosts
-    from gridtwin.runtime.config import ClusterConfig, NodeConfig
-    from gridtwin.runtime.config_file import load_config, resolve_config_path, save_config, validate_config
+    from gridtwin.runtime.config import ClusterConfig, NodeConfig, normalize_domain
+    from gridtwin.runtime.config_file import (
+        get_host_domains,
+        load_config,
+        resolve_config_path,
+        save_config,
+        validate_config,
+    )
     from gridtwin.runtime.files import read_toml
     from gridtwin.runtime.security import is_loopback
 
     config, path = load_config(config_path), resolve_config_path(config_path)
     if port is None:
         port = allocate_ports(3) if is_loopback(host) else max(node.ports.stop for node in config.nodes)
+    domains = sorted(get_host_domains(config, host))
+    if len(domains) == 1:
+        failure_domain = failure_domain or domains[0]
+    if domains and not (failure_domain and (len(domains) > 1 or normalize_domain(failure_domain) in domains)):
+        raise InvalidInputError(f"{failure_domain=} does not fit {host=}; expected --failure-domain from {domains}")
     nodes = (*config.nodes, NodeConfig(name, "log", port, host, failure_domain=failure_domain))
     validate_config(replace(config, nodes=nodes))
     certify_hosts(Path(config.secrets_directory), [host], config.public_hosts)

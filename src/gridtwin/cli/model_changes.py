@@ -10,6 +10,7 @@ from gridtwin.cli.options import ConfigArgument, print_progress
 from gridtwin.runtime.process import suspend_garbage_collection
 
 if TYPE_CHECKING:
+    from gridtwin.log.membership import Membership
     from gridtwin.model.system import System
 
 
@@ -27,6 +28,7 @@ def apply_model(
     import asyncio
 
     from gridtwin.errors import InvalidInputError
+    from gridtwin.log.administration import fetch_memberships
     from gridtwin.model.importers.system import read_cluster_model
     from gridtwin.rollout.apply import ModelRollout
     from gridtwin.rollout.difference import compare_models, format_differences
@@ -60,14 +62,17 @@ def apply_model(
                 "pass --end-overrides, and have those that still hold entered again"
             )
         await rollout.retry_request(lambda: cluster.registry.refresh_if_changed(cluster.store))
+        memberships = await rollout.retry_request(lambda: fetch_memberships(cluster.store, config))
         activation = await rollout.apply_model(base, system)
         typer.echo(f"Model {system.content_hash} is active from version {activation.first_version}")
-        _add_gateway_profiles(config_path, cluster, previous, system)
+        _add_gateway_profiles(config_path, cluster, previous, system, memberships)
 
     run_operation(config, change_model)
 
 
-def _add_gateway_profiles(config_path: Path, cluster: Connections, previous: "System", system: "System") -> None:
+def _add_gateway_profiles(
+    config_path: Path, cluster: Connections, previous: "System", system: "System", memberships: "list[Membership]"
+) -> None:
     from gridtwin.cluster.initialization import create_gateway_profiles, get_profile_path
     from gridtwin.model.catalog import PointCatalog
     from gridtwin.runtime.config_file import resolve_config_path
@@ -76,7 +81,7 @@ def _add_gateway_profiles(config_path: Path, cluster: Connections, previous: "Sy
     added_ids = PointCatalog(system).newest_gateway_keys.keys() - PointCatalog(previous).newest_gateway_keys.keys()
     path = get_profile_path(resolve_config_path(config_path), "gateways")
     if added_ids and path.exists():
-        profiles = create_gateway_profiles(cluster.config, system, cluster.registry)
+        profiles = create_gateway_profiles(cluster.config, system, cluster.registry, memberships)
         added = {gateway_id: profile for gateway_id, profile in profiles.items() if gateway_id in added_ids}
         save_gateway_profiles(load_gateway_profiles(path) | added, path)
         typer.echo(f"Added the profiles of {len(added)} gateways to {path}")

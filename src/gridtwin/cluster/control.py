@@ -6,7 +6,7 @@ import time
 from collections.abc import AsyncIterator, Sequence
 from types import NoneType
 
-from gridtwin.cluster.health import PublicationStatus, check_publication, is_serving
+from gridtwin.cluster.health import PublicationStatus, check_publication, describe_problem, is_healthy, is_serving
 from gridtwin.cluster.kernels import ProgressCallback, compile_kernels, ignore_progress
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.metadata.factory import create_store
@@ -74,11 +74,15 @@ async def restart_nodes(
                 *(_wait_until_healthy(node, peers, timeout_s, key) for node, key in outdated_workers.items())
             )
             nodes = [node for node in nodes if node not in outdated_workers]
+        # An unhealthy node would hold up the others of its role, and its restart may cure it.
+        statuses = await asyncio.gather(*(fetch_node_status(node, peers) for node in nodes))
+        healthy_names = {status.name for status in statuses if is_healthy(status) or not is_serving(status)}
+        nodes.sort(key=lambda node: node.name in healthy_names)
         for index, node in enumerate(nodes):
             others = [other for other in config.get_nodes(node.role) if other != node]
             statuses = await asyncio.gather(*(fetch_node_status(other, peers) for other in others))
             if awaited := [
-                other.name for other, status in zip(others, statuses, strict=True) if not is_serving(status)
+                other.name for other, status in zip(others, statuses, strict=True) if not is_healthy(status)
             ]:
                 report_progress(f"Waiting up to {timeout_s:g} s until these nodes are healthy: {', '.join(awaited)}")
                 await asyncio.gather(*(_wait_until_healthy(other, peers, timeout_s) for other in others))
@@ -114,8 +118,11 @@ async def _wait_until_healthy(
         status = await fetch_node_status(node, peers)
         if status.process is not None and status.process.instance_id == replaced_instance_id:
             peers.get(node.rpc_address).notify(RestartNode(status.process.instance_id))
-        elif is_serving(status):
+        elif is_healthy(status) if replaced_instance_id is None else is_serving(status):
             return
         if time.monotonic() > deadline_s:
-            raise UnavailableError(f"node {node.name} is not healthy after timeout_s={timeout_s:g}; the restart stops")
+            raise UnavailableError(
+                f"node {node.name} is not healthy after timeout_s={timeout_s:g}, so the restart stops: "
+                f"{describe_problem(status) or 'it has not exited'}"
+            )
         await asyncio.sleep(POLL_INTERVAL_S)

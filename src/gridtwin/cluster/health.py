@@ -50,6 +50,8 @@ def describe_problem(status: NodeStatus) -> str | None:
         return problem
     if alarms := details.get("etcd", {}).get("alarms"):
         return f"etcd has {alarms=}"
+    if damage := details.get("etcd", {}).get("file_damage"):
+        return f"{damage}; do not restart it, and start all other members, so that it can rejoin"
     if not status.process.is_ready:
         return "its server is in no quorum; start or restart the members" if status.role == "etcd" else "it is starting"
     return None

@@ -11,10 +11,11 @@ import msgspec
 from gridtwin.cluster.layout import Layout, choose_layout
 from gridtwin.cluster.placement import place_nodes
 from gridtwin.errors import InvalidInputError
+from gridtwin.log.membership import Membership, get_initial_membership
 from gridtwin.model.storage import save_system
 from gridtwin.model.system import System, get_gateway_areas
 from gridtwin.runtime.certificates import create_secrets
-from gridtwin.runtime.config import ClusterConfig
+from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.config_file import CONFIG_FILE_NAME, FORMAT_VERSION, load_config, save_config, validate_config
 from gridtwin.runtime.credentials import PERSON_ROLES, CredentialRegistry
 from gridtwin.runtime.files import sync_directory
@@ -85,26 +86,36 @@ def get_gateway_shards(config: ClusterConfig, system: System) -> dict[str, int]:
     }
 
 
-def create_profile(config: ClusterConfig, credential: str, shard: int | None = None) -> ConnectionProfile:
-    """Return a person's profile or, with `shard`, a gateway's with the initial replicas."""
-    nodes = config.get_nodes("api") if shard is None else [node for node in config.nodes if node.shard == shard]
+def create_profile(
+    config: ClusterConfig, credential: str, shard: int | None = None, memberships: Sequence[Membership] = ()
+) -> ConnectionProfile:
+    """Return a person's profile or, with `shard`, a gateway's. Without `memberships` it has the initial replicas."""
+    nodes: Sequence[NodeConfig] = config.get_nodes("api")
+    if shard is not None:
+        nodes = (memberships[shard] if memberships else get_initial_membership(config, shard)).members
     ca_certificate = SecretPaths(Path(config.secrets_directory)).ca_certificate.read_text()
     return ConnectionProfile(tuple(node.public_address for node in nodes), credential, ca_certificate, config.tls)
 
 
-def save_profiles(config: ClusterConfig, system: System, registry: CredentialRegistry, directory: Path) -> None:
+def save_profiles(
+    config: ClusterConfig,
+    system: System,
+    registry: CredentialRegistry,
+    directory: Path,
+    memberships: Sequence[Membership] = (),
+) -> None:
     """Write the profiles of the initial people and of all gateways, except those that are revoked in `registry`."""
     directory.mkdir(mode=0o700, exist_ok=True)
     for role in PERSON_ROLES:
         if principal := registry.get_current_principal(role, role):
             save_profile(create_profile(config, registry.sign(principal)), directory / f"{role}.toml")
-    save_gateway_profiles(create_gateway_profiles(config, system, registry), directory / "gateways.toml")
+    save_gateway_profiles(create_gateway_profiles(config, system, registry, memberships), directory / "gateways.toml")
 
 
 def create_gateway_profiles(
-    config: ClusterConfig, system: System, registry: CredentialRegistry
+    config: ClusterConfig, system: System, registry: CredentialRegistry, memberships: Sequence[Membership]
 ) -> dict[str, ConnectionProfile]:
-    templates = [create_profile(config, "", shard) for shard in range(config.shard_count)]
+    templates = [create_profile(config, "", shard, memberships) for shard in range(config.shard_count)]
     return {
         gateway_id: msgspec.structs.replace(templates[shard], credential=registry.sign(principal))
         for gateway_id, shard in get_gateway_shards(config, system).items()

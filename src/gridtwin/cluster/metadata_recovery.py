@@ -24,6 +24,7 @@ from gridtwin.runtime.files import write_file_atomically
 from gridtwin.versions.answers import BUCKET_PREFIX, count_bucket_entries
 from gridtwin.versions.checked_store import get_unchecked_store, require_current_store
 from gridtwin.versions.manifest import HEAD_KEY, Head, Manifest, decode_record, encode_record
+from gridtwin.versions.reader import GetNewestManifest
 
 SNAPSHOT_MAGIC = b"gridtwin metadata snapshot 1\n"
 CHECKSUM_BYTES = 8
@@ -56,7 +57,7 @@ def load_snapshot(path: Path) -> Snapshot:
 async def restore_metadata(
     store: MetadataStore, registry: CredentialRegistry, config: ClusterConfig, peers: RpcPool, snapshot: Snapshot
 ) -> int:
-    """Fill a lost or old `store`, and return the newest version that the log holds. It may be repeated if it fails."""
+    """Fill a lost or old `store`, and return the newest version that is left. It may be repeated if it fails."""
     store = get_unchecked_store(store)
     summaries = await _fetch_summaries(config, peers)
     manifest, tag = await _fetch_newest_manifest(summaries)
@@ -64,6 +65,10 @@ async def restore_metadata(
         if decode_record(entry.value, Head).get_newest_version() >= tag:
             raise InvalidInputError("the metadata store has a head that is current; only a lost or old one is restored")
         await store.compare_and_swap(HEAD_KEY, entry.revision, None)
+    # A version is shown before its manifest is in the log.
+    for seen in await _fetch_seen_manifests(config, peers):
+        if seen.history_id == manifest.history_id and seen.ancestors and seen.ancestors[0].version == manifest.version:
+            manifest, tag = seen, max(tag, seen.version)
     for _, summary in summaries:
         stored, revision = await fetch_membership(store, config, summary.membership.shard)
         if summary.membership.epoch > stored.epoch:
@@ -118,6 +123,16 @@ async def _fetch_newest_manifest(summaries: list[tuple[RpcClient, ShardSummary]]
         raise InvalidInputError("the log holds no version, so there is nothing to restore")
     newest = max(blobs, key=lambda blob: blob.tag)
     return decode_record(await _fetch_blob(summaries, newest.ref), Manifest), newest.tag
+
+
+async def _fetch_seen_manifests(config: ClusterConfig, peers: RpcPool) -> list[Manifest]:
+    async def fetch_manifests(node: NodeConfig) -> list[Manifest]:
+        try:
+            return await peers.get(node.rpc_address).call(GetNewestManifest(), list[Manifest], NODE_TIMEOUT_S)
+        except UnavailableError:
+            return []
+
+    return [item for group in await asyncio.gather(*map(fetch_manifests, config.get_nodes("api"))) for item in group]
 
 
 async def _fetch_answer_buckets(summaries: list[tuple[RpcClient, ShardSummary]]) -> dict[str, bytes]:

@@ -18,6 +18,7 @@ import psutil
 import structlog
 import uvloop
 
+from gridtwin.cluster.revocations import collect_revocations
 from gridtwin.errors import GridtwinError
 from gridtwin.metadata.factory import create_store
 from gridtwin.metadata.polling import get_poll_factor
@@ -119,7 +120,7 @@ def _create_context(config: ClusterConfig, node: NodeConfig) -> NodeContext:
     )
 
 
-async def _run_role(context: NodeContext) -> None:
+async def _run_role(context: NodeContext, has_revocations: asyncio.Event) -> None:
     # The import takes seconds on a busy machine, during which this node must answer other nodes' clock requests.
     module = await asyncio.to_thread(importlib.import_module, ROLE_MODULES[context.node.role])
     if context.node.role not in STORE_ROLES:
@@ -128,6 +129,8 @@ async def _run_role(context: NodeContext) -> None:
                 await asyncio.wait_for(context.clock.synchronized.wait(), 10.0)
             except TimeoutError:
                 logger.warning("clock_unsynchronized", reason="no two reachable nodes agree on the time")
+    if context.node.role in PUBLIC_ROLES:
+        await has_revocations.wait()
     if context.node.role == "sequencer":
         from gridtwin.backup.seed import apply_seed
 
@@ -141,6 +144,10 @@ async def _run_role(context: NodeContext) -> None:
         witness.start_consultation()
     await module.run_node(context)
     raise GridtwinError(f"role={context.node.role} stopped without being cancelled")
+
+
+async def _run_together(*coroutines: Coroutine[Any, Any, None]) -> None:
+    await asyncio.gather(*coroutines)
 
 
 async def _freeze_heap_when_ready(context: NodeContext) -> None:
@@ -176,11 +183,12 @@ async def _serve(config: ClusterConfig, node: NodeConfig) -> None:
     context.server.register(PrepareRestart, _compile_installed_kernels)
     # Binding comes first: it also prevents a second process from opening this node's files.
     await context.server.start()
+    has_revocations = asyncio.Event()
     services: list[Coroutine[Any, Any, Any]] = [
         stop_requested.wait(),
         serve_monitoring(context),
         context.clock.follow(config, context.peers),
-        _run_role(context),
+        _run_role(context, has_revocations),
     ]
     if node.role not in STORE_ROLES:
         services.append(context.models.run())
@@ -190,7 +198,8 @@ async def _serve(config: ClusterConfig, node: NodeConfig) -> None:
         context.server.register(GetCredentialRecords, lambda _: context.security.credentials.get_records())
         poll_factor = get_poll_factor(config, node)
         store = get_unchecked_store(context.metadata)
-        services.append(context.security.credentials.follow(store, cache_path, poll_factor))
+        following = context.security.credentials.follow(store, cache_path, poll_factor)
+        services.append(_run_together(following, collect_revocations(context, has_revocations)))
     tasks = [asyncio.create_task(service) for service in services]
     freeze_task = asyncio.create_task(_freeze_heap_when_ready(context))
     done, pending = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)

@@ -17,7 +17,7 @@ import psutil
 from gridtwin.cluster.kernels import PROGRESS_INTERVAL_S, ProgressCallback, compile_kernels, ignore_progress
 from gridtwin.cluster.processes import ProcessSet
 from gridtwin.errors import GridtwinError, InvalidInputError, NotFoundError, UnavailableError
-from gridtwin.runtime.config import ClusterConfig, NodeConfig
+from gridtwin.runtime.config import NODE_ID_HEADER, ClusterConfig, NodeConfig
 from gridtwin.runtime.config_file import load_config, resolve_config_path
 from gridtwin.runtime.launcher import get_module_command
 from gridtwin.runtime.process import CLOCK_OFFSET_VARIABLE, configure_environment
@@ -125,7 +125,8 @@ class Supervisor:
         with contextlib.closing(connection):
             try:
                 connection.request("GET", "/ready")
-                return connection.getresponse().status == 200
+                # Another cluster's node may have the port.
+                return connection.getresponse().getheader(NODE_ID_HEADER) == self.config.get_node_id(node)
             except (OSError, http.client.HTTPException):
                 return False
 

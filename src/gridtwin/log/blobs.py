@@ -83,6 +83,7 @@ class BlobStore:
         if len(data) > MAX_PAYLOAD_BYTES:
             raise InvalidInputError(f"blob has {len(data)} bytes; expected at most {MAX_PAYLOAD_BYTES}")
         client, start_s = self._client, time.monotonic()
+        await client.wait_for_members(timeout_s)
         if start_s >= self._rotation_due_s:
             # The disks fill evenly, and a shard is a standby for a while before it is preferred.
             self._shards = sorted([*self._shards[1:], self._shards[0]], key=self._stores_readings)

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.errors import UnavailableError
 from gridtwin.log.membership import fetch_changed_memberships, get_initial_membership
 from gridtwin.metadata.polling import get_poll_factor
 from gridtwin.protocol.rpc import call_hedged
@@ -43,16 +43,26 @@ class ShardClient:
         self._ping_due_s: dict[tuple[int, str], float] = {}
         self._refresh_task: asyncio.Task[None] | None = None
         self._refresh_due_s = 0.0
+        self._has_waited = False
         self._refresh_interval_s = MEMBERSHIP_REFRESH_INTERVAL_S * get_poll_factor(context.config, context.node)
 
     def get_members(self, shard: int) -> tuple[NodeConfig, ...]:
         """Return the last known replicas of `shard`. Use of this client keeps them current."""
         if not 0 <= shard < self.total_shard_count:
-            raise InvalidInputError(f"shard={shard} does not exist; expected 0 to {self.total_shard_count - 1}")
+            # Nodes that have been restarted already store results on an added shard.
+            raise UnavailableError(f"shard={shard} is not in the configuration of this node; restart it", 1.0)
         if time.monotonic() >= self._refresh_due_s and (self._refresh_task is None or self._refresh_task.done()):
             self._refresh_due_s = time.monotonic() + self._refresh_interval_s
             self._refresh_task = asyncio.get_running_loop().create_task(self._refresh_memberships())
         return self._memberships[shard].members
+
+    async def wait_for_members(self, timeout_s: float) -> None:
+        """Spend up to half of `timeout_s` on the first read of the memberships: all initial members may be gone."""
+        if not self._has_waited:
+            self.get_members(0)
+            assert self._refresh_task is not None
+            await asyncio.wait([self._refresh_task], timeout=timeout_s / 2)
+            self._has_waited = True
 
     async def call(
         self,
@@ -71,8 +81,9 @@ class ShardClient:
         `hedge_delay_s`. One that declined is asked again every `retry_delay_s` while another has not answered.
         Each `channel` has its own connections, so give bulk responses their own.
         """
-        members = self.order_members(shard, channel)
         deadline_s = time.monotonic() + timeout_s
+        await self.wait_for_members(timeout_s)
+        members = self.order_members(shard, channel)
         attempts = [
             functools.partial(self.call_member, member, request, response_type, deadline_s, channel)
             for member in members

@@ -164,14 +164,20 @@ class Coordinator:
         # After a loss or a rollback of the metadata store, only the node knows which shard a former spare has served.
         shard = self._get_shard()
         is_recent = time.monotonic() - self._registered_s < TOKEN_INTERVAL_S
-        if record is not None and shard in (None, record.shard) and is_recent:
-            return record
+        identity = self._identity.value
+        if record is not None and record.disk_token == identity.proposed_token:
+            if record.is_drain_requested != identity.is_drain_requested:
+                await asyncio.to_thread(self._identity.update, is_drain_requested=record.is_drain_requested)
+            if shard in (None, record.shard) and is_recent:
+                return record
         token = secrets.randbits(53)
         await asyncio.to_thread(self._identity.propose_token, record, token)
 
         def replace_token(current: NodeRecord | None) -> NodeRecord:
             current = current or NodeRecord(node, token, shard)
-            return NodeRecord(node, token, current.shard if shard is None else shard, current.is_drain_requested)
+            is_lost_request = self._identity.value.is_drain_requested and current.disk_token != identity.proposed_token
+            is_drain_requested = current.is_drain_requested or is_lost_request
+            return NodeRecord(node, token, current.shard if shard is None else shard, is_drain_requested)
 
         record = await update_node_record(metadata, self._name, replace_token)
         assert record is not None

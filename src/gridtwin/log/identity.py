@@ -30,6 +30,8 @@ class Identity(msgspec.Struct, frozen=True):
     """The newest RECORD_VERSION that all members were once heard to understand."""
     shard_count: int | None = None
     """Of the shards of readings, when this node first served one. It determines which areas the node has stored."""
+    is_drain_requested: bool = False
+    """A copy from the node's record, which outlasts a loss of the metadata store."""
 
 
 def propose_token(identity: Identity, record: NodeRecord | None, token: int) -> Identity:

@@ -36,6 +36,9 @@ RESPONSE_TIMEOUT_S = 8.0
 """Longer than etcd's own request timeout (5 s and two election timeouts), so that a live member always responds."""
 PAGE_KEY_COUNT = 512
 """A page is shortened while its reply exceeds the gateway's limit, which is 4 MiB in etcd 3.4."""
+DELETION_KEY = b"\xffdeletion"
+"""Every deletion writes it and every creation compares it, or a delayed copy of a creation could undo a deletion.
+It is outside of every prefix."""
 
 Result = TypeVar("Result")
 
@@ -157,8 +160,6 @@ class _MemberClient:
 
 
 class EtcdStore:
-    """A delayed copy of a creating write can recreate a key that was deleted meanwhile, with the same value."""
-
     def __init__(self, addresses: Sequence[Address], ssl_context: ssl.SSLContext, poll_factor: float = 1.0) -> None:
         """A `poll_factor` above 1 is for one of many clients, whose hedges would keep the members overloaded."""
         max_request_count = max(1, round(MAX_MEMBER_REQUEST_COUNT / poll_factor**2))
@@ -183,15 +184,19 @@ class EtcdStore:
         validate_entry(key, value)
         selector = {"key": encode_bytes(key.encode())}
         write_id = create_write_id()
+        marker = {"key": encode_bytes(DELETION_KEY)}
         if value is None:
-            operation = {"request_delete_range": selector}
+            marker_value = encode_value(DELETION_KEY, write_id, 0, b"")
+            operations = [{"request_delete_range": selector}, {"request_put": {**marker, "value": marker_value}}]
         else:
             stored_value = encode_value(key.encode(), write_id, expected_revision, value)
-            operation = {"request_put": {**selector, "value": stored_value}}
-        request = {
-            "compare": [{**selector, "target": "MOD", "result": "EQUAL", "mod_revision": str(expected_revision)}],
-            "success": [operation],
-        }
+            operations = [{"request_put": {**selector, "value": stored_value}}]
+        conditions = [{**selector, "target": "MOD", "result": "EQUAL", "mod_revision": str(expected_revision)}]
+        is_creation = expected_revision == 0 and value is not None
+        if is_creation:
+            marker_revision = sum(item.entry.revision for item in (await self._read_agreed_range(marker)).entries)
+            conditions.append({**marker, "target": "MOD", "result": "EQUAL", "mod_revision": str(marker_revision)})
+        request = {"compare": conditions, "success": operations}
         sent_count = 0
 
         async def post_copy(member_index: int) -> dict[str, Any]:
@@ -210,7 +215,10 @@ class EtcdStore:
         if stored is not None and stored.write_id == write_id:
             return stored.entry.revision
         is_overtaken = stored is not None and stored.replaced_revision == expected_revision != 0
-        if is_overtaken or (sent_count == 1 and not reply.get("succeeded")):
+        is_refused = sent_count == 1 and not reply.get("succeeded")
+        if is_refused and is_creation and stored is None:
+            return await self.compare_and_swap(key, expected_revision, value)  # Some key was deleted meanwhile.
+        if is_overtaken or is_refused:
             return None
         raise UnavailableError(f"the write of key={key!r} is unconfirmed and may have succeeded", 0.0)
 

@@ -6,8 +6,10 @@ a quorum; otherwise it joins under a new member ID. An old or damaged disk is tr
 
 import asyncio
 import contextlib
+import hashlib
 import os
 import re
+import secrets
 import shutil
 import sys
 import time
@@ -17,14 +19,16 @@ from typing import Any, Literal
 
 import msgspec
 import structlog
+from msgspec.structs import replace
 
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.metadata.etcd import EtcdStore
+from gridtwin.metadata.etcd_files import watch_files
 from gridtwin.metadata.etcd_maintenance import QUOTA_BYTES, MemberMaintenance
 from gridtwin.metadata.revision_witness import RevisionWitness
 from gridtwin.runtime.config import Address, NodeConfig
 from gridtwin.runtime.context import NodeContext
-from gridtwin.runtime.files import write_file_atomically
+from gridtwin.runtime.files import read_checked_json, write_checked_json, write_file_atomically
 from gridtwin.runtime.launcher import bind_to_parent
 
 HEARTBEAT_INTERVAL_MS = 20
@@ -40,6 +44,8 @@ ENVIRONMENT_ERROR = re.compile(
     rb"no space left|quota exceeded|read-only file|permission denied|too many open files|cannot allocate|out of memory"
     rb"|bind: |flag provided|x509|\.pem"
 )
+DEFAULT_CLUSTER_TOKEN = "etcd-cluster"
+"""etcd's default, with which releases up to 0.3.0 created a store."""
 
 ClusterState = Literal["new", "existing"]
 
@@ -52,6 +58,10 @@ class GetEtcdMemberState(msgspec.Struct):
 
 class EtcdMemberState(msgspec.Struct):
     has_joined_quorum: bool
+    cluster_token: str = DEFAULT_CLUSTER_TOKEN
+    """etcd derives its cluster ID from it, and ignores the messages of any other cluster."""
+    token_share: str = ""
+    """Random for each empty disk. A new store's token is the hash of all shares, so it differs from the lost one's."""
 
 
 def find_executable() -> str:
@@ -79,10 +89,20 @@ class _Member:
         self._executable = find_executable()
         self._directory = context.data_directory / "etcd"
         self._marker_path = context.data_directory / "joined"
-        self._witness = RevisionWitness(context)
+        self._state_path = context.data_directory / "member.json"
+        self._state = EtcdMemberState(False, token_share=secrets.token_hex(8))
+        try:
+            self._state = read_checked_json(self._state_path, EtcdMemberState)
+        except (FileNotFoundError, msgspec.DecodeError):
+            if not self._has_data():
+                write_checked_json(self._state_path, self._state)
+        self._witness = RevisionWitness(context, self._state.cluster_token)
         self._last_output: deque[bytes] = deque(maxlen=2)
-        context.server.register(GetEtcdMemberState, lambda request: EtcdMemberState(self._marker_path.exists()))
-        context.add_status("etcd", lambda: maintenance.status)
+        context.server.register(
+            GetEtcdMemberState, lambda _: replace(self._state, has_joined_quorum=self._marker_path.exists())
+        )
+        self._file_damage = ""
+        context.add_status("etcd", lambda: {**maintenance.status, "file_damage": self._file_damage})
 
     async def run(self) -> None:
         if self._has_data() and await self._witness.is_disk_old():
@@ -126,17 +146,32 @@ class _Member:
 
     async def _run_process(self) -> int | str:
         """Return etcd's exit status, or the cause if the running member was found damaged."""
-        has_data = self._has_data()
-        cluster_state = "existing" if has_data else await _prepare_empty_member(self._context)
+        has_data, self._file_damage = self._has_data(), ""
+        cluster_state: ClusterState = "existing"
+        if not has_data:
+            cluster_state, token = await _prepare_empty_member(self._context, self._state.token_share)
+            if token != self._state.cluster_token:
+                write_checked_json(self._state_path, state := replace(self._state, cluster_token=token))
+                self._state = state
+                self._witness.adopt_token(token)
         version = await _fetch_version(self._executable)
-        command = [self._executable, *await create_arguments(self._context, cluster_state, version)]
+        command = [
+            self._executable,
+            *await create_arguments(self._context, cluster_state, version, self._state.cluster_token),
+        ]
         environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
         # With more threads the Go scheduler spins on idle cores; the load is a few hundred requests per second.
         environment.setdefault("GOMAXPROCS", "2")
         process = await asyncio.create_subprocess_exec(
             *bind_to_parent(command), env=environment, stderr=asyncio.subprocess.PIPE
         )
-        coroutines = (self._wait_for_exit(process), self._maintenance.run(), self._record_revisions(not has_data))
+        coroutines = (
+            self._wait_for_exit(process),
+            self._maintenance.run(),
+            self._record_revisions(not has_data),
+            self._watch_token(),
+            self._watch_files(),
+        )
         tasks: list[asyncio.Task[Any]] = [asyncio.create_task(coroutine) for coroutine in coroutines]
         try:
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -157,18 +192,37 @@ class _Member:
                 os.write(sys.stderr.fileno(), output)
         return await process.wait()
 
+    async def _watch_files(self) -> str:
+        """The member keeps serving from memory until the others can do without it."""
+        cause = self._file_damage = await watch_files(self._directory, self._context.ready)
+        logger.error("etcd_file_damaged", cause=cause)
+        while not await self._are_peers_a_quorum():
+            await asyncio.sleep(WITNESS_INTERVAL_S)
+        return cause
+
+    async def _watch_token(self) -> str:
+        """Return the cause once this member is not ready, and all others belong to one other store."""
+        while True:
+            if not self._context.ready.is_set() and len(states := await _fetch_member_states(self._context)) >= 2:
+                tokens = {state.cluster_token if state and state.has_joined_quorum else None for state in states}
+                if len(tokens) == 1 and tokens.isdisjoint({None, self._state.cluster_token}):
+                    return "its disk is from before a restore of the store"
+            await asyncio.sleep(WITNESS_INTERVAL_S)
+
     async def _record_revisions(self, is_new_member: bool) -> None:
         own_index = self._context.config.get_nodes("etcd").index(self._context.node)
         while True:
             try:
                 revision = await self._maintenance.fetch_revision(own_index)
             except UnavailableError:
+                self._context.ready.clear()
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
             await self._witness.record_revision(revision, is_new_member)
             is_new_member = False
             if not self._context.ready.is_set():
-                write_file_atomically(self._marker_path, b"1\n")
+                if not self._marker_path.exists():
+                    write_file_atomically(self._marker_path, b"1\n")
                 self._context.set_ready()
             await asyncio.sleep(WITNESS_INTERVAL_S)
 
@@ -196,18 +250,23 @@ def _get_peer_url(member: NodeConfig) -> str:
     return f"https://{Address(member.host, member.ports[3])}"
 
 
-async def _prepare_empty_member(context: NodeContext) -> ClusterState:
+async def _prepare_empty_member(context: NodeContext, token_share: str) -> tuple[ClusterState, str]:
+    """Also return the cluster token."""
     others = [member for member in context.config.get_nodes("etcd") if member != context.node]
     store = EtcdStore([member.public_address for member in others], context.security.mutual_client_context)
     last_error = ""
     try:
         while True:
-            states = await asyncio.gather(*(_fetch_member_state(context, member) for member in others))
-            if all(state is False for state in states):
-                return "new"
-            for index in (index for index, state in enumerate(states) if state):
+            states = await _fetch_member_states(context)
+            shares = [token_share, *(state.token_share for state in states if state and not state.has_joined_quorum)]
+            if len(shares) > len(others):
+                token = hashlib.sha256("".join(sorted(shares)).encode()).hexdigest()
+                return "new", token if all(shares) else DEFAULT_CLUSTER_TOKEN
+            for index, state in enumerate(states):
+                if state is None or not state.has_joined_quorum:
+                    continue
                 try:
-                    return await _rejoin(store, index, _get_peer_url(context.node))
+                    return await _rejoin(store, index, _get_peer_url(context.node)), state.cluster_token
                 except UnavailableError as error:
                     if str(error) != last_error:
                         logger.info("etcd_rejoin_deferred", error=(last_error := str(error)))
@@ -216,12 +275,18 @@ async def _prepare_empty_member(context: NodeContext) -> ClusterState:
         await store.close()
 
 
-async def _fetch_member_state(context: NodeContext, member: NodeConfig) -> bool | None:
-    try:
-        state = await context.peers.get(member.rpc_address).call(GetEtcdMemberState(), EtcdMemberState, 2.0)
-    except UnavailableError:
-        return None
-    return state.has_joined_quorum
+async def _fetch_member_states(context: NodeContext) -> list[EtcdMemberState | None]:
+    """Return the state of each other member, or None if it is unreachable."""
+
+    async def fetch_state(member: NodeConfig) -> EtcdMemberState | None:
+        try:
+            return await context.peers.get(member.rpc_address).call(GetEtcdMemberState(), EtcdMemberState, 2.0)
+        except UnavailableError:
+            return None
+
+    return await asyncio.gather(
+        *(fetch_state(item) for item in context.config.get_nodes("etcd") if item != context.node)
+    )
 
 
 async def _rejoin(store: EtcdStore, member_index: int, peer_url: str) -> ClusterState:
@@ -239,7 +304,12 @@ async def _rejoin(store: EtcdStore, member_index: int, peer_url: str) -> Cluster
     return "existing"
 
 
-async def create_arguments(context: NodeContext, cluster_state: ClusterState, version: tuple[int, int]) -> list[str]:
+async def create_arguments(
+    context: NodeContext,
+    cluster_state: ClusterState,
+    version: tuple[int, int],
+    cluster_token: str = DEFAULT_CLUSTER_TOKEN,
+) -> list[str]:
     node = context.node
     # etcd listens only on IP addresses.
     listen_host = str((await asyncio.get_running_loop().getaddrinfo(node.host, None))[0][4][0])
@@ -252,6 +322,7 @@ async def create_arguments(context: NodeContext, cluster_state: ClusterState, ve
         "initial-advertise-peer-urls": _get_peer_url(node),
         "initial-cluster": ",".join(f"{each.name}={_get_peer_url(each)}" for each in context.config.get_nodes("etcd")),
         "initial-cluster-state": cluster_state,
+        "initial-cluster-token": cluster_token,
         "heartbeat-interval": HEARTBEAT_INTERVAL_MS,
         "election-timeout": ELECTION_TIMEOUT_MS,
         "pre-vote": "true",

@@ -27,10 +27,13 @@ class ExchangeRevision(msgspec.Struct):
     revision: int
     is_new_member: bool = False
     """Earlier reports are forgotten, since a damaged member may have reported a revision that never existed."""
+    cluster_token: str | None = None
+    """Revisions start again in a restored store, so those with another token mean nothing."""
 
 
 class RevisionWitness:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, cluster_token: str) -> None:
+        self._cluster_token = cluster_token
         self._name = context.node.name
         self._path = context.data_directory / "revisions.json"
         others = [member for member in context.config.get_nodes("etcd") if member != context.node]
@@ -39,6 +42,10 @@ class RevisionWitness:
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
             self._revisions = read_checked_json(self._path, dict[str, int])
         context.server.register(ExchangeRevision, self._handle_exchange)
+
+    def adopt_token(self, cluster_token: str) -> None:
+        self._path.unlink(missing_ok=True)
+        self._cluster_token, self._revisions = cluster_token, {}
 
     async def is_disk_old(self) -> bool:
         """Wait until another member answers; without one there is no quorum either."""
@@ -57,7 +64,7 @@ class RevisionWitness:
             await self._exchange_revision(revision, is_new_member)
 
     async def _exchange_revision(self, revision: int, is_new_member: bool = False) -> list[int]:
-        request = ExchangeRevision(self._name, revision, is_new_member)
+        request = ExchangeRevision(self._name, revision, is_new_member, self._cluster_token)
         known_revisions = []
         for reply in [client.send_request(request, int, TIMEOUT_S) for client in self._clients]:
             with contextlib.suppress(UnavailableError):
@@ -65,6 +72,8 @@ class RevisionWitness:
         return known_revisions
 
     def _handle_exchange(self, request: ExchangeRevision) -> int:
+        if request.cluster_token not in (None, self._cluster_token):
+            return 0
         known_revision = 0 if request.is_new_member else self._revisions.get(request.name, 0)
         self._revisions[request.name] = max(known_revision, request.revision)
         return self._revisions[request.name]

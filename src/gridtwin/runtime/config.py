@@ -1,6 +1,8 @@
 """The cluster configuration, which every machine reads from the same TOML file."""
 
 import functools
+import hashlib
+import os
 import unicodedata
 from typing import Literal
 
@@ -8,6 +10,7 @@ import msgspec
 
 from gridtwin.errors import NotFoundError
 
+NODE_ID_HEADER = "Gridtwin-Node-Id"
 REPLICA_COUNT = 3
 """The log nodes of a complete shard."""
 
@@ -136,6 +139,10 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     @property
     def total_shard_count(self) -> int:
         return len({node.shard for node in self.nodes if node.shard is not None})
+
+    def get_node_id(self, node: NodeConfig) -> str:
+        """Return a hash of the node's directory, which differs between the clusters of one machine."""
+        return hashlib.sha256(os.fsencode(os.path.realpath(self.data_directory)) + node.name.encode()).hexdigest()[:16]
 
     def get_nodes(self, role: Role) -> list[NodeConfig]:
         return [node for node in self.nodes if node.role == role]

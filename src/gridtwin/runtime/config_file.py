@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from gridtwin.errors import InvalidInputError
-from gridtwin.runtime.config import REPLICA_COUNT, Address, ClusterConfig, NodeConfig, Role
+from gridtwin.runtime.config import REPLICA_COUNT, Address, ClusterConfig, NodeConfig, Role, normalize_domain
 from gridtwin.runtime.files import read_toml, write_file_atomically
 from gridtwin.runtime.security import is_loopback
 
@@ -41,10 +41,25 @@ def load_config(path: Path | str) -> ClusterConfig:
         raise InvalidInputError(f"{path}: {error}") from None
     return msgspec.structs.replace(
         config,
+        nodes=tuple(_place_spare(config, node) for node in config.nodes),
         model_path=str(path.parent / config.model_path),
         secrets_directory=str(path.parent / config.secrets_directory),
         data_directory=str(path.parent / config.data_directory),
     )
+
+
+def get_host_domains(config: ClusterConfig, host: str) -> set[str]:
+    """Return the failure domains that the nodes on `host` name."""
+    nodes = (node for node in config.nodes if normalize_domain(node.host) == normalize_domain(host))
+    return {node.domain for node in nodes if node.failure_domain}
+
+
+def _place_spare(config: ClusterConfig, node: NodeConfig) -> NodeConfig:
+    """A spare without a failure domain is in that of its host. Otherwise it could join a replica in the same rack."""
+    if node.role != "log" or node.shard is not None or node.failure_domain:
+        return node
+    domains = get_host_domains(config, node.host)
+    return msgspec.structs.replace(node, failure_domain=domains.pop()) if len(domains) == 1 else node
 
 
 def save_config(config: ClusterConfig, path: Path) -> None:

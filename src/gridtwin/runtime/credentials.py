@@ -235,6 +235,10 @@ class CredentialRegistry:
             self._merge([msgspec.json.decode(entry.value, type=CredentialRecord) for entry in entries.values()])
             self._marker_revision, self._next_full_refresh_s = revision, time.monotonic() + FULL_REFRESH_INTERVAL_S
 
+    def add_records(self, records: list[CredentialRecord]) -> None:
+        """Apply another node's `records`. No revocation is undone by it."""
+        self._merge(records)
+
     def load_cache(self, cache_path: Path) -> None:
         """Apply the records that `follow` saved, so that a restart without a quorum forgets no revocation."""
         try:

@@ -7,6 +7,7 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, Gauge, Histogram, generate_latest
 
 from gridtwin.errors import AuthenticationError, PermissionDeniedError, UnavailableError
+from gridtwin.runtime.config import NODE_ID_HEADER
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.http_listener import HttpListener
 from gridtwin.versions.checked_store import get_unchecked_store
@@ -31,7 +32,9 @@ async def serve_monitoring(context: NodeContext) -> None:
         return web.Response(text="alive\n")
 
     async def get_readiness(request: web.Request) -> web.Response:
-        return web.Response(text="ready\n") if context.ready.is_set() else web.Response(status=503, text="starting\n")
+        if not context.ready.is_set():
+            return web.Response(status=503, text="starting\n")
+        return web.Response(text="ready\n", headers={NODE_ID_HEADER: context.config.get_node_id(context.node)})
 
     async def get_metrics(request: web.Request) -> web.Response:
         try:

@@ -44,6 +44,12 @@ class WatermarkRequest(msgspec.Struct, frozen=True):
     """Answered with the newest acknowledged event time of a reading that is not marked FUTURE, or 0."""
 
 
+class RelayWatermark(msgspec.Struct, frozen=True):
+    """Answered by a sequencer, with the shard's answer to a WatermarkRequest."""
+
+    shard: int
+
+
 class IntervalsRequest(msgspec.Struct, frozen=True):
     """Answered with a list of ReportedIntervals, for each gateway of the shard."""
 

@@ -7,6 +7,8 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from functools import cached_property
 from typing import Any, NamedTuple
 
+import msgspec
+
 from gridtwin.errors import NotFoundError, UnavailableError
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.model.state import State
@@ -21,6 +23,10 @@ from gridtwin.versions.witness import VersionWitness
 HEAD_POLL_INTERVAL_S = 0.2
 """`follow` reads the head after this long without a notification from the sequencer."""
 MAX_CACHE_BYTES = 32 << 20
+
+
+class GetNewestManifest(msgspec.Struct):
+    """Answered by an API node with a list of the newest manifest that it has seen, if there is one."""
 
 
 class AreaRecord(NamedTuple):
@@ -130,6 +136,7 @@ class VersionReader:
         """Yield committed manifests in increasing order, skipping those that a slow caller missed."""
         self._context.server.register(VersionCommitted, self._handle_commit)
         self._context.server.register(PartStored, lambda message: self._cache_record(message.blob, message.data, Part))
+        self._context.server.register(GetNewestManifest, lambda _: [self._newest] if self._newest else [])
         poll_task = asyncio.create_task(self._poll_head())
         version = 0
         try:

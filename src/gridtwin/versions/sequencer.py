@@ -19,6 +19,7 @@ from gridtwin.log.client import ShardClient
 from gridtwin.rollout.activation import ChangeTracker, store_initial_model
 from gridtwin.rollout.records import ActivateModel, ModelChange
 from gridtwin.runtime.context import NodeContext
+from gridtwin.telemetry.messages import RelayWatermark, WatermarkRequest
 from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.checked_store import get_witness
 from gridtwin.versions.head import HeadWriter, TermLostError
@@ -456,7 +457,9 @@ class Sequencer:
 
 async def run_node(context: NodeContext) -> None:
     home_worker = assign_areas(context.system.partition, len(context.config.get_nodes("worker"))).tolist()
-    blob_store = BlobStore(ShardClient(context))
+    shards = ShardClient(context)
+    blob_store = BlobStore(shards)
+    context.server.register(RelayWatermark, lambda request: shards.call(request.shard, WatermarkRequest(), int, 1.0))
     witness = get_witness(context.metadata)
     witness.restored_version = read_restored_version(context.data_directory)
     sequencer = Sequencer(context, blob_store, home_worker, random.Random(), witness)

@@ -1,0 +1,32 @@
+"""A restore of the metadata store drops no version that an API node still has."""
+
+from unittest.mock import AsyncMock
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from gridtwin.cluster.metadata_recovery import Snapshot, restore_metadata
+from gridtwin.protocol.rpc import RpcPool, RpcServer
+from gridtwin.runtime.config import Address, NodeConfig
+from gridtwin.versions.manifest import Manifest, create_ancestors, encode_record
+from tests.log.harness import SECURITY, LogCluster, retry_call
+
+
+class GetNewestManifest(msgspec.Struct):
+    pass
+
+
+@pytest.mark.parametrize(("history_id", "expected_version"), [("0", 8), ("erased", 7)])
+async def test_a_restore_takes_the_version_that_only_an_api_node_has(tmp_path, history_id, expected_version):
+    async with LogCluster(tmp_path) as cluster:
+        logged = Manifest(7, 1, 1, "", (), ())
+        ancestors = create_ancestors(logged, await cluster.blobs.put(encode_record(logged), 60, tag=7))
+        server, peers = RpcServer(Address("127.0.0.1", 0), SECURITY), RpcPool(SECURITY)
+        server.register(GetNewestManifest, lambda _: [Manifest(8, 2, 2, "", (), ancestors, history_id=history_id)])
+        await server.start()
+        config = replace(cluster.config, nodes=(*cluster.config.nodes, NodeConfig("api", "api", server.address.port)))
+        version = await retry_call(restore_metadata, cluster.metadata, AsyncMock(), config, peers, Snapshot())
+        peers.close()
+        server.close()
+    assert version == expected_version
