@@ -21,8 +21,6 @@ from gridtwin.log.archiver import RetentionState
 from gridtwin.log.catalog import MAX_TIME_US, Catalog
 from gridtwin.log.disk import FillForecast
 from gridtwin.log.object_stores import DirectoryObjectStore, VerifiedObjects
-from gridtwin.log.retention import advance_retention_clock
-from gridtwin.metadata.memory import MemoryStore
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.operator import AuditRecord
 from gridtwin.runtime.clock import ClusterClock
@@ -233,13 +231,6 @@ async def test_retention_deletes_all_but_pinned_blobs_and_reads_say_so(tmp_path,
         assert cluster["c0"].store.read_entry(pinned.stream_id, pinned.index).payload == written.blobs[pinned]
         assert len(list(tmp_path.glob("archive/shard-0/live/*.seg"))) <= has_archive
         assert len(list_local_files(cluster, "a0")) <= 2
-
-
-async def test_a_clock_that_jumps_ahead_only_doubles_the_speed_of_retention():
-    metadata, hour_us = MemoryStore(), 3600 * 10**6
-    hours = [100, 101, 101, 9000, 9000, 9001, 104, 105]
-    times_us = [await advance_retention_clock(metadata, 1e7, hour * hour_us + 5) for hour in hours]
-    assert [time_us / hour_us for time_us in times_us] == [100, 101, 101, 103, 103, 105, 104, 105]
 
 
 async def test_what_a_restart_reads_stays_local(tmp_path):

@@ -1,6 +1,7 @@
 """`gridtwin backup` and `gridtwin restore`, with real processes."""
 
 import asyncio
+import contextlib
 import re
 import shutil
 from types import SimpleNamespace
@@ -12,12 +13,21 @@ from msgspec.structs import replace
 from gridtwin.backup import create
 from gridtwin.backup.restore import RestoreOptions, restore_cluster
 from gridtwin.backup.snapshots import Backup, Snapshot
+from gridtwin.backup.verification import find_damage
 from gridtwin.cli.connections import create_context, run_operation
 from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.layout import Layout
 from gridtwin.cluster.supervisor import Supervisor
-from gridtwin.errors import AuthenticationError, DataDeletedError, GridtwinError, InvalidInputError, NotFoundError
+from gridtwin.errors import (
+    AuthenticationError,
+    DataDeletedError,
+    GridtwinError,
+    InvalidInputError,
+    NotFoundError,
+    UnavailableError,
+)
+from gridtwin.log.catalog import MAX_TIME_US, Catalog
 from gridtwin.log.object_stores import DirectoryObjectStore
 from gridtwin.log.store import SegmentStore
 from gridtwin.model.times import get_system_time_us, parse_time
@@ -27,7 +37,7 @@ from gridtwin.verification.model_edits import EditedModel
 from tests.alarms.test_cluster import wait_for_alarm
 from tests.cluster.test_commands import run_command
 from tests.console.field import MARKUP_NAME, Field, create_system
-from tests.log.harness import flip_byte
+from tests.log.harness import LogCluster, flip_byte
 from tests.polling import TIMEOUT_S
 from tests.rollout.support import save_model, wait_until
 
@@ -190,7 +200,7 @@ async def test_restored_clusters_have_the_history_and_reuse_no_version(record, t
     assert not list(tmp_path.glob("second/data/log-0-0/shard-0/sealed/live/*/*.parquet"))
 
 
-@pytest.mark.parametrize("pattern", ["snapshot*/00000001", "files/*", "shard-0/live/*.parquet", "shard-1/blob/*.index"])
+@pytest.mark.parametrize("pattern", ["snapshot*/00000001", "file*/*", "shard-0/live/*.parquet", "shard-1/blob/*.index"])
 @pytest.mark.parametrize("is_missing", [False, True])
 def test_a_damaged_backup_gives_no_cluster(record, tmp_path, pattern, is_missing):
     shutil.copytree(record.location, tmp_path / "backup")
@@ -270,3 +280,50 @@ def test_a_host_gets_only_its_own_nodes_and_secrets(record, tmp_path, monkeypatc
         restore_cluster(Backup(record.location, None), tmp_path / str(host), options, print)
     assert {path.name for path in tmp_path.glob("None/*")} == {"cluster.toml", "clients", "model", "secrets"}
     assert {path.name for path in tmp_path.glob("host-2/[cds]*/*")} == {"log-0-2", "log-1-2", "ca.pem", "cluster.key"}
+
+
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_a_damaged_file_is_restored_from_its_copy(record, tmp_path, is_missing):
+    shutil.copytree(record.location, tmp_path / "backup")
+    for path in tmp_path.glob("backup/files/*"):
+        path.unlink() if is_missing else path.stat().st_size and flip_byte(path, -1)
+    for name, location in (("expected", record.location), ("actual", str(tmp_path / "backup"))):
+        restore_cluster(Backup(location, None), tmp_path / name, RestoreOptions(archive="none"), print)
+    assert len({(tmp_path / name / "secrets/cluster.key").read_bytes() for name in ("expected", "actual")}) == 1
+
+
+@pytest.mark.parametrize("target", ["earlier file", "snapshots", "snapshot-copies"])
+def test_verification_reads_every_copy_of_every_snapshot(record, tmp_path, target):
+    shutil.copytree(record.location, tmp_path / "backup")
+    backup = Backup(str(tmp_path / "backup"), None)
+    number, state = backup.find_complete_snapshot(backup.find_last_number())
+    assert not list(find_damage(backup, number, state))
+    earlier_state = backup.find_complete_snapshot(number - 1)[1]
+    key = f"files/{earlier_state.metadata:016x}" if target == "earlier file" else f"{target}/00000001"
+    flip_byte(tmp_path / "backup" / key, -1)
+    assert [key in line for line in find_damage(backup, number, state)] == [True]
+
+
+def test_restored_raw_readings_can_be_compacted(record, tmp_path):
+    restore_cluster(Backup(record.location, None), tmp_path / "cluster", RestoreOptions(archive="none"), print)
+    directory = tmp_path / "cluster/data/log-0-0/shard-0"
+    with contextlib.closing(Catalog(directory / "catalog.sqlite")) as catalog:
+        assert catalog.count_compactable_segments(MAX_TIME_US) == len(list(directory.glob("sealed/[lr]*/*/*.seg"))) > 0
+        assert all(row.committed_count == row.sealed_count for row in catalog.list_streams())
+
+
+async def test_a_backup_tries_the_other_replicas_after_a_timeout(tmp_path, monkeypatch):
+    monkeypatch.setattr(create, "RETRY_TIMEOUT_S", 0.0)
+    async with LogCluster(tmp_path) as cluster:
+        peers = SimpleNamespace(get=lambda address, _: address)
+        context = SimpleNamespace(metadata=cluster.metadata, config=cluster.config, peers=peers)
+        addresses = []
+
+        async def answer_at_last_replica(address):
+            addresses.append(address)
+            if len(set(addresses)) < 3:
+                raise UnavailableError("the request timed out")
+            return "entries"
+
+        run = create.BackupRun(context, tmp_path, None, print)
+        assert await run._try_replicas(0, answer_at_last_replica) == "entries"

@@ -9,9 +9,18 @@ from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.errors import DataDeletedError, InvalidInputError, UnavailableError
 from gridtwin.log import loss
+from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.log.cuts import encode_cut
 from gridtwin.log.entries import LOSS_MARKER_STREAM_ID, EntryId, StreamKind, create_stream_id
 from gridtwin.model.times import get_system_time_us
+from gridtwin.telemetry.overrides import (
+    MAX_OVERRIDE_DURATION_US,
+    Override,
+    OverrideIndex,
+    decode_override,
+    encode_override,
+    is_override,
+)
 from tests.alarms.test_cluster import wait_for_alarm
 from tests.archive.support import NAMES, append_segments
 from tests.console.cluster import run_cluster
@@ -144,3 +153,89 @@ async def test_the_acceptance_waits_for_a_member_that_is_copying_the_same_stream
         found = {name: [] for name in NAMES}
         await loss.accept_loss(cluster["a0"].core.membership, peers, found, loss.compute_confirmation_code(found))
         assert cluster["c0"].core.streams[LOSS_MARKER_STREAM_ID].durable_count == 1
+
+
+async def append_override(cluster, kind, sensor_index, created_at_us, duration_us):
+    position = "open" if kind == "breaker_position" and duration_us else None
+    override = Override(kind, sensor_index, "ada", "test", created_at_us, created_at_us + duration_us, position)
+    await cluster.append(
+        "a0", encode_override(override), created_at_us, max_event_us=created_at_us + MAX_OVERRIDE_DURATION_US
+    )
+
+
+async def end_segment(cluster):
+    await cluster.wait_until_replicated(*NAMES)
+    await cluster.seal(*NAMES)
+
+
+async def damage_segment(cluster, position):
+    for name in NAMES:
+        flip_byte(sorted(cluster.get_shard_directory(name).glob("sealed/live/*/*"))[position], 60)
+    for name in NAMES:
+        await cluster.services[name].maintenance.scrub_segments()
+
+
+async def list_active_overrides(cluster, name):
+    """Return (kind, sensor_index) of what a rebuilt table has in force."""
+    cut, now_us = await cluster[name].wait_until_complete(TIMEOUT_S), get_system_time_us() + 10**6
+    index = OverrideIndex(now_us)
+    for entry in cluster[name].scan_entries(now_us, MAX_TIME_US, cut, None, True):
+        if is_override(entry.payload):
+            index.add_override(decode_override(entry.payload))
+    return sorted((item.kind, item.sensor_index) for item in index.select_active(now_us))
+
+
+@pytest.mark.parametrize("has_override", [True, False], ids=["override", "future_reading"])
+async def test_a_lost_segment_refuses_no_later_readings(tmp_path, peers, has_override):
+    async with LogCluster(tmp_path) as cluster:
+        start_us = get_system_time_us() - 3600 * 10**6
+        await cluster.append("a0", b"lost", start_us)
+        if has_override:
+            await append_override(cluster, "suppression", 1, start_us, 60 * 10**6)
+        else:
+            await cluster.append("a0", b"future", start_us + 10**14)
+        await end_segment(cluster)
+        await cluster.append("a0", b"later", start_us + 10**9)
+        await damage_segment(cluster, 0)
+        await accept_loss(cluster, peers)
+        for name in NAMES:
+            with pytest.raises(DataDeletedError, match="lost"):
+                await cluster.read_payloads(name, None, start_us, start_us)
+            assert await cluster.read_payloads(name, None, start_us + 1) == [b"later"]
+            # A past state needs the override up to the acceptance, and no longer.
+            find_segments = cluster[name].store.catalog.find_overlapping_segments
+            assert bool(find_segments(start_us + 10**6, start_us + 10**7)) == has_override
+            assert not find_segments(get_system_time_us() + 60 * 10**6, MAX_TIME_US)
+
+
+async def test_a_lost_withdrawal_does_not_revive_its_crew_report(tmp_path, peers):
+    async with LogCluster(tmp_path) as cluster:
+        start_us, day_us = get_system_time_us() - 10**8, 86_400 * 10**6
+        await append_override(cluster, "breaker_position", 1, start_us, day_us)
+        await append_override(cluster, "suppression", 2, start_us, day_us)
+        await end_segment(cluster)
+        await append_override(cluster, "breaker_position", 1, start_us + 10**6, 0)
+        await end_segment(cluster)
+        await append_override(cluster, "breaker_position", 3, start_us + 10**7, day_us)
+        await damage_segment(cluster, 1)
+        await accept_loss(cluster, peers)
+        for name in NAMES:
+            assert await list_active_overrides(cluster, name) == [("breaker_position", 3), ("suppression", 2)]
+
+
+async def test_missing_entries_end_the_crew_reports_of_an_incomplete_shard(tmp_path, peers):
+    async with LogCluster(tmp_path) as cluster:
+        start_us = get_system_time_us() - 10**8
+        await append_override(cluster, "breaker_position", 1, start_us, 86_400 * 10**6)
+        await cluster.wait_until_replicated(*NAMES)
+        await cluster.stop("c0")
+        await append_override(cluster, "breaker_position", 1, start_us + 10**6, 0)
+        await cluster.publish_cut(await cluster["a0"].wait_until_complete(TIMEOUT_S))
+        await cluster.stop("a0", "b0")
+        for name in ("a0", "b0"):
+            cluster.wipe(name)
+        await cluster.start(*NAMES)
+        await wait_until_incomplete(cluster, NAMES)
+        await accept_loss(cluster, peers)
+        await cluster.wait_until_serving(*NAMES)
+        assert await list_active_overrides(cluster, "c0") == []

@@ -15,12 +15,15 @@ from typing import NamedTuple, TypeVar
 import msgspec
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
+from gridtwin.alarms.store import AlarmStore
 from gridtwin.api.audit import ListAuditFiles, ReadAuditFile
 from gridtwin.backup.seed import Seed
 from gridtwin.backup.snapshots import Backup, ClusterState, ShardCounts, Snapshot
 from gridtwin.cluster.initialization import CLIENTS_DIRECTORY_NAME
 from gridtwin.errors import DataDeletedError, InvalidInputError, UnavailableError
 from gridtwin.log.archive import Archive
+from gridtwin.log.blobs import BlobStore
+from gridtwin.log.client import ShardClient
 from gridtwin.log.entries import Entry
 from gridtwin.log.export import DescribeEntries, EntryRange, GetEntryCounts
 from gridtwin.log.membership import fetch_membership
@@ -41,8 +44,9 @@ CHANNEL = "backup"
 REQUEST_TIMEOUT_S = 60.0
 PROGRESS_INTERVAL_S = 60.0
 RETRY_TIMEOUT_S = 60.0
-"""How long the replicas of a shard are tried in turn before the run fails."""
+"""How long the replicas of a shard are tried in turn before the run fails. Each is tried at least once."""
 RETRY_DELAY_S = 0.5
+ALARM_TIMEOUT_S = 20.0
 MAX_CONCURRENT_SHARD_COUNT = 4
 """Each holds one segment in memory."""
 
@@ -70,6 +74,7 @@ class BackupRun:
         context, backup = self._context, self._backup
         if any(is_same_location(backup.location, location) for location in context.config.log.archive_locations):
             raise InvalidInputError(f"{backup.location} is the cluster's archive; expected a location of its own")
+        await self._store_alarm_list()
         seed, manifest = await self._read_metadata()
         entry_counts = await self._fetch_entry_counts()
         logged_version = decode_record((await self._read_head())[0], Head).get_newest_version()
@@ -85,10 +90,35 @@ class BackupRun:
         await asyncio.gather(*map(copy_shard, entry_counts))
         metadata = await asyncio.to_thread(backup.write_file, msgspec.msgpack.encode(seed))
         state = ClusterState(
-            manifest.version, manifest.as_of_us, logged_version, entry_counts, metadata, files, audit_files
+            manifest.version,
+            manifest.as_of_us,
+            logged_version,
+            entry_counts,
+            metadata,
+            files,
+            audit_files,
+            has_file_copies=True,
         )
         await self._save_snapshot(state)
         return BackupResult(self._number, state, self._copied_bytes)
+
+    async def _store_alarm_list(self) -> None:
+        """A restore starts from the list's newest copy among the answers, which the API nodes renew only at times."""
+        context = self._context
+        await self._read_head()
+        alarms = AlarmStore(context.metadata, BlobStore(ShardClient(context)), context.clock.get_time_us)
+        deadline_s = time.monotonic() + ALARM_TIMEOUT_S
+        while True:
+            try:
+                if (await alarms.refresh_table()).revision:
+                    await alarms.store_backup()
+                return
+            except UnavailableError as error:
+                if time.monotonic() > deadline_s:
+                    # A log with full disks refuses the copy, and can still be backed up.
+                    self._report(f"warning: the alarms of the last seconds were not copied: {error}")
+                    return
+                await asyncio.sleep(RETRY_DELAY_S)
 
     async def _read_head(self) -> tuple[bytes, Manifest]:
         stored = await self._context.metadata.get(HEAD_KEY)
@@ -160,6 +190,10 @@ class BackupRun:
                 self._report(f"warning: the audit files of {node.name} were not copied: {error}")
         if not copied:
             raise UnavailableError("no API node supplied its audit files; start one")
+        for name in earlier.keys() - copied.keys():
+            for checksum in earlier[name].values():
+                if not await asyncio.to_thread(self._backup.has_file, checksum):
+                    await asyncio.to_thread(self._backup.complete_file, checksum)
         return earlier | copied
 
     async def _copy_node_audit_files(self, node: NodeConfig) -> dict[int, int]:
@@ -175,17 +209,19 @@ class BackupRun:
 
     async def _try_replicas(self, shard: int, attempt: Callable[[RpcClient], Awaitable[Result]]) -> Result:
         context, deadline_s = self._context, time.monotonic() + RETRY_TIMEOUT_S
+        has_tried_all = False  # A replica that failed an earlier request may have recovered.
         while True:
             try:
                 if shard not in self._members:
+                    has_tried_all = True
                     membership, _ = await fetch_membership(context.metadata, context.config, shard)
                     self._members[shard] = list(membership.members)
                 return await attempt(context.peers.get(self._members[shard][0].rpc_address, CHANNEL))
             except (DataDeletedError, UnavailableError) as error:  # The next description reports a deletion.
-                if time.monotonic() > deadline_s:
-                    raise UnavailableError(f"no replica of shard {shard} supplies its entries: {error}") from error
                 if len(members := self._members.pop(shard, [])) > 1:
                     self._members[shard] = members[1:]
+                elif has_tried_all and time.monotonic() > deadline_s:
+                    raise UnavailableError(f"no replica of shard {shard} supplies its entries: {error}") from error
                 else:
                     await asyncio.sleep(RETRY_DELAY_S)
 

@@ -13,24 +13,35 @@ from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
 
 from gridtwin.api.audit_files import AuditFiles
 from gridtwin.backup.seed import SEED_NAME, Seed
 from gridtwin.backup.snapshots import Backup, ClusterState
 from gridtwin.cluster.host_export import list_host_secrets
 from gridtwin.cluster.initialization import require_empty_directory, sync_tree
+from gridtwin.compaction.codec import ParquetCodec
 from gridtwin.errors import InvalidInputError, NotFoundError
 from gridtwin.log.archive import Archive, open_archive_objects, require_safe_archive
-from gridtwin.log.entries import StreamKind, get_stream_kind
+from gridtwin.log.catalog import is_compactable
+from gridtwin.log.entries import Entry, StreamKind, create_stream_id, get_stream_kind
 from gridtwin.log.loss import describe_loss
+from gridtwin.log.lost_overrides import (
+    create_lost_tombstone,
+    create_withdrawals,
+    describe_doubtful_overrides,
+    find_doubtful_overrides,
+)
 from gridtwin.log.object_stores import is_same_location
-from gridtwin.log.segment import CorruptSegmentError, Deletion, Segment, require_file_checksum
+from gridtwin.log.segment import CorruptSegmentError, Segment, SegmentWriter, require_file_checksum, verify_records
 from gridtwin.log.store import SegmentStore
+from gridtwin.model.storage import load_system
 from gridtwin.runtime.config import ClusterConfig, LogConfig, NodeConfig
 from gridtwin.runtime.config_file import CONFIG_FILE_NAME, save_config, validate_config
 from gridtwin.runtime.credentials import PUBLIC_ROLES
 from gridtwin.runtime.files import write_checked_json, write_file_atomically
 from gridtwin.runtime.security import SecretPaths
+from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, Override, encode_override
 from gridtwin.versions.witness import RESTORED_VERSION_NAME
 
 TOKEN_NAME = "restore.token"
@@ -81,10 +92,12 @@ def restore_cluster(
             _restore_file(backup, checksum, directory / name)
     seed = msgspec.msgpack.decode(backup.read_file(state.metadata), type=Seed)
     for node in nodes:
-        _restore_node_files(backup, state, seed, node, node_directories[node.name])
+        _restore_node_files(
+            backup, state, seed, node, node_directories[node.name], report if options.accepts_loss else None
+        )
     with contextlib.ExitStack() as stack:
         shards = {
-            shard: _ShardWriter(backup, config.log, shard, paths, stack)
+            shard: _ShardWriter(backup, config.log, shard, paths, state.as_of_us, stack)
             for shard in range(config.total_shard_count)
             if (paths := [node_directories[node.name] for node in nodes if node.shard == shard])
         }
@@ -96,6 +109,8 @@ def restore_cluster(
                 report(f"Restored {current} of {number} snapshots")
         for shard, writer in shards.items():
             writer.require_entries(state.entry_counts[shard])
+            if overrides := writer.withdraw_doubtful_reports():
+                report("\n".join(describe_doubtful_overrides(overrides, load_system(directory / "model"))))
     for path in (directory, *node_directories.values()):
         sync_tree(path)
     save_config(config, directory / CONFIG_FILE_NAME)
@@ -168,7 +183,14 @@ def _claim_directories(directory: Path, node_directories: Sequence[Path]) -> Non
         shutil.rmtree(directory / name, ignore_errors=True)
 
 
-def _restore_node_files(backup: Backup, state: ClusterState, seed: Seed, node: NodeConfig, directory: Path) -> None:
+def _restore_node_files(
+    backup: Backup,
+    state: ClusterState,
+    seed: Seed,
+    node: NodeConfig,
+    directory: Path,
+    report_loss: Callable[[str], None] | None,
+) -> None:
     if node.role == "sequencer":
         write_checked_json(directory / SEED_NAME, replace(seed, logged_version=state.logged_version))
         write_checked_json(directory / RESTORED_VERSION_NAME, state.logged_version)
@@ -176,7 +198,12 @@ def _restore_node_files(backup: Backup, state: ClusterState, seed: Seed, node: N
         write_checked_json(directory / "revocations.json", seed.credential_records)
     if node.role == "api":
         for number, checksum in state.audit_files.get(node.name, {}).items():
-            _restore_file(backup, checksum, AuditFiles(directory).get_path(number))
+            try:
+                _restore_file(backup, checksum, AuditFiles(directory).get_path(number))
+            except CorruptSegmentError as error:
+                if report_loss is None:
+                    raise InvalidInputError(f"{error}; --accept-loss restores all but this audit file") from error
+                report_loss(f"Lost from {node.name}: audit file {number}")
 
 
 def _restore_file(backup: Backup, checksum: int, path: Path) -> None:
@@ -188,9 +215,16 @@ class _ShardWriter:
     """Fills the replicas of one shard that are on this machine. With an archive, the files go there instead."""
 
     def __init__(
-        self, backup: Backup, config: LogConfig, shard: int, node_directories: list[Path], stack: contextlib.ExitStack
+        self,
+        backup: Backup,
+        config: LogConfig,
+        shard: int,
+        node_directories: list[Path],
+        as_of_us: int,
+        stack: contextlib.ExitStack,
     ) -> None:
-        self._shard = shard
+        self._shard, self._as_of_us = shard, as_of_us
+        self._tombstones: list[Segment] = []
         self._stores = [
             stack.enter_context(contextlib.closing(SegmentStore(path / f"shard-{shard}"))) for path in node_directories
         ]
@@ -213,9 +247,32 @@ class _ShardWriter:
                 raise
             if report_loss is None:
                 raise InvalidInputError(f"{error}; --accept-loss restores all but the damaged segments") from error
-            tombstone = segment.create_tombstone(Deletion.LOST)
+            with contextlib.suppress(CorruptSegmentError):
+                segment = self._source.load_index(segment)
+            self._tombstones.append(tombstone := create_lost_tombstone(segment, self._as_of_us))
             report_loss(f"Lost from shard {self._shard}: {describe_loss({'': [tombstone]})[0]}")
             self._copy_segment(tombstone)
+
+    def withdraw_doubtful_reports(self) -> list[Override]:
+        """Return the overrides that a lost one may have replaced. Each host writes the same stream of withdrawals."""
+        reader = self._stores[0]
+        reader.codec, reader.archive = ParquetCodec(), self._source
+        overrides = find_doubtful_overrides(reader, self._tombstones, self._as_of_us)
+        if withdrawals := create_withdrawals(overrides, self._tombstones):
+            payloads, start_us = [*map(encode_override, withdrawals)], withdrawals[0].created_at_us
+            stream_id = create_stream_id(StreamKind.LIVE, xxh3_64_intdigest(b"".join(payloads)))
+            entries = [
+                Entry(stream_id, index, start_us, start_us + MAX_OVERRIDE_DURATION_US, payload, index == 0)
+                for index, payload in enumerate(payloads)
+            ]
+            for store in self._stores:
+                segment, path = Segment(stream_id, 0, [], sealed_us=start_us), store.temporary_directory / "segment"
+                with contextlib.closing(SegmentWriter(path, segment)) as writer:
+                    writer.write_entries(entries)
+                verify_records(path, segment)
+                store.install_segment(segment, path)
+                store.catalog.store_committed_counts({stream_id: segment.end_index})
+        return overrides
 
     def _is_damaged(self, segment: Segment) -> bool:
         """A failed copy can also stem from its target, or from a backup that is no longer mounted."""
@@ -243,6 +300,8 @@ class _ShardWriter:
 
     def _install_file(self, segment: Segment) -> None:
         local = replace(self._source.load_index(segment), is_archived=False, summary=None)
+        if is_compactable(compactable := replace(local, file_checksum=None, has_verified_checksum=False)):
+            local = compactable  # A file checksum would exclude it from compaction, and its records have their own.
         source_path = self._source.download_segment(segment)
         for store in self._stores:
             path = Path(shutil.copyfile(source_path, store.temporary_directory / "segment"))
@@ -250,4 +309,5 @@ class _ShardWriter:
                 os.fsync(file.fileno())
             require_file_checksum(path, segment.file_checksum)
             store.install_segment(local, path)
+            store.catalog.store_committed_counts({segment.stream_id: segment.end_index})
         source_path.unlink()

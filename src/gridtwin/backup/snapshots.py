@@ -3,11 +3,13 @@
 snapshots/NNNNNNNN   what one run, or one minute of it, has added; numbered from 1
 snapshot-copies/...  the same again, because every later snapshot depends on it
 files/CHECKSUM       a file of the cluster's directory, an audit file, or the metadata
+file-copies/...      the same again, because a restore needs every one
 shard-N/...          segments, as in an archive
 """
 
 import contextlib
 import io
+from collections.abc import Iterator
 
 import msgspec
 import zstandard
@@ -15,7 +17,7 @@ from xxhash import xxh3_64_digest, xxh3_64_intdigest
 
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.object_stores import MissingObjectError, VerifiedObjects, open_object_store
-from gridtwin.log.segment import Segment
+from gridtwin.log.segment import CorruptSegmentError, Segment
 
 SNAPSHOT_MAGIC = b"gridtwin backup 1\n"
 CHECKSUM_BYTES = 8
@@ -39,6 +41,8 @@ class ClusterState(msgspec.Struct):
     """By path within the cluster's directory."""
     audit_files: dict[str, dict[int, int]]
     """By API node and file number."""
+    has_file_copies: bool = False
+    """Release 0.3.0 wrote no `file-copies/`."""
 
 
 class Snapshot(msgspec.Struct):
@@ -84,6 +88,13 @@ class Backup:
                 return self._read_snapshot_object(copy_key)
             raise
 
+    def find_damaged_snapshot_copies(self, number: int) -> Iterator[str]:
+        for key in _get_snapshot_keys(number):
+            try:
+                self._read_snapshot_object(key)
+            except InvalidInputError as error:
+                yield str(error)
+
     def _read_snapshot_object(self, key: str) -> Snapshot:
         try:
             with self._store.open_object(key) as file:
@@ -112,19 +123,38 @@ class Backup:
                     raise UnavailableError(f"{key} of backup {self.location} differs; run only one backup at a time")
 
     def write_file(self, data: bytes) -> int:
-        self.objects.write_bytes(_get_file_key(checksum := xxh3_64_intdigest(data)), data)
+        for key in _get_file_keys(checksum := xxh3_64_intdigest(data)):
+            self.objects.write_bytes(key, data)
         return checksum
 
+    def complete_file(self, checksum: int) -> None:
+        """Add the copy that is missing, if the other is intact."""
+        with contextlib.suppress(CorruptSegmentError):
+            self.write_file(self.read_file(checksum))
+
     def has_file(self, checksum: int) -> bool:
-        return self.objects.has_object(_get_file_key(checksum))
+        return all(map(self.objects.has_object, _get_file_keys(checksum)))
 
     def read_file(self, checksum: int) -> bytes:
-        return self.objects.read_bytes(_get_file_key(checksum), checksum)
+        key, copy_key = _get_file_keys(checksum)
+        try:
+            return self.objects.read_bytes(key, checksum)
+        except UnavailableError:
+            with contextlib.suppress(CorruptSegmentError):
+                return self.objects.read_bytes(copy_key, checksum)
+            raise
+
+    def find_damaged_file_copies(self, checksum: int, has_copy: bool) -> Iterator[str]:
+        for key in _get_file_keys(checksum)[: 1 + has_copy]:
+            try:
+                self.objects.verify_object(key, checksum)
+            except CorruptSegmentError as error:
+                yield str(error)
 
 
 def _get_snapshot_keys(number: int) -> tuple[str, str]:
     return f"snapshots/{number:08d}", f"snapshot-copies/{number:08d}"
 
 
-def _get_file_key(checksum: int) -> str:
-    return f"files/{checksum:016x}"
+def _get_file_keys(checksum: int) -> tuple[str, str]:
+    return f"files/{checksum:016x}", f"file-copies/{checksum:016x}"

@@ -10,22 +10,28 @@ from gridtwin.log.segment import CorruptSegmentError
 
 
 def find_damage(backup: Backup, last_number: int, state: ClusterState) -> Iterator[str]:
-    """Describe each damaged or missing segment or file that a restore of `last_number` needs.
+    """Describe each damaged or missing object of the snapshots up to `last_number`, whose state is `state`.
 
     Raises InvalidInputError if both copies of a snapshot are damaged.
     """
-    audit_checksums = (checksum for files in state.audit_files.values() for checksum in files.values())
-    for checksum in {state.metadata, *state.files.values(), *audit_checksums}:
-        try:
-            backup.read_file(checksum)
-        except CorruptSegmentError as error:
-            yield str(error)
+    has_copy: dict[int, bool] = {}
     with tempfile.TemporaryDirectory(prefix="gridtwin-backup-") as directory:
         archives = {shard: Archive(backup.objects, shard, Path(directory, str(shard))) for shard in state.entry_counts}
         for number in range(1, last_number + 1):
-            for shard, segment in backup.read_snapshot(number).segments:
+            snapshot = backup.read_snapshot(number)
+            yield from backup.find_damaged_snapshot_copies(number)
+            if snapshot.state is not None:
+                has_copy |= dict.fromkeys(_list_file_checksums(snapshot.state), snapshot.state.has_file_copies)
+            for shard, segment in snapshot.segments:
                 try:
                     if segment.deletion is None:
                         archives[shard].verify_segment(segment)
                 except CorruptSegmentError as error:
                     yield str(error)
+    for checksum in has_copy:
+        yield from backup.find_damaged_file_copies(checksum, has_copy[checksum])
+
+
+def _list_file_checksums(state: ClusterState) -> list[int]:
+    audit_checksums = (checksum for files in state.audit_files.values() for checksum in files.values())
+    return [state.metadata, *state.files.values(), *audit_checksums]

@@ -123,6 +123,8 @@ class BreakerIndex:
             if whole_key in self._blocks and self._blocks[whole_key].end_index <= cut_ends[0]:
                 yield self._get_block(whole_key)
                 continue
+            if not self._view.find_stored_segment(stream_id, first_index).may_have_readings(start_us, end_us):
+                continue
             segment = self._view.find_segment(stream_id, first_index)
             if not is_open and segment.end_index <= cut_ends[0]:
                 yield self._get_block(whole_key)

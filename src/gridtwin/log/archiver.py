@@ -17,6 +17,7 @@ from gridtwin.log.archive import Archive, require_safe_archive
 from gridtwin.log.blobs import BlobRef
 from gridtwin.log.budget import Arguments, Result
 from gridtwin.log.catalog import MAX_TIME_US, is_compactable
+from gridtwin.log.clock_history import ClockRecorder, GetClockHistory
 from gridtwin.log.disk import DiskState
 from gridtwin.log.maintenance import SCRUB_BYTES_PER_S, WORK_INTERVAL_S, Maintenance
 from gridtwin.log.replica import Replica
@@ -55,7 +56,7 @@ class ArchiveSegment(msgspec.Struct, array_like=True):
 
 class RetentionState(NamedTuple):
     published_us: int
-    """The time from which retention counts back: at most the as-of time of the newest version."""
+    """The as-of time of the newest version."""
     pinned_blobs: Collection[BlobRef]
     """What the cluster needs to run, however old it is."""
 
@@ -77,6 +78,7 @@ class Archiver:
         self._maintenance = maintenance
         self._config = config
         self._fetch_state = fetch_state
+        self._clock = ClockRecorder(replica)
         self._upload_lock = asyncio.Lock()
         self._busy_keys: set[tuple[int, int]] = set()
         """The segments that are being uploaded or deleted. An upload during a deletion would leave its objects."""
@@ -90,12 +92,14 @@ class Archiver:
 
     def register_handlers(self, server: RpcServer) -> None:
         server.register(ArchiveSegment, self._handle_request)
+        server.register(GetClockHistory, lambda _: self._clock.history)
 
     async def run(self) -> None:
         with contextlib.suppress(OSError, UnavailableError):
             await asyncio.to_thread(self._store.remove_replaced_files)
         repeat = self._maintenance.repeat_work
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(repeat(self._clock.record_time, WORK_INTERVAL_S))
             tasks.create_task(repeat(self.archive_segments, WORK_INTERVAL_S))
             tasks.create_task(repeat(self.repair_objects, WORK_INTERVAL_S))
             tasks.create_task(repeat(self.expire_segments, WORK_INTERVAL_S))
@@ -183,13 +187,18 @@ class Archiver:
         if self._config.retention_s is None or self._fetch_state is None:
             return
         store, retention_us = self._store, round(self._config.retention_s * 1e6)
+        if (horizon_us := self._clock.find_horizon_us(retention_us)) is None:
+            return
         step_us = get_retention_step_us(self._config.retention_s)
         # After this delay, a version has been published since the start of the step.
         step = (store.get_time_us() - round(MIN_RETENTION_STEP_S * 1e6)) // step_us
         if step != self._retention_step and (state := await self._fetch_state()) is not None:
             self._retention_step, self._pending_state = step, state
         if (state := self._pending_state) is not None:
-            await self._expire_before(min(step, state.published_us // step_us) * step_us - retention_us, state)
+            # Full disks stop the versions, and only retention frees them.
+            if self._replica.core.disk_state < DiskState.READINGS_REFUSED:
+                step = min(step, state.published_us // step_us)
+            await self._expire_before(min(step * step_us - retention_us, horizon_us), state)
             self._pending_state = None
 
     async def _expire_before(self, before_us: int, state: RetentionState) -> None:

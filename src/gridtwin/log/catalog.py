@@ -26,6 +26,7 @@ CATALOG_VERSION = 2
 """Version 1 has checksums only for the bodies of segments. It is migrated by a rebuild."""
 APPLICATION_ID_FACTOR = 0x4754
 """The application ID is this multiple of the version, which tells a newer format from a damaged version number."""
+MAX_LATER_MIN_TIME_COUNT = 128
 MIN_TIME_US = -(2**63)
 MAX_TIME_US = 2**63 - 1
 
@@ -123,6 +124,22 @@ def _get_retention_start_us(segment: Segment, summary: SegmentSummary) -> int | 
     return max(segment.sealed_us, summary.max_event_us if kind in READING_KINDS else 0)
 
 
+def _list_later_min_times(segments: list[Segment]) -> tuple[tuple[int, int], ...]:
+    """A backup has the start of an expired range, and needs the times of the rest. Recent indexes are kept densest."""
+    times: list[tuple[int, int]] = []
+    for segment in segments:
+        summary = segment.summarize()
+        times = [(index, min(time_us, summary.min_event_us)) for index, time_us in times]
+        times += (segment.first_index, summary.min_event_us), *summary.later_min_times
+
+    def get_relative_gap(position: int) -> float:
+        return (times[position + 1][0] - times[position - 1][0]) / (segments[-1].end_index - times[position - 1][0])
+
+    while len(times) > MAX_LATER_MIN_TIME_COUNT:
+        del times[min(range(1, len(times) - 1), key=get_relative_gap)]
+    return tuple(times[1:])
+
+
 def _merge_tombstones(segments: list[Segment]) -> Segment:
     first, summaries = segments[0], [segment.summarize() for segment in segments]
     summary = SegmentSummary(
@@ -130,6 +147,7 @@ def _merge_tombstones(segments: list[Segment]) -> Segment:
         min(summary.min_event_us for summary in summaries),
         max(summary.max_event_us for summary in summaries),
         deletion=Deletion.EXPIRED,
+        later_min_times=_list_later_min_times(segments) if get_stream_kind(first.stream_id) in READING_KINDS else (),
     )
     return replace(first, sealed_us=max(segment.sealed_us for segment in segments), summary=summary)
 
@@ -303,6 +321,11 @@ class Catalog:
         if any((_get_retention_start_us(item, item.summarize()) or MAX_TIME_US) >= before_us for item in segments):
             raise self.report_corruption("the index by retention contradicts a segment")
         return segments
+
+    def find_newest_sealed_us(self) -> int | None:
+        """It reads every row."""
+        ((sealed_us,),) = self._query("SELECT max(sealed_us) FROM segments")
+        return None if sealed_us is None else int(sealed_us)
 
     def count_compactable_segments(self, sealed_before_us: int) -> int:
         statement = "SELECT count(*) FROM segments WHERE local_bytes > 0 AND is_compactable = 1 AND sealed_us < ?"

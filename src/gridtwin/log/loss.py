@@ -10,6 +10,7 @@ from xxhash import xxh3_64_hexdigest
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.archive import require_safe_archive
 from gridtwin.log.entries import LOSS_MARKER_STREAM_ID, READING_KINDS, StreamKind, create_stream_id, get_stream_kind
+from gridtwin.log.lost_overrides import create_lost_tombstone, create_withdrawals, find_doubtful_overrides
 from gridtwin.log.membership import Membership
 from gridtwin.log.replica import Replica
 from gridtwin.log.segment import CorruptSegmentError, Deletion, Segment, SegmentSummary
@@ -18,9 +19,12 @@ from gridtwin.model.times import format_time
 from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US
 from gridtwin.protocol.rpc import RpcPool, RpcServer
 from gridtwin.runtime.config import LogConfig
+from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, Override, encode_override
 
 LIVE_LATENESS_US = 60_000_000
 """More than a live reading can precede those of the entry before it: the live window and the span of a batch."""
+ACCEPTANCE_DELAY_US = 10_000_000
+"""From finding a loss until the members have rebuilt their tables without the lost overrides."""
 REQUEST_TIMEOUT_S = 300.0
 INSTALL_TIMEOUT_S = 60.0
 POLL_INTERVAL_S = 0.02
@@ -36,6 +40,8 @@ class FindLoss(msgspec.Struct):
 
 
 class AcceptLoss(msgspec.Struct):
+    """Answered with the overrides that a lost one may have replaced, or with None if there are none."""
+
     tombstones: list[Segment]
 
 
@@ -72,7 +78,9 @@ class LossService:
         for key in list(self._store.damaged_segments):
             segment = await asyncio.to_thread(self._store.catalog.find_segment, *key)
             if segment is not None and await self._is_beyond_repair(segment):
-                tombstones.append(segment.create_tombstone(Deletion.LOST))
+                with contextlib.suppress(CorruptSegmentError):
+                    segment = await asyncio.to_thread(self._store.find_segment, *key)
+                tombstones.append(create_lost_tombstone(segment, self._store.get_time_us() + ACCEPTANCE_DELAY_US))
         self._require_all_members()
         return tombstones
 
@@ -85,6 +93,8 @@ class LossService:
             )
             start_us = max(start_us, previous_us - LIVE_LATENESS_US)
         summary = SegmentSummary(len(indexes), start_us, now_us + MAX_CLOCK_LEAD_US, deletion=Deletion.LOST)
+        if kind in (StreamKind.LIVE, StreamKind.CHECKPOINT):
+            summary = msgspec.structs.replace(summary, newest_override_us=now_us)
         tombstones = [Segment(stream_id, indexes.start, [], sealed_us=now_us, summary=summary)]
         if kind == StreamKind.CHECKPOINT:
             # The checkpoint named streams that nothing else may name. One tombstone of readings stands for them.
@@ -107,7 +117,16 @@ class LossService:
             return True
         return False
 
-    async def _accept_loss(self, request: AcceptLoss) -> None:
+    async def _accept_loss(self, request: AcceptLoss) -> list[Override] | None:
+        # The withdrawals come first, so that an interruption cannot leave a tombstone without them.
+        overrides = await asyncio.to_thread(
+            find_doubtful_overrides, self._store, request.tombstones, self._store.get_time_us()
+        )
+        for withdrawal in create_withdrawals(overrides, request.tombstones):
+            start_us = withdrawal.created_at_us
+            await self._replica.append(
+                StreamKind.LIVE, encode_override(withdrawal), start_us, start_us + MAX_OVERRIDE_DURATION_US
+            )
         marker = Segment(LOSS_MARKER_STREAM_ID, 0, [], summary=SegmentSummary(1, 0, 0, deletion=Deletion.LOST))
         for tombstone in (marker, *request.tombstones):
             stream_id, first_index = key = tombstone.stream_id, tombstone.first_index
@@ -122,6 +141,7 @@ class LossService:
                     installed_count = tombstone.end_index
                 finally:
                     self._replica.handle_installed(stream_id, installed_count)
+        return overrides or None
 
     async def _begin_install(self, stream_id: int, first_index: int) -> bool:
         """Return False if the replica gets the entry otherwise, as it does from a peer that has the tombstone."""
@@ -172,8 +192,14 @@ def describe_loss(loss: dict[str, list[Segment]]) -> list[str]:
     return lines
 
 
-async def accept_loss(membership: Membership, peers: RpcPool, loss: dict[str, list[Segment]], code: str) -> None:
+async def accept_loss(
+    membership: Membership, peers: RpcPool, loss: dict[str, list[Segment]], code: str
+) -> list[Override]:
+    """Return the overrides that a lost one may have replaced. The crew reports among them are withdrawn."""
     if code != (expected_code := compute_confirmation_code(loss)):
         raise InvalidInputError(f"confirm={code!r} does not name the present loss; review it, and pass {expected_code}")
+    overrides: list[Override] = []
     for node in membership.members:
-        await peers.get(node.rpc_address).call(AcceptLoss(loss[node.name]), type(None), REQUEST_TIMEOUT_S)
+        request, client = AcceptLoss(loss[node.name]), peers.get(node.rpc_address)
+        overrides += await client.call(request, list[Override] | None, REQUEST_TIMEOUT_S) or []  # type: ignore[arg-type]
+    return list(dict.fromkeys(overrides))

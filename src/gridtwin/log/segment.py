@@ -83,6 +83,12 @@ class SegmentSummary(msgspec.Struct, frozen=True, array_like=True):
     tagged_entries: tuple[tuple[int, int, int], ...] = ()
     """(index, tag, payload bytes), as `tagged_blobs` selects them."""
     deletion: Deletion | None = None
+    reading_range: tuple[int, int] | None = None
+    """Of lost entries: the event times without those for which only a lost override matters. It can be empty."""
+    newest_override_us: int = 0
+    """Of lost entries: the latest time at which an override among them can have been created, or 0 for none."""
+    later_min_times: tuple[tuple[int, int], ...] = ()
+    """Of expired entries: increasing (index, the lowest event time of the entries from that index on)."""
 
 
 class Segment(msgspec.Struct, array_like=True):
@@ -121,8 +127,16 @@ class Segment(msgspec.Struct, array_like=True):
     def create_tombstone(self, deletion: Deletion, first_index: int | None = None) -> "Segment":
         """Return what stands for the entries from `first_index` on once they are deleted."""
         first_index, summary = self.first_index if first_index is None else first_index, self.summarize()
-        summary = SegmentSummary(
-            self.end_index - first_index, summary.min_event_us, summary.max_event_us, deletion=deletion
+        summary = msgspec.structs.replace(
+            summary,
+            entry_count=self.end_index - first_index,
+            min_event_us=max(
+                [summary.min_event_us, *(time_us for index, time_us in summary.later_min_times if index <= first_index)]
+            ),
+            index_checksum=0,
+            tagged_entries=(),
+            deletion=deletion,
+            later_min_times=tuple(item for item in summary.later_min_times if item[0] > first_index),
         )
         return Segment(self.stream_id, first_index, [], sealed_us=self.sealed_us, summary=summary)
 
@@ -133,6 +147,13 @@ class Segment(msgspec.Struct, array_like=True):
     @property
     def suffix(self) -> str:
         return ".seg" if self.format == SegmentFormat.RAW else ".parquet"
+
+    def may_have_readings(self, start_us: int, end_us: int) -> bool:
+        """Return False if only the lost overrides of this tombstone overlap [start_us, end_us]."""
+        if self.summary is None or self.summary.reading_range is None:
+            return True
+        min_us, max_us = self.summary.reading_range
+        return max(min_us, start_us) <= min(max_us, end_us)
 
     def find_overlapping_indexes(self, start_us: int, end_us: int, end_index: int) -> list[int]:
         """Return the entries below `end_index` whose event time bounds overlap [start_us, end_us]."""

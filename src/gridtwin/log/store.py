@@ -60,6 +60,8 @@ def _describe_deletion(segment: Segment) -> DataDeletedError:
         subject = f"the versions and answers that were stored before {format_time(segment.sealed_us)}"
     else:
         subject = f"readings from {format_time(summary.min_event_us)} to {format_time(summary.max_event_us)}"
+        if summary.newest_override_us:
+            subject = subject.replace("readings", "readings and overrides")
     if segment.deletion == Deletion.EXPIRED:
         return DataDeletedError(f"{subject} are older than log.retention_s, and have been deleted")
     return DataDeletedError(f"some of {subject.replace('readings', 'the readings')} are lost with all of their copies")
@@ -96,6 +98,8 @@ class SegmentStore:
         self.temporary_directory = directory / "temporary"
         self.damaged_segments: set[tuple[int, int]] = set()
         """(stream_id, first_index) of the segments that failed a read and await repair."""
+        self.lost_segment_count = 0
+        """How many stored segments an accepted loss has replaced. Whatever was built from them is out of date."""
         shutil.rmtree(self.temporary_directory, ignore_errors=True)
         for path in (directory / "open", self.temporary_directory):
             path.mkdir(parents=True, exist_ok=True)
@@ -218,6 +222,7 @@ class SegmentStore:
             with self._lock:
                 self._sealed_bytes += growth_bytes
             self.damaged_segments.discard((segment.stream_id, segment.first_index))
+            self.lost_segment_count += previous is not None and segment.deletion == Deletion.LOST
             if previous is not None and (not segment.local_bytes or previous.format != segment.format):
                 self.get_sealed_path(previous).unlink(missing_ok=True)
                 with contextlib.suppress(OSError):
@@ -238,7 +243,9 @@ class SegmentStore:
 
     def find_segment(self, stream_id: int, index: int) -> Segment:
         """Return the segment with its locations, which can take a read of the archive. Raises DataDeletedError."""
-        segment = self.find_stored_segment(stream_id, index)
+        return self._load_locations(self.find_stored_segment(stream_id, index))
+
+    def _load_locations(self, segment: Segment) -> Segment:
         if segment.deletion is not None:
             raise _describe_deletion(segment)
         if segment.summary is None:
@@ -289,9 +296,10 @@ class SegmentStore:
         keys.update(self.catalog.find_overlapping_segments(start_us, end_us))
         for stream_id, first_index in sorted(keys):
             if counts.get(stream_id, 0) > first_index:
-                if skips_deleted and self.find_stored_segment(stream_id, first_index).deletion is not None:
+                stored = self.find_stored_segment(stream_id, first_index)
+                if stored.deletion is not None and (skips_deleted or not stored.may_have_readings(start_us, end_us)):
                     continue
-                segment = self.find_segment(stream_id, first_index)
+                segment = self._load_locations(stored)
                 if indexes := segment.find_overlapping_indexes(start_us, end_us, counts[stream_id]):
                     entries = self.read_segment(segment, indexes, areas)
                     yield from (entry for entry in entries if entry.payload or areas is None)

@@ -102,6 +102,7 @@ class FrameService:
         server.register(messages.DigestsRequest, self._compute_digests)
         self._replica.add_listener(self._add_entry)
         while True:
+            lost_segment_count = self._replica.store.lost_segment_count
             try:
                 await self._rebuild_tables()
             except UnavailableError as error:
@@ -109,7 +110,7 @@ class FrameService:
                 await asyncio.sleep(1.0)
                 continue
             self.ready.set()
-            await self._advance_tables()
+            await self._advance_tables(lost_segment_count)
 
     async def run_scan(self, cut: bytes | None, function: Callable[[EntryScan], Result]) -> Result:
         """Run `function` in a thread on the entries of `cut`, or else on everything acknowledged so far."""
@@ -179,9 +180,12 @@ class FrameService:
             lambda: self._context.clock.get_time_us() - self._lag_us,
         )
 
-    async def _advance_tables(self) -> None:
-        """Release the waiting readings of areas without requests. Returns if the cluster clock was set back."""
-        while True:
+    async def _advance_tables(self, lost_segment_count: int) -> None:
+        """Release the waiting readings of areas without requests.
+
+        Returns if the cluster clock was set back, or if entries that the tables may contain were given up.
+        """
+        while self._replica.store.lost_segment_count == lost_segment_count:
             now_us = self._context.clock.get_time_us()
             np.maximum(self._lag_us - LAG_DECAY_US, MIN_LAG_US, out=self._lag_us)
             if not all(_advance_table(live.table, now_us, self._lag_us) for live in self._tables if live.table):

@@ -1,0 +1,109 @@
+"""Retention deletes nothing early, whatever the cluster clock shows, and leaves no damage behind."""
+
+import asyncio
+import contextlib
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from gridtwin.errors import DataDeletedError
+from gridtwin.log import archiver
+from gridtwin.log.archiver import RetentionState
+from gridtwin.log.catalog import MAX_TIME_US, Catalog
+from gridtwin.log.disk import DiskState
+from gridtwin.log.segment import Deletion, EntryLocation, Segment
+from gridtwin.model.times import get_system_time_us
+from gridtwin.runtime.clock import ClusterClock
+from tests.archive.support import NAMES, append_segments, archive_all, check_payloads, list_local_files
+from tests.archive.test_archive import create_cluster
+from tests.log import harness
+from tests.log.harness import wait_until
+
+DAY_US = 86_400 * 10**6
+
+
+def set_clock_offset(monkeypatch, offset_us):
+    monkeypatch.setattr(harness, "ClusterClock", lambda: ClusterClock(lambda: get_system_time_us() + offset_us))
+
+
+async def run_expiry(cluster):
+    """Return once each replica has finished a pass."""
+    cluster.retention_state = RetentionState(MAX_TIME_US, [])
+    archivers = [cluster.services[name].archiver for name in NAMES]
+    await wait_until(lambda: all(item._retention_step and item._pending_state is None for item in archivers))
+
+
+@pytest.mark.parametrize("offsets_us", [(0, 30 * DAY_US), (-30 * DAY_US, 0)], ids=["ahead", "behind"])
+@pytest.mark.parametrize("has_empty_disk", [False, True])
+async def test_a_wrong_clock_deletes_nothing(tmp_path, monkeypatch, offsets_us, has_empty_disk):
+    """The second cluster has an empty metadata store, and the first has no `retention_s`."""
+    set_clock_offset(monkeypatch, offsets_us[0])
+    async with create_cluster(tmp_path) as cluster:
+        written = await append_segments(cluster, 1)
+        await archive_all(cluster)
+    if has_empty_disk:
+        cluster.wipe("a0")
+    set_clock_offset(monkeypatch, offsets_us[1])
+    async with create_cluster(tmp_path, retention_s=86_400.0) as cluster:
+        await run_expiry(cluster)
+        await check_payloads(cluster, written)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_the_horizon_never_passes_a_recent_stamp(monkeypatch, seed):
+    from gridtwin.log import clock_history
+
+    monkeypatch.setattr(clock_history, "MAX_PERIOD_COUNT", 6)
+    generator, history, stamps_us, offset_us = random.Random(seed), clock_history.ClockHistory(), [], 0
+    for second in range(2000):
+        if second < 1500 and generator.random() < 0.03:
+            offset_us = generator.choice([0, 0, DAY_US, -DAY_US, 50 * 10**6, -50 * 10**6])
+        stamps_us.append(second * 10**6 + offset_us)
+        history.add_sample(stamps_us[-1], 10**6)
+        assert history.find_horizon_us(300 * 10**6) <= min(stamps_us[-301:])
+    assert history.find_horizon_us(300 * 10**6) == stamps_us[-301]
+
+
+async def test_a_full_disk_is_freed_although_no_version_is_published(tmp_path, monkeypatch):
+    monkeypatch.setattr(archiver, "MIN_RETENTION_STEP_S", 0.1)
+    async with create_cluster(tmp_path, archive=None, retention_s=0.0) as cluster:
+        cluster.retention_state = RetentionState(get_system_time_us(), [])
+        await append_segments(cluster, 1)
+        await asyncio.sleep(0.3)
+        await cluster.services["a0"].archiver.expire_segments()
+        assert list_local_files(cluster, "a0")
+        monkeypatch.setattr("gridtwin.log.maintenance.classify_disk_usage", lambda *_: DiskState.RESULTS_REFUSED)
+        await wait_until(lambda: not list_local_files(cluster, "a0"))
+
+
+async def test_a_replica_with_a_longer_retention_adopts_its_peers_deletions(tmp_path, monkeypatch):
+    monkeypatch.setattr(archiver, "MIN_RETENTION_STEP_S", 0.1)
+    async with create_cluster(tmp_path, retention_s=0.0) as cluster:
+        await append_segments(cluster, 1)
+        await archive_all(cluster)
+        lagging = cluster.services["c0"].archiver
+        lagging._config = replace(lagging._config, retention_s=1e6)
+        cluster.retention_state = RetentionState(MAX_TIME_US, [])
+        stores = [cluster[name].store for name in NAMES]
+        (key,) = stores[2].catalog.find_overlapping_segments(0, MAX_TIME_US)
+        await wait_until(lambda: all(store.find_stored_segment(*key).deletion for store in stores[:2]))
+        with pytest.raises(DataDeletedError, match="retention_s"):
+            await harness.retry_call(cluster.read_payloads, "c0")
+        assert not stores[2].damaged_segments
+
+
+def test_the_rest_of_an_expired_range_has_its_own_times(tmp_path):
+    times_us = [1000 * index for index in range(1000)]
+    times_us[300] = 5
+    with contextlib.closing(Catalog(tmp_path / "catalog", is_synchronous=False)) as catalog:
+        for index, time_us in enumerate(times_us):
+            segment = Segment(4, index, [EntryLocation(0, 1, time_us, time_us)])
+            catalog.store_segment(segment, 1)
+            catalog.store_segment(segment.create_tombstone(Deletion.EXPIRED), 1)
+        merged = catalog.find_segment(4, 0)
+    assert merged.end_index == 1000
+    for index in range(1000):
+        min_us = merged.create_tombstone(Deletion.EXPIRED, index).summary.min_event_us
+        assert min_us <= min(times_us[index:])
+        assert index < 400 or min_us >= times_us[index] - 100 * (1000 - index)
