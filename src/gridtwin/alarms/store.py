@@ -115,12 +115,15 @@ class AlarmStore:
     async def list_blobs(self) -> list[BlobRef]:
         """Return the blobs of the present table and of its newest backup, which retention must keep."""
         async with self._backup_lock:
-            await self._find_newest_backup()
-        blobs = await self._answers.list_chunks(_get_backup_key(self._backup_count - 1))
+            await self._count_backups()
+            key = _get_backup_key(self._backup_count - 1)
+        blobs, records = await self._answers.list_chunks(key), []
+        with contextlib.suppress(DataDeletedError):
+            records.append(b"".join(await asyncio.gather(*map(self._blob_store.get, blobs))))
         if (stored := await self._metadata.get(HEAD_KEY)) is not None:
-            head = decode_record(stored.value, _Head)
-            blobs += [head.checkpoint, *head.changes]
-        return blobs
+            records.append(stored.value)
+        heads = [decode_record(record, _Head) for record in records if record]
+        return [*blobs, *(blob for head in heads for blob in (head.checkpoint, *head.changes))]
 
     async def archive_page(self) -> None:
         """Move the oldest closed alarms to the history, if there are enough. Every node would write the same page."""
@@ -204,19 +207,23 @@ class AlarmStore:
         await self._metadata.compare_and_swap(HEAD_KEY, 0, encode_record(head))
 
     async def _find_newest_backup(self) -> _Head | None:
-        """Advance `_backup_count` by an exponential search, and return the last backup that it passed."""
-        newest, step = None, 1
+        """Advance `_backup_count`, and return the last backup that it passed, unless that is deleted."""
+        previous_count = self._backup_count
+        await self._count_backups()
+        if self._backup_count > previous_count:
+            with contextlib.suppress(DataDeletedError):
+                data = await self._answers.get_answer(_get_backup_key(self._backup_count - 1))
+                return None if data is None else decode_record(data, _Head)
+        return None
+
+    async def _count_backups(self) -> None:
+        """The exponential search reads only the index, because earlier backups may be archived or deleted."""
+        step = 1
         while step:
-            try:
-                data = await self._answers.get_answer(_get_backup_key(self._backup_count + step - 1))
-            except DataDeletedError:
-                newest, self._backup_count, step = None, self._backup_count + step, 2 * step
-                continue
-            if data is None:
-                step //= 2
+            if await self._answers.list_chunks(_get_backup_key(self._backup_count + step - 1)):
+                self._backup_count, step = self._backup_count + step, 2 * step
             else:
-                newest, self._backup_count, step = decode_record(data, _Head), self._backup_count + step, 2 * step
-        return newest
+                step //= 2
 
     async def _store_checkpoint(self, checkpoint: Checkpoint) -> _Head:
         return _Head(await self._blob_store.put(await _encode(checkpoint)), checkpoint.revision)

@@ -5,8 +5,7 @@ import bisect
 import contextlib
 import random
 import time
-from collections.abc import Awaitable, Callable, Collection, Iterator
-from typing import NamedTuple
+from collections.abc import Callable, Iterator
 
 import msgspec
 import structlog
@@ -14,11 +13,12 @@ import structlog
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log import metrics
 from gridtwin.log.archive import Archive, require_safe_archive
-from gridtwin.log.blobs import BlobRef
 from gridtwin.log.budget import Arguments, Result
 from gridtwin.log.catalog import MAX_TIME_US, is_compactable
 from gridtwin.log.clock_history import ClockRecorder, GetClockHistory
 from gridtwin.log.disk import DiskState
+from gridtwin.log.entries import StreamKind, get_stream_kind
+from gridtwin.log.live_blobs import FetchRetentionState, LiveBlobs, RetentionState
 from gridtwin.log.maintenance import SCRUB_BYTES_PER_S, WORK_INTERVAL_S, Maintenance
 from gridtwin.log.replica import Replica
 from gridtwin.log.segment import CorruptSegmentError, Deletion, Segment
@@ -54,16 +54,6 @@ class ArchiveSegment(msgspec.Struct, array_like=True):
     is_compactable: bool
 
 
-class RetentionState(NamedTuple):
-    published_us: int
-    """The as-of time of the newest version."""
-    pinned_blobs: Collection[BlobRef]
-    """What the cluster needs to run, however old it is."""
-
-
-FetchRetentionState = Callable[[], Awaitable[RetentionState | None]]
-
-
 def get_retention_step_us(retention_s: float) -> int:
     """The horizon advances in steps, which the replicas take together because they share objects."""
     return round(min(max(RETENTION_STEP_FRACTION * retention_s, MIN_RETENTION_STEP_S), MAX_RETENTION_STEP_S) * 1e6)
@@ -77,7 +67,7 @@ class Archiver:
         self._store = replica.store
         self._maintenance = maintenance
         self._config = config
-        self._fetch_state = fetch_state
+        self._live_blobs = LiveBlobs(replica, fetch_state)
         self._clock = ClockRecorder(replica)
         self._upload_lock = asyncio.Lock()
         self._busy_keys: set[tuple[int, int]] = set()
@@ -103,6 +93,8 @@ class Archiver:
             tasks.create_task(repeat(self.archive_segments, WORK_INTERVAL_S))
             tasks.create_task(repeat(self.repair_objects, WORK_INTERVAL_S))
             tasks.create_task(repeat(self.expire_segments, WORK_INTERVAL_S))
+            if self._store.archive is not None:
+                tasks.create_task(repeat(self._live_blobs.refresh_copies, WORK_INTERVAL_S))
             scrub_interval_s = SCRUB_INTERVAL_FACTOR * self._config.scrub_interval_s
             await asyncio.sleep(random.uniform(0.01, 0.1) * scrub_interval_s)
             await repeat(self.scrub_objects, scrub_interval_s)
@@ -184,7 +176,7 @@ class Archiver:
         await asyncio.sleep(len(archive.objects.stores) * segment.file_bytes / SCRUB_BYTES_PER_S)
 
     async def expire_segments(self) -> None:
-        if self._config.retention_s is None or self._fetch_state is None:
+        if self._config.retention_s is None:
             return
         store, retention_us = self._store, round(self._config.retention_s * 1e6)
         if (horizon_us := self._clock.find_horizon_us(retention_us)) is None:
@@ -192,7 +184,7 @@ class Archiver:
         step_us = get_retention_step_us(self._config.retention_s)
         # After this delay, a version has been published since the start of the step.
         step = (store.get_time_us() - round(MIN_RETENTION_STEP_S * 1e6)) // step_us
-        if step != self._retention_step and (state := await self._fetch_state()) is not None:
+        if step != self._retention_step and (state := await self._live_blobs.fetch_state()) is not None:
             self._retention_step, self._pending_state = step, state
         if (state := self._pending_state) is not None:
             # Full disks stop the versions, and only retention frees them.
@@ -203,9 +195,7 @@ class Archiver:
 
     async def _expire_before(self, before_us: int, state: RetentionState) -> None:
         """A segment that cannot be deleted holds up no other: local disks must stay bounded without the archive."""
-        pinned = sorted(
-            (blob.stream_id, blob.index) for blob in state.pinned_blobs if blob.shard == self._replica.shard
-        )
+        pinned = sorted((blob.stream_id, blob.index) for blob in state.pinned_blobs)
         kept_count, failed_time_s = 0, 0.0
         self._deletion_due_s = {key: due_s for key, due_s in self._deletion_due_s.items() if due_s > time.monotonic()}
         while segments := await asyncio.to_thread(
@@ -285,6 +275,7 @@ class Archiver:
         if store.codec is None or not self._config.compaction or is_alarmed:
             segments += await maintenance.find_candidates(True, before_us, read_before_us)
         for segment in segments:
+            await self._copy_live_blobs(segment)
             if not await self._share_archived_segment(archive, segment):
                 await self._upload_segment(archive, segment)
         if segments:
@@ -293,6 +284,15 @@ class Archiver:
             archived = await asyncio.to_thread(archive.store_index, segment)
             await asyncio.to_thread(store.replace_segment, segment, archived)
         return bool(segments)
+
+    async def _copy_live_blobs(self, segment: Segment) -> None:
+        """A disk that fills up is worse than missing copies, which are made later."""
+        if get_stream_kind(segment.stream_id) == StreamKind.BLOB:
+            try:
+                await self._live_blobs.require_copies(segment.stream_id, segment.end_index)
+            except (OSError, UnavailableError) as error:
+                if self._replica.core.disk_state < DiskState.ALARM:
+                    raise UnavailableError(f"the live blobs of segment {segment} have no copies: {error}") from error
 
     async def _share_archived_segment(self, archive: Archive, segment: Segment) -> bool:
         """The replicas' files differ, so one of them uploads a segment, and the others adopt its objects."""
@@ -341,6 +341,7 @@ class Archiver:
         if (segment.first_index, segment.end_index) != (request.first_index, request.end_index):
             return None
         if segment.local_bytes and (request.is_compactable or not is_compactable(segment)):
+            await self._copy_live_blobs(segment)
             try:
                 await self._upload_segment(store.archive, segment)
             except OSError as error:

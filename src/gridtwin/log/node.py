@@ -40,8 +40,7 @@ async def run_node(context: NodeContext) -> None:
 
     codec = ParquetCodec(context.models.locate_active_model, context.data_directory.parent)
     context.add_status("compaction", codec.get_status)
-    retention_s, blobs = context.config.log.retention_s, BlobStore(ShardClient(context))
-    fetch_state = RetentionPlanner(context.metadata, blobs).fetch_state if retention_s else None
+    fetch_state = RetentionPlanner(context.metadata, BlobStore(ShardClient(context))).fetch_state
     try:
         await LogService(context, run_application, codec, fetch_state).run()
     finally:

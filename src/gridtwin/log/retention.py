@@ -1,17 +1,19 @@
-"""What retention needs from the whole cluster: the time from which it counts, and the blobs that it must keep.
+"""What retention and the archiver need from the whole cluster: the newest version's time, and the live blobs.
 
-Those are the blobs of the newest version, of all models, of the alarm list and of the index of answers.
+Those are the blobs of the newest version and its parent, of all models, of the alarm list and of the index of answers.
 """
+
+import contextlib
 
 from gridtwin.alarms.store import AlarmStore
 from gridtwin.errors import DataDeletedError
-from gridtwin.log.archiver import RetentionState
 from gridtwin.log.blobs import BlobRef, BlobStore
+from gridtwin.log.live_blobs import RetentionState
 from gridtwin.metadata.store import MetadataStore
 from gridtwin.model.times import get_system_time_us
 from gridtwin.rollout.records import ModelRecord
 from gridtwin.versions.answers import AnswerStore
-from gridtwin.versions.manifest import HEAD_KEY, Head, decode_record
+from gridtwin.versions.manifest import HEAD_KEY, Head, Manifest, decode_record
 
 
 class RetentionPlanner:
@@ -26,12 +28,19 @@ class RetentionPlanner:
         stored = await self._metadata.get(HEAD_KEY)
         if stored is None or (manifest := decode_record(stored.value, Head).manifest) is None:
             return None
-        blobs = [blob for part in manifest.parts for blob in (part.blob, part.keyframe_blob)]
+        parts, blobs, logged_version = list(manifest.parts), [], 0
+        # `metadata restore` continues from the newest manifest in the log, which is usually the parent's.
+        for parent in manifest.ancestors[:1]:
+            with contextlib.suppress(DataDeletedError):
+                parts += decode_record(await self._blobs.get(parent.blob), Manifest).parts
+                blobs, logged_version = [parent.blob], parent.version
+        blobs += [blob for part in parts for blob in (part.blob, part.keyframe_blob)]
         if manifest.activation is not None:
             for activation in (manifest.activation, *(await self._read_record(manifest.activation.record)).earlier):
                 blobs += [activation.record, *(await self._read_record(activation.record)).chunks]
-        blobs += await AnswerStore(self._metadata, self._blobs).list_runs()
-        return RetentionState(manifest.as_of_us, [*blobs, *await self._alarms.list_blobs()])
+        runs, logged_positions = await AnswerStore(self._metadata, self._blobs).describe_index()
+        blobs += *runs, *await self._alarms.list_blobs()
+        return RetentionState(manifest.as_of_us, blobs, logged_version, logged_positions)
 
     async def _read_record(self, blob: BlobRef) -> ModelRecord:
         if blob not in self._records:

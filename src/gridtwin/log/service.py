@@ -10,7 +10,7 @@ import structlog
 
 from gridtwin.errors import UnavailableError
 from gridtwin.log.archive import Archive, open_archive_objects
-from gridtwin.log.archiver import Archiver, FetchRetentionState
+from gridtwin.log.archiver import Archiver
 from gridtwin.log.blobs import BlobRef, GetBlob, GetShardSummary, PutBlob, ShardSummary
 from gridtwin.log.client import LogPing
 from gridtwin.log.coordinator import Coordinator
@@ -18,6 +18,7 @@ from gridtwin.log.donation import donate_entries
 from gridtwin.log.entries import EntryId, StreamKind
 from gridtwin.log.export import register_export_handlers
 from gridtwin.log.identity import IdentityFile
+from gridtwin.log.live_blobs import FetchRetentionState
 from gridtwin.log.loss import LossService
 from gridtwin.log.maintenance import Maintenance
 from gridtwin.log.membership import Membership

@@ -3,6 +3,7 @@
 open/<stream>-<first index>.seg           being written, or not yet in the catalog; scanned at a restart
 sealed/<kind>/<stream>/<segment>.seg      immutable and indexed by the catalog
 sealed/<kind>/<stream>/<segment>.parquet  the same after compaction
+live-blobs/                               copies of the archived blobs that the cluster needs to run
 damaged/                                  copies of files that recovery could not use completely
 """
 
@@ -20,9 +21,10 @@ from msgspec.structs import replace
 
 from gridtwin.errors import DataDeletedError, UnavailableError
 from gridtwin.log.archive import Archive
+from gridtwin.log.blob_copies import BlobCopies
 from gridtwin.log.budget import DiskBudget
 from gridtwin.log.catalog import Catalog
-from gridtwin.log.entries import READING_KINDS, Entry, get_stream_kind
+from gridtwin.log.entries import READING_KINDS, Entry, EntryId, StreamKind, get_stream_kind
 from gridtwin.log.segment import (
     CorruptSegmentError,
     Deletion,
@@ -280,6 +282,11 @@ class SegmentStore:
         return list(self.read_segment(segment, range(start_index, stop_index)))
 
     def read_entry(self, stream_id: int, index: int) -> Entry:
+        is_archived = (
+            get_stream_kind(stream_id) == StreamKind.BLOB and self.find_stored_segment(stream_id, index).is_archived
+        )
+        if is_archived and (entry := BlobCopies(self.directory).read_entry(EntryId(stream_id, index))):
+            return entry
         return self.read_entries(stream_id, index, index + 1, 1)[0]
 
     def scan_entries(

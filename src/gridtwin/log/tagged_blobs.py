@@ -55,16 +55,17 @@ def select_tagged_entries(segment: Segment, end_index: int | None = None) -> tup
 
 
 def find_tagged_blobs(
-    store: "SegmentStore", shard: int, entry_counts: Mapping[int, int]
+    store: "SegmentStore", shard: int, entry_counts: Mapping[int, int], searched_counts: Mapping[int, int] = {}
 ) -> tuple[TaggedBlob | None, dict[int, TaggedBlob]]:
     """Return the blob with the highest positive tag, and the last of each series. It blocks.
 
     It searches the first `entry_counts[stream_id]` entries of each blob stream. A blob's tag is stored as its entry's
-    event time. Every segment is visited, because a delayed write can put a low tag at the end of a stream.
+    event time. Every segment is visited, because a delayed write can put a low tag at the end of a stream,
+    except for those that end within `searched_counts`.
     """
     found: dict[int | None, TaggedBlob] = {}
     for stream_id, end_index in entry_counts.items():
-        while end_index > 0:
+        while end_index > searched_counts.get(stream_id, 0):
             segment = store.find_stored_segment(stream_id, end_index - 1)
             for index, tag, payload_bytes in select_tagged_entries(segment, end_index):
                 if (series := _get_series(tag)) not in found or abs(tag) > abs(found[series].tag):

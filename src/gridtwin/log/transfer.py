@@ -106,7 +106,7 @@ def register_entry_reader(server: RpcServer, store: SegmentStore) -> None:
         if (segment := store.search_stored_segment(request.stream_id, request.index)) is None:
             return EntryCheck(False)
         try:
-            store.read_entry(request.stream_id, request.index)
+            store.read_entries(request.stream_id, request.index, request.index + 1, 1)
         except (CorruptSegmentError, DataDeletedError):
             return EntryCheck(False, segment.end_index if segment.deletion == Deletion.EXPIRED else 0)
         return EntryCheck(True)

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import zstandard
 
-from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.errors import DataDeletedError, InvalidInputError, UnavailableError
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.model.storage import MANIFEST_NAME, load_system, read_content_hash
 from gridtwin.model.system import System
@@ -30,6 +30,8 @@ KEPT_COPY_COUNT = 4
 MIN_COPY_LIFETIME_S = 300.0
 """A copy stays for this long after its last use, because a child process may be about to open it."""
 LOCK_POLL_INTERVAL_S = 0.05
+LOST_MODEL_HASH = "lost"
+"""Of the activation that stands for those that a lost ModelRecord listed."""
 
 
 class ModelStore:
@@ -58,7 +60,11 @@ class ModelStore:
             return []
         record, earlier = self._history
         if record != activation.record:
-            earlier = decode_record(await self._blobs.get(activation.record), ModelRecord).earlier
+            try:
+                earlier = decode_record(await self._blobs.get(activation.record), ModelRecord).earlier
+            except DataDeletedError:
+                # An empty list would apply this model to all earlier times.
+                earlier = [Activation(LOST_MODEL_HASH, 1, 0, activation.record)]
             self._history = activation.record, earlier
         return [*earlier, activation]
 
@@ -73,6 +79,8 @@ class ModelStore:
 
     async def load_model(self, model_hash: str, record: BlobRef | None) -> tuple[System, Path]:
         """Return the model and its directory. It is read from the log unless this machine has an intact copy."""
+        if model_hash == LOST_MODEL_HASH:
+            raise DataDeletedError("the record of the models that were in force at that time is lost")
         if (path := self._find_path(model_hash)) is not None:
             try:
                 return await asyncio.to_thread(load_system, path), path

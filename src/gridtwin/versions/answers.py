@@ -75,10 +75,17 @@ class AnswerStore:
         entry = await self._find_entry((await self._read_bucket(bucket_key))[0], digest)
         return [] if entry is None else list(entry.chunks)
 
-    async def list_runs(self) -> list[BlobRef]:
-        """Return the blobs of the index. With them, an expired answer is reported as such, and never replaced."""
-        buckets = (await self._metadata.list_prefix(BUCKET_PREFIX)).values()
-        return [blob for stored in buckets for _, blob in decode_record(stored.value, _Bucket).sealed]
+    async def describe_index(self) -> tuple[list[BlobRef], dict[int, int]]:
+        """Return the sealed runs, and the series position of each bucket whose present value is in the log.
+
+        With the runs and those copies, an expired answer is reported as such, and never replaced.
+        """
+        buckets = {
+            int(key.removeprefix(BUCKET_PREFIX)): decode_record(stored.value, _Bucket)
+            for key, stored in (await self._metadata.list_prefix(BUCKET_PREFIX)).items()
+        }
+        positions = {series: bucket.count_entries() for series, bucket in buckets.items() if bucket.is_logged}
+        return [blob for bucket in buckets.values() for _, blob in bucket.sealed], positions
 
     async def put_answer(self, key: str, answer: bytes) -> bytes:
         """Store `answer` unless `key` has one already. Returns the answer that `key` has from now on."""
