@@ -4,6 +4,7 @@ import glob
 from pathlib import Path
 from typing import NamedTuple
 
+from gridtwin.runtime.config import NodeConfig
 from tests.log.harness import retry_call, wait_until
 
 NAMES = ("a0", "b0", "c0")
@@ -43,3 +44,7 @@ async def check_payloads(cluster, written, names=NAMES):
         assert await retry_call(cluster.read_payloads, name) == written.payloads
         for ref, data in written.blobs.items():
             assert cluster[name].store.read_entry(ref.stream_id, ref.index).payload == data
+
+
+def create_client_context(cluster):
+    return cluster._create_context(NodeConfig("command", "worker", 0))

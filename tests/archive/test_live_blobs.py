@@ -1,10 +1,13 @@
 """What a restart or `metadata restore` reads neither expires nor depends on the archive."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from gridtwin.alarms import store as alarm_store
 from gridtwin.alarms.store import AlarmStore
-from gridtwin.alarms.table import Change
+from gridtwin.backup.create import BackupRun
+from gridtwin.backup.snapshots import Backup
 from gridtwin.errors import DataDeletedError, UnavailableError
 from gridtwin.log import archiver
 from gridtwin.log.archiver import RetentionState
@@ -17,7 +20,8 @@ from gridtwin.rollout.store import ModelStore
 from gridtwin.versions import answers
 from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.manifest import Activation, Manifest
-from tests.archive.support import NAMES, archive_all, list_local_files
+from tests.alarms.test_store import create_condition
+from tests.archive.support import NAMES, archive_all, create_client_context, list_local_files
 from tests.archive.test_archive import create_cluster, wait_for_problem
 from tests.log.harness import retry_call, wait_until
 
@@ -31,6 +35,10 @@ async def put_segment(cluster, data, tag=0):
     ref = await retry_call(lambda: cluster.blobs.put(data, tag=tag))
     await end_segments(cluster)
     return ref
+
+
+async def raise_alarm(alarms):
+    assert await alarms.commit_alarms(lambda table: table.plan_conditions([create_condition(len(table.open))]))
 
 
 def get_deletion(cluster, ref):
@@ -77,7 +85,7 @@ async def test_alarms_and_new_answers_need_no_archive(tmp_path, monkeypatch):
         await retry_call(alarms._create_head)
         await alarms.refresh_table()
         for _ in range(5):
-            assert await alarms._commit_change(Change(is_page_archived=True), None)
+            await raise_alarm(alarms)
             await alarms.store_backup()
         await end_segments(cluster)
         await archive_all(cluster)
@@ -132,3 +140,19 @@ async def test_a_lost_model_record_refuses_only_earlier_times(tmp_path):
         assert last == activation
         with pytest.raises(DataDeletedError, match="lost"):
             await models.load_model(lost.model_hash, lost.record)
+
+
+async def test_a_backup_starts_with_a_copy_of_the_alarm_list(tmp_path):
+    async with create_cluster(tmp_path, archive=None) as cluster:
+        await cluster.publish_cut(b"")
+        alarms = AlarmStore(cluster.metadata, cluster.blobs, get_system_time_us)
+        await retry_call(alarms._create_head)
+        await alarms.refresh_table()
+        await alarms.store_backup()
+        await raise_alarm(alarms)
+        run = BackupRun(create_client_context(cluster), tmp_path, Backup(str(tmp_path / "backup"), None), print)
+        run._read_metadata = Mock(side_effect=InterruptedError)
+        with pytest.raises(InterruptedError):
+            await run.run()
+        newest = await AlarmStore(cluster.metadata, cluster.blobs, get_system_time_us)._find_newest_backup()
+        assert newest.revision == alarms.table.revision

@@ -1,10 +1,14 @@
 """Entries of which every copy is destroyed."""
 
 import asyncio
+import contextlib
 import time
 
 import pytest
 
+from gridtwin.backup.create import BackupRun
+from gridtwin.backup.restore import _ShardWriter
+from gridtwin.backup.snapshots import Backup
 from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.errors import DataDeletedError, InvalidInputError, UnavailableError
@@ -13,6 +17,7 @@ from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.log.cuts import encode_cut
 from gridtwin.log.entries import LOSS_MARKER_STREAM_ID, EntryId, StreamKind, create_stream_id
 from gridtwin.model.times import get_system_time_us
+from gridtwin.runtime.config import LogConfig
 from gridtwin.telemetry.overrides import (
     MAX_OVERRIDE_DURATION_US,
     Override,
@@ -22,7 +27,7 @@ from gridtwin.telemetry.overrides import (
     is_override,
 )
 from tests.alarms.test_cluster import wait_for_alarm
-from tests.archive.support import NAMES, append_segments
+from tests.archive.support import NAMES, append_segments, create_client_context
 from tests.console.cluster import run_cluster
 from tests.console.field import MARKUP_NAME, Field, create_system
 from tests.log.harness import TIMEOUT_S, LogCluster, flip_byte, retry_call, wait_until
@@ -239,3 +244,23 @@ async def test_missing_entries_end_the_crew_reports_of_an_incomplete_shard(tmp_p
         await accept_loss(cluster, peers)
         await cluster.wait_until_serving(*NAMES)
         assert await list_active_overrides(cluster, "c0") == []
+
+
+async def test_a_restore_without_a_withdrawal_does_not_revive_its_crew_report(tmp_path):
+    backup, start_us = Backup(str(tmp_path / "backup"), None), get_system_time_us() - 10**8
+    backup.objects.create_markers()
+    async with LogCluster(tmp_path / "original") as cluster:
+        for sensor_index, offset_us, duration_us in ((1, 0, 10**10), (1, 10**6, 0), (3, 10**7, 10**10)):
+            await append_override(cluster, "breaker_position", sensor_index, start_us + offset_us, duration_us)
+            await end_segment(cluster)
+        run = BackupRun(create_client_context(cluster), tmp_path, backup, print)
+        await run._copy_shard(0, (await run._fetch_entry_counts())[0])
+    flip_byte(sorted(tmp_path.glob("backup/shard-0/live/*.seg"))[1], 60)
+    for name in NAMES:
+        with contextlib.ExitStack() as stack:
+            writer = _ShardWriter(backup, LogConfig(), 0, [tmp_path / "restored" / name], start_us + 10**8, stack)
+            for _, segment in run._snapshot.segments:
+                writer.add_segment(segment, print)
+            assert [item.sensor_index for item in writer.withdraw_doubtful_reports()] == [1]
+    async with LogCluster(tmp_path / "restored") as cluster:
+        assert await list_active_overrides(cluster, "b0") == [("breaker_position", 3)]

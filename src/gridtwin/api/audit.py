@@ -1,22 +1,35 @@
-"""The audit trail: a JSON Lines file on every API node, to which each node also sends its records."""
+"""The audit trail: a JSON Lines file on every API node, to which each node also sends its records.
+
+Each node also keeps copying the files of the others, which covers its downtime and the replacement of a disk.
+"""
 
 import asyncio
 import functools
 import time
+from collections.abc import Callable
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 import structlog
 
-from gridtwin.api.audit_files import AuditFiles, AuditQuery, merge_records
+from gridtwin.api.audit_files import AuditQuery, merge_records
+from gridtwin.api.audit_trails import AuditTrails
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log.archive import open_archive_objects, require_safe_archive
 from gridtwin.log.object_stores import VerifiedObjects
 from gridtwin.protocol.operator import AuditRecord
+from gridtwin.protocol.rpc import RpcClient
+from gridtwin.runtime.config import Address
 from gridtwin.runtime.context import NodeContext
 
 PEER_TIMEOUT_S = 1.0
 ARCHIVE_INTERVAL_S = 60.0
+COPY_CHANNEL = "audit-copy"
+COPY_INTERVAL_S = 1.0
+COPY_TIMEOUT_S = 30.0
+
+Result = TypeVar("Result")
 
 logger = structlog.get_logger()
 
@@ -32,30 +45,83 @@ class ReadAuditRecords(AuditQuery):
 class ListAuditFiles(msgspec.Struct):
     """Answered with the checksum of each full file, by its number."""
 
+    trail_name: str = ""
+
 
 class ReadAuditFile(msgspec.Struct):
     number: int
     """0 for the file that is being written."""
+    trail_name: str = ""
+
+
+class ListAuditTrails(msgspec.Struct):
+    """Answered with the end position of each trail that has records, by its name."""
+
+
+class ReadAuditTrail(msgspec.Struct):
+    """Answered with the rest of the file at `position`."""
+
+    trail_name: str
+    position: tuple[int, int]
 
 
 class AuditRecords(msgspec.Struct):
     records: list[AuditRecord]
 
 
+async def _read_in_thread(read: Callable[[], Result]) -> Result:
+    try:
+        return await asyncio.to_thread(read)
+    except OSError as error:
+        raise UnavailableError(f"the audit files cannot be read: {error}", 1.0) from error
+
+
 class AuditLog:
     def __init__(self, context: NodeContext) -> None:
         self._directory, self._config = Path(context.data_directory), context.config.log
         self._open_archive = functools.cache(functools.partial(open_archive_objects, self._config))
-        self._files = AuditFiles(self._directory, self._open_archive)
+        self._trails = AuditTrails(self._directory, self._open_archive)
         self._pool = context.peers
         self._peers = [node.rpc_address for node in context.config.get_nodes("api") if node.name != context.node.name]
         self._copy_tasks: set[asyncio.Task[None]] = set()
         context.server.register(AppendAuditRecord, self._store)
         context.server.register(ReadAuditRecords, self._read_local)
-        context.server.register(ListAuditFiles, lambda _: asyncio.to_thread(self._files.list_checksums))
-        context.server.register(ReadAuditFile, lambda item: asyncio.to_thread(self._files.read_file, item.number))
+        open_trail, register = self._trails.open_trail, context.server.register
+        register(ListAuditFiles, lambda item: _read_in_thread(lambda: open_trail(item.trail_name).list_checksums()))
+        register(
+            ReadAuditFile, lambda item: _read_in_thread(lambda: open_trail(item.trail_name).read_file(item.number))
+        )
+        register(ListAuditTrails, lambda _: _read_in_thread(self._trails.list_positions))
+        register(
+            ReadAuditTrail, lambda item: _read_in_thread(lambda: open_trail(item.trail_name).read_from(item.position))
+        )
 
     async def run_archiving(self) -> None:
+        """Copy the peers' trails, and move full files to the archive."""
+        await asyncio.gather(self._keep_archiving(), *(self._keep_copying(peer) for peer in self._peers))
+
+    async def _keep_copying(self, peer: Address) -> None:
+        while True:
+            try:
+                await self._copy_trails(self._pool.get(peer, COPY_CHANNEL))
+            except OSError as error:
+                logger.warning("audit_trail_not_stored", peer=str(peer), error=str(error))
+            except GridtwinError as error:
+                logger.debug("audit_trail_not_read", peer=str(peer), error=str(error))
+            await asyncio.sleep(COPY_INTERVAL_S)
+
+    async def _copy_trails(self, client: RpcClient) -> None:
+        positions = await client.call(ListAuditTrails(), dict[str, tuple[int, int]], COPY_TIMEOUT_S)
+        for name, end_position in positions.items():
+            if (files := await asyncio.to_thread(self._trails.open_trail, name)) is self._trails.own_files:
+                continue
+            while (position := await asyncio.to_thread(files.get_position)) < end_position:
+                data = await client.call(ReadAuditTrail(name, position), bytes, COPY_TIMEOUT_S)
+                if not data and position[0] == end_position[0]:
+                    break
+                await asyncio.to_thread(files.append_copy, position, data)
+
+    async def _keep_archiving(self) -> None:
         while self._config.archive:
             try:
                 await asyncio.to_thread(self._archive_files)
@@ -64,10 +130,11 @@ class AuditLog:
             await asyncio.sleep(ARCHIVE_INTERVAL_S)
 
     def _archive_files(self) -> None:
-        for number in self._files.list_local_numbers(time.time() - self._config.archive_after_s):
-            self._files.archive_file(number, self._open_safe_archive())
-        for number in list(self._files.damaged_numbers):
-            self._files.repair_file(number, self._open_safe_archive())
+        for files in self._trails.list_files():
+            for number in files.list_local_numbers(time.time() - self._config.archive_after_s):
+                files.archive_file(number, self._open_safe_archive())
+            for number in list(files.damaged_numbers):
+                files.repair_file(number, self._open_safe_archive())
 
     def _open_safe_archive(self) -> VerifiedObjects:
         objects = self._open_archive()
@@ -96,13 +163,13 @@ class AuditLog:
 
     async def _store(self, request: AppendAuditRecord) -> AuditRecords:
         try:
-            await asyncio.to_thread(self._files.append_record, request.record)
+            await asyncio.to_thread(self._trails.own_files.append_record, request.record)
         except OSError as error:
             raise UnavailableError(f"the audit record cannot be written: {error}", 1.0) from error
         return AuditRecords([])
 
     async def _read_local(self, request: ReadAuditRecords) -> AuditRecords:
-        return AuditRecords(await asyncio.to_thread(self._files.read_records, request))
+        return AuditRecords(await asyncio.to_thread(self._trails.read_records, request))
 
     async def _copy(self, request: AppendAuditRecord) -> None:
         calls = [self._pool.get(peer).call(request, AuditRecords, PEER_TIMEOUT_S) for peer in self._peers]

@@ -78,7 +78,7 @@ class AuditFiles:
     def __init__(self, directory: Path, open_archive: Callable[[], VerifiedObjects | None] = lambda: None) -> None:
         self._open_archive = open_archive
         self._path = directory / "audit.jsonl"
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self.damaged_numbers: set[int] = set()
         """The archived files of which a read has found a damaged copy."""
 
@@ -87,7 +87,7 @@ class AuditFiles:
         line = b"\n" + msgspec.json.encode(record)
         with self._lock:
             if self._path.exists() and self._path.stat().st_size >= MAX_FILE_BYTES:
-                self._path.rename(self.get_path(max(self._list_numbers(), default=0) + 1))
+                self._path.rename(self.get_path(self._get_next_number()))
             file = self._path.open("ab", buffering=0)
             if not file.tell():
                 sync_directory(self._path.parent)
@@ -95,6 +95,37 @@ class AuditFiles:
             if file.write(line) != len(line):
                 raise OSError(f"short write to {self._path}")
             os.fsync(file.fileno())
+
+    def get_position(self) -> tuple[int, int]:
+        """Return the number that the current file gets when it is full, and its size. The pair only grows."""
+        with self._lock:
+            return self._get_next_number(), self._path.stat().st_size if self._path.exists() else 0
+
+    def read_from(self, position: tuple[int, int]) -> bytes:
+        """Return the rest of the file at `position`."""
+        number, offset = position
+        with self._lock:
+            if number >= (next_number := self._get_next_number()):
+                return self.read_file(0)[offset:] if number == next_number else b""
+        return self.read_file(number)[offset:]
+
+    def append_copy(self, position: tuple[int, int], data: bytes) -> None:
+        """Continue a copy of another node's files with their `read_from(position)`. Empty `data` ends the file."""
+        self._path.parent.mkdir(parents=True, exist_ok=True)
+        with self._lock:
+            if position != self.get_position():
+                return  # Another peer has supplied it meanwhile.
+            with self._path.open("ab") as file:
+                file.write(data)
+                file.flush()
+                os.fsync(file.fileno())
+            if not data:
+                self._path.rename(self.get_path(self._get_next_number()))
+        for directory in self._path.parents[:4]:
+            sync_directory(directory)
+
+    def _get_next_number(self) -> int:
+        return max(self._list_numbers(), default=0) + 1
 
     def read_records(self, query: AuditQuery) -> list[AuditRecord]:
         return select_records(self._read_backwards(), query)

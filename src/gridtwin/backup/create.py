@@ -16,7 +16,7 @@ import msgspec
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from gridtwin.alarms.store import AlarmStore
-from gridtwin.api.audit import ListAuditFiles, ReadAuditFile
+from gridtwin.api.audit import ListAuditFiles, ListAuditTrails, ReadAuditFile
 from gridtwin.backup.seed import Seed
 from gridtwin.backup.snapshots import Backup, ClusterState, ShardCounts, Snapshot
 from gridtwin.cluster.initialization import CLIENTS_DIRECTORY_NAME
@@ -29,7 +29,7 @@ from gridtwin.log.export import DescribeEntries, EntryRange, GetEntryCounts
 from gridtwin.log.membership import fetch_membership
 from gridtwin.log.mounts import require_mounted_location
 from gridtwin.log.object_stores import is_same_location
-from gridtwin.log.segment import Segment, encode_records, get_record_bytes
+from gridtwin.log.segment import CorruptSegmentError, Segment, encode_records, get_record_bytes
 from gridtwin.log.transfer import ReadSegmentEntries, ReadSegmentFile
 from gridtwin.model.storage import load_system
 from gridtwin.protocol.rpc import RpcClient
@@ -154,6 +154,8 @@ class BackupRun:
             raise InvalidInputError(
                 f"{backup.location} holds the backup of another cluster; expected an empty location"
             )
+        if self._number:
+            backup.complete_snapshot(self._number)
         self._snapshot = Snapshot(cluster_id, last.stored_counts, [])
         complete = backup.find_complete_snapshot(self._number)
         return complete[1] if complete else None
@@ -181,29 +183,38 @@ class BackupRun:
         return {name: self._backup.write_file(path.read_bytes()) for name, path in files.items()}
 
     async def _copy_audit_files(self, earlier: dict[str, dict[int, int]]) -> dict[str, dict[int, int]]:
-        """Every API node gets every record while it runs, so one that is down keeps its files of the last backup."""
-        copied: dict[str, dict[int, int]] = {}
+        """Return the longest known copy of each trail. One that no node has now stays as the last backup has it."""
+        trails, has_copied = dict(earlier), False
         for node in self._context.config.get_nodes("api"):
+            client = self._context.peers.get(node.rpc_address, CHANNEL)
             try:
-                copied[node.name] = await self._copy_node_audit_files(node)
+                for name in await _list_audit_trails(client):
+                    files = await self._copy_audit_trail(client, name)
+                    known = trails.get(name, files)
+                    trails[name or node.name] = await asyncio.to_thread(max, files, known, key=self._measure_trail)
+                has_copied = True
             except UnavailableError as error:
                 self._report(f"warning: the audit files of {node.name} were not copied: {error}")
-        if not copied:
+        if not has_copied:
             raise UnavailableError("no API node supplied its audit files; start one")
-        for name in earlier.keys() - copied.keys():
-            for checksum in earlier[name].values():
-                if not await asyncio.to_thread(self._backup.has_file, checksum):
-                    await asyncio.to_thread(self._backup.complete_file, checksum)
-        return earlier | copied
+        for checksum in {checksum for files in trails.values() for checksum in files.values()}:
+            if not await asyncio.to_thread(self._backup.has_file, checksum):
+                await asyncio.to_thread(self._backup.complete_file, checksum)
+        return trails
 
-    async def _copy_node_audit_files(self, node: NodeConfig) -> dict[int, int]:
-        client = self._context.peers.get(node.rpc_address, CHANNEL)
+    def _measure_trail(self, files: dict[int, int]) -> tuple[int, int]:
+        try:
+            return max(files), len(self._backup.read_file(files[0]))
+        except CorruptSegmentError:
+            return max(files), 0
+
+    async def _copy_audit_trail(self, client: RpcClient, name: str) -> dict[int, int]:
         # The current file comes first: if it is rotated meanwhile, the list has it.
-        current = await client.call(ReadAuditFile(0), bytes, REQUEST_TIMEOUT_S)
-        checksums = await client.call(ListAuditFiles(), dict[int, int], REQUEST_TIMEOUT_S)
+        current = await client.call(ReadAuditFile(0, name), bytes, REQUEST_TIMEOUT_S)
+        checksums = await client.call(ListAuditFiles(name), dict[int, int], REQUEST_TIMEOUT_S)
         for number, checksum in checksums.items():
             if not await asyncio.to_thread(self._backup.has_file, checksum):
-                data = await client.call(ReadAuditFile(number), bytes, REQUEST_TIMEOUT_S)
+                data = await client.call(ReadAuditFile(number, name), bytes, REQUEST_TIMEOUT_S)
                 checksums[number] = await asyncio.to_thread(self._backup.write_file, data)
         return checksums | {0: await asyncio.to_thread(self._backup.write_file, current)}
 
@@ -242,6 +253,16 @@ class BackupRun:
                         self._saved_at_s = time.monotonic()
                         await self._save_snapshot(None)
                         self._report(f"Copied {self._copied_bytes / 2**20:.0f} MiB")
+
+
+async def _list_audit_trails(client: RpcClient) -> list[str]:
+    """A node of release 0.3.0 does not know the request, and has only its own files, whose name is empty."""
+    try:
+        return list(await client.call(ListAuditTrails(), dict[str, tuple[int, int]], REQUEST_TIMEOUT_S))
+    except UnavailableError as error:
+        if "no handler" not in str(error):
+            raise
+        return [""]
 
 
 async def _fetch_segment(request: DescribeEntries, client: RpcClient) -> tuple[Segment, bytes]:

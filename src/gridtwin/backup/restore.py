@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from gridtwin.api.audit_files import AuditFiles
+from gridtwin.api.audit_trails import get_copy_directory
 from gridtwin.backup.seed import SEED_NAME, Seed
 from gridtwin.backup.snapshots import Backup, ClusterState
 from gridtwin.cluster.host_export import list_host_secrets
@@ -197,13 +198,23 @@ def _restore_node_files(
     if node.role in PUBLIC_ROLES:
         write_checked_json(directory / "revocations.json", seed.credential_records)
     if node.role == "api":
-        for number, checksum in state.audit_files.get(node.name, {}).items():
-            try:
-                _restore_file(backup, checksum, AuditFiles(directory).get_path(number))
-            except CorruptSegmentError as error:
-                if report_loss is None:
-                    raise InvalidInputError(f"{error}; --accept-loss restores all but this audit file") from error
-                report_loss(f"Lost from {node.name}: audit file {number}")
+        for name, files in state.audit_files.items():
+            if name == node.name or "/" in name:
+                trail_directory = get_copy_directory(directory, name) if "/" in name else directory
+                _restore_audit_trail(backup, files, trail_directory, report_loss)
+
+
+def _restore_audit_trail(
+    backup: Backup, files: dict[int, int], directory: Path, report_loss: Callable[[str], None] | None
+) -> None:
+    directory.mkdir(parents=True, exist_ok=True)
+    for number, checksum in files.items():
+        try:
+            _restore_file(backup, checksum, AuditFiles(directory).get_path(number))
+        except CorruptSegmentError as error:
+            if report_loss is None:
+                raise InvalidInputError(f"{error}; --accept-loss restores all but this audit file") from error
+            report_loss(f"Lost from {directory.name}: audit file {number}")
 
 
 def _restore_file(backup: Backup, checksum: int, path: Path) -> None:

@@ -40,7 +40,7 @@ class ClusterState(msgspec.Struct):
     files: dict[str, int]
     """By path within the cluster's directory."""
     audit_files: dict[str, dict[int, int]]
-    """By API node and file number."""
+    """By trail and file number. For a node of release 0.3.0, the node's name stands for its trail."""
     has_file_copies: bool = False
     """Release 0.3.0 wrote no `file-copies/`."""
 
@@ -121,6 +121,13 @@ class Backup:
             with self._store.open_object(key) as file:
                 if file.read() != data:
                     raise UnavailableError(f"{key} of backup {self.location} differs; run only one backup at a time")
+
+    def complete_snapshot(self, number: int) -> None:
+        """Write the second copy, if a run was interrupted before it."""
+        key, copy_key = _get_snapshot_keys(number)
+        if not self._store.has_object(copy_key):
+            with self._store.open_object(key) as file:
+                self.objects.write_bytes(copy_key, file.read())
 
     def write_file(self, data: bytes) -> int:
         for key in _get_file_keys(checksum := xxh3_64_intdigest(data)):
