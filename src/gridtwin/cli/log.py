@@ -171,7 +171,9 @@ def accept_lost_entries(
 ) -> None:
     """List a shard's entries of which no copy is left and, with --confirm, give them up so that it serves again."""
     from gridtwin.log import loss
+    from gridtwin.log.lost_overrides import describe_doubtful_overrides
     from gridtwin.log.membership import fetch_membership
+    from gridtwin.model.storage import load_system
     from gridtwin.model.times import parse_time
     from gridtwin.runtime.config_file import load_config
 
@@ -187,7 +189,8 @@ def accept_lost_entries(
                 "nothing was changed; first start any former member that still has its disk, and if there is none, "
                 f"repeat this with --confirm {loss.compute_confirmation_code(found)}"
             )
-        await loss.accept_loss(membership, cluster.peers, found, confirm)
+        if overrides := await loss.accept_loss(membership, cluster.peers, found, confirm):
+            typer.echo("\n".join(describe_doubtful_overrides(overrides, load_system(Path(cluster.config.model_path)))))
         typer.echo("The loss is accepted. Reads that need these entries fail, and say so. Enter lost overrides again.")
 
     run_operation(load_config(config_path), accept)
