@@ -50,6 +50,8 @@ def describe_problem(status: NodeStatus) -> str | None:
         return problem
     if alarms := details.get("etcd", {}).get("alarms"):
         return f"etcd has {alarms=}"
+    if problem := details.get("sequencer", {}).get("clock_problem"):
+        return str(problem)
     if damage := details.get("etcd", {}).get("file_damage"):
         return f"{damage}; do not restart it, and start all other members, so that it can rejoin"
     if not status.process.is_ready:

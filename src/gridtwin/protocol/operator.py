@@ -53,7 +53,7 @@ class VersionInfo(msgspec.Struct, omit_defaults=True):
     committed_at: str
     model_hash: str
     skipped_ranges: tuple[tuple[int, int], ...] = ()
-    """The first and last of the earlier numbers that each restore has skipped."""
+    """The first and last of the earlier numbers that each restore, or start of the whole cluster, has skipped."""
 
 
 class StateDocument(msgspec.Struct, kw_only=True):

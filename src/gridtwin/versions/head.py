@@ -107,13 +107,16 @@ class HeadWriter:
         if parent is None:
             manifest = Manifest(1, as_of_us, time_us, model_hash, parts, (), history_id=secrets.token_hex(8))
         else:
-            assert as_of_us > parent.as_of_us
             if self._manifest_blob is None:
                 self._store_manifest()
             assert self._manifest_blob is not None
             ancestors = create_ancestors(parent, await self._manifest_blob)
             version = self.head.get_newest_version() + 1
-            time_us = max(time_us, parent.committed_at_us + 1)
+            if as_of_us > parent.as_of_us:
+                time_us = max(time_us, parent.committed_at_us + 1)
+            else:
+                # The clock has been corrected. Searches by time need ancestors that precede this version.
+                ancestors = tuple(replace(a, committed_at_us=min(a.committed_at_us, as_of_us - 1)) for a in ancestors)
             manifest = Manifest(version, as_of_us, time_us, model_hash, parts, ancestors, history_id=parent.history_id)
             skipped = ((parent.version + 1, version - 1),) if version > parent.version + 1 else ()
             manifest = replace(manifest, skipped_ranges=parent.skipped_ranges + skipped)
@@ -121,7 +124,10 @@ class HeadWriter:
             manifest = replace(manifest, activation=Activation(model_hash, manifest.version, as_of_us, record))
         elif parent is not None:
             assert model_hash == parent.model_hash
-            manifest = replace(manifest, activation=parent.activation)
+            activation = parent.activation
+            if activation is not None and activation.first_as_of_us > as_of_us:
+                activation = replace(activation, first_as_of_us=as_of_us)
+            manifest = replace(manifest, activation=activation)
         await self._swap_head(Head(self.head.term, manifest))
         self._store_manifest()
         return manifest

@@ -62,7 +62,8 @@ class Manifest(msgspec.Struct, frozen=True):
     version: int
     as_of_us: int
     committed_at_us: int
-    """The cluster time at which the commit was issued; it increases with `version`, as `as_of_us` does."""
+    """The cluster time at which the commit was issued; it increases with `version`, as `as_of_us` does,
+    except at a `ClockCorrection`."""
     model_hash: str
     parts: tuple[PartRef, ...]
     ancestors: tuple[Ancestor, ...]
@@ -74,7 +75,7 @@ class Manifest(msgspec.Struct, frozen=True):
     """Random at version 1, and inherited. It tells a cluster from its successor after an erasure; "0" if that version
     was published by 0.2.0 or earlier."""
     skipped_ranges: tuple[tuple[int, int], ...] = ()
-    """The first and last of the earlier numbers that each restore has skipped, oldest first."""
+    """The first and last of the earlier numbers that each restore or cold start has skipped, oldest first."""
 
 
 class Head(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -83,7 +84,7 @@ class Head(msgspec.Struct, frozen=True, omit_defaults=True):
     term: int
     manifest: Manifest | None
     is_successor_lost: bool = False
-    """`manifest` was recovered from the log. Clients may have seen one more version, whose number is never reused."""
+    """After a restore or a cold start. Clients may have seen one more version, whose number is never reused."""
     skipped_version: int = 0
     """`manifest` is from a backup or the log. Clients may have seen any number up to this one."""
 

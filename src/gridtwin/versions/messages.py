@@ -9,6 +9,8 @@ from gridtwin.versions.manifest import Manifest, PartRef
 
 HEARTBEAT_INTERVAL_S = 0.05
 HEARTBEAT_CHANNELS = ("heartbeat-0", "heartbeat-1")
+MAX_AS_OF_LEAD_US = 10_000_000
+"""An as-of time that is further ahead of the cluster clock may be set back; a smaller lead is waited out."""
 MAX_ATTEMPT_TIMEOUT_S = 30.0
 FRAME_TIMEOUT_S = 0.55
 """Then a shard's areas are left out. Long enough for two saturated replicas, and short enough for a gap below 1 s."""

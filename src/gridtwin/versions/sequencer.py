@@ -22,6 +22,7 @@ from gridtwin.runtime.context import NodeContext
 from gridtwin.telemetry.messages import RelayWatermark, WatermarkRequest
 from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.checked_store import get_witness
+from gridtwin.versions.clock_correction import ClockCorrection
 from gridtwin.versions.head import HeadWriter, TermLostError
 from gridtwin.versions.lateness import MAX_LAG_STEP_US, LagController
 from gridtwin.versions.links import check_worker_links
@@ -125,6 +126,7 @@ class Sequencer:
         self._abandoned_count = 0
         self._placement: dict[str, int] = {}
         self.changes = ChangeTracker()
+        self.clock_correction = ClockCorrection(context.clock.get_time_us)
         self._change: ModelChange | None = None
         """The change that the present generation activates with its first commit."""
 
@@ -274,7 +276,7 @@ class Sequencer:
         logger.info("areas_placed", generation=generation_number, area_counts=self._placement)
         base = self._writer.head.manifest
         generations = create_generations(workers, area_worker, base, model_hash)
-        as_of_us = base.as_of_us if base else 0
+        as_of_us = base.as_of_us if base and not self.clock_correction.is_due(base) else 0
         settings = self._context.config.estimation
         # Replicas decline a time before that of an abandoned attempt, so the first attempt adds no lag.
         max_step_us = 0
@@ -312,12 +314,14 @@ class Sequencer:
         return self._running_s + min(timeout_s, MAX_ATTEMPT_TIMEOUT_S)
 
     async def _commit_attempts(self, workers: list[str]) -> None:
-        """Commit finished attempts until `workers` or the model must change."""
+        """Commit finished attempts until `workers`, the model or the as-of time must change."""
         started_at_s = checked_at_s = self._running_s
         while True:
             attempt = self._attempts[0] if self._attempts else None
             if attempt is not None and not attempt.pending:
                 await self._commit_attempt()
+                if self.clock_correction.is_due(self._writer.head.manifest):
+                    return
                 if self._change is None and (
                     self._find_change(workers)
                     or (self._running_s - started_at_s > PROBATION_S and set(self._select_workers()) - set(workers))
@@ -450,6 +454,7 @@ class Sequencer:
     def _get_status(self) -> dict[str, object]:
         status: dict[str, object] = {"is_leader": self._is_leader, "term": self._writer.head.term}
         if self._is_leader:
+            status["clock_problem"] = self.clock_correction.problem
             status["extra_lag_ms"] = self._lag_controller.extra_lag_us // 1000
             status |= {"area_counts": self._placement, **self._statistics.get_summary()}
         return status
@@ -465,6 +470,7 @@ async def run_node(context: NodeContext) -> None:
     sequencer = Sequencer(context, blob_store, home_worker, random.Random(), witness)
     await asyncio.gather(
         sequencer.run(),
+        sequencer.clock_correction.run(context, shards, sequencer.get_led_manifest),
         store_initial_model(context, sequencer.changes, sequencer.get_led_manifest),
         AnswerStore(context.metadata, blob_store).run_sweeps(),
     )

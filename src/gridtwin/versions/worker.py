@@ -35,6 +35,7 @@ from gridtwin.versions.lateness import LatenessMeter
 from gridtwin.versions.links import check_links, find_standby_shards, keep_frame_links
 from gridtwin.versions.manifest import Manifest, PartRef
 from gridtwin.versions.messages import (
+    MAX_AS_OF_LEAD_US,
     MAX_ATTEMPT_TIMEOUT_S,
     AttemptResult,
     AttemptSolved,
@@ -68,6 +69,8 @@ class WorkerModel:
     """The parts that `estimator` produced, and so need not adopt."""
     states: Mapping[int, State] = field(default_factory=dict)
     """Of the newest attempt."""
+    as_of_us: int = 0
+    """Of the newest attempt that has started."""
 
 
 @dataclass
@@ -190,6 +193,10 @@ class Worker:
                 raise UnavailableError(f"worker {self._context.node.name} has not prepared {model_hash=}")
             for task in previous.tasks if previous else ():
                 task.cancel()
+            if request.as_of_us < model.as_of_us - MAX_AS_OF_LEAD_US:
+                # After a correction of the clock, the estimator's timers would wait for the wrong time.
+                model.estimator, model.lateness_meter = Estimator(model.system), LatenessMeter()
+                model.recent_blobs.clear()
             workers = request.generation.workers
             index = workers.index(self._context.node.name)
             area_worker = np.array(request.generation.area_worker, np.int32)
@@ -207,6 +214,7 @@ class Worker:
         generation = self._generation
         if generation is None or generation.key != key:
             raise UnavailableError(f"{request.attempt} is not in this worker's generation {previous and previous.key}")
+        generation.model.as_of_us = request.as_of_us
         task = asyncio.create_task(self._run_attempt(request, generation))
         generation.tasks.add(task)
         task.add_done_callback(generation.tasks.discard)
