@@ -21,6 +21,7 @@ from gridtwin.protocol.batch import MAX_READING_COUNT, Batch, create_batches
 from gridtwin.protocol.gateway import SensorTable
 from gridtwin.runtime.config import Address
 from tests.ingest.harness import TIMEOUT_S, wait_until
+from tests.proxy import TcpProxy
 from tests.telemetry.support import CLOSED, NOW_US, OPEN, get_wire_index
 
 
@@ -393,3 +394,13 @@ async def test_a_spooled_batch_is_sent_after_a_shortage_of_descriptors(shard, tm
         await client.drain(TIMEOUT_S)
     assert sum(batch.reading_count for batch in acknowledged) == 1
     assert not list(tmp_path.glob("*.corrupt"))
+
+
+async def test_a_paused_replica_behind_one_port_does_not_block_the_next_attempt(shard, monkeypatch):
+    monkeypatch.setattr("gridtwin.client.gateway_link.HANDSHAKE_TIMEOUT_S", 10 * TIMEOUT_S)
+    monkeypatch.setattr("gridtwin.client.gateway_link.FALLBACK_DELAY_S", 10 * TIMEOUT_S)
+    targets = [shard.addresses[0]] * 3 + [shard.addresses[1]]
+    async with TcpProxy(*targets) as proxy, shard.create_client(addresses=[proxy.address]) as client:
+        proxy.paused_targets.add(shard.addresses[0])
+        client.report("v", 1.5)
+        await wait_until(lambda: shard.read_values("v") == [1.5])

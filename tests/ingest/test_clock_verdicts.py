@@ -70,11 +70,11 @@ async def test_readings_from_an_outage_are_judged_by_each_epoch_of_the_clock(sha
     clock = AdjustableClock()
     async with shard.create_client(clock=clock) as client:
         client.disconnect()
-        for value, clock.offset_s in enumerate((0, -3600, 0, 3600, -60)):
+        for value, clock.offset_s in enumerate((0, -3600, 3600, -60, 0)):
             client.report("v", value)
         client.start()
         await client.drain(TIMEOUT_S)
-    assert read_qualities(shard) == {0: 0, 1: SLOW, 2: 0, 3: FAST, 4: SLOW}
+    assert read_qualities(shard) == {0: 0, 1: SLOW, 2: FAST, 3: SLOW, 4: 0}
 
 
 async def test_a_spool_without_epochs_is_sent_unflagged(shard):
@@ -87,6 +87,7 @@ async def test_a_spool_without_epochs_is_sent_unflagged(shard):
 
 
 async def test_a_standby_connection_does_not_hide_a_step_back(shard):
+    await shard.stop_node(2)
     clock = AdjustableClock()
     async with shard.create_client(clock=clock) as client:
         link, log = client._delivery.live.link, shard.logs[await get_connected_index(shard)]
@@ -94,10 +95,12 @@ async def test_a_standby_connection_does_not_hide_a_step_back(shard):
         await wait_until(lambda: link.connection not in (None, first_connection))
         log.resume()
         await wait_until(lambda: first_connection.is_responsive)
-        for server in shard.servers.values():  # The connections are a day old, and the standby has been idle.
-            server._collectors["live"].clocks._last_sent_at_us[:] = 0
+        for index, server in shard.servers.items():  # The connections are a day old, and the standby has been idle.
+            if shard.logs[index] is log:
+                server._collectors["live"].clocks._last_sent_at_us[:] = 0
             for connection in server._connections:
                 connection.start_time_us = connection.welcome_time_us = connection.welcome_time_us - 86_400 * 10**6
+        link._switch_time_s -= 86_400
         clock.offset_s = -5
         client.report("v", 1.0)
         await client.drain(TIMEOUT_S)

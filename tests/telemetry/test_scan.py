@@ -1,11 +1,15 @@
+import itertools
+import math
 import random
 import struct
 
+import numpy as np
 import pytest
 
 from gridtwin.log.entries import Entry
 from gridtwin.telemetry import scan
 from gridtwin.telemetry.messages import DigestsRequest, ReadingsRequest
+from gridtwin.telemetry.queries import TelemetryQueries
 from tests.telemetry.support import create_payload, get_gateway, get_layout, get_sensor, get_time_us, get_wire_index
 
 
@@ -61,3 +65,40 @@ def test_digests_follow_the_documented_formula_also_in_many_passes(stored, set_s
             expected[(time_s + 500) // 100] = (count + 1, checksum % 2**64)
     request = DigestsRequest([get_gateway("gw-a")], get_time_us(-500), get_time_us(-150), 100_000_000)
     assert scan.compute_digests(get_layout(), scan_entries, request).tolist() == [expected]
+
+
+def test_a_digest_counts_two_readings_with_the_same_checksum():
+    start_us, times_by_prefix = get_time_us(-1), {}
+    for time_us in itertools.count(start_us):
+        # Two times whose mixed bits differ only where the value's bits go, and there not in the exponent.
+        if (other_us := times_by_prefix.setdefault(mix_bits(time_us) >> 30, time_us)) != time_us:
+            break
+    value_bits = 0x40000000 ^ mix_bits(time_us) ^ mix_bits(other_us)
+    values = struct.unpack("<2f", struct.pack("<2I", 0x40000000, value_bits))
+    assert math.isfinite(values[1])
+    times_s = [(item - get_time_us(0)) / 1e6 for item in (time_us, other_us)]
+    payload = create_payload("gw-a", [("v", *item) for item in zip(times_s, values, strict=True)] * 2)
+    request = DigestsRequest([get_gateway("gw-a")], start_us, time_us + 1, 10**9)
+    assert scan.compute_digests(get_layout(), lambda *_: [Entry(0, 0, 0, 0, payload)], request)["count"].tolist() == [
+        [2]
+    ]
+
+
+@pytest.mark.parametrize("value_count", [2000, 2001, 4500])
+async def test_the_values_of_a_frozen_timestamp_come_in_bounded_pages(value_count):
+    readings = [("v", -1, float(value)) for value in range(value_count)] + [("v", 0, 1.0)]
+    entries = [Entry(0, 0, 0, 0, create_payload("gw-a", readings[start::3] * 2)) for start in range(3)]
+
+    async def scan_shard(shard, request, response_type):
+        page, is_last_page = scan.read_reading_page(get_layout(), lambda *span: entries, request)
+        return response_type(page.tobytes(), is_last_page)
+
+    queries = TelemetryQueries.__new__(TelemetryQueries)
+    queries.catalog, queries._key_shard, queries._scan_shard = get_layout().catalog, np.zeros(3, int), scan_shard
+    pages = []
+    while not pages or pages[-1].next_after:
+        after = pages[-1].next_after if pages else None
+        pages.append(await queries.read_readings([get_sensor("v")], get_time_us(-2), get_time_us(1), 100, after))
+    assert max(len(page.readings) for page in pages) <= 2000
+    rows = np.concatenate([page.readings for page in pages])[["value", "is_conflict"]].tolist()
+    assert rows == [*((value, True) for value in range(value_count)), (1, False)]

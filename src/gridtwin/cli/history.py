@@ -281,11 +281,13 @@ def _format_events(report: wire.BreakerEventReport) -> Iterator[str]:
     yield f"{report.event_count} reported changes in {report.group_count} groups, up to {_format_heading(report)}"
     for group in report.groups:
         positions: list[str] = [group.previous_position, *group.positions]
-        positions += ["...", group.position] if group.change_count > len(group.positions) else []
+        if group.change_count > len(group.positions):
+            positions += ["..."] * (group.change_count > 1) + [group.position]
         line = f"{group.last_event_time:27}  {group.breaker_id}  {' -> '.join(positions)}"
         if group.change_count > 1:
             line += f" ({'chatter: ' * group.is_chatter}{group.change_count} changes since {group.first_event_time})"
-        if (group.earliest_time, group.last_earliest_time) != (group.first_event_time, group.last_event_time):
+        is_exact = (group.earliest_time, group.last_earliest_time) == (group.first_event_time, group.last_event_time)
+        if group.earliest_time and not is_exact:
             line += f" (happened between {group.earliest_time} and {group.last_event_time})"
         yield line
 

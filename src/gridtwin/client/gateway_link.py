@@ -21,6 +21,8 @@ from gridtwin.runtime.config import REPLICA_COUNT, Address
 HANDSHAKE_TIMEOUT_S = 30.0
 ATTEMPT_STAGGER_S = 2.5
 """A handshake that takes longer is joined by one with the next replica. In a reconnection storm all are slow."""
+BALANCED_STAGGER_S = 0.25
+"""With a single address, which may be a load balancer's, the stagger starts at this and doubles."""
 MAX_RECONNECT_DELAY_S = 2.0
 FALLBACK_DELAY_S = 5.0
 """How long the primary addresses must fail before others are tried. A proxy that restarts is not bypassed."""
@@ -157,7 +159,7 @@ class Link:
         self._get_ssl_context = get_ssl_context
         self._min_timeout_s = self._timeout_s = timeout_s * random.uniform(1.0, 1.25)
         self._standbys: dict[Address, _Connection] = {}
-        self._attempts: dict[Address, asyncio.Task[None]] = {}
+        self._attempts: dict[asyncio.Task[None], Address] = {}
         self._attempt_count = 0
         self._next_attempt_s = 0.0
         self._switch_time_s = float("-inf")
@@ -263,22 +265,26 @@ class Link:
         if not self._fallbacks:
             self._next_fallback_s = now_s + FALLBACK_INTERVAL_S * random.uniform(0.5, 1.0)
         for address in addresses:
-            if address not in self._attempts and address not in self._standbys:
-                self._attempts[address] = asyncio.create_task(self._run_attempt(address))
+            if address not in self._attempts.values() and address not in self._standbys:
+                self._attempts[asyncio.create_task(self._run_attempt(address))] = address
 
     def _cancel_attempts(self) -> None:
         while self._attempts:
-            self._attempts.popitem()[1].cancel()
+            self._attempts.popitem()[0].cancel()
 
     def _switch_replica(self, now_s: float) -> None:
         """Prefer a standby that has answered since it was left, then a replica without a connection."""
         available = [standby for standby in self._standbys.values() if standby.retry_time_s <= now_s]
         if len(self.addresses) == 1:  # A load balancer may choose another replica for a new connection.
-            if self.addresses[0] not in self._attempts and (available or not self._standbys):
+            if available or not self._standbys:
+                tasks = [task for task, address in self._attempts.items() if address == self.addresses[0]]
+                if len(tasks) >= REPLICA_COUNT:  # The oldest stays, in case every handshake is slow.
+                    del self._attempts[tasks[1]]
+                    tasks[1].cancel()
                 self._start_attempt(self.addresses[0], now_s)
             return
         responsive = [standby for standby in available if standby.is_responsive]
-        used = {*self._attempts, *self._standbys, self.connection and self.connection.address}
+        used = {*self._attempts.values(), *self._standbys, self.connection and self.connection.address}
         unused = [address for address in self.addresses if address not in used]
         # After a refusal or a failed standby the third replica may be the only one that works.
         can_attempt = bool(unused) and self._attempt_count < len(self.addresses)
@@ -296,9 +302,12 @@ class Link:
         if address in self.addresses:
             self.addresses.remove(address)
             self.addresses.append(address)
-        self._next_attempt_s = now_s + ATTEMPT_STAGGER_S * random.uniform(1.0, 1.5)
+        stagger_s = ATTEMPT_STAGGER_S
+        if len(self.addresses) == 1:
+            stagger_s = min(stagger_s, BALANCED_STAGGER_S * 2 ** min(self._attempt_count, 8))
+        self._next_attempt_s = now_s + stagger_s * random.uniform(1.0, 1.5)
         self._attempt_count += 1
-        self._attempts[address] = asyncio.create_task(self._run_attempt(address))
+        self._attempts[asyncio.create_task(self._run_attempt(address))] = address
 
     async def _run_attempt(self, address: Address) -> None:
         connection = _Connection(self, address)
@@ -316,7 +325,7 @@ class Link:
         except asyncio.CancelledError:
             _abort_connection(connection)
             raise
-        self._attempts.pop(address, None)
+        self._attempts.pop(cast(asyncio.Task[None], asyncio.current_task()), None)
         now_s = time.monotonic()
         is_primary = address in self.addresses
         if not isinstance(greeting, GridtwinError):

@@ -21,6 +21,8 @@ class ApiNodeList:
     def __init__(self, profile: ConnectionProfile, first_node_index: int) -> None:
         self._profile = profile
         self._announcement = ""
+        self.count = 0
+        """Of the nodes in the last announcement, even if they are behind a proxy."""
         key = hashlib.sha256(msgspec.json.encode((profile.addresses, profile.ca_certificate))).hexdigest()[:32]
         cache_directory = Path(os.environ.get(CACHE_DIRECTORY_VARIABLE) or os.path.expanduser("~/.cache/gridtwin"))
         self._cache_path = cache_directory / "api-nodes" / f"{key}.json"
@@ -38,6 +40,7 @@ class ApiNodeList:
         if announcement == self._announcement:
             return
         addresses = _decode_addresses(announcement.encode(errors="replace"))
+        self.count = len(addresses)
         if (sender.host.lower(), sender.port) not in [(address.host.lower(), address.port) for address in addresses]:
             return
         self._announcement = announcement

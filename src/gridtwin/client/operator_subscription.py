@@ -38,6 +38,9 @@ CONNECT_TIMEOUT_S = 3.0
 HEARTBEAT_INTERVAL_S = 10.0
 RECONNECT_DELAY_S = 0.25
 MAX_PENDING_REQUESTS = 64
+BALANCED_TIMEOUT_S = 1.0
+"""Behind a load balancer, one more socket is opened after this long without a version: it may reach another node."""
+MAX_EXTRA_SOCKET_COUNT = 4
 
 _encoder = msgspec.json.Encoder()
 
@@ -108,6 +111,9 @@ class Subscription:
         self._transport = transport
         self._areas = None if areas is None else [int(area) for area in areas]
         self._connections: dict[int, _Connection] = {}
+        self._urls = list(transport.urls)
+        """For each index of `_connections`. The URL of a load balancer can appear several times."""
+        self._extend_at_s = math.inf
         self._next_node_index = 0
         self._progress_at_s = read_monotonic_clock_s()
         self._trial: _Connection | None = None
@@ -120,6 +126,7 @@ class Subscription:
 
     async def __aenter__(self) -> Self:
         self._progress_at_s = read_monotonic_clock_s()
+        self._extend_at_s = self._progress_at_s + BALANCED_TIMEOUT_S
         self._tasks = [asyncio.create_task(self._watch_progress())]
         self._tasks[0].add_done_callback(self._record_failure)
         self._connect_to_new_nodes()
@@ -138,11 +145,14 @@ class Subscription:
     async def __anext__(self) -> Update:
         if not self._tasks:
             raise GridtwinError("the subscription is not started; use it in an `async with` statement")
+        transport = self._transport
+        # A faster subscription raises `highest_version` while this one waits, and would always stay ahead.
+        min_version = max(self._yielded_version + 1, transport.highest_version)
         while True:
             self.raise_if_failed()
-            min_version = max(self._yielded_version + 1, self._transport.highest_version)
-            if self.latest is not None and self.latest.version >= min_version:
-                self._yielded_version = self._transport.highest_version = self.latest.version
+            if self.latest is not None and self.latest.version >= max(min_version, transport.highest_requested_version):
+                self._yielded_version = self.latest.version
+                transport.highest_version = max(transport.highest_version, self.latest.version)
                 return self.latest
             self._has_news.clear()
             await self._has_news.wait()
@@ -157,7 +167,13 @@ class Subscription:
             raise self._error
 
     def _connect_to_new_nodes(self) -> None:
-        for index in range(len(self._tasks) - 1, len(self._transport.urls)):
+        urls, now_s = self._transport.urls, read_monotonic_clock_s()
+        self._urls += [url for url in urls if url not in self._urls]
+        has_capacity = len(self._urls) < len(urls) + MAX_EXTRA_SOCKET_COUNT
+        if now_s >= self._extend_at_s and has_capacity and self._transport.is_balanced:
+            self._urls.append(urls[len(self._urls) % len(urls)])
+            self._extend_at_s = now_s + BALANCED_TIMEOUT_S
+        for index in range(len(self._tasks) - 1, len(self._urls)):
             self._tasks.append(asyncio.create_task(self._keep_connected(index)))
             self._tasks[-1].add_done_callback(self._record_failure)
 
@@ -172,7 +188,7 @@ class Subscription:
         await self._connections[index].activate(self._areas, min_version, self._transport.history_id)
 
     async def _activate_standby(self) -> _Connection | None:
-        node_count = len(self._transport.urls)
+        node_count = len(self._urls)
         for offset in range(node_count):
             index = (self._next_node_index + offset) % node_count
             if index in self._connections and not self._connections[index].is_active:
@@ -183,7 +199,7 @@ class Subscription:
 
     async def _keep_connection(self, connection: _Connection, is_lagging: bool, now_s: float) -> None:
         """Pause every other connection, except one on trial while `connection` delivers late."""
-        self._progress_at_s = now_s
+        self._progress_at_s, self._extend_at_s = now_s, now_s + BALANCED_TIMEOUT_S
         if not is_lagging:
             self._trial_interval_s = TRIAL_DURATION_S
         if not is_lagging or now_s - self._trial_started_at_s >= TRIAL_DURATION_S:
@@ -210,7 +226,7 @@ class Subscription:
                     await connection.acknowledge()
 
     async def _keep_connected(self, index: int) -> None:
-        url = self._transport.urls[index] + SUBSCRIPTION_PATH
+        url = self._urls[index] + SUBSCRIPTION_PATH
         while True:
             try:
                 async with asyncio.timeout(CONNECT_TIMEOUT_S):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from types import TracebackType
@@ -21,6 +22,8 @@ PROBE_INTERVAL_S = 0.2
 """A request that is unanswered for this long makes the client probe the node, and again at this interval."""
 PROBE_TIMEOUT_S = 0.2
 RETRY_DELAY_S = 0.05
+BALANCED_RESEND_DELAY_S = 1.0
+"""Behind a load balancer a probe can reach another node, so a slow request is resent, with a delay that doubles."""
 
 Result = TypeVar("Result")
 Parameters = Mapping[str, str | int | float | bool | Sequence[int] | None]
@@ -50,7 +53,7 @@ def parse_error(status: int, body: bytes) -> GridtwinError:
         return create_error(error["code"], error["message"], error.get("retry_after_s", RETRY_DELAY_S))
     except (msgspec.DecodeError, KeyError, TypeError):
         message = f"HTTP status {status}: {body[:200].decode(errors='replace')}"
-        return UnavailableError(message) if status >= 500 else GridtwinError(message)
+        return UnavailableError(message) if status >= 500 or status == 429 else GridtwinError(message)
 
 
 class OperatorTransport:
@@ -70,6 +73,8 @@ class OperatorTransport:
         self.timeout_s = timeout_s
         self.highest_version = 0
         """The highest version that this client has returned as the latest; subscriptions skip lower ones."""
+        self.highest_requested_version = 0
+        """Like `highest_version`, without the versions of subscriptions."""
         self.history_id: str | None = None
         """Of the versions that this client has seen."""
         self.fetched_model_hashes: set[str] = set()
@@ -88,6 +93,11 @@ class OperatorTransport:
                 middlewares=[self._follow_membership],
             )
         return self._session
+
+    @property
+    def is_balanced(self) -> bool:
+        """Whether the cluster has more API nodes than this client has addresses."""
+        return self._nodes.count > len(self.urls)
 
     async def close(self) -> None:
         if self._session is not None:
@@ -121,7 +131,9 @@ class OperatorTransport:
         """Send a request, with `body` as JSON. It may reach several nodes, so it must be idempotent.
 
         A slow request is sent to a second node only if the first fails a readiness probe, and the first is not
-        abandoned. Raises the node's error, or UnavailableError if no node has answered after `timeout_s`.
+        abandoned. Behind a load balancer it is also sent on another connection.
+
+        Raises the node's error, or UnavailableError if no node has answered after `timeout_s`.
         """
         query = format_parameters(parameters or {})
         data = None if body is None else msgspec.json.encode(body)
@@ -132,10 +144,19 @@ class OperatorTransport:
         attempts: dict[asyncio.Task[Response], int] = {}
         probe: asyncio.Task[None] | None = None  # Ends when the node of the newest attempt is not ready.
         last_failure = "no response"
+        resend_delay_s = BALANCED_RESEND_DELAY_S
+        resend_at_s = loop.time() + resend_delay_s
         try:
             async with asyncio.timeout(self.timeout_s):
                 while True:
                     wait_s = None
+                    # Until a node has answered, a single address may be a load balancer's.
+                    may_resend = self.is_balanced or (method == "GET" and node_count == 1 and not self._nodes.count)
+                    if may_resend and attempts and loop.time() >= resend_at_s:
+                        resend_delay_s *= 2
+                        resend_at_s = loop.time() + resend_delay_s
+                        index = order[len(attempts) % node_count]
+                        attempts[loop.create_task(self._send(self.urls[index] + path, method, query, data))] = index
                     if retry_at_s and (not attempts or probe is None or probe.done()):
                         index = min(retry_at_s, key=retry_at_s.__getitem__)
                         if (wait_s := retry_at_s[index] - loop.time()) <= 0:
@@ -147,6 +168,8 @@ class OperatorTransport:
                         await asyncio.sleep(wait_s or 0.0)
                         continue
                     watched = [*attempts, probe] if probe is not None and not probe.done() else [*attempts]
+                    if may_resend:
+                        wait_s = min(wait_s or math.inf, max(0.0, resend_at_s - loop.time()))
                     await asyncio.wait(watched, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
                     for attempt in [attempt for attempt in attempts if attempt.done()]:
                         index = attempts.pop(attempt)

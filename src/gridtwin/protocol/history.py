@@ -104,24 +104,25 @@ class BreakerEvent(msgspec.Struct):
     event_time: str
     position: PositionName
     previous_position: PositionName
-    earliest_time: str
-    """The change happened from this time to `event_time`. They differ across an outage, and for a periodic sensor."""
+    earliest_time: str = ""
+    """The change happened from this time to `event_time`. They differ across an outage, and for a periodic sensor.
+    A cluster of release 0.2.0 omits it, like the other fields with a default here and in a group."""
 
 
 class BreakerEventGroup(msgspec.Struct, kw_only=True):
     """Consecutive changes of one breaker, each less than 10 s after the one before."""
 
     breaker_id: str
-    earliest_time: str
+    earliest_time: str = ""
     """That of the first change."""
     first_event_time: str
-    last_earliest_time: str
+    last_earliest_time: str = ""
     """The `earliest_time` of the last change."""
     last_event_time: str
     change_count: int
     previous_position: PositionName
     position: PositionName
-    positions: list[PositionName]
+    positions: list[PositionName] = []
     """After each of the first 10 changes."""
     is_chatter: bool
 

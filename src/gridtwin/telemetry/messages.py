@@ -78,6 +78,8 @@ class ReadingsRequest(msgspec.Struct, frozen=True):
     """Without a cut, the answer includes everything that was acknowledged before the request."""
     point_count: int | None = None
     """Of the model by which the sensors were selected. A log node whose model has more refuses the request."""
+    after_value_bits: int | None = None
+    """The previous page also had the values up to this one of the identity that follows `after` at the same time."""
 
 
 class ReadingsResponse(msgspec.Struct, frozen=True):

@@ -22,7 +22,7 @@ from gridtwin.protocol.batch import MAX_EVENT_TIME_US
 from gridtwin.telemetry import messages
 from gridtwin.telemetry.override_keys import convert_from_stored, convert_to_stored
 from gridtwin.telemetry.overrides import Override, validate_override
-from gridtwin.telemetry.pages import truncate_page
+from gridtwin.telemetry.pages import PageCursor, create_cursor, is_after_cursor, select_after_cursor, truncate_page
 from gridtwin.telemetry.resent import compute_checksum, find_resent_readings, has_moved_gateway
 
 SCAN_TIMEOUT_S = 600.0
@@ -36,8 +36,8 @@ Response = TypeVar("Response")
 
 class ReadingPage(NamedTuple):
     readings: RecordArray
-    """STORED_READING_DTYPE, sorted by event time and sensor. The values of one identity are on one page."""
-    next_after: tuple[int, int] | None
+    """STORED_READING_DTYPE, sorted by event time and sensor."""
+    next_after: PageCursor | None
     """The `after` argument for the next page; None on the last."""
 
 
@@ -76,7 +76,7 @@ class TelemetryQueries:
         start_us: int,
         end_us: int,
         limit: int,
-        after: tuple[int, int] | None = None,
+        after: PageCursor | None = None,
     ) -> ReadingPage:
         """Return up to `limit` identities in [start_us, end_us), with all that was acknowledged before.
 
@@ -88,7 +88,7 @@ class TelemetryQueries:
         earlier = page.readings[:0]
         if after is not None and start_us <= after[0] < end_us:
             same_time = await self._read_stored_page(sensors, after[0], after[0] + 1, messages.MAX_PAGE_READING_COUNT)
-            earlier = same_time.readings[same_time.readings["sensor_index"] <= after[1]]
+            earlier = same_time.readings[~is_after_cursor(same_time.readings, after)]
         is_resent = find_resent_readings(self.catalog, np.concatenate([earlier, page.readings]))
         return ReadingPage(page.readings[~is_resent[len(earlier) :]], page.next_after)
 
@@ -98,25 +98,36 @@ class TelemetryQueries:
         start_us: int,
         end_us: int,
         limit: int,
-        after: tuple[int, int] | None = None,
+        after: PageCursor | None = None,
     ) -> ReadingPage:
         _validate_time_range(start_us, end_us)
         if not 1 <= limit <= messages.MAX_PAGE_READING_COUNT:
             raise InvalidInputError(f"{limit=} is invalid; expected 1 to {messages.MAX_PAGE_READING_COUNT}")
         sensor_index = np.unique(_validate_indices("sensor_index", sensors, len(self.catalog)))
         sensor_shard = self._key_shard[self.catalog.get_gateway_keys(self.catalog.point_index[sensor_index])]
+        # A log node that ignores `after_value_bits` returns the whole identity, which is filtered below.
+        value_bits = after[2] if after is not None and len(after) > 2 else None
+        identity = None if after is None else (after[0], after[1] - (value_bits is not None))
+        shard_limit = min(limit + (value_bits is not None), messages.MAX_PAGE_READING_COUNT)
         calls = []
         for shard in np.unique(sensor_shard).tolist():
             ranges = _find_ranges(sensor_index[sensor_shard == shard])
-            request = messages.ReadingsRequest(ranges, start_us, end_us, limit, after, point_count=len(self.catalog))
+            request = messages.ReadingsRequest(
+                ranges,
+                start_us,
+                end_us,
+                shard_limit,
+                identity,
+                point_count=len(self.catalog),
+                after_value_bits=value_bits,
+            )
             calls.append(self._scan_shard(shard, request, messages.ReadingsResponse))
         responses = await asyncio.gather(*calls)
         readings = np.frombuffer(b"".join(response.readings for response in responses), messages.STORED_READING_DTYPE)
-        page, is_truncated = truncate_page(readings, limit)
-        is_last_page = not is_truncated and all(response.is_last_page for response in responses)
-        return ReadingPage(
-            page, None if is_last_page else (int(page["event_time_us"][-1]), int(page["sensor_index"][-1]))
-        )
+        page, is_truncated = truncate_page(readings if after is None else select_after_cursor(readings, after), limit)
+        if not is_truncated and all(response.is_last_page for response in responses):
+            return ReadingPage(page, None)
+        return ReadingPage(page, create_cursor(page))
 
     async def compute_digests(
         self, gateways: Sequence[int] | Int64Array, start_us: int, end_us: int, interval_us: int

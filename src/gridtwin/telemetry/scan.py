@@ -26,7 +26,7 @@ from gridtwin.telemetry.messages import (
     ReadingsRequest,
 )
 from gridtwin.telemetry.overrides import is_override
-from gridtwin.telemetry.pages import truncate_page
+from gridtwin.telemetry.pages import select_after_cursor, truncate_page
 from gridtwin.telemetry.table import TelemetryTable
 
 EntryScan = Callable[[int, int, Sequence[int]], Iterable[Entry]]
@@ -34,7 +34,7 @@ EntryScan = Callable[[int, int, Sequence[int]], Iterable[Entry]]
 
 FIRST_PAGE_WINDOW_US = 16_000_000
 SMALL_SET_SIZE = 1 << 18
-LARGE_SET_SIZE = 1 << 25
+LARGE_SET_SIZE = 1 << 24
 """The slots of the hash set that removes duplicates (256 MiB). More readings than fit take several passes."""
 PREFETCH_DISTANCE = 24
 """In readings. Nearly every access to the large set misses the caches."""
@@ -74,13 +74,16 @@ def scan_readings(
 
 
 def read_reading_page(layout: TableLayout, scan: EntryScan, request: ReadingsRequest) -> tuple[RecordArray, bool]:
-    """Return the first `request.limit` identities with all of their values, and whether no more follow."""
+    """Return the first `request.limit` identities with their values, and whether no more follow."""
     is_selected = np.zeros(len(layout.catalog), np.bool_)
     for start, end in request.sensor_ranges:
         if end > len(layout.catalog):
             raise UnavailableError(f"sensor key={end - 1} is of a model that this log node has not activated yet")
         is_selected[layout.catalog.point_index[start:end]] = True
     after_time_us, after_sensor = request.after or (0, -1)
+    cursor: tuple[int, ...] = (after_time_us, after_sensor)
+    if request.after_value_bits is not None:
+        cursor = (after_time_us, after_sensor + 1, request.after_value_bits)
     start_us, window_us = max(request.start_us, after_time_us), FIRST_PAGE_WINDOW_US
     page = np.zeros(0, STORED_READING_DTYPE)
     is_truncated = False
@@ -88,11 +91,9 @@ def read_reading_page(layout: TableLayout, scan: EntryScan, request: ReadingsReq
         end_us = min(start_us + window_us, request.end_us)
         chunks, chunk_count = [], 0
         for chunk in scan_readings(layout, scan, is_selected, start_us, end_us):
-            times_us = chunk["event_time_us"]
-            is_kept = (times_us > after_time_us) | (chunk["sensor_index"] > after_sensor)
+            chunks.append(select_after_cursor(chunk, cursor))
             if is_truncated:
-                is_kept &= times_us <= page["event_time_us"][-1]
-            chunks.append(chunk[is_kept])
+                chunks[-1] = chunks[-1][chunks[-1]["event_time_us"] <= page["event_time_us"][-1]]
             chunk_count += len(chunks[-1])
             if chunk_count > 2 * request.limit:
                 page, is_full = truncate_page(np.concatenate([page, *chunks]), request.limit)
@@ -116,12 +117,12 @@ def compute_digests(layout: TableLayout, scan: EntryScan, request: DigestsReques
     gateway_row = np.full(len(gateway_area), -1, np.int32)
     gateway_row[request.gateways] = np.arange(len(request.gateways))
     areas = np.unique(gateway_area[request.gateways]).tolist()
-    seen = np.zeros(SMALL_SET_SIZE, np.uint64)
+    seen = np.zeros(2 * SMALL_SET_SIZE, np.uint64)
     start_us, window_us = request.start_us, request.end_us - request.start_us
     while start_us < request.end_us:
         end_us = min(start_us + window_us, request.end_us)
         updated = digests.copy()
-        room = capacity = len(seen) * 3 // 4
+        room = capacity = len(seen) // 2 * 3 // 4
         for payload in _scan_payloads(scan, areas, start_us, end_us):
             room = _add_digests(
                 payload, gateway_row, start_us, end_us, request.start_us, request.interval_us, seen, room, updated
@@ -131,8 +132,8 @@ def compute_digests(layout: TableLayout, scan: EntryScan, request: DigestsReques
         if room >= 0:
             digests, start_us = updated, end_us
             window_us = max(1, int(window_us * min(4.0, 0.8 * capacity / max(capacity - room, 1))))
-        elif len(seen) < LARGE_SET_SIZE:
-            seen = np.empty(LARGE_SET_SIZE, np.uint64)
+        elif len(seen) < 2 * LARGE_SET_SIZE:
+            seen = np.empty(2 * LARGE_SET_SIZE, np.uint64)
         elif end_us - start_us > 1:
             window_us = max(1, (end_us - start_us) // 8)
         else:
@@ -198,8 +199,12 @@ def _add_digests(
     room: int,
     digests: RecordArray,
 ) -> int:
-    """Add the readings that are not in the hash set `seen`. Returns its remaining room, or -1 if it overflowed."""
-    mask = np.uint64(len(seen) - 1)
+    """Add the readings that are not in the hash set `seen`. Returns its remaining room, or -1 if it overflowed.
+
+    A slot is two words, which hold a reading's event time, wire index, value and gateway row without loss.
+    """
+    mask = np.uint64(len(seen) - 2)
+    contents = np.empty(MAX_READING_COUNT, np.uint64)
     checksums, times_us = np.empty(MAX_READING_COUNT, np.uint64), np.empty(MAX_READING_COUNT, np.int64)
     scratch = np.empty(MAX_READING_COUNT, READING_DTYPE)
     offset = 0
@@ -217,20 +222,22 @@ def _add_digests(
                 value_bits = np.uint64(np.float32(reading["value"]).view(np.uint32))
                 content = np.uint64(reading["wire_index"]) << np.uint64(32) | value_bits
                 checksums[count], times_us[count] = mix_bits(mix_bits(np.uint64(time_us)) ^ content), time_us
+                contents[count] = content
                 count += 1
         for index in range(count):
             if index + PREFETCH_DISTANCE < count:
                 prefetch_item(seen, (checksums[index + PREFETCH_DISTANCE] ^ gateway_bits) & mask)
-            key = max(checksums[index] ^ gateway_bits, np.uint64(1))
-            slot = key & mask
-            while seen[slot] != 0 and seen[slot] != key:
-                slot = (slot + np.uint64(1)) & mask
-            if seen[slot] == key:
+            time_key = np.uint64(times_us[index]) | np.uint64(row >> 16) << np.uint64(54)
+            content_key = contents[index] | np.uint64(row & 0xFFFF) << np.uint64(48)
+            slot = np.int64((checksums[index] ^ gateway_bits) & mask)
+            while seen[slot] != 0 and (seen[slot] != time_key or seen[slot + 1] != content_key):
+                slot = (slot + 2) & np.int64(mask)
+            if seen[slot] != 0:
                 continue
             room -= 1
             if room < 0:
                 return -1
-            seen[slot] = key
+            seen[slot], seen[slot + 1] = time_key, content_key
             digest = digests[row, (times_us[index] - origin_us) // interval_us]
             digest["count"] += np.uint64(1)
             digest["checksum"] += checksums[index]

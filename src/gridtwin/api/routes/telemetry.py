@@ -41,7 +41,7 @@ class RangeParameters(Parameters):
 class ReadingParameters(RangeParameters, kw_only=True):
     sensor_id: str | None = None
     limit: Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_READING_COUNT)] = 1000
-    after: Annotated[str, msgspec.Meta(pattern=r"^[0-9]{1,18}-[0-9]{1,9}$")] | None = None
+    after: Annotated[str, msgspec.Meta(pattern=r"^[0-9]{1,18}-[0-9]{1,9}(-[0-9]{1,10})?$")] | None = None
 
 
 class ChecksumParameters(RangeParameters, kw_only=True):
@@ -110,10 +110,7 @@ async def list_readings(call: Call, parameters: ReadingParameters) -> web.Stream
         raise InvalidInputError("expected exactly one of gateway_id and sensor_id")
     if parameters.format == "json" and parameters.limit > MAX_JSON_READINGS:
         raise InvalidInputError(f"limit={parameters.limit} needs format=npy; JSON allows {MAX_JSON_READINGS}")
-    after = None
-    if parameters.after is not None:
-        time_text, _, sensor_text = parameters.after.partition("-")
-        after = (int(time_text), int(sensor_text))
+    after = None if parameters.after is None else tuple(map(int, parameters.after.split("-")))
     async with call.request.app[CPU_SHARES_KEY].take_scan_turn(call.principal.name):
         page = await model.telemetry.read_readings(sensors, *parameters.parse_range(), parameters.limit, after)
     next_after = "-".join(map(str, page.next_after)) if page.next_after else None

@@ -1,0 +1,73 @@
+"""OperatorClient behind a load balancer, with several subscriptions, and against an earlier release."""
+
+import asyncio
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from gridtwin.cli.history import _format_events
+from gridtwin.client.operator import OperatorClient
+from gridtwin.client.operator_subscription import Subscription
+from gridtwin.errors import InvalidInputError, NotFoundError
+from gridtwin.protocol.history import BreakerEventGroup
+from gridtwin.runtime.profile import ConnectionProfile
+from tests.api.harness import TIMEOUT_S, wait_until
+from tests.proxy import TcpProxy
+
+
+async def test_a_paused_node_behind_one_port_stops_neither_requests_nor_updates(cluster, monkeypatch):
+    monkeypatch.setattr("gridtwin.client.operator_subscription.HEARTBEAT_INTERVAL_S", 10 * TIMEOUT_S)
+    await cluster.publish()
+    addresses = [node.public_address for node in cluster.nodes]
+    async with TcpProxy(addresses[0], *addresses) as proxy:
+        profile = ConnectionProfile((proxy.address,), cluster.sign(), "", "off_loopback")
+        async with OperatorClient(profile, timeout_s=TIMEOUT_S) as client, client.subscribe() as subscription:
+            await wait_until(lambda: subscription.latest is not None)
+            await client.get_status()
+            proxy.paused_targets.add(addresses[0])
+            version = await cluster.publish()
+            assert (await client.get_status()).version == version
+            await wait_until(lambda: subscription.latest.version == version)
+
+
+async def test_a_subscription_yields_although_another_stays_ahead(cluster):
+    client = cluster.create_client()
+    fast, slow = subscriptions = Subscription(client, [0]), Subscription(client, [0])
+    for subscription in subscriptions:
+        subscription._tasks = [None]
+    pending, updates = asyncio.ensure_future(anext(slow)), []
+    await asyncio.sleep(0)
+    for _ in range(2):
+        await cluster.publish()
+        updates.append(await cluster.create_client().get_update([0]))
+    fast.latest = updates[1]
+    assert (await anext(fast)).version == 2
+    slow.latest = updates[0]
+    slow._has_news.set()
+    await wait_until(pending.done)
+    assert (pending.result().version, client.highest_version) == (1, 2)
+
+
+async def test_the_model_of_a_cluster_that_has_no_parameters_for_it(cluster, monkeypatch):
+    await cluster.publish()
+    model_hash, client = (await cluster.create_client().get_model()).model_hash, cluster.create_client()
+    get_typed = client.get_typed
+
+    async def refuse_parameters(path, parameters, result_type):
+        if names := [name for name, value in parameters.items() if value is not None]:
+            raise InvalidInputError(f"parameter {names[0]!r} is unknown; {path} takes none")
+        return await get_typed(path, parameters, result_type)
+
+    monkeypatch.setattr(client, "get_typed", refuse_parameters)
+    assert (await client.get_model(model_hash)).model_hash == (await client.get_past_model(1)).model_hash == model_hash
+    with pytest.raises(NotFoundError, match="model_hash='other'"):
+        await client.get_model("other")
+
+
+def test_breaker_events_without_bounds_are_listed():
+    fields = {"breaker_id": "cb", "first_event_time": "t", "last_event_time": "t", "change_count": 1}
+    fields |= {"previous_position": "closed", "position": "open", "is_chatter": False}
+    groups = [msgspec.convert(fields, BreakerEventGroup)]
+    report = SimpleNamespace(event_count=1, group_count=1, groups=groups, version=1, as_of="t", known_at=1, time="t")
+    assert list(_format_events(report))[-1].endswith("cb  closed -> open")
