@@ -37,6 +37,8 @@ def create_cluster(name, directory):
     counts = {"shard_count": 1, "worker_count": 2, "api_count": 1, "history_count": 1, "whatif_count": 1}
     if settings := getattr(get_schedule(name), "log", {}):
         settings["archive"] = str(directory / "archive")
+        if "archive_mirror" in settings:
+            settings["archive_mirror"] = str(directory / settings["archive_mirror"])
     initialize_cluster(
         directory / "cluster",
         build_system(grid, create_sensors(grid, 1500, 12, seed=1), 4),

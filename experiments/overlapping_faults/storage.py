@@ -5,8 +5,11 @@ import contextlib
 import itertools
 import shutil
 import sys
+import time
 
 from experiments.overlapping_faults.schedules import lose_metadata, restore_metadata, with_layout
+from gridtwin.client.operator import OperatorClient
+from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.errors import DataDeletedError
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.batch import READING_DTYPE
@@ -127,3 +130,116 @@ async def damage_archive(trial):
         for path, data in intact.items():
             path.write_bytes(data)
         await trial.wait_for_health()
+
+
+async def damage_copy(trial, pattern):
+    """Damage one file, and wait until scrubbing has repaired it, or it has moved on."""
+    if not (paths := sorted(trial.directory.glob(pattern))):
+        return
+    with contextlib.suppress(FileNotFoundError):
+        data = (path := trial.random.choice(paths)).read_bytes()
+        flip_byte(path, offset := trial.random.randrange(min(len(data), 100)))
+        trial.log("damaged", path.relative_to(trial.directory), "at", offset)
+        damaged, deadline_s = path.read_bytes(), time.monotonic() + 60
+        while path.read_bytes() == damaged:
+            if time.monotonic() > deadline_s:
+                trial.report_violation(f"{path} is not repaired")
+                return
+            await asyncio.sleep(0.2)
+
+
+async def replace_disk(trial, role):
+    await trial.kill_nodes(name := trial.random.choice(trial.get_names(role)))
+    shutil.rmtree(trial.data_directory / name)
+    await trial.start_nodes(name)
+
+
+async def restart_log_nodes(trial):
+    await trial.kill_nodes(*(names := trial.random.sample(trial.get_names("log"), trial.random.randint(1, 3))))
+    await trial.start_nodes(*names)
+
+
+async def unmount_location(trial):
+    (path := trial.directory / trial.random.choice(["archive", "mirror"])).rename(trial.directory / "unmounted")
+    trial.log("unmounted", path.name)
+    await asyncio.sleep(5)
+    shutil.rmtree(path, ignore_errors=True)
+    (trial.directory / "unmounted").rename(path)
+
+
+async def read_commands(trial):
+    """Return the overrides, the acknowledged alarms and the audit records of both."""
+    async with OperatorClient(get_profile_path(trial.config_path, "administrator"), timeout_s=30) as client:
+        alarms = (await client.list_alarms()).alarms
+        return (
+            {item.reason for item in await client.list_overrides()},
+            {(item.id, item.acknowledged_at) for item in alarms if item.acknowledged_at},
+            {item.id for item in await client.list_audit_records(limit=1000) if "what-if" not in item.path},
+        )
+
+
+@with_archive(archive_mirror="mirror", retention_s=120.0, scrub_interval_s=0.5)
+@with_layout(api_count=2, spare_count=0)
+async def mix_storage_faults(trial):
+    """One fault at a time, during compaction, archiving, retention and backups. The restore must have everything."""
+    location, directory = trial.directory / "backup", trial.config_path.parent
+    await (silent := trial.gateways.pop(min(trial.gateways))).drain(20)
+    await silent.close()
+    async with trial.connect(30) as client:
+        while not (alarms := [item for item in (await client.list_alarms()).alarms if "gateway" in item.kind]):
+            await asyncio.sleep(1)
+        await client.acknowledge_alarms(alarms)
+    faults = [
+        lambda: damage_copy(trial, "cluster/data/log-0-*/shard-0/sealed/[lb]*/*/*"),
+        lambda: damage_copy(trial, "archive/shard-0/*/*"),
+        lambda: damage_copy(trial, "mirror/shard-0/*/*"),
+        lambda: replace_disk(trial, "log"),
+        lambda: replace_disk(trial, "api"),
+        lambda: restart_log_nodes(trial),
+        lambda: unmount_location(trial),
+        lambda: kill_command(trial, "backup/shard-0/*/*", "backup", trial.config_path, location),
+    ]
+    expected = await read_commands(trial)
+    for number, fault in enumerate(trial.random.sample(2 * faults, 2 * len(faults))):
+        if number % 8 == 0:
+            async with trial.connect(30) as client:
+                await client.suppress_sensor(
+                    trial.system.sensors.id[number].decode(), reason=f"round {number}", duration_s=3600
+                )
+            expected = tuple(old | new for old, new in zip(expected, await read_commands(trial), strict=True))
+        await fault()
+        await trial.wait_for_health(90)
+        if await trial.run_command("backup", options=[location]):
+            trial.report_violation("a backup failed")
+    for task in trial.tasks:
+        task.cancel()
+    for client in trial.gateways.values():
+        await client.drain(20)
+    if await trial.run_command("backup", options=[location, "--verify"]):
+        trial.report_violation("the last backup failed")
+    trial.log("overrides, acknowledged alarms and audit records:", *map(len, expected))
+    await check_retained_data(trial, expected)
+    await trial.kill_nodes(*trial.get_names())
+    for path in (directory, trial.directory / "archive", trial.directory / "mirror"):
+        shutil.rmtree(path)
+    trial.log(*await run_command("restore", location, directory, "--archive", trial.directory / "archive"))
+    await trial.start_nodes(*trial.get_names())
+    trial.tasks = [asyncio.create_task(loop()) for loop in trial.get_loops()]
+    await trial.wait_for_versions()
+    await check_commands(trial, expected)
+
+
+async def check_commands(trial, expected):
+    if any(missing := [old - new for old, new in zip(expected, await read_commands(trial), strict=True)]):
+        trial.report_violation(f"overrides, alarms or audit records are {missing=}")
+
+
+async def check_retained_data(trial, expected_commands):
+    await check_commands(trial, expected_commands)
+    start_us, acknowledged = trial.start_us, trial.acknowledged
+    trial.start_us = get_system_time_us() - 100_000_000
+    trial.acknowledged = {
+        name: {row for row in rows if row[1] >= trial.start_us} for name, rows in acknowledged.items()
+    }
+    await trial.check_readings()
+    trial.start_us, trial.acknowledged = start_us, acknowledged

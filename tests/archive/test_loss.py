@@ -246,21 +246,60 @@ async def test_missing_entries_end_the_crew_reports_of_an_incomplete_shard(tmp_p
         assert await list_active_overrides(cluster, "c0") == []
 
 
-async def test_a_restore_without_a_withdrawal_does_not_revive_its_crew_report(tmp_path):
-    backup, start_us = Backup(str(tmp_path / "backup"), None), get_system_time_us() - 10**8
+async def copy_log(cluster, directory):
+    """Return a backup of shard 0, and its segments."""
+    backup = Backup(str(directory / "backup"), None)
     backup.objects.create_markers()
+    run = BackupRun(create_client_context(cluster), directory, backup, print)
+    await run._copy_shard(0, (await run._fetch_entry_counts())[0])
+    return backup, [segment for _, segment in run._snapshot.segments]
+
+
+def restore_log(backup, segments, directory):
+    """Restore each replica as its own host would, and return the overrides that are in doubt."""
+    as_of_us = get_system_time_us()
+    for name in NAMES:
+        with contextlib.ExitStack() as stack:
+            writer = _ShardWriter(backup, LogConfig(), 0, [directory / name], as_of_us, stack)
+            for segment in segments:
+                writer.add_segment(segment, print)
+            overrides = writer.withdraw_doubtful_reports()
+    return overrides
+
+
+async def test_a_restore_without_a_withdrawal_does_not_revive_its_crew_report(tmp_path):
+    start_us = get_system_time_us() - 10**8
     async with LogCluster(tmp_path / "original") as cluster:
         for sensor_index, offset_us, duration_us in ((1, 0, 10**10), (1, 10**6, 0), (3, 10**7, 10**10)):
             await append_override(cluster, "breaker_position", sensor_index, start_us + offset_us, duration_us)
-            await end_segment(cluster)
-        run = BackupRun(create_client_context(cluster), tmp_path, backup, print)
-        await run._copy_shard(0, (await run._fetch_entry_counts())[0])
-    flip_byte(sorted(tmp_path.glob("backup/shard-0/live/*.seg"))[1], 60)
-    for name in NAMES:
-        with contextlib.ExitStack() as stack:
-            writer = _ShardWriter(backup, LogConfig(), 0, [tmp_path / "restored" / name], start_us + 10**8, stack)
-            for _, segment in run._snapshot.segments:
-                writer.add_segment(segment, print)
-            assert [item.sensor_index for item in writer.withdraw_doubtful_reports()] == [1]
+        await end_segment(cluster)
+        backup, segments = await copy_log(cluster, tmp_path)
+    damage_backup(tmp_path, b'"position":null')
+    assert [item.sensor_index for item in restore_log(backup, segments, tmp_path / "restored")] == [1]
     async with LogCluster(tmp_path / "restored") as cluster:
         assert await list_active_overrides(cluster, "b0") == [("breaker_position", 3)]
+
+
+def damage_backup(directory, text):
+    (path,) = (path for path in directory.glob("backup/shard-0/live/*.seg") if text in path.read_bytes())
+    flip_byte(path, path.read_bytes().index(text))
+
+
+@pytest.mark.parametrize("is_index_damaged", [False, True])
+async def test_a_restore_gives_up_only_the_damaged_entries_of_a_segment(tmp_path, is_index_damaged):
+    async with LogCluster(tmp_path / "original") as cluster:
+        payloads = (await append_segments(cluster, 1)).payloads
+        backup, segments = await copy_log(cluster, tmp_path)
+    if is_index_damaged:
+        flip_byte(next(tmp_path.glob("backup/shard-0/live/*.index")), 10)
+    else:
+        damage_backup(tmp_path, payloads[1])
+    restore_log(backup, segments, tmp_path / "restored")
+    async with LogCluster(tmp_path / "restored") as cluster:
+        assert await cluster.read_payloads("a0", None, 0, 1) == payloads[:1]
+        assert await cluster.read_payloads("a0", None, 3) == payloads[2:]
+        if is_index_damaged:
+            assert await cluster.read_payloads("a0") == payloads
+        else:
+            with pytest.raises(DataDeletedError, match="lost"):
+                await cluster.read_payloads("a0", None, 2, 2)

@@ -4,6 +4,7 @@ The configuration gets its name last, so an interrupted restore cannot be starte
 """
 
 import contextlib
+import itertools
 import os
 import secrets
 import shutil
@@ -247,7 +248,7 @@ class _ShardWriter:
                 require_safe_archive(self._archive_objects, config, path)
 
     def add_segment(self, segment: Segment, report_loss: Callable[[str], None] | None) -> None:
-        """With `report_loss`, a tombstone replaces a segment whose objects in the backup are damaged."""
+        """With `report_loss`, tombstones replace the entries that the backup's damaged objects no longer hold."""
         if segment.first_index != self._entry_counts.get(segment.stream_id, 0):
             raise InvalidInputError(f"the backup lacks the entries before segment {segment} of shard {self._shard}")
         self._entry_counts[segment.stream_id] = segment.end_index
@@ -258,11 +259,32 @@ class _ShardWriter:
                 raise
             if report_loss is None:
                 raise InvalidInputError(f"{error}; --accept-loss restores all but the damaged segments") from error
-            with contextlib.suppress(CorruptSegmentError):
-                segment = self._source.load_index(segment)
-            self._tombstones.append(tombstone := create_lost_tombstone(segment, self._as_of_us))
+            self._salvage_segment(segment, report_loss)
+
+    def _salvage_segment(self, segment: Segment, report_loss: Callable[[str], None]) -> None:
+        entries = self._source.read_intact_entries(segment)
+        with contextlib.suppress(CorruptSegmentError):
+            segment = self._source.load_index(segment)
+        for is_intact, group in itertools.groupby(range(segment.first_index, segment.end_index), entries.__contains__):
+            indexes = list(group)
+            if is_intact:
+                self._install_entries([entries[index] for index in indexes], segment.sealed_us)
+                continue
+            locations = segment.locations[indexes[0] - segment.first_index :][: len(indexes)]
+            summary = None if locations else replace(segment.summarize(), entry_count=len(indexes))
+            lost = Segment(segment.stream_id, indexes[0], locations, sealed_us=segment.sealed_us, summary=summary)
+            self._tombstones.append(tombstone := create_lost_tombstone(lost, self._as_of_us))
             report_loss(f"Lost from shard {self._shard}: {describe_loss({'': [tombstone]})[0]}")
             self._copy_segment(tombstone)
+
+    def _install_entries(self, entries: list[Entry], sealed_us: int) -> None:
+        for store in self._stores:
+            segment = Segment(entries[0].stream_id, entries[0].index, [], sealed_us=sealed_us)
+            with contextlib.closing(SegmentWriter(path := store.temporary_directory / "segment", segment)) as writer:
+                writer.write_entries(entries)
+            verify_records(path, segment)
+            store.install_segment(segment, path)
+            store.catalog.store_committed_counts({segment.stream_id: segment.end_index})
 
     def withdraw_doubtful_reports(self) -> list[Override]:
         """Return the overrides that a lost one may have replaced. Each host writes the same stream of withdrawals."""
@@ -276,13 +298,7 @@ class _ShardWriter:
                 Entry(stream_id, index, start_us, start_us + MAX_OVERRIDE_DURATION_US, payload, index == 0)
                 for index, payload in enumerate(payloads)
             ]
-            for store in self._stores:
-                segment, path = Segment(stream_id, 0, [], sealed_us=start_us), store.temporary_directory / "segment"
-                with contextlib.closing(SegmentWriter(path, segment)) as writer:
-                    writer.write_entries(entries)
-                verify_records(path, segment)
-                store.install_segment(segment, path)
-                store.catalog.store_committed_counts({stream_id: segment.end_index})
+            self._install_entries(entries, start_us)
         return overrides
 
     def _is_damaged(self, segment: Segment) -> bool:

@@ -18,10 +18,19 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from gridtwin.errors import UnavailableError
-from gridtwin.log.entries import get_stream_kind
+from gridtwin.log.entries import Entry, get_stream_kind
 from gridtwin.log.mounts import require_mounted_archive
-from gridtwin.log.object_stores import VerifiedObjects, open_object_store
-from gridtwin.log.segment import EntryLocation, Segment, compute_file_checksum, parse_segment_name
+from gridtwin.log.object_stores import DeniedObjectError, MissingObjectError, VerifiedObjects, open_object_store
+from gridtwin.log.segment import (
+    EntryLocation,
+    Segment,
+    SegmentFormat,
+    compute_file_checksum,
+    copy_chunks,
+    find_record_offsets,
+    parse_segment_name,
+    read_record,
+)
 from gridtwin.log.tagged_blobs import select_tagged_entries
 from gridtwin.runtime.config import LogConfig
 from gridtwin.runtime.files import write_file_atomically
@@ -175,6 +184,28 @@ class Archive:
             path.unlink(missing_ok=True)
             raise
         return path
+
+    def read_intact_entries(self, segment: Segment) -> dict[int, Entry]:
+        """Return the records that pass their own checksums, by index, from the raw file of a damaged `segment`."""
+        entries: dict[int, Entry] = {}
+        path = self._create_temporary_path()
+        try:
+            for store in self.objects.stores if segment.format == SegmentFormat.RAW else ():
+                try:
+                    with store.open_object(self._get_file_key(segment)) as source, path.open("wb") as copy:
+                        copy_chunks(source, copy.write)
+                except DeniedObjectError:
+                    raise
+                except MissingObjectError:
+                    self.objects.require_markers()
+                    continue
+                with path.open("rb") as file:
+                    for index, offset in find_record_offsets(path, segment.stream_id).items():
+                        if entry := read_record(file.fileno(), offset, segment.stream_id, index):
+                            entries[index] = entry
+        finally:
+            path.unlink(missing_ok=True)
+        return entries
 
     def _create_temporary_path(self) -> Path:
         return self._cache_directory / f"{uuid.uuid4().hex}.tmp"
