@@ -185,8 +185,9 @@ async def mix_storage_faults(trial):
     location, directory = trial.directory / "backup", trial.config_path.parent
     await (silent := trial.gateways.pop(min(trial.gateways))).drain(20)
     await silent.close()
+    await asyncio.sleep(20)  # The alarms of the start have ended by then.
     async with trial.connect(30) as client:
-        while not (alarms := [item for item in (await client.list_alarms()).alarms if "gateway" in item.kind]):
+        while not (alarms := [item for item in (await client.list_alarms()).alarms if item.state == "unacknowledged"]):
             await asyncio.sleep(1)
         await client.acknowledge_alarms(alarms)
     faults = [
@@ -199,7 +200,8 @@ async def mix_storage_faults(trial):
         lambda: unmount_location(trial),
         lambda: kill_command(trial, "backup/shard-0/*/*", "backup", trial.config_path, location),
     ]
-    expected = await read_commands(trial)
+    if not (expected := await read_commands(trial))[1]:
+        trial.report_violation("no alarm is acknowledged")
     for number, fault in enumerate(trial.random.sample(2 * faults, 2 * len(faults))):
         if number % 8 == 0:
             async with trial.connect(30) as client:
@@ -207,6 +209,7 @@ async def mix_storage_faults(trial):
                     trial.system.sensors.id[number].decode(), reason=f"round {number}", duration_s=3600
                 )
             expected = tuple(old | new for old, new in zip(expected, await read_commands(trial), strict=True))
+        await asyncio.sleep(6)  # The run has to outlast the retention time.
         await fault()
         await trial.wait_for_health(90)
         if await trial.run_command("backup", options=[location]):
@@ -236,6 +239,10 @@ async def check_commands(trial, expected):
 
 async def check_retained_data(trial, expected_commands):
     await check_commands(trial, expected_commands)
+    async with trial.connect(30) as client:
+        with contextlib.suppress(DataDeletedError):
+            await client.read_readings(trial.start_us, get_system_time_us(), gateway_id=max(trial.gateways))
+            trial.report_violation("nothing has expired")
     start_us, acknowledged = trial.start_us, trial.acknowledged
     trial.start_us = get_system_time_us() - 100_000_000
     trial.acknowledged = {

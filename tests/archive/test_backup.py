@@ -1,6 +1,7 @@
 """`gridtwin backup` and `gridtwin restore`, with real processes."""
 
 import asyncio
+import codecs
 import contextlib
 import re
 import shutil
@@ -33,6 +34,7 @@ from gridtwin.log.store import SegmentStore
 from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.protocol.what_if import Action
 from gridtwin.runtime.config import EstimationConfig, LogConfig
+from gridtwin.runtime.config_file import load_config
 from gridtwin.verification.model_edits import EditedModel
 from tests.alarms.test_cluster import wait_for_alarm
 from tests.cluster.test_commands import run_command
@@ -177,6 +179,9 @@ async def test_restored_clusters_have_the_history_and_reuse_no_version(record, t
             async with connect(supervisor.config_path) as client, connect(supervisor.config_path, "viewer") as viewer:
                 with pytest.raises(AuthenticationError):
                     await viewer.get_status()
+                assert "Revoked" in await asyncio.to_thread(
+                    run_command, "credentials", "revoke", supervisor.config_path, "ada"
+                )
                 ((first, last),) = (await client.get_version((await client.get_status()).version)).skipped_ranges
                 assert first <= record.last_version <= seen_version <= last
                 with pytest.raises(NotFoundError, match="skipped"):
@@ -196,8 +201,49 @@ async def test_restored_clusters_have_the_history_and_reuse_no_version(record, t
                 assert await client.export_state("parquet", version=seen_version)
                 as_of_us = parse_time((await client.get_version(seen_version)).as_of)
                 await client.export_past_state(as_of_us - 1, seen_version)
-    assert list(tmp_path.glob("archive/shard-0/live/*"))
-    assert not list(tmp_path.glob("second/data/log-0-0/shard-0/sealed/live/*/*.parquet"))
+    assert list(tmp_path.glob("archive/shard-1/blob/*"))
+
+
+@pytest.mark.parametrize("age_days", [0, 1, 8])
+def test_a_restore_archives_all_but_what_a_restart_reads(record, tmp_path, monkeypatch, age_days):
+    """An override matters for 7 days."""
+    now_us = record.updates[-1].as_of_us + age_days * 86_400 * 10**6
+    monkeypatch.setattr("gridtwin.backup.restore.get_system_time_us", lambda: now_us, raising=False)
+    options = RestoreOptions(archive=str(tmp_path / "archive"), archive_is_redundant=True)
+    restore_cluster(Backup(record.location, None), tmp_path / "cluster", options, print)
+    with contextlib.closing(Catalog(tmp_path / "cluster/data/log-0-0/shard-0/catalog.sqlite")) as catalog:
+        segments = [catalog.find_segment(*key) for key in catalog.find_overlapping_segments(0, MAX_TIME_US)]
+    is_local = [not segment.is_archived for segment in segments]
+    assert is_local == [segment.summarize().max_event_us > now_us - 75 * 10**6 for segment in segments]
+    assert any(is_local) == (age_days < 7)
+    if age_days > 7:
+        assert list(tmp_path.glob("archive/shard-0/live/*"))
+        assert not list(tmp_path.glob("cluster/data/log-0-0/shard-0/sealed/live/*/*"))
+
+
+async def test_a_restore_that_has_lost_the_record_of_the_active_model_publishes(record, tmp_path):
+    shutil.copytree(record.location, tmp_path / "backup")
+    for path in tmp_path.glob("backup/shard-*/blob/*.seg"):
+        for match in re.finditer(f'"{record.model_hash}"'.encode(), path.read_bytes()):
+            flip_byte(path, match.start())
+    assert "Lost from" in run_command(
+        "restore", tmp_path / "backup", tmp_path / "cluster", "--archive", "none", "--accept-loss"
+    )
+    with Supervisor(tmp_path / "cluster" / "cluster.toml") as supervisor:
+        supervisor.wait_until_ready()
+        async with connect(supervisor.config_path) as client:
+            assert (await client.get_status()).version > record.last_version
+            assert (await client.get_model()).model_hash == record.model_hash
+
+
+def test_a_configuration_with_a_byte_order_mark_is_restored(record, tmp_path):
+    shutil.copytree(record.location, tmp_path / "backup")
+    backup = Backup(str(tmp_path / "backup"), None)
+    number, state = backup.find_complete_snapshot(last_number := backup.find_last_number())
+    state.files["cluster.toml"] = backup.write_file(codecs.BOM_UTF8 + backup.read_file(state.files["cluster.toml"]))
+    backup.write_snapshot(last_number + 1, replace(backup.read_snapshot(number), segments=[], state=state))
+    restore_cluster(backup, tmp_path / "cluster", RestoreOptions(archive="none"), print)
+    assert len(load_config(tmp_path / "cluster").get_nodes("log")) == 6
 
 
 @pytest.mark.parametrize("pattern", ["snapshot*/00000001", "file*/*", "shard-0/live/*.parquet", "shard-1/blob/*.index"])

@@ -1,6 +1,7 @@
 """The administrator's procedures for a lost metadata store and a leaked cluster key, on a running cluster."""
 
 import asyncio
+import re
 import shutil
 
 import pytest
@@ -72,7 +73,8 @@ async def test_a_node_with_an_empty_disk_learns_the_revocations_without_the_meta
     for node in cluster.config.get_nodes("log"):
         path = cluster.get_log_path(node.name).with_suffix("") / "revocations.json"
         await asyncio.to_thread(
-            wait_until, lambda path=path: path.exists() and '"ada","generation":2' in path.read_text()
+            wait_until,
+            lambda path=path: path.exists() and re.search(r'"ada",[^}]*},"is_revoked":true', path.read_text()),
         )
     names = ["metadata-0", *(node.name for node in cluster.config.get_nodes("api"))]
     for name in names:

@@ -31,8 +31,9 @@ from gridtwin.log.mounts import require_mounted_location
 from gridtwin.log.object_stores import is_same_location
 from gridtwin.log.segment import CorruptSegmentError, Segment, encode_records, get_record_bytes
 from gridtwin.log.transfer import ReadSegmentEntries, ReadSegmentFile
-from gridtwin.model.storage import load_system
+from gridtwin.model.storage import load_system, read_content_hash
 from gridtwin.protocol.rpc import RpcClient
+from gridtwin.rollout.store import RESTORED_DIRECTORY_NAME
 from gridtwin.runtime.config import NodeConfig
 from gridtwin.runtime.config_file import CONFIG_FILE_NAME
 from gridtwin.runtime.context import NodeContext
@@ -86,6 +87,7 @@ class BackupRun:
                 await self._copy_shard(shard, entry_counts[shard])
 
         files = await asyncio.to_thread(self._copy_directory)
+        files |= await self._copy_active_model(manifest, previous_state.files if previous_state else {})
         audit_files = await self._copy_audit_files(previous_state.audit_files if previous_state else {})
         await asyncio.gather(*map(copy_shard, entry_counts))
         metadata = await asyncio.to_thread(backup.write_file, msgspec.msgpack.encode(seed))
@@ -181,6 +183,24 @@ class BackupRun:
         ):
             files |= {f"{name}/{path.relative_to(directory)}": path for path in directory.rglob("*") if path.is_file()}
         return {name: self._backup.write_file(path.read_bytes()) for name, path in files.items()}
+
+    async def _copy_active_model(self, manifest: Manifest, earlier_files: dict[str, int]) -> dict[str, int]:
+        """No node starts without it, and the segments hold it only once."""
+        context, activation = self._context, manifest.activation
+        if activation is None or activation.model_hash == read_content_hash(Path(context.config.model_path)):
+            return {}
+        prefix = f"model/{RESTORED_DIRECTORY_NAME}/{activation.model_hash}/"
+        files = {name: checksum for name, checksum in earlier_files.items() if name.startswith(prefix)}
+        is_stored = [await asyncio.to_thread(self._backup.has_file, checksum) for checksum in files.values()]
+        if files and all(is_stored):
+            return files
+        try:
+            pieces = await context.models.store.read_files(activation.model_hash, activation.record)
+        except DataDeletedError:
+            return files
+        return {
+            prefix + name: await asyncio.to_thread(self._backup.write_file, b"".join(pieces[name])) for name in pieces
+        }
 
     async def _copy_audit_files(self, earlier: dict[str, dict[int, int]]) -> dict[str, dict[int, int]]:
         """Return the longest known copy of each trail. One that no node has now stays as the last backup has it."""

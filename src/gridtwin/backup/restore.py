@@ -25,8 +25,9 @@ from gridtwin.cluster.initialization import require_empty_directory, sync_tree
 from gridtwin.compaction.codec import ParquetCodec
 from gridtwin.errors import InvalidInputError, NotFoundError
 from gridtwin.log.archive import Archive, open_archive_objects, require_safe_archive
+from gridtwin.log.archiver import LIVE_LOOKBACK_US
 from gridtwin.log.catalog import is_compactable
-from gridtwin.log.entries import Entry, StreamKind, create_stream_id, get_stream_kind
+from gridtwin.log.entries import READING_KINDS, Entry, StreamKind, create_stream_id, get_stream_kind
 from gridtwin.log.loss import describe_loss
 from gridtwin.log.lost_overrides import (
     create_lost_tombstone,
@@ -38,6 +39,7 @@ from gridtwin.log.object_stores import is_same_location
 from gridtwin.log.segment import CorruptSegmentError, Segment, SegmentWriter, require_file_checksum, verify_records
 from gridtwin.log.store import SegmentStore
 from gridtwin.model.storage import load_system
+from gridtwin.model.times import get_system_time_us
 from gridtwin.runtime.config import ClusterConfig, LogConfig, NodeConfig
 from gridtwin.runtime.config_file import CONFIG_FILE_NAME, save_config, validate_config
 from gridtwin.runtime.credentials import PUBLIC_ROLES
@@ -65,7 +67,9 @@ def restore_cluster(
     backup: Backup, directory: Path, options: RestoreOptions, report: Callable[[str], None]
 ) -> ClusterState:
     number, state = _select_snapshot(backup, options.snapshot_number)
-    config = msgspec.toml.decode(backup.read_file(state.files[CONFIG_FILE_NAME]), type=ClusterConfig)
+    config = msgspec.toml.decode(
+        backup.read_file(state.files[CONFIG_FILE_NAME]).decode("utf-8-sig"), type=ClusterConfig
+    )
     config = replace(
         config,
         model_path="model",
@@ -311,7 +315,10 @@ class _ShardWriter:
         return False
 
     def _copy_segment(self, segment: Segment) -> None:
-        objects = None if get_stream_kind(segment.stream_id) == StreamKind.CHECKPOINT else self._archive_objects
+        kind = get_stream_kind(segment.stream_id)
+        # As in the archiver, what a restart reads stays local.
+        is_recent = kind in READING_KINDS and segment.summarize().max_event_us > get_system_time_us() - LIVE_LOOKBACK_US
+        objects = None if is_recent or kind == StreamKind.CHECKPOINT else self._archive_objects
         if segment.deletion is None and objects is None:
             self._install_file(segment)
             return

@@ -77,7 +77,8 @@ def restore_backup(
     state = restore_cluster(_open_backup(location, endpoint_url), directory.absolute(), options, _report_progress)
     typer.echo(
         f"Restored versions up to {state.version}, as of {format_time(state.as_of_us)}. "
-        "Repeat every revocation and override that was made after that time."
+        "Repeat every model change, in its order, and every key rotation, change of a credential and override that "
+        "was made after that time."
     )
 
 

@@ -71,7 +71,10 @@ def revoke_credential(
     gateway: Annotated[bool, typer.Option("--gateway", help="NAME is a gateway's ID.")] = False,
 ) -> None:
     """Revoke the credential of NAME, and close its open connections within about a second."""
+    from gridtwin.cluster.initialization import get_gateway_shards
+    from gridtwin.rollout.apply import load_cluster_model
     from gridtwin.runtime.config_file import load_config
+    from gridtwin.runtime.credentials import fetch_min_generation
 
     config = load_config(config_path)
     if gateway:
@@ -81,7 +84,12 @@ def revoke_credential(
         registry, store = cluster.registry, cluster.store
         await registry.refresh_if_changed(store)
         if not gateway and name not in registry.get_people():
-            raise NotFoundError(f"no person has name={name!r}; for a gateway, add --gateway")
+            is_restored = await fetch_min_generation(store) > 0
+            if not is_restored or name in get_gateway_shards(config, await load_cluster_model(create_context(cluster))):
+                raise NotFoundError(f"no person has name={name!r}; for a gateway, add --gateway")
+            typer.echo(
+                f"No person has name={name!r}, but a restore may have forgotten one; check the spelling", err=True
+            )
         await registry.revoke(store, name, is_gateway=gateway)
 
     run_operation(config, revoke)

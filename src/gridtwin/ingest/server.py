@@ -130,7 +130,8 @@ class IngestServer:
             self._refuse_unknown(
                 InvalidInputError(
                     f"the sensors of gateway_id={hello.gateway_id!r} differ from those that it has cached, "
-                    "so its spool belongs to another model; use another spool directory"
+                    "so its spool belongs to another model; after a restore, repeat the later model changes in their "
+                    "order, and otherwise use another spool directory"
                 )
             )
 

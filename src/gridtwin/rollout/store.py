@@ -21,6 +21,8 @@ from gridtwin.versions.manifest import Activation, Manifest, decode_record, enco
 
 COPIES_DIRECTORY_NAME = "_models"
 """No node can have this name."""
+RESTORED_DIRECTORY_NAME = "restored"
+"""In the directory of a cluster's first model. It has a backup's active model, which the log may have lost."""
 IN_USE_MARKER_NAME = "in-use"
 """In the directory of a cluster's first model, which `model import` then refuses to replace."""
 CHUNK_BYTES = 4 << 20
@@ -75,6 +77,8 @@ class ModelStore:
                 with contextlib.suppress(OSError):
                     (self._initial_path / IN_USE_MARKER_NAME).touch()
                 return self._initial_path
+        if (restored_path := self._initial_path / RESTORED_DIRECTORY_NAME / model_hash).is_dir():
+            return restored_path
         return self.directory / model_hash if record_use(self.directory / model_hash) else None
 
     async def load_model(self, model_hash: str, record: BlobRef | None) -> tuple[System, Path]:
@@ -113,7 +117,8 @@ class ModelStore:
                 if times_s[path] < time.time() - MIN_COPY_LIFETIME_S:
                     shutil.rmtree(path)
 
-    async def _download_model(self, model_hash: str, reference: BlobRef, path: Path) -> None:
+    async def read_files(self, model_hash: str, reference: BlobRef) -> dict[str, Iterable[bytes]]:
+        """Return the pieces of each file of the model's directory, from the log."""
         record = decode_record(await self._blobs.get(reference), ModelRecord)
         semaphore = asyncio.Semaphore(CONCURRENT_CHUNK_COUNT)
 
@@ -122,8 +127,11 @@ class ModelStore:
                 return await self._blobs.get(chunk)
 
         chunks = await asyncio.gather(*map(get_chunk, record.chunks))
-        await asyncio.to_thread(_write_copy, path / f"{model_hash}.bin", map(zstandard.decompress, chunks))
-        await asyncio.to_thread(_write_copy, path / MANIFEST_NAME, [record.description])
+        return {f"{model_hash}.bin": map(zstandard.decompress, chunks), MANIFEST_NAME: [record.description]}
+
+    async def _download_model(self, model_hash: str, reference: BlobRef, path: Path) -> None:
+        for name, pieces in (await self.read_files(model_hash, reference)).items():
+            await asyncio.to_thread(_write_copy, path / name, pieces)
 
 
 def record_use(path: Path) -> bool:

@@ -46,6 +46,8 @@ _TOKEN_PREFIX = "gt1"
 _SESSION_PREFIX = "gs1"
 _RECORD_PREFIX = "credentials/records/"
 _CHANGE_MARKER_KEY = "credentials/changed"
+_MIN_GENERATION_KEY = "credentials/min-generation"
+"""The time of the last restore, in milliseconds. It exceeds every generation that the restore has forgotten."""
 
 logger = structlog.get_logger()
 
@@ -115,6 +117,17 @@ def _get_subject(role: CredentialRole, name: str) -> str:
 def _validate_name(name: str) -> None:
     if not name.isprintable() or not 0 < len(name.encode()) <= MAX_NAME_BYTES:
         raise InvalidInputError(f"name={name[:80]!r} must be printable and have 1 to {MAX_NAME_BYTES} bytes")
+
+
+async def fetch_min_generation(store: MetadataStore) -> int:
+    """Return 0 unless the records have been restored, so that credentials without one can exist."""
+    entry = await store.get(_MIN_GENERATION_KEY)
+    return 0 if entry is None else int(entry.value)
+
+
+async def _raise_min_generation(store: MetadataStore, generation: int) -> None:
+    while (entry := await store.get(_MIN_GENERATION_KEY)) is None or int(entry.value) < generation:
+        await store.compare_and_swap(_MIN_GENERATION_KEY, entry.revision if entry else 0, b"%d" % generation)
 
 
 async def _mark_change(store: MetadataStore) -> None:
@@ -219,6 +232,7 @@ class CredentialRegistry:
         """Write the latest of `records` for each name, unless `store` has a later one."""
         await self.refresh_if_changed(store)
         self._merge(records)
+        await _raise_min_generation(store, time.time_ns() // 1_000_000)
         for subject, record in self._records.items():
             entry = await store.get(_RECORD_PREFIX + subject)
             revision = entry.revision if entry else 0
@@ -285,6 +299,7 @@ class CredentialRegistry:
             if entry := await store.get(key):
                 generation = msgspec.json.decode(entry.value, type=CredentialRecord).principal.generation
                 revision = entry.revision
+            generation = max(generation, await fetch_min_generation(store))
             record = CredentialRecord(Principal(role, name, generation + 1), is_revoked)
             if await store.compare_and_swap(key, revision, msgspec.json.encode(record)) is not None:
                 break

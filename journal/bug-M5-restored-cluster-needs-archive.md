@@ -1,0 +1,8 @@
+# After `restore --archive`, a restart needed the archive
+
+- **Found by:** an independent, model-run test of the administrator's commands.
+- **How it showed:** Log nodes that restarted in an outage of the archive gave no values until it returned.
+- **Cause:** The restore archived every segment, also those with overrides.
+- **Fix:** It keeps local what the archiver keeps: the last 75 s of readings, and each segment with an override for 7 days.
+- **Test:** `test_a_restore_archives_all_but_what_a_restart_reads` in `tests/archive/test_backup.py`.
+- **Cost:** Those segments use the log nodes' disks.
