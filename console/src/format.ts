@@ -23,12 +23,16 @@ export function formatDuration(seconds: number): string {
 
 export type Unit = "pu" | "°" | "MW" | "Mvar" | "%";
 
-export function formatNumber(value: number, unit: Unit): string {
+const MAX_FRACTION_DIGITS = 6;
+
+/** With a `sigma`, the rounding error is at most half of it. */
+export function formatNumber(value: number, unit: Unit, sigma = 0): string {
   const magnitude = Math.abs(value);
   const powerDigits = magnitude >= 10 || value === 0 ? 1 : magnitude >= 0.1 ? 2 : 3;
   const digits = { pu: 3, "°": 2, "%": 0, MW: powerDigits, Mvar: powerDigits }[unit];
+  const sigmaDigits = sigma > 0 ? Math.min(Math.ceil(-Math.log10(sigma)), MAX_FRACTION_DIGITS) : 0;
   return value
-    .toFixed(digits)
+    .toFixed(Math.max(digits, sigmaDigits))
     .replace(/^-(?=[0.]*$)/, "")
     .replace("-", "−");
 }

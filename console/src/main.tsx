@@ -34,8 +34,13 @@ async function retryWhileUnavailable<T>(description: string, request: () => Prom
   }
 }
 
+function reloadPage(): void {
+  location.reload();
+}
+
 function showSignIn(error?: string): void {
   document.title = "gridtwin";
+  addEventListener("hashchange", reloadPage);
   // A reload starts both threads afresh.
   const signIn = (credential: string) =>
     openSession(credential).then(
@@ -57,10 +62,19 @@ function runConsole(api: Api, model: GridModel): void {
     const title = status === "live" ? "gridtwin" : `${status.toUpperCase().replace("-", " ")} · gridtwin`;
     if (document.title !== title) document.title = title;
   };
-  const store = new Store(api, model, decoder, mapRenderer, () => {
+  const scheduleRender = () => {
     if (!isRenderScheduled) queueMicrotask(renderApp);
     isRenderScheduled = true;
-  });
+  };
+  const endSession = (error?: string) => {
+    isRunning = false;
+    clearInterval(timer);
+    listeners.abort();
+    subscription.close();
+    store.close();
+    showSignIn(error);
+  };
+  const store = new Store(api, model, decoder, mapRenderer, scheduleRender, () => endSession());
   const listeners = new AbortController();
   const timer = setInterval(() => performance.now() - renderedAtMs > TICK_INTERVAL_MS && store.update(), 100);
   document.addEventListener("visibilitychange", () => store.update(), listeners);
@@ -77,13 +91,7 @@ function runConsole(api: Api, model: GridModel): void {
     },
     onRefusal: () =>
       api.getJson("/v1/session").catch((error: ApiError) => {
-        if (error.status !== 401 || !isRunning) return;
-        isRunning = false;
-        clearInterval(timer);
-        listeners.abort();
-        subscription.close();
-        store.close();
-        showSignIn(error.message);
+        if (error.status === 401 && isRunning) endSession(error.message);
       }),
   });
   followLink(store);
@@ -98,7 +106,6 @@ async function start(credential?: string): Promise<void> {
   } catch (error) {
     if (!(error instanceof ApiError)) throw error;
     showSignIn(credential || error.status !== 401 ? error.message : undefined);
-    addEventListener("hashchange", () => location.reload(), { once: true });
   }
 }
 

@@ -24,8 +24,11 @@ export const DEFAULT_LIST_LENGTH = 30;
 
 export type Mode =
   | { kind: "live"; claim: CurrencyClaim }
-  /** The state at the as-of time of `shownVersion`, as known at the picture's version. */
-  | { kind: "history"; shownVersion: number; baseline?: Baseline }
+  /**
+   * The state at the as-of time of `shownVersion`, as known at the picture's version.
+   * `requestedTimeMs` is the time by which the operator chose it, which is up to one version later.
+   */
+  | { kind: "history"; shownVersion: number; baseline?: Baseline; requestedTimeMs?: number }
   /** The version on which a what-if ran. */
   | { kind: "simulation"; simulation: Simulation };
 
@@ -68,7 +71,9 @@ export class Store {
   /** The substation whose one-line diagram covers the map. */
   diagramSubstation?: number;
   whatIfActions: Action[] = [];
+  whatIfMode: Job["mode"] = "ac";
   pendingJob?: Job;
+  isSigningOut = false;
   /** The number of steps of the displayed simulation that are applied. */
   simulationStep = 0;
   /** A failure that concerns the whole page. */
@@ -98,6 +103,7 @@ export class Store {
     private readonly decoder: Decoder,
     readonly mapRenderer: MapRenderer,
     private readonly render: () => void,
+    private readonly onSignOut: () => void,
   ) {
     this.alarms = new AlarmFeed(api, render);
     this.models = new ModelCache(api, model);
@@ -119,6 +125,13 @@ export class Store {
 
   get silentAreas(): number[] {
     return this.picture?.mode.kind === "live" ? this.picture.header.silent_areas : [];
+  }
+
+  /** Whether the picture is a step of a what-if for which the result has no flows or voltages. */
+  get isBetweenSteps(): boolean {
+    const { picture } = this;
+    if (picture?.mode.kind !== "simulation") return false;
+    return picture.stepCount > 0 && picture.stepCount < picture.mode.simulation.outages.length;
   }
 
   /** The rule is that of gridtwin.protocol.subscription. */
@@ -164,6 +177,22 @@ export class Store {
     this.alarms.close();
     this.loadCount++;
     this.live = this.fixedSource = undefined;
+  }
+
+  /** Any API node can end the session. The page leaves only once one has confirmed that. */
+  signOut(): void {
+    this.update({ isSigningOut: true, error: undefined });
+    this.api
+      .request("DELETE", "/v1/session")
+      .then(this.onSignOut, (error: Error) =>
+        this.update({ isSigningOut: false, error: `You are still signed in. ${error.message}` }),
+      );
+  }
+
+  /** Keeps the displayed picture instead of the one that is being loaded. */
+  stopLoading(): void {
+    this.loadCount++;
+    this.update({ loading: undefined });
   }
 
   showLive(): void {

@@ -176,7 +176,7 @@ def test_breaker_check_shows_its_evidence_and_a_conflict_with_the_flows(page, fi
 def test_events_violations_silent_gateways_and_rejected_sensors_are_listed(page, field, system):
     field.open_branches([find_branch(system, TRIGGER_NAME)])
     worst_violation = get_section(page, "Limit violations").get_by_role("button").first
-    expect(worst_violation).to_contain_text(re.compile(rf"{WEAK_NAME}overload, over 99% likely\d+ ± [\d.]+ %"))
+    expect(worst_violation).to_contain_text(re.compile(rf"{WEAK_NAME}overload, over 99% likely[\d.]+ ± [\d.]+ %"))
 
     weak = find_branch(system, WEAK_NAME)
     chattering = find_sensors(system, SensorKind.BREAKER, weak)

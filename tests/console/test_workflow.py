@@ -34,7 +34,7 @@ def test_alarm_is_shared_outlasts_an_outage_and_leaves_a_trace(page, field, syst
     viewer_page = open_page("viewer")
     field.open_branches([find_branch(system, TRIGGER_NAME)])
     alarm = get_alarm(page, WEAK_NAME)
-    expect(alarm).to_contain_text(re.compile(r"overload, worst \d+ ± [\d.]+ %, (observed|inferred)since \d\d:"))
+    expect(alarm).to_contain_text(re.compile(r"overload, worst [\d.]+ ± [\d.]+ %, (observed|inferred)since \d\d:"))
     click_button(alarm, "Ack")
     expect(get_alarm(viewer_page, WEAK_NAME)).to_contain_text("acknowledged by operator")
     expect(viewer_page.get_by_role("button", name=re.compile(r"^(Ack|Shelve…)"))).to_have_count(0)
@@ -223,7 +223,7 @@ def test_page_and_alarms_follow_a_change_of_the_model(page, supervisor, system, 
     subprocess.run(get_module_command("gridtwin", *arguments), check=True)
     expect(inspector).to_contain_text(f"Line {old_id + 1} in area")
     expect(inspector.get_by_role("heading", level=2)).to_have_text("Renamed line")
-    expect(inspector.get_by_role("row", name="Loading")).to_contain_text(re.compile(r"11\d ±"))
+    expect(inspector.get_by_role("row", name="Loading")).to_contain_text(re.compile(r"11\d(\.\d+)? ±"))
     expect(get_alarm(page, "Renamed lineoverload").locator("small")).to_have_text(progress)
     expect(get_status(page)).to_contain_text("LIVE")
 

@@ -208,3 +208,14 @@ def test_line_outages_off_the_schedule_match_pandapower(tmp_path, name):
             assert flows_mw == pytest.approx(expected.res_line.p_from_mw.fillna(0).tolist(), abs=0.1), line
             compared_count += 1
     assert compared_count > 0.7 * len(model.line)
+
+
+def test_steps_name_the_buses_that_shed_load_or_are_restored(tmp_path):
+    model = create_supplied_network(4, (0, 1), (1, 2), (1, 3))
+    pandapower.create_loads(model, [1, 3], [40, 20])
+    pandapower.create_gen(model, 2, 20, 1.02, max_p_mw=30)
+    system, state = estimate_network(tmp_path, model, solve_network(model, [2]))
+    (step,) = run_actions(system, state, [("lose_branch", 0)]).steps
+    assert (step.shed_bus_ids, step.restored_bus_ids) == ([1], [])
+    (step,) = run_actions(system, state, [("close_breaker", "cb2from"), ("close_breaker", "cb2to")]).steps
+    assert (step.shed_bus_ids, step.restored_bus_ids) == ([], [3])

@@ -68,7 +68,8 @@ export function needsAcknowledgement({ state }: Alarm): boolean {
   return state === "unacknowledged" || state === "returned";
 }
 
-const STATE_RANKS = { unacknowledged: 0, acknowledged: 2, returned: 1, shelved: 3, closed: 3 };
+/** An alarm that is active comes before one that has ended. */
+const STATE_RANKS = { unacknowledged: 0, acknowledged: 1, returned: 2, shelved: 3, closed: 3 };
 
 function compareUrgency(left: Alarm, right: Alarm): number {
   return (
@@ -139,21 +140,47 @@ export class AlarmFeed {
   }
 
   acknowledge(alarms: Alarm[]): Promise<void> {
-    return this.sendCommands("acknowledge", alarms.filter(needsAcknowledgement), {});
+    return this.sendCommands(
+      "acknowledge",
+      alarms.filter(needsAcknowledgement),
+      {},
+      (alarm) => !needsAcknowledgement(alarm),
+    );
   }
 
   /** A `durationS` of 0 takes the alarms off the shelf. */
   shelve(alarms: Alarm[], reason: string, durationS: number): Promise<void> {
-    return this.sendCommands("shelve", alarms, { reason, duration_s: durationS });
+    return this.sendCommands("shelve", alarms, { reason, duration_s: durationS }, (alarm) =>
+      durationS ? alarm.shelf_reason === reason : alarm.state !== "shelved",
+    );
   }
 
-  private async sendCommands(verb: string, alarms: Alarm[], fields: object): Promise<void> {
+  /** Returns the open occurrences of the conditions of `alarms`, as they are now. */
+  findCurrent(alarms: Alarm[]): Alarm[] {
+    const keys = new Set(alarms.map(({ key }) => key));
+    return [...this.alarms.values()].filter(({ key }) => keys.has(key));
+  }
+
+  /** The server skips an alarm that has changed. So does a repeated request, so `isDone` tells those apart. */
+  private async sendCommands(
+    verb: string,
+    alarms: Alarm[],
+    fields: object,
+    isDone: (alarm: Alarm) => boolean,
+  ): Promise<void> {
+    const changedIds = new Set<number>();
     for (let start = 0; start < alarms.length; start += MAX_COMMAND_ALARM_COUNT) {
       const chunk = alarms.slice(start, start + MAX_COMMAND_ALARM_COUNT);
       const revision = Math.max(...chunk.map((alarm) => alarm.revision));
-      await this.api.sendJson("POST", `/v1/alarms/${verb}`, { ...fields, ids: chunk.map(({ id }) => id), revision });
+      const body = { ...fields, ids: chunk.map(({ id }) => id), revision };
+      for (const { id } of await this.api.sendJson<Alarm[]>("POST", `/v1/alarms/${verb}`, body)) changedIds.add(id);
     }
     await this.refresh();
+    const skipped = this.findCurrent(alarms.filter(({ id }) => !changedIds.has(id))).filter((alarm) => !isDone(alarm));
+    if (skipped.length) {
+      const others = skipped.length > 1 ? ` and ${skipped.length - 1} more` : "";
+      throw new Error(`${skipped[0].name}${others} changed meanwhile. Check the list, and try again.`);
+    }
   }
 
   private async refresh(): Promise<void> {

@@ -55,10 +55,6 @@ export async function openSession(credential?: string): Promise<Session> {
   return parseJson(await fetchBody("/v1/session", credential ? { method: "POST", headers } : {}));
 }
 
-export async function closeSession(): Promise<void> {
-  await fetchBody("/v1/session", { method: "DELETE" });
-}
-
 export class Api {
   /** The page's own origin comes first. */
   readonly urls: string[];

@@ -15,6 +15,9 @@ export interface Step {
   opened_branch_ids: number[];
   lost_bus_ids: number[];
   lost_mw: number;
+  /** Absent from the results of earlier releases, like every optional field here. */
+  restored_bus_ids?: number[];
+  shed_bus_ids?: number[];
 }
 
 export interface FlowChange {
@@ -35,7 +38,14 @@ export interface Result {
   lost_bus_count: number | null;
   island_count: number | null;
   violations: { kind: string; element_id: number; value: number }[];
+  restored_mw?: number | null;
   flow_changes: FlowChange[];
+  flow_change_count?: number | null;
+  assumed_breakers: { id: string; position: string; source: string; is_relevant: boolean }[];
+  assumed_branch_ends?: { branch_id: number; side: string; position: string; is_relevant: boolean }[];
+  assumed_injections: { bus_id: number; p_injection_mw: number; is_relevant: boolean }[];
+  assumed_outputs?: { generator_id: number; p_mw: number }[];
+  assumed_settings?: { kind: string; element_id: number; value: number | null; source: string }[];
   assumptions: string[];
   warnings: string[];
   outcome_range: {
@@ -64,8 +74,8 @@ export interface Simulation {
   model: GridModel;
   job: Job;
   result: Result;
-  /** The rows of the branches that open, and of the buses that lose supply, in each step. */
-  outages: { branches: number[]; buses: number[] }[];
+  /** The rows of the branches that open, and of the buses that lose supply, regain it or shed load, in each step. */
+  outages: { branches: number[]; buses: number[]; restoredBuses: number[]; shedBuses: number[] }[];
 }
 
 export function getJobPath(id: string): string {
@@ -80,6 +90,8 @@ export function createSimulation(model: GridModel, job: Job, result: Result): Si
   const outages = result.steps.map((step) => ({
     branches: findRows(model, "branch", step.opened_branch_ids),
     buses: findRows(model, "bus", step.lost_bus_ids),
+    restoredBuses: findRows(model, "bus", step.restored_bus_ids ?? []),
+    shedBuses: findRows(model, "bus", step.shed_bus_ids ?? []),
   }));
   return { model, job, result, outages };
 }
@@ -114,10 +126,13 @@ export function collectChanges(simulation: Simulation, stepCount: number): Simul
     openedBranches: steps.flatMap((step) => step.branches),
     endPositions: listEndPositions(simulation, stepCount),
     lostBuses: steps.flatMap((step) => step.buses),
+    restoredBuses: steps.flatMap((step) => step.restoredBuses),
+    shedBuses: steps.flatMap((step) => step.shedBuses),
+    hasFlows: stepCount >= result.steps.length,
     branchValues: [],
     voltages: [],
   };
-  if (stepCount < result.steps.length) return changes;
+  if (!changes.hasFlows) return changes;
   for (const flow of result.flow_changes) {
     const [branch] = findRows(model, "branch", [flow.branch_id]);
     [flow.p_from_mw, flow.q_from_mvar, flow.p_to_mw, flow.q_to_mvar, flow.loading_percent].forEach((value, column) => {

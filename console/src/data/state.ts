@@ -11,6 +11,7 @@ export const BusColumn = { voltage: 0, angle: 1, pInjection: 2, qInjection: 3 } 
 export const BranchColumn = { pFrom: 0, qFrom: 1, pTo: 2, qTo: 3, loading: 4 } as const;
 export const BUS_COLUMN_COUNT = 4;
 export const BRANCH_COLUMN_COUNT = 5;
+export const REASON_UNDETERMINED = 3;
 export const REASON_NO_EVIDENCE = 12;
 export const MAX_EVIDENCE_AGE_S = 5;
 

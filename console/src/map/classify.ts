@@ -99,7 +99,9 @@ export class MapClassifier {
       members[name].push(interpolateBranch(geometry, end, fraction, 0), interpolateBranch(geometry, end, fraction, 1));
     for (let bus = 0; bus < state.buses.rowCount; bus++) markBus(classifyBus(state, geometry, layer, bus), bus);
     for (let branch = 0; branch < state.branches.rowCount; branch++) {
-      const name = classifyBranch(state, geometry, layer, branch, ageS);
+      let name = classifyBranch(state, geometry, layer, branch, ageS);
+      const isLoadingUnknown = layer === "loading" && simulated && !simulated.hasFlows && geometry.hasRating[branch];
+      if (isLoadingUnknown && name !== "openLine") name = "unknownLine";
       members[name].push(branch);
       if (name === "overloadedLine") markEnd("overload", 2 * branch, 0.5);
     }
@@ -116,6 +118,7 @@ export class MapClassifier {
       if (end === undefined) markBus("revised", element.index);
       else markEnd("revised", end, 0.5);
     }
+    for (const bus of simulated?.shedBuses ?? []) if (!state.isDeEnergized(bus)) markBus("simulatedShedding", bus);
     members.simulatedOutage = simulated?.openedBranches ?? [];
     for (const branch of members.simulatedOutage) markEnd("simulatedTrip", 2 * branch, 0.5);
     const changes: MapGeometry = {};

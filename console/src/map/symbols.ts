@@ -160,6 +160,14 @@ export const MARKER_STYLES = {
     size: [9, 17],
     layers: [],
   },
+  simulatedShedding: {
+    title: "Simulated: sheds load",
+    color: Colors.simulated,
+    outline: SQUARE,
+    isHollow: true,
+    size: [7, 15],
+    layers: [],
+  },
   simulatedTrip: {
     title: "Simulated: branch opens",
     color: Colors.simulated,

@@ -1,12 +1,12 @@
 /** The alarm list that all operators share: acknowledging, shelving, and the alarms that have closed. */
 
-import { useMemo, useState } from "preact/hooks";
-import { type Alarm, type AlarmGroup, needsAcknowledgement } from "../data/alarms";
+import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
+import { type Alarm, type AlarmGroup, needsAcknowledgement, PRIORITY_RANKS } from "../data/alarms";
 import { formatClock, formatCount, formatDateTime, formatNumber, formatSigma } from "../format";
 import type { Store } from "../store";
 import { Note, Section, type ViewProps } from "./common";
 import { growLimit, HeldOrder, List, More } from "./lists";
-import { LoadedContent, useLoaded } from "./loading";
+import { LoadedContent, useCommandError, useLoaded } from "./loading";
 
 const INITIAL_GROUP_COUNT = 25;
 const INITIAL_MEMBER_COUNT = 20;
@@ -33,7 +33,7 @@ function formatAlarmTime(store: Store, time: string): string {
 function describeCondition({ kind, worst }: Alarm): string {
   if (!worst) return KIND_TEXTS[kind];
   const unit = kind === "overload" ? "%" : "pu";
-  return `${KIND_TEXTS[kind]}, worst ${formatNumber(worst.value, unit)} ± ${formatSigma(worst.sigma)} ${unit}, ${worst.label}`;
+  return `${KIND_TEXTS[kind]}, worst ${formatNumber(worst.value, unit, worst.sigma)} ± ${formatSigma(worst.sigma)} ${unit}, ${worst.label}`;
 }
 
 function describeProgress(store: Store, alarm: Alarm): string {
@@ -95,7 +95,16 @@ function AlarmCommands({ store, alarms }: { store: Store; alarms: Alarm[] }) {
   /** The alarms that the operator saw when the form opened. */
   const [shelving, setShelving] = useState<Alarm[]>();
   const [isPending, setIsPending] = useState(false);
-  const [error, setError] = useState<string>();
+  const [error, setError] = useCommandError(store, alarms[0].name);
+  const draft = useRef<Alarm[] | undefined>(undefined);
+  draft.current = isPending ? undefined : shelving;
+  useLayoutEffect(
+    () => () => {
+      const name = draft.current?.[0].name;
+      if (name) store.update({ error: `${name} was not shelved: its row changed before the form was sent.` });
+    },
+    [],
+  );
   const { state } = alarms[0];
   if (!store.canOperate || state === "closed") return null;
   const send = (command: Promise<void>) => {
@@ -104,7 +113,11 @@ function AlarmCommands({ store, alarms }: { store: Store; alarms: Alarm[] }) {
     command
       .then(
         () => setShelving(undefined),
-        (failure: Error) => setError(`Not confirmed: ${failure.message}`),
+        (failure: Error) => {
+          setError(failure);
+          const current = store.alarms.findCurrent(shelving ?? []);
+          if (current.length) setShelving(current);
+        },
       )
       .finally(() => setIsPending(false));
   };
@@ -123,9 +136,9 @@ function AlarmCommands({ store, alarms }: { store: Store; alarms: Alarm[] }) {
           ? renderButton(`Unshelve${suffix}`, () => send(store.alarms.shelve(alarms, "", 0)))
           : renderButton("Shelve…", () => setShelving(alarms))}
       </span>
-      {shelving && !isPending && (
+      {shelving && (
         <ShelfForm
-          onSubmit={(reason, durationS) => send(store.alarms.shelve(shelving, reason, durationS))}
+          onSubmit={(reason, durationS) => isPending || send(store.alarms.shelve(shelving, reason, durationS))}
           onClose={() => setShelving(undefined)}
         />
       )}
@@ -182,17 +195,24 @@ function GroupRow({ store, group: { alarms } }: { store: Store; group: AlarmGrou
   const [isOpen, setIsOpen] = useState(false);
   const [first] = alarms;
   if (alarms.length === 1) return <AlarmRow key={first.id} store={store} alarm={first} />;
-  const [newCount, activeCount] = [needsAcknowledgement, (alarm: Alarm) => !alarm.ended_at].map((isMatch) =>
-    formatCount(alarms.filter(isMatch).length),
+  const active = alarms.filter((alarm) => !alarm.ended_at);
+  const unknownCount = active.filter((alarm) => alarm.is_unknown).length;
+  const counts = [
+    `${formatCount(active.length - unknownCount)} active`,
+    unknownCount > 0 && `${formatCount(unknownCount)} now unknown`,
+    `${formatCount(alarms.filter(needsAcknowledgement).length)} unacknowledged`,
+  ];
+  const { priority } = alarms.reduce((highest, alarm) =>
+    PRIORITY_RANKS[alarm.priority] < PRIORITY_RANKS[highest.priority] ? alarm : highest,
   );
   return (
     <div role="listitem">
       <div class={`alarm-row ${first.state}`}>
-        <PriorityMark alarm={first} />
+        <PriorityMark alarm={{ ...first, priority }} />
         <button type="button" class="alarm-text" aria-expanded={isOpen} onClick={() => setIsOpen(!isOpen)}>
           <span class="alarm-title" title={first.cause}>{`${isOpen ? "▾" : "▸"} ${first.cause}`}</span>
           <span>{describeMembers(alarms)}</span>
-          <small>{`${activeCount} active, ${newCount} unacknowledged`}</small>
+          <small>{counts.filter(Boolean).join(", ")}</small>
         </button>
         <AlarmCommands store={store} alarms={alarms} />
       </div>
@@ -256,7 +276,13 @@ export function AlarmPanel({ store, picture }: ViewProps) {
           {summary?.newest ? (
             <AlarmRow store={store} alarm={summary.newest} hasCommands={false} />
           ) : (
-            <Note>{isStale ? "Not known." : "Every alarm is acknowledged."}</Note>
+            <Note>
+              {isStale
+                ? "Not known."
+                : summary?.shelvedCount
+                  ? `None, apart from the ${formatCount(summary.shelvedCount)} on the shelf.`
+                  : "Every alarm is acknowledged."}
+            </Note>
           )}
         </div>
       </Section>

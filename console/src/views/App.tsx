@@ -46,6 +46,7 @@ function getBadge(store: Store, tab: Tab): { count: number | "?"; isUrgent?: boo
   if (!picture) return { count: 0 };
   const { header, summary, mode } = picture;
   if (tab === "grid") {
+    if (store.isBetweenSteps) return { count: "?" };
     const deadCount = summary.deEnergizedCountByArea.reduce((sum, count) => sum + count);
     return { count: picture.violations.count + summary.conflictBreakers.length + deadCount };
   }

@@ -3,8 +3,8 @@
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import { BranchKind, type ElementRef } from "../data/model";
-import { type Analog, BranchColumn, BusColumn, getAnalog, Label, LABEL_NAMES, Position } from "../data/state";
-import { formatNumber, type Unit } from "../format";
+import { type Analog, BranchColumn, BusColumn, Flag, getAnalog, Label, LABEL_NAMES, Position } from "../data/state";
+import { formatNumber, formatSigma, type Unit } from "../format";
 import { BreakerSymbol, describePosition, Marker, splitName, type ViewProps } from "./common";
 import { type Bay, BREAKER_OFFSET, type Busbar, FEEDER_LENGTH, layOutSubstation } from "./diagramLayout";
 
@@ -33,7 +33,15 @@ function ValueText({
   isAlarm?: boolean;
 }) {
   const isUnknown = analog.label === Label.unknown;
-  const text = isUnknown ? `? ${unit}` : `${LABEL_PREFIXES[analog.label]} ${formatNumber(analog.value, unit)} ${unit}`;
+  const sigma = analog.label === Label.simulated ? 0 : analog.sigma;
+  const parts = [
+    LABEL_PREFIXES[analog.label],
+    formatNumber(analog.value, unit, sigma),
+    sigma > 0 && `±${formatSigma(sigma)}`,
+    unit,
+    analog.flags & Flag.critical && "†",
+  ];
+  const text = isUnknown ? `? ${unit}` : parts.filter(Boolean).join(" ");
   return (
     <text
       x={x}
@@ -73,7 +81,11 @@ function Conductor({ branch, path, ...view }: ViewProps & { branch: number; path
   const { state } = view.picture;
   const [from, to] = [BranchColumn.pFrom, BranchColumn.pTo].map((column) => getAnalog(state.branches, branch, column));
   const isOverloaded = getAnalog(state.branches, branch, BranchColumn.loading).value > 100;
-  const isUnknown = from.label === Label.unknown && to.label === Label.unknown;
+  const { model, ageS } = view.store;
+  const breakers = [0, 1].map((side) => model.geometry.endBreaker[2 * branch + side]).filter((breaker) => breaker >= 0);
+  const hasUnknownBreaker = breakers.some((breaker) => !state.isBreakerKnown(breaker, ageS));
+  const isUnknown =
+    (hasUnknownBreaker && !isOverloaded) || (from.label === Label.unknown && to.label === Label.unknown);
   return (
     <Target {...view} element={{ kind: "branch", index: branch }}>
       <path d={path} class="halo" />
@@ -318,6 +330,8 @@ export function Diagram({ substation, ...view }: ViewProps & { substation: numbe
         </li>
         <li>● observed value</li>
         <li>○ inferred value</li>
+        <li>† rests on one sensor</li>
+        <li>Dashed line: flows or a breaker unknown</li>
         {view.picture.stepCount > 0 && <li>◆ and green: simulated</li>}
         <li>Positive flows leave the busbar; a positive injection feeds it</li>
       </ul>

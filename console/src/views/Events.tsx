@@ -5,7 +5,7 @@ import { formatMicroseconds } from "../data/history";
 import { formatClock, formatCount, formatDuration } from "../format";
 import type { Store } from "../store";
 import { Note, Row, Section, type ViewProps } from "./common";
-import { growLimit, More } from "./lists";
+import { growLimit, HeldOrder, More } from "./lists";
 import { LoadedContent, useLoaded } from "./loading";
 
 const WINDOW_US = 600e6;
@@ -48,8 +48,15 @@ function EventTime({
   group: EventGroup;
 }) {
   const [earliestMs, lastMs] = [Date.parse(earliest_time), Date.parse(last_event_time)];
-  if (earliest_time === first_event_time && last_earliest_time === last_event_time)
-    return <small>{formatClock(lastMs, 3)}</small>;
+  if (earliest_time === first_event_time && last_earliest_time === last_event_time) {
+    if (earliestMs === lastMs) return <small>{formatClock(lastMs, 3)}</small>;
+    return (
+      <>
+        <small>{`first ${formatClock(earliestMs, 3)}`}</small>
+        <small>{` last ${formatClock(lastMs, 3)}`}</small>
+      </>
+    );
+  }
   return (
     <>
       <small>{`between ${formatClock(earliestMs)}`}</small>
@@ -111,9 +118,9 @@ export function EventPanel({ store, picture: { header, mode } }: ViewProps) {
                   : "No change was reported"}
               {` in the 10 min up to ${formatClock(Date.parse(as_of))} UTC.`}
             </Note>
-            {groups.map((group) => (
-              <EventRow key={`${group.breaker_id} ${group.first_event_time}`} store={store} group={group} />
-            ))}
+            <HeldOrder items={groups} getKey={(group) => `${group.breaker_id} ${group.first_event_time}`}>
+              {(group) => <EventRow store={store} group={group} />}
+            </HeldOrder>
             <More count={group_count} shownCount={groups.length} onClick={() => showMore(groups)} />
           </>
         )}

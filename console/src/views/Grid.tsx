@@ -3,7 +3,7 @@
 import { useState } from "preact/hooks";
 import { computeProbability, type Violation } from "../data/analysis";
 import { BranchColumn, BusColumn, getAnalog, Label, LABEL_NAMES, POSITION_NAMES } from "../data/state";
-import { formatCount, formatNumber } from "../format";
+import { formatCode, formatCount, formatNumber } from "../format";
 import type { MarkerName } from "../map/symbols";
 import { AnalogValue, describePosition, Marker, Note, Row, Section, type ViewProps } from "./common";
 import { growLimit, HeldOrder, List, More, MoreRanked } from "./lists";
@@ -84,10 +84,39 @@ function BusGroupSection({ title, countByArea, ...props }: BusGroupProps & { tit
   );
 }
 
+function ViolationSection(view: ViewProps) {
+  const { store, picture } = view;
+  const { violations, summary, mode, stepCount } = picture;
+  const uncheckedCount = summary.voltageLabelCounts[Label.unknown];
+  const simulation = mode.kind === "simulation" && stepCount > 0 ? mode.simulation : undefined;
+  if (simulation && store.isBetweenSteps) {
+    return (
+      <Section title="Limit violations">
+        <p class="callout warning">
+          {`Limits are violated: protection acts next on ${formatCode(simulation.result.steps[stepCount].cause)}. A result has flows and voltages only for its last step.`}
+        </p>
+        <List items={simulation.outages[stepCount].branches} limit={INITIAL_CONFLICT_COUNT}>
+          {(index) => <Row key={index} store={store} element={{ kind: "branch", index }} detail="opens next" />}
+        </List>
+      </Section>
+    );
+  }
+  return (
+    <Section title="Limit violations" count={violations.count}>
+      <HeldOrder items={violations.items} getKey={getViolationKey}>
+        {(violation) => <ViolationRow key={getViolationKey(violation)} {...view} violation={violation} />}
+      </HeldOrder>
+      <MoreRanked store={store} ranking={violations} />
+      {!violations.count && <Note>No known value is beyond its limit.</Note>}
+      {simulation?.job.mode === "dc" && <Note>DC mode does not check voltages.</Note>}
+      {uncheckedCount > 0 && <Note>{`Unknown voltages, which cannot be checked: ${formatCount(uncheckedCount)}`}</Note>}
+    </Section>
+  );
+}
+
 export function GridPanel(view: ViewProps) {
   const { store, picture } = view;
-  const { summary, violations, state } = picture;
-  const uncheckedCount = summary.voltageLabelCounts[Label.unknown];
+  const { summary, state } = picture;
   return (
     <>
       {!picture.stepCount && (
@@ -152,16 +181,7 @@ export function GridPanel(view: ViewProps) {
         </Section>
       )}
       <SettingConflictSection {...view} />
-      <Section title="Limit violations" count={violations.count}>
-        <HeldOrder items={violations.items} getKey={getViolationKey}>
-          {(violation) => <ViolationRow key={getViolationKey(violation)} {...view} violation={violation} />}
-        </HeldOrder>
-        <MoreRanked store={store} ranking={violations} />
-        {!violations.count && <Note>No known value is beyond its limit.</Note>}
-        {uncheckedCount > 0 && (
-          <Note>{`Unknown voltages, which cannot be checked: ${formatCount(uncheckedCount)}`}</Note>
-        )}
-      </Section>
+      <ViolationSection {...view} />
     </>
   );
 }

@@ -1,6 +1,5 @@
 /** The bar and banners that say whether to trust the screen. */
 
-import { closeSession } from "../data/api";
 import { getJobPath, type Job } from "../data/simulation";
 import { formatClock, formatCount, formatDateTime, formatDuration } from "../format";
 import type { Store } from "../store";
@@ -77,7 +76,7 @@ export function Header({ store }: { store: Store }) {
         <span>{api.session.role}</span>
         <span title={api.session.name}>{api.session.name}</span>
       </div>
-      <button type="button" onClick={() => closeSession().finally(() => location.reload())}>
+      <button type="button" onClick={() => store.signOut()}>
         Sign out
       </button>
     </header>
@@ -167,7 +166,21 @@ export function Banners({ store }: { store: Store }) {
       {store.picture?.mode.kind === "simulation" && (
         <SimulationWarnings store={store} job={store.picture.mode.simulation.job} />
       )}
-      {store.loading && <div class="banner" role="status">{`${store.loading}…`}</div>}
+      {store.loading && (
+        <div class="banner" role="status">
+          <span>{`${store.loading}…`}</span>
+          {!store.pendingJob && (
+            <button type="button" onClick={() => store.stopLoading()}>
+              Stop waiting
+            </button>
+          )}
+        </div>
+      )}
+      {store.isSigningOut && (
+        <div class="banner" role="status">
+          Signing out…
+        </div>
+      )}
       {store.error && (
         <div class="banner failure" role="alert">
           <span>{store.error}</span>

@@ -1,6 +1,6 @@
 /** Moves along both time axes: the time of the grid, and the version up to which readings are known. */
 
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useState } from "preact/hooks";
 import type { Difference } from "../data/analysis";
 import { showHistory, showTime } from "../actions/history";
 import { type Analog, BranchColumn, BusColumn, getAnalog, Label, LABEL_NAMES } from "../data/state";
@@ -115,7 +115,11 @@ export function HistoryPanel(view: ViewProps) {
   const skipped = useSkippedRanges(view, latestVersion);
   const isRevised = header.version !== shownVersion;
   const asOfMs = header.as_of_us / 1000;
-  const [typedTime, setTypedTime] = useState(() => new Date(asOfMs).toISOString().slice(0, 19));
+  const timeMs = (mode.kind === "history" && mode.requestedTimeMs) || asOfMs;
+  const formatTime = () => new Date(timeMs).toISOString().slice(0, 19);
+  const [typedTime, setTypedTime] = useState(formatTime);
+  useLayoutEffect(() => setTypedTime(formatTime()), [mode.kind !== "live" && timeMs]);
+  const moveTo = (targetMs: number) => showTime(store, targetMs, isRevised ? latestVersion : 0);
   return (
     <>
       <Section title="Time of the grid">
@@ -125,7 +129,7 @@ export function HistoryPanel(view: ViewProps) {
               type="button"
               class="small"
               disabled={seconds > 0 && mode.kind === "live"}
-              onClick={() => showTime(store, asOfMs + 1000 * seconds)}
+              onClick={() => moveTo(timeMs + 1000 * seconds)}
             >
               {title}
             </button>
@@ -135,7 +139,7 @@ export function HistoryPanel(view: ViewProps) {
           class="item"
           onSubmit={(event) => {
             event.preventDefault();
-            showTime(store, Date.parse(`${typedTime}Z`));
+            moveTo(Date.parse(`${typedTime}Z`));
           }}
         >
           <input
@@ -155,7 +159,7 @@ export function HistoryPanel(view: ViewProps) {
             max={latestVersion}
             value={shownVersion}
             skipped={skipped}
-            onCommit={(version) => showHistory(store, version)}
+            onCommit={(version) => showHistory(store, version, isRevised ? latestVersion : version)}
           />
         </div>
         {mode.kind === "live" && (

@@ -1,7 +1,18 @@
 /** Everything that the displayed version says about the selected element, and what can be done with it. */
 
 import type { ElementRef } from "../data/model";
-import { type Analog, BranchColumn, BusColumn, Flag, getAnalog, Label, Position, POSITION_NAMES } from "../data/state";
+import {
+  type Analog,
+  BranchColumn,
+  BusColumn,
+  Evidence,
+  Flag,
+  getAnalog,
+  Label,
+  Position,
+  POSITION_NAMES,
+  REASON_NO_EVIDENCE,
+} from "../data/state";
 import { EVIDENCE_TEXTS, formatDateTime, formatDuration, formatNumber, REASON_TEXTS, type Unit } from "../format";
 import {
   AnalogValue,
@@ -55,6 +66,9 @@ function BusDetails({ index, ...view }: DetailProps) {
   const { state } = view.picture;
   const getValue = (column: number) => getAnalog(state.buses, index, column);
   const energizedLabel = state.energized.label[index];
+  const { mode, stepCount } = view.picture;
+  const outages = mode.kind === "simulation" ? mode.simulation.outages.slice(0, stepCount) : [];
+  const sheddingStep = 1 + outages.findIndex(({ shedBuses }) => shedBuses.includes(index));
   const [lower, upper] = [model.geometry.minVoltage[index], model.geometry.maxVoltage[index]];
   return (
     <>
@@ -66,6 +80,7 @@ function BusDetails({ index, ...view }: DetailProps) {
           </strong>
           <LabelBadge label={energizedLabel} reason={state.energized.reason[index]} />
         </p>
+        {sheddingStep > 0 && <p class="callout warning">{`Load is shed here from step ${sheddingStep} on.`}</p>}
         <ValueTable
           rows={[
             ["Voltage", getValue(BusColumn.voltage), "pu"],
@@ -153,6 +168,9 @@ function BreakerDetails({ index, ...view }: DetailProps) {
   const gateway: ElementRef = { kind: "gateway", index: model.document.breakers.gateway_index[index] };
   const isSimulated = breaker.label === Label.simulated;
   const hasAged = breaker.label === Label.unknown && picture.state.breakers.label[index] !== Label.unknown;
+  const lacksEvidence = !hasAged && breaker.label === Label.unknown && breaker.reason === REASON_NO_EVIDENCE;
+  const isOverdue = lacksEvidence && breaker.evidence === Evidence.fresh;
+  const isDisputed = lacksEvidence && breaker.evidence === Evidence.conflict;
   return (
     <>
       <Section title="Position">
@@ -166,7 +184,13 @@ function BreakerDetails({ index, ...view }: DetailProps) {
         </p>
         <dl hidden={isSimulated}>
           <dt>Because</dt>
-          <dd>{REASON_TEXTS[breaker.reason]}</dd>
+          <dd>
+            {isOverdue
+              ? "nothing has confirmed its last report in time"
+              : isDisputed
+                ? "its reports disagree"
+                : REASON_TEXTS[breaker.reason]}
+          </dd>
           <dt>Evidence age</dt>
           <dd>{isOverride ? "see the crew report" : formatDuration(breaker.evidenceAgeS)}</dd>
           <dt>Source</dt>
@@ -187,7 +211,7 @@ function BreakerDetails({ index, ...view }: DetailProps) {
             </button>
           </dd>
           <dt>Telemetry</dt>
-          <dd>{hasAged ? "expired" : EVIDENCE_TEXTS[breaker.evidence]}</dd>
+          <dd>{hasAged ? "expired" : isOverdue ? "overdue" : EVIDENCE_TEXTS[breaker.evidence]}</dd>
           <dt>Last report</dt>
           <dd>
             {breaker.lastReportTimeMs

@@ -146,7 +146,11 @@ export function MapView({ store }: { store: Store }) {
     () =>
       createLegend(
         layer,
-        isSimulation ? ["simulatedLoss", "simulatedTrip", "earlierBus"] : isComparison ? ["revised"] : [],
+        isSimulation
+          ? ["simulatedLoss", "simulatedShedding", "simulatedTrip", "earlierBus"]
+          : isComparison
+            ? ["revised"]
+            : [],
       ),
     [layer, isSimulation, isComparison],
   );

@@ -7,7 +7,7 @@ import { Evidence, Flag, Label, POSITION_NAMES } from "../data/state";
 import { formatCode, formatDateTime, REJECTION_TEXTS } from "../format";
 import type { Store } from "../store";
 import { Note, Section, type ViewProps } from "./common";
-import { type Loaded, LoadedContent, LoadError, useLoaded } from "./loading";
+import { type Loaded, LoadedContent, LoadError, useCommandError, useLoaded } from "./loading";
 
 const POLL_INTERVAL_MS = 3000;
 const DURATIONS = { "15 minutes": 900, "1 hour": 3600, "4 hours": 14_400, "12 hours": 43_200, "24 hours": 86_400 };
@@ -49,7 +49,7 @@ interface FormProps {
 }
 
 function OverrideForm({ store, kind, sensorId, current, isWithdrawal, onClose }: FormProps) {
-  const [error, setError] = useState<string>();
+  const [error, setError] = useCommandError(store, `override of ${sensorId}`);
   // A request that has been sent cannot be recalled, so Cancel is offered only before.
   const [phase, setPhase] = useState<"editing" | "preparing" | "sent">("editing");
   const isCancelled = useRef(false);
@@ -79,10 +79,7 @@ function OverrideForm({ store, kind, sensorId, current, isWithdrawal, onClose }:
         if (phase !== "editing" || newer) return;
         setPhase("preparing");
         submit(new FormData(event.currentTarget))
-          .then(
-            () => isCancelled.current || onClose(),
-            (failure: Error) => setError(`Not confirmed: ${failure.message}`),
-          )
+          .then(() => isCancelled.current || onClose(), setError)
           .finally(() => setPhase("editing"));
       }}
     >
@@ -151,18 +148,24 @@ function describeEffect({ store, picture }: ViewProps, override: Override): [tag
   if (overruled_at)
     return [
       "overruled",
-      `The flows contradicted it at ${formatDateTime(Date.parse(overruled_at))}. It never applies again.`,
+      `Newer readings contradicted it at ${formatDateTime(Date.parse(overruled_at))}. It never applies again.`,
     ];
+  if (picture.header.as_of_us / 1000 < Date.parse(override.created_at))
+    return ["not applied", "The displayed version is older than it."];
   if (kind === "suppression") return ["applied"];
   const element = findSensorElement(store.model, sensor);
   if (element?.kind !== "breaker") return ["not applied", "The grid model has no such breaker."];
-  const { label, flags, evidence, lastReportPosition } = picture.state.getBreaker(element.index, store.ageS);
+  const { label, flags, evidence, lastReportPosition, lastReportTimeMs } = picture.state.getBreaker(
+    element.index,
+    store.ageS,
+  );
   if (evidence === Evidence.override && flags & Flag.conflict) return ["overruled", "The flows contradict it."];
   if (label !== Label.unknown && flags & Flag.override) return ["applied"];
   const reported = POSITION_NAMES[lastReportPosition];
   if (evidence === Evidence.conflict)
     return ["disputed", `The sensor reports ${reported}, so only the flows can decide.`];
-  if (evidence !== Evidence.fresh) return ["not applied", "The displayed version does not use it."];
+  if (evidence !== Evidence.fresh || lastReportTimeMs < Date.parse(override.created_at))
+    return ["not applied", "The displayed version does not use it."];
   return [reported === position ? "confirmed" : "not applied", `The sensor has since reported ${reported}.`];
 }
 

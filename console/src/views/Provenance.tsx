@@ -32,8 +32,12 @@ interface Provenance {
 }
 
 /** `elapsedS` has passed since the as-of time at which the reading had its age and its status. */
-function renderReading({ sensor_id, kind, value, age_s, residual_sigmas, status }: Reading, elapsedS: number) {
-  const isPast = elapsedS > STALE_AFTER_S;
+function renderReading(
+  { sensor_id, kind, value, age_s, residual_sigmas, status }: Reading,
+  elapsedS: number,
+  isWithheld = false,
+) {
+  const isPast = isWithheld || elapsedS > STALE_AFTER_S;
   const details = [formatCode(kind), `${formatDuration(age_s + elapsedS)} old`];
   if (status) details.push(`${isPast ? "was " : ""}${formatCode(status)}`);
   return (
@@ -50,8 +54,9 @@ function renderReading({ sensor_id, kind, value, age_s, residual_sigmas, status 
   );
 }
 
-function ReadingList({ store, picture: { header, mode }, element }: ViewProps & { element: ElementRef }) {
+function ReadingList({ store, picture: { header, mode, state }, element }: ViewProps & { element: ElementRef }) {
   const isLive = mode.kind === "live";
+  const isUnknownBreaker = element.kind === "breaker" && !state.isBreakerKnown(element.index, store.ageS);
   const query = { version: header.version, [`${element.kind}_id`]: store.model.getId(element) };
   const load = () => store.api.getJson<Provenance>("/v1/provenance", query);
   const loaded = useLoaded(String(isLive || header.version), load, isLive ? POLL_INTERVAL_MS : 0);
@@ -62,7 +67,7 @@ function ReadingList({ store, picture: { header, mode }, element }: ViewProps & 
         return (
           <>
             <Note>{`From version ${version}${isLive ? `, which is ${formatDuration(elapsedS)} old` : ""}.`}</Note>
-            {readings.map((reading) => renderReading(reading, elapsedS))}
+            {readings.map((reading) => renderReading(reading, elapsedS, isUnknownBreaker))}
             {!readings.length && <Note>No recent reading measures this element directly.</Note>}
             {silent_sensor_ids.length > 0 && <Note>{`No recent reading: ${silent_sensor_ids.join(", ")}`}</Note>}
             <details>

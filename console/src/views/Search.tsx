@@ -10,6 +10,7 @@ const INITIAL_RESULT_COUNT = 12;
 
 export function Search({ store }: { store: Store }) {
   const [query, setQuery] = useState("");
+  const [hasFocus, setHasFocus] = useState(false);
   const [limit, setLimit] = useState(INITIAL_RESULT_COUNT);
   const [chosenIndex, setChosenIndex] = useState<number>();
   const [input, list] = [useRef<HTMLInputElement>(null), useRef<HTMLUListElement>(null)];
@@ -43,7 +44,11 @@ export function Search({ store }: { store: Store }) {
     event.preventDefault();
   };
   return (
-    <div class="search">
+    <div
+      class="search"
+      onFocusIn={() => setHasFocus(true)}
+      onFocusOut={({ currentTarget, relatedTarget }) => setHasFocus(currentTarget.contains(relatedTarget as Node))}
+    >
       <input
         ref={input}
         type="search"
@@ -53,8 +58,8 @@ export function Search({ store }: { store: Store }) {
         onInput={(event) => search(event.currentTarget.value)}
         onKeyDown={handleKey}
       />
-      {query.trim() && (
-        <ul ref={list} role="listbox" aria-label="Search results">
+      {hasFocus && query.trim() && (
+        <ul ref={list} role="listbox" aria-label="Search results" onMouseDown={(event) => event.preventDefault()}>
           {exactCount > 1 && <li class="hint">{`${exactCount} elements have this name or ID. Which one?`}</li>}
           {results.map((element, index) => (
             <li role="option" aria-selected={index === activeIndex} onClick={() => choose(element)}>

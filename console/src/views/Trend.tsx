@@ -1,15 +1,17 @@
 /** The published values of one quantity over time, with their sigma band and their gaps. */
 
-import { useMemo, useState } from "preact/hooks";
+import { useMemo, useRef, useState } from "preact/hooks";
 import { formatMicroseconds } from "../data/history";
 import type { ElementRef } from "../data/model";
-import { formatClock, formatDuration, formatNumber, formatSigma, type Unit } from "../format";
+import { getAnalog, Label, LABEL_NAMES, Position } from "../data/state";
+import { formatClock, formatDateTime, formatDuration, formatNumber, formatSigma, type Unit } from "../format";
 import type { Store } from "../store";
 import { Note, Section, type ViewProps } from "./common";
 import { LoadedContent, useLoaded } from "./loading";
 
 const POINT_COUNT = 240;
 const POLL_INTERVAL_MS = 30_000;
+const MAX_DISPLAYED_POINT_COUNT = 1000;
 const SPANS_S = { "2 minutes": 120, "10 minutes": 600, "1 hour": 3600, "8 hours": 28_800, "24 hours": 86_400 };
 const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [340, 150, 50, 8, 132];
 /** Versions that are further apart than this, and than two samples, had none published between them. */
@@ -82,7 +84,9 @@ function Chart({ trend, unit }: { trend: Trend; unit?: Unit }) {
   const getY = (value: number) => BOTTOM - 4 - (BOTTOM - TOP - 8) * (high > low ? (value - low) / (high - low) : 0.5);
   const trace = (run: Point[], sigmas: number) =>
     run.map(({ timeMs, value, sigma }) => `${getX(timeMs).toFixed(1)} ${getY(value + sigmas * sigma).toFixed(1)}`);
-  const formatValue = (value: number) => (unit ? formatNumber(value, unit) : value ? "closed" : "open");
+  const formatValue = (value: number, sigma: number) =>
+    unit ? formatNumber(value, unit, sigma) : value ? "closed" : "open";
+  const isOneDay = Math.floor(startMs / 864e5) === Math.floor(endMs / 864e5);
   const pick = ({ offsetX, currentTarget }: PointerEvent) => {
     const x = (offsetX * WIDTH) / (currentTarget as Element).clientWidth;
     setPointed(points.toSorted((left, right) => Math.abs(getX(left.timeMs) - x) - Math.abs(getX(right.timeMs) - x))[0]);
@@ -114,12 +118,12 @@ function Chart({ trend, unit }: { trend: Trend; unit?: Unit }) {
         {runs.length > 0 &&
           [...new Set([low, high])].map((value) => (
             <text x={LEFT - 4} y={getY(value) + 4} text-anchor="end">
-              {formatValue(value)}
+              {formatValue(value, (high - low) / 2)}
             </text>
           ))}
         {pointed && <path class="cursor" d={`M${getX(pointed.timeMs)} ${TOP}V${BOTTOM}`} />}
         <text x={LEFT} y={HEIGHT - 4}>
-          {formatClock(startMs)}
+          {isOneDay ? formatClock(startMs) : formatDateTime(startMs).replace(" UTC", "")}
         </text>
         <text x={WIDTH} y={HEIGHT - 4} text-anchor="end">{`${formatClock(endMs)} UTC`}</text>
       </svg>
@@ -127,7 +131,7 @@ function Chart({ trend, unit }: { trend: Trend; unit?: Unit }) {
         <Note>
           {`At ${formatClock(shown.timeMs)}: `}
           {!Number.isNaN(shown.value) &&
-            `${formatValue(shown.value)}${unit ? ` ± ${formatSigma(shown.sigma)} ${unit}` : ""}, `}
+            `${formatValue(shown.value, shown.sigma)}${unit ? ` ± ${formatSigma(shown.sigma)} ${unit}` : ""}, `}
           {shown.label}
         </Note>
       )}
@@ -146,7 +150,43 @@ async function downloadTrend(store: Store, { query }: Trend, format: string, nam
   URL.revokeObjectURL(url);
 }
 
-function TrendView({ store, picture: { header, mode }, element }: ViewProps & { element: ElementRef }) {
+/** Returns the displayed version's value. The order of `QUANTITIES` is that of the state's columns. */
+function getDisplayedPoint(
+  { store, picture: { header, state } }: ViewProps,
+  { kind, index }: ElementRef,
+  quantity: string,
+): Point {
+  const timeMs = header.as_of_us / 1000;
+  if (kind === "breaker") {
+    const { position, label } = state.getBreaker(index, store.ageS);
+    const value = label === Label.unknown ? NaN : Number(position === Position.closed);
+    return { timeMs, value, sigma: 0, label: LABEL_NAMES[label] };
+  }
+  const column = QUANTITIES[kind].findIndex(([name]) => name === quantity);
+  const { value, sigma, label } = getAnalog(kind === "bus" ? state.buses : state.branches, index, column);
+  return { timeMs, value, sigma, label: LABEL_NAMES[label] };
+}
+
+/** Continues `trend` up to `point`, with the points that the page has displayed since it was loaded. */
+function useContinuedTrend(trend: Trend | undefined, point: Point | undefined): Trend | undefined {
+  const displayed = useRef<Point[]>([]);
+  return useMemo(() => {
+    if (!trend || !point) {
+      displayed.current = [];
+      return trend;
+    }
+    const points = displayed.current.filter(({ timeMs }) => timeMs > trend.endMs && timeMs < point.timeMs);
+    displayed.current = [...points.slice(-MAX_DISPLAYED_POINT_COUNT), point];
+    const startMs = trend.startMs + point.timeMs - trend.endMs;
+    const loaded = trend.points.filter(({ timeMs }) => timeMs >= startMs && timeMs < point.timeMs);
+    return { ...trend, points: [...loaded, ...displayed.current], startMs, endMs: point.timeMs };
+  }, [trend, point?.timeMs, point?.label]);
+}
+
+function TrendView({ element, ...view }: ViewProps & { element: ElementRef }) {
+  const { store } = view;
+  const { header, mode } = view.picture;
+  const [isExporting, setIsExporting] = useState(false);
   const [[quantity, , unit], setQuantity] = useState(QUANTITIES[element.kind][0]);
   const [spanS, setSpanS] = useState(SPANS_S["10 minutes"]);
   const id = store.model.getId(element);
@@ -159,11 +199,14 @@ function TrendView({ store, picture: { header, mode }, element }: ViewProps & { 
   };
   const isLive = mode.kind === "live";
   const loaded = useLoaded(`${quantity} ${spanS} ${isLive || header.as_of_us}`, load, isLive ? POLL_INTERVAL_MS : 0);
-  const chart = useMemo(() => loaded.value && <Chart trend={loaded.value} unit={unit} />, [loaded.value]);
-  const download = (trend: Trend, format: string) =>
-    downloadTrend(store, trend, format, `${element.kind}_${id}_${quantity}`).catch((error: Error) =>
-      store.update({ error: `The trend could not be exported: ${error.message}` }),
-    );
+  const continued = useContinuedTrend(loaded.value, isLive ? getDisplayedPoint(view, element, quantity) : undefined);
+  const chart = useMemo(() => continued && <Chart trend={continued} unit={unit} />, [continued]);
+  const download = (trend: Trend, format: string) => {
+    setIsExporting(true);
+    downloadTrend(store, trend, format, `${element.kind}_${id}_${quantity}`)
+      .catch((error: Error) => store.update({ error: `The trend could not be exported: ${error.message}` }))
+      .finally(() => setIsExporting(false));
+  };
   return (
     <>
       <div class="actions">
@@ -192,6 +235,7 @@ function TrendView({ store, picture: { header, mode }, element }: ViewProps & { 
                 </button>
               ))}
             </div>
+            {isExporting && <Note>Exporting…</Note>}
           </>
         )}
       </LoadedContent>

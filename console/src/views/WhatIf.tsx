@@ -1,10 +1,10 @@
 /** Composing a what-if from selected elements, and stepping through its result. */
 
-import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { useLayoutEffect, useRef } from "preact/hooks";
 import { cancelJob, runWhatIf, showStep } from "../actions/whatIf";
 import type { ElementKind, ElementRef, GridModel } from "../data/model";
 import { Position } from "../data/state";
-import type { Action, Job, Simulation } from "../data/simulation";
+import type { Action, Job, Result, Simulation } from "../data/simulation";
 import { formatCode, formatCount, formatDuration, formatNumber } from "../format";
 import type { Store } from "../store";
 import { Marker, Note, Row, Section, type ViewProps } from "./common";
@@ -62,8 +62,7 @@ export function WhatIfButtons({ element, ...view }: ViewProps & { element: Eleme
 }
 
 function ActionSection({ store, picture: { header, mode: pictureMode } }: ViewProps) {
-  const [mode, setMode] = useState<Job["mode"]>("ac");
-  const { whatIfActions: actions, pendingJob, model } = store;
+  const { whatIfActions: actions, whatIfMode: mode, pendingJob, model } = store;
   // A revised past is not a published version, so a what-if cannot run on it.
   const isRevised = pictureMode.kind === "history" && pictureMode.shownVersion !== header.version;
   const anchor = useRef<HTMLDivElement>(null);
@@ -100,7 +99,7 @@ function ActionSection({ store, picture: { header, mode: pictureMode } }: ViewPr
           <select
             aria-label="Power flow"
             value={mode}
-            onChange={(event) => setMode(event.currentTarget.value as Job["mode"])}
+            onChange={(event) => store.update({ whatIfMode: event.currentTarget.value as Job["mode"] })}
           >
             <option value="ac">AC</option>
             <option value="dc">DC (faster)</option>
@@ -129,6 +128,53 @@ function ActionSection({ store, picture: { header, mode: pictureMode } }: ViewPr
   );
 }
 
+/** Describes each assumed input, those near the change first. */
+function listAssumedInputs(model: GridModel, result: Result): string[] {
+  const getName = (kind: ElementKind, id: string | number) => {
+    const element = model.findElement(kind, id);
+    return element ? model.getName(element) : `${kind} ${id}`;
+  };
+  const describe = <T extends object>(items: T[] | undefined, format: (item: T) => string) =>
+    (items ?? []).map((item) => ({ text: format(item), isDistant: "is_relevant" in item && !item.is_relevant }));
+  return [
+    ...describe(
+      result.assumed_breakers,
+      ({ id, position, source }) => `${getName("breaker", id)}: ${position} (${formatCode(source)})`,
+    ),
+    ...describe(
+      result.assumed_branch_ends,
+      ({ branch_id, side, position }) => `${getName("branch", branch_id)}, ${side} end: ${position}`,
+    ),
+    ...describe(
+      result.assumed_outputs,
+      ({ generator_id, p_mw }) => `Generator ${generator_id}: ${formatNumber(p_mw, "MW")} MW`,
+    ),
+    ...describe(
+      result.assumed_injections,
+      ({ bus_id, p_injection_mw }) => `${getName("bus", bus_id)}: injects ${formatNumber(p_injection_mw, "MW")} MW`,
+    ),
+    ...describe(
+      result.assumed_settings,
+      ({ kind, element_id, value, source }) =>
+        `${formatCode(kind)} of ${element_id}: ${value ?? "as modelled"} (${formatCode(source)})`,
+    ),
+  ]
+    .sort((left, right) => Number(left.isDistant) - Number(right.isDistant))
+    .map(({ text, isDistant }) => (isDistant ? `${text}, away from the change` : text));
+}
+
+function SheddingSection({ store, simulation }: { store: Store; simulation: Simulation }) {
+  const items = simulation.outages.flatMap(({ shedBuses }, step) => shedBuses.map((index) => ({ index, step })));
+  if (!items.length) return null;
+  return (
+    <Section title="Buses that shed load" count={items.length}>
+      <List items={items} limit={INITIAL_ROW_COUNT}>
+        {({ index, step }) => <Row store={store} element={{ kind: "bus", index }} detail={`from step ${step + 1}`} />}
+      </List>
+    </Section>
+  );
+}
+
 function OutcomeSection({ store, simulation: { job, result } }: { store: Store; simulation: Simulation }) {
   const range = result.outcome_range;
   const formatPower = (power: number) => `${formatNumber(power, "MW")} MW`;
@@ -148,6 +194,12 @@ function OutcomeSection({ store, simulation: { job, result } }: { store: Store; 
           </dd>
           <dt>Buses lost</dt>
           <dd>{formatCount(result.lost_bus_count!)}</dd>
+          {Boolean(result.restored_mw) && (
+            <>
+              <dt>Load restored</dt>
+              <dd>{`${formatPower(result.restored_mw!)}, assumed`}</dd>
+            </>
+          )}
           <dt>Islands</dt>
           <dd>{result.island_count}</dd>
         </dl>
@@ -171,6 +223,9 @@ function OutcomeSection({ store, simulation: { job, result } }: { store: Store; 
           {result.assumptions.map((assumption) => (
             <li>{assumption}</li>
           ))}
+          <List items={listAssumedInputs(store.model, result)} limit={INITIAL_ROW_COUNT}>
+            {(text) => <li>{text}</li>}
+          </List>
         </ul>
       </details>
     </Section>
@@ -225,7 +280,7 @@ function StepSection({ store, simulation }: { store: Store; simulation: Simulati
 
 function ViolationSection({ store, simulation: { result } }: { store: Store; simulation: Simulation }) {
   return (
-    <Section title="New violations at the end" count={result.violations.length}>
+    <Section title="New or worse violations at the end" count={result.violations.length}>
       <List items={result.violations} limit={INITIAL_ROW_COUNT}>
         {({ kind, element_id, value }) => {
           const isOverload = kind === "overload";
@@ -247,7 +302,7 @@ function ViolationSection({ store, simulation: { result } }: { store: Store; sim
 
 function FlowSection({ store, simulation: { result } }: { store: Store; simulation: Simulation }) {
   return (
-    <Section title="Changed flows at the end" count={result.flow_changes.length}>
+    <Section title="Changed flows at the end" count={result.flow_change_count ?? undefined}>
       <List items={result.flow_changes} limit={INITIAL_ROW_COUNT}>
         {({ branch_id, base_p_from_mw, base_label, p_from_mw, loading_percent }) => (
           <Row
@@ -261,6 +316,9 @@ function FlowSection({ store, simulation: { result } }: { store: Store; simulati
           </Row>
         )}
       </List>
+      {result.flow_changes.length < (result.flow_change_count ?? 0) && (
+        <Note>{`The result has the largest ${formatCount(result.flow_changes.length)}.`}</Note>
+      )}
       <Note>The map, diagrams and values show these flows at the last step.</Note>
     </Section>
   );
@@ -276,6 +334,7 @@ export function WhatIfPanel(view: ViewProps) {
         <>
           <OutcomeSection store={store} simulation={simulation} />
           {simulation.result.steps.length > 0 && <StepSection store={store} simulation={simulation} />}
+          <SheddingSection store={store} simulation={simulation} />
           {simulation.result.violations.length > 0 && <ViolationSection store={store} simulation={simulation} />}
           {simulation.result.flow_changes.length > 0 && <FlowSection store={store} simulation={simulation} />}
           <ShareLink />

@@ -51,8 +51,7 @@ export function AnalogValue({ analog, unit }: { analog: Analog; unit: Unit }) {
   }
   return (
     <span class="value">
-      {unit === "pu" && analog.sigma < 5e-4 ? analog.value.toFixed(4) : formatNumber(analog.value, unit)}{" "}
-      <small>{`± ${formatSigma(analog.sigma)} ${unit}`}</small>
+      {formatNumber(analog.value, unit, analog.sigma)} <small>{`± ${formatSigma(analog.sigma)} ${unit}`}</small>
     </span>
   );
 }

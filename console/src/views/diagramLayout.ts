@@ -2,13 +2,13 @@
 
 import { BranchKind, type GridModel } from "../data/model";
 
-export const BAY_WIDTH = 144;
+export const BAY_WIDTH = 176;
 export const BREAKER_OFFSET = 30;
 export const FEEDER_LENGTH = 96;
 const LINK_STUB_LENGTH = 84;
 const FEEDER_SPACE = 145;
 const LANE_HEIGHT = 16;
-const BUS_LABEL_WIDTH = 150;
+const BUS_LABEL_WIDTH = 170;
 const MARGIN = 24;
 const OVERLAP_SHIFT = 44;
 

@@ -1,7 +1,7 @@
 /** Lists that start short and open on request, and that hold still under the pointer. */
 
 import type { ComponentChildren } from "preact";
-import { useRef, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Ranking } from "../data/messages";
 import { formatCount } from "../format";
 import type { Store } from "../store";
@@ -57,8 +57,9 @@ export function List<T>({ items, limit: initialLimit, children }: ListProps<T>) 
 }
 
 /**
- * Keeps the order of `items` while the pointer is on them, so that a row cannot move away from a click. Items that
- * enter meanwhile are never left out: they follow the held ones.
+ * Keeps the positions of `items` while the pointer is on them, so that a row cannot move away from a click. Items that
+ * enter meanwhile are never left out: they follow the held ones. One that leaves keeps its space. If a row's height
+ * changes all the same, and moves another button under a resting pointer, the next click has no effect.
  */
 export function HeldOrder<T>(props: {
   items: T[];
@@ -67,13 +68,48 @@ export function HeldOrder<T>(props: {
 }) {
   const { items, getKey, children } = props;
   const [isHeld, setIsHeld] = useState(false);
-  const ranks = useRef(new Map<string | number, number>());
-  if (!isHeld) ranks.current.clear();
-  for (const key of items.map(getKey)) if (!ranks.current.has(key)) ranks.current.set(key, ranks.current.size);
-  const ordered = items.toSorted((left, right) => ranks.current.get(getKey(left))! - ranks.current.get(getKey(right))!);
+  const list = useRef<HTMLDivElement>(null);
+  /** In the displayed order. */
+  const heights = useRef(new Map<string | number, number>()).current;
+  const aim = useRef<{ x: number; y: number; button: Element | null } | undefined>(undefined);
+  const itemsByKey = new Map(items.map((item) => [getKey(item), item]));
+  if (!isHeld) heights.clear();
+  for (const key of itemsByKey.keys()) if (!heights.has(key)) heights.set(key, 0);
+  const keys = [...heights.keys()];
+  useLayoutEffect(() => {
+    if (!isHeld) return;
+    keys.forEach((key, index) => heights.set(key, list.current!.children[index].getBoundingClientRect().height));
+  });
+  const findButton = ({ target }: Event) => (target as Element).closest("button");
+  const recordAim = (event: PointerEvent) => {
+    const { clientX: x, clientY: y } = event;
+    if (x !== aim.current?.x || y !== aim.current.y) aim.current = { x, y, button: findButton(event) };
+  };
+  const checkAim = (event: MouseEvent) => {
+    const isKeyboard = event.detail === 0;
+    if (isKeyboard || !aim.current || aim.current.button === findButton(event)) return;
+    event.stopPropagation();
+    event.preventDefault();
+    aim.current = undefined;
+  };
   return (
-    <div onPointerEnter={() => setIsHeld(true)} onPointerLeave={() => setIsHeld(false)}>
-      {ordered.map(children)}
+    <div
+      ref={list}
+      onPointerEnter={() => setIsHeld(true)}
+      onPointerLeave={() => {
+        aim.current = undefined;
+        setIsHeld(false);
+      }}
+      onPointerMove={recordAim}
+      onPointerDown={recordAim}
+      onWheel={() => (aim.current = undefined)}
+      onClickCapture={checkAim}
+    >
+      {keys.map((key) => (
+        <div key={key} style={{ height: itemsByKey.has(key) ? undefined : `${heights.get(key)}px` }}>
+          {itemsByKey.has(key) && children(itemsByKey.get(key)!)}
+        </div>
+      ))}
     </div>
   );
 }

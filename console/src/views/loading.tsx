@@ -1,9 +1,10 @@
 /** Data that is fetched beside the picture, and must never look more current than it is. */
 
 import type { ComponentChildren } from "preact";
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { readMonotonicClockS, STALE_AFTER_S } from "../data/update";
 import { formatDuration } from "../format";
+import type { Store } from "../store";
 import { Note } from "./common";
 
 export interface Loaded<T> {
@@ -76,4 +77,16 @@ export function LoadedContent<T>(props: { loaded: Loaded<T>; subject: string; ch
       )}
     </>
   );
+}
+
+/** Returns the error of a command, and a function that sets it. Once its form is gone, the page shows the error. */
+export function useCommandError(store: Store, subject: string): [string | undefined, (error?: Error) => void] {
+  const [message, setMessage] = useState<string>();
+  const isMounted = useRef(true);
+  useLayoutEffect(() => () => void (isMounted.current = false), []);
+  const setError = (error?: Error) => {
+    if (isMounted.current) setMessage(error && `Not confirmed: ${error.message}`);
+    else if (error) store.update({ error: `Not confirmed (${subject}): ${error.message}` });
+  };
+  return [message, setError];
 }

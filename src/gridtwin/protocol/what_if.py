@@ -44,6 +44,10 @@ class Step(msgspec.Struct):
     curtailed_mw: float = 0.0
     """Generation that was removed from an exporting region because it could not stay in step, or from an island
     that could not absorb it."""
+    restored_bus_ids: list[int] = []
+    """Energized in this step. This and the next list are empty in a result of a release before 0.4."""
+    shed_bus_ids: list[int] = []
+    """Still energized, with load that is shed for the first time in this step."""
 
 
 class LimitViolation(msgspec.Struct):
@@ -149,6 +153,8 @@ class WhatIfResult(msgspec.Struct, kw_only=True):
     """Those that the version did not have already, or that became worse."""
     existing_violations: list[LimitViolation] = []
     flow_changes: list[FlowChange] = []
+    """The largest changes, at most 1,000."""
+    flow_change_count: int | None = None
     base_mismatch_mw: float | None = None
     """The largest difference between the base power flow and a flow that the version published."""
     assumptions: list[str] = []

@@ -139,7 +139,7 @@ def run_cascade(base: BaseCase, outage: Outage, is_blocked: BoolArray | None = N
     pickup_mva[~(pickup_mva > 0)] = np.inf
     voltage_pickup = np.minimum(UNDER_VOLTAGE_PU, np.where(solution.is_energized, solution.magnitude_pu, 1) - 0.02)
     travel, low_voltage_s = np.zeros(branch_count), np.zeros(len(voltage_pickup))
-    is_affected = np.zeros(len(voltage_pickup), np.bool_)
+    is_affected, was_shed = np.zeros((2, len(voltage_pickup)), np.bool_)
     stress = peak_stress = np.zeros(branch_count + len(voltage_pickup))
     is_blocked = np.zeros(len(stress), np.bool_) if is_blocked is None else is_blocked
     supplied_mw = case.load_mva.real * solution.is_energized
@@ -162,8 +162,12 @@ def run_cascade(base: BaseCase, outage: Outage, is_blocked: BoolArray | None = N
         lost_mw = round(float(np.maximum(case.load_mva.real[is_lost], 0).sum() + sum(relief.shed_mw.values())), 3)
         opened_ids = grid.branches.id[(was_closed & ~case.is_closed).any(axis=0)].tolist()
         shed = {name: round(amount, 3) for name, amount in relief.shed_mw.items() if amount > 0}
-        lost_ids = grid.buses.id[is_lost].tolist()
-        steps.append(Step(round(time_s, 3), cause, opened_ids, lost_ids, lost_mw, shed, round(relief.curtailed_mw, 3)))
+        is_shed_first = solution.is_energized & ~was_shed & (case.load_mva.real < base.case.load_mva.real)
+        was_shed |= is_shed_first
+        masks = (is_lost, solution.is_energized & ~previous.is_energized, is_shed_first)
+        lost_ids, *other_ids = (grid.buses.id[mask].tolist() for mask in masks)
+        curtailed_mw = round(relief.curtailed_mw, 3)
+        steps.append(Step(round(time_s, 3), cause, opened_ids, lost_ids, lost_mw, shed, curtailed_mw, *other_ids))
 
         is_carrying, supplied_mw = _find_carrying(case, solution), case.load_mva.real * solution.is_energized
         is_switched = (was_closed != case.is_closed).any(axis=0)

@@ -178,6 +178,7 @@ def _describe_outcome(result: wire.WhatIfResult, state: State, base: BaseCase, o
 
     change_mw = np.nan_to_num(np.abs(flow_mva[0].real - base.flow_mva[0].real))
     rows = np.flatnonzero(change_mw > MIN_FLOW_CHANGE_MW)
+    result.flow_change_count = len(rows)
     rows = rows[np.argsort(-change_mw[rows], kind="stable")[:MAX_FLOW_CHANGE_COUNT]]
     published = state.branches[rows, 0]
     columns = (grid.branches.id[rows].tolist(), published["value"].tolist(), published["label"].tolist())
