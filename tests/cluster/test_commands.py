@@ -113,6 +113,9 @@ def test_log_node_is_drained_to_an_added_spare(small_system, tmp_path):
             wait_for_processes(config_path)
             assert "log-0-1 is drained" in run_command("log", "drain", config_path, "log-0-1", "--timeout-s", 300)
             assert re.search(r"spare-0 +0 +\d+ +serving", run_command("log", "status", config_path))
+            instance_id = wait_for_processes(config_path)["spare-0"]["instance_id"]
+            run_command("cluster", "restart", config_path, "spare-0", "--timeout-s", 120)
+            assert wait_for_processes(config_path)["spare-0"]["instance_id"] != instance_id
             assert "no longer marked" in run_command("log", "drain", config_path, "log-0-1", "--cancel")
     finally:
         run_command("cluster", "down", config_path)

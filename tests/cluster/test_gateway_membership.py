@@ -2,11 +2,15 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from gridtwin.client.gateway import GatewayClient
+from gridtwin.cluster.control import fetch_statuses
 from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.layout import Layout
 from gridtwin.cluster.supervisor import Supervisor
 from gridtwin.model.sensors import SensorKind
+from gridtwin.runtime.config_file import validate_config
 from gridtwin.runtime.profile import load_gateway_profiles, load_profile
 from tests.cluster.test_commands import run_command
 
@@ -34,6 +38,11 @@ async def test_a_gateway_reconnects_after_two_drains_a_crash_and_its_own_reboot(
             for name in replicas[:2]:
                 await asyncio.to_thread(run_command, "log", "drain", config_path, name)
                 supervisor.stop_node(name)
+            listed_names = {status.name for status in await fetch_statuses(supervisor.config)}
+            assert listed_names == {node.name for node in supervisor.config.nodes} - set(replicas[:2])
+            arguments = ("cluster", "restart", config_path, replicas[2], "--timeout-s", TIMEOUT_S)
+            await asyncio.to_thread(run_command, *arguments)
+            validate_config(replace(supervisor.config, nodes=tuple(map(supervisor.config.get_node, listed_names))))
             supervisor.kill_node(replicas[2], restart=False)
             await store_reading(client)
         async with GatewayClient.from_profile(gateway_id, profile, spool_directory=tmp_path / "spool") as client:

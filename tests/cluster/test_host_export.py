@@ -1,3 +1,5 @@
+from pathlib import Path
+
 import pytest
 from cryptography import x509
 from msgspec.structs import replace
@@ -9,7 +11,7 @@ from gridtwin.cluster.initialization import initialize_cluster
 from gridtwin.cluster.key_rotation import add_key
 from gridtwin.cluster.layout import Layout
 from gridtwin.errors import InvalidInputError, NotFoundError
-from gridtwin.model.storage import load_system
+from gridtwin.model.storage import load_system, save_system
 from gridtwin.runtime.config import Address, ClusterConfig
 from gridtwin.runtime.config_file import load_config, parse_public_address, save_config
 from gridtwin.runtime.files import read_toml
@@ -72,3 +74,12 @@ def test_a_proxy_must_be_a_public_host_and_is_then_in_the_certificate(config_pat
     certificate = x509.load_pem_x509_certificate((tmp_path / "b/secrets/hosts/b.pem").read_bytes())
     names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
     assert {"b", "proxy.example"} <= set(names.get_values_for_type(x509.DNSName))
+
+
+def test_the_default_data_directory_of_a_host_is_outside_of_what_is_mirrored(tmp_path):
+    save_system(create_system(), tmp_path / "model")
+    arguments = ["cluster", "init", str(tmp_path / "grid"), "--model", str(tmp_path / "model"), "--hosts", "a,b,c"]
+    result = CliRunner().invoke(create_app(), arguments)
+    assert result.exit_code == 0, result.output
+    export_host_directory(tmp_path / "grid", "b", tmp_path / "b")
+    assert not Path(load_config(tmp_path / "b").data_directory).resolve().is_relative_to(tmp_path / "b")

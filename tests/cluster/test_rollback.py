@@ -6,9 +6,12 @@ import signal
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from gridtwin.client.operator import OperatorClient
+from gridtwin.cluster.control import fetch_statuses
 from gridtwin.cluster.initialization import get_profile_path
+from gridtwin.cluster.placement import allocate_ports
 from gridtwin.errors import NotFoundError, UnavailableError
 from gridtwin.log.blobs import BlobRef, PutBlob
 from gridtwin.metadata.factory import create_store
@@ -16,8 +19,10 @@ from gridtwin.model.sensors import SensorKind
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.rpc import RpcPool
 from gridtwin.rollout.follower import POLL_INTERVAL_S
+from gridtwin.runtime.config_file import save_config
 from gridtwin.verification.model_edits import EditedModel
 from gridtwin.versions.manifest import HEAD_KEY, Head, decode_record, encode_record
+from tests.cluster.test_commands import start_command
 from tests.polling import TIMEOUT_S, retry_while_unavailable
 from tests.rollout.support import SteadyField, run_command, save_model, wait_until
 
@@ -215,3 +220,38 @@ async def test_a_cold_start_awaits_every_log_node_and_skips_one_number(running_c
     async with connect(cluster) as client:
         with pytest.raises(NotFoundError, match="skipped"):
             await client.get_version(head.manifest.version + 1)
+
+
+async def test_readings_stay_readable_while_the_store_is_down(running_cluster, small_system):
+    cluster, now_us = running_cluster, get_system_time_us()
+    await wait_for_version(cluster, 1)
+    cluster.stop_node("metadata-0")
+    try:
+        async with connect(cluster) as client:
+            await client.read_readings(now_us - 1, now_us, gateway_id=small_system.sensors.gateway_id[0].decode())
+    finally:
+        cluster.start_node("metadata-0")
+
+
+async def test_a_log_node_without_a_link_to_the_store_follows_a_model_change(running_cluster, small_system, tmp_path):
+    cluster, node = running_cluster, running_cluster.config.get_node("log-0-1")
+    await wait_for_version(cluster, 1)
+    # In its own configuration, the store has a port on which nothing listens.
+    nodes = [replace(item, port=allocate_ports(3)) if item.role == "metadata" else item for item in cluster.nodes]
+    save_config(replace(cluster.config, nodes=tuple(nodes)), tmp_path / "cluster.toml")
+    gateway_id, bus_id = small_system.sensors.gateway_id[0].decode(), small_system.grid.buses.id[0]
+    model = EditedModel(small_system.grid, small_system.sensors)
+    model_path = save_model(model.add_sensor("third", gateway_id, SensorKind.VOLTAGE_PU, bus_id, 0.004), tmp_path / "m")
+    cluster.stop_node(node.name)
+    try:
+        with start_command("node", tmp_path, node.name, until="node_ready"):
+            status, output = await run_command("model", "apply", cluster.config_path, "--model", model_path)
+            assert status == 0, output
+
+            async def has_new_model():
+                process = (await fetch_statuses(cluster.config))[cluster.config.nodes.index(node)].process
+                return process is not None and f"Model {process.details['model_hash']} is active" in output
+
+            await wait_until(has_new_model)
+    finally:
+        cluster.start_node(node.name)

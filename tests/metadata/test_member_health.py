@@ -97,3 +97,11 @@ async def test_a_member_on_an_image_from_before_a_restore_rejoins_the_new_store(
     etcd.start_node("etcd-2")
     await asyncio.to_thread(etcd.wait_until_ready)
     assert await fetch_cluster_id(2) == new_id
+
+
+def test_the_server_gets_no_proxy(etcd):
+    etcd.stop_node("etcd-1")
+    etcd.processes.start(["etcd-1"], {"HTTPS_PROXY": "http://127.0.0.1:1", "all_proxy": "http://127.0.0.1:1"})
+    etcd.wait_until_ready()
+    names = psutil.Process(etcd.get_pids()["etcd-1.server"]).environ()
+    assert not [name for name in names if "proxy" in name.lower()]

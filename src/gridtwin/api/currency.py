@@ -43,6 +43,14 @@ class SharedHeadReader(Generic[Head]):
         self._has_waiters.set()
         return await waiter
 
+    @property
+    def is_ready(self) -> bool:
+        try:
+            self.check_ready()
+        except UnavailableError:
+            return False
+        return True
+
     def check_ready(self) -> None:
         if self._failure is not None:
             raise UnavailableError(self._failure)

@@ -58,12 +58,15 @@ class Services:
         self.access.credentials.add_revocation_listener(self._signal_revoked_sockets)
 
     async def find_model(self, model_hash: str | None = None) -> ModelServices:
-        """Return the model with `model_hash`, by default that of the newest version that this node has seen."""
+        """Return the model with `model_hash`, by default that of the latest version."""
         models, newest = self.context.models, self.reader.newest_manifest
         if model_hash is not None:
             return await self.models.prepare(await models.find_model(model_hash))
-        if newest is None and (self.reader.witness.version or not self.reader.witness.is_informed):
-            newest = await self.heads.get_head()  # The model with which this node started may be an earlier one.
+        witness = self.reader.witness
+        # Stored readings stay readable while the metadata store is down, if the sequencers know no later version.
+        is_confirmed = newest is not None and not self.heads.is_ready and await witness.is_newest(newest.version)
+        if not is_confirmed and (witness.version or not witness.is_informed):
+            newest = await self.heads.get_head()
         return self.models.active if newest is None else await self.models.prepare(await models.load_model(newest))
 
     async def _prepare_model(self, system: System) -> ModelServices:

@@ -100,8 +100,11 @@ def export_host(
 ) -> None:
     """Write what one machine needs: no authority key, no other host's key and no client's credential."""
     from gridtwin.cluster.host_export import export_host_directory
+    from gridtwin.runtime.config_file import load_config
 
     export_host_directory(config_path, host, output)
+    if (data_directory := Path(load_config(output).data_directory).resolve()).is_relative_to(output.resolve()):
+        typer.echo(f"The host's data is inside its directory: never mirror with deletions over {data_directory.name}/")
     typer.echo(f"Wrote {output}. Copy it to {host}, and run there: gridtwin node DIRECTORY --host {host}")
 
 

@@ -29,7 +29,12 @@ def create_cluster(
     hosts: Annotated[str, typer.Option(help="Comma-separated HOST or HOST@FAILURE_DOMAIN. Default: loopback.")] = "",
     hosts_file: Annotated[Path | None, typer.Option(help="A file with one such host per line.")] = None,
     base_port: Annotated[int | None, typer.Option(show_default="7400; free ports on loopback")] = None,
-    data_directory: Annotated[str, typer.Option(help="Where each machine stores its nodes' data.")] = "data",
+    data_directory: Annotated[
+        str | None,
+        typer.Option(
+            help="Where each machine stores its nodes' data.", show_default="data; beside DIRECTORY on several hosts"
+        ),
+    ] = None,
     metadata: Annotated[MetadataKind | None, typer.Option(show_default="etcd on several hosts")] = None,
     tls: Annotated[bool, typer.Option("--tls", help="Use TLS on loopback too.")] = False,
     shards: CountOption = None,
@@ -42,6 +47,8 @@ def create_cluster(
     spares: CountOption = None,
 ) -> None:
     """Create a cluster's configuration, partitioned model, certificates and credentials."""
+    import secrets
+
     from msgspec.structs import replace
 
     from gridtwin.cluster.initialization import get_profile_path, initialize_cluster, require_empty_directory
@@ -91,6 +98,9 @@ def create_cluster(
         "metadata": metadata.value if metadata else "etcd" if len(host_list) > 1 else None,
     }
     layout = replace(layout, **{name: value for name, value in overrides.items() if value is not None})
+    if data_directory is None:
+        # Each host's directory is mirrored from its export, which must not be able to delete the data.
+        data_directory = f"../gridtwin-data-{secrets.token_hex(4)}" if len(host_list) > 1 else "data"
     settings |= {"data_directory": data_directory} | ({"tls": "always"} if tls else {})
     config_path = initialize_cluster(directory, system, layout, hosts=host_list, base_port=base_port, **settings)
     nodes = load_config(config_path).nodes

@@ -10,7 +10,7 @@ from gridtwin.errors import InvalidInputError
 
 def run_node(
     config_path: ConfigArgument,
-    name: Annotated[str | None, typer.Argument(help="The node to run in this process, without restarts.")] = None,
+    name: Annotated[str | None, typer.Argument(help="The node to run in this process. A crash ends it.")] = None,
     host: HostOption = None,
 ) -> None:
     """Run one node. Without NAME, run all nodes of this machine and restart those that exit."""
@@ -23,7 +23,7 @@ def run_node(
         raise InvalidInputError(f"--host={host} cannot be combined with name={name!r}")
     from gridtwin.cluster.node_process import run_node_process
 
-    run_node_process(config_path, name)
+    run_node_process(config_path, name, is_supervised=False)
 
 
 def register(app: typer.Typer) -> None:

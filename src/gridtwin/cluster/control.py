@@ -9,10 +9,13 @@ from types import NoneType
 from gridtwin.cluster.health import PublicationStatus, check_publication, describe_problem, is_healthy, is_serving
 from gridtwin.cluster.kernels import ProgressCallback, compile_kernels, ignore_progress
 from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.log.administration import fetch_memberships
+from gridtwin.log.membership import fetch_node_records
 from gridtwin.metadata.factory import create_store
+from gridtwin.metadata.store import MetadataStore
 from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
-from gridtwin.runtime.security import Security, is_loopback
+from gridtwin.runtime.security import Security
 from gridtwin.runtime.status import (
     NodeStatus,
     PrepareRestart,
@@ -21,7 +24,7 @@ from gridtwin.runtime.status import (
     fetch_node_status,
     get_release,
 )
-from gridtwin.versions.checked_store import create_checked_store
+from gridtwin.versions.checked_store import create_checked_store, require_current_store
 
 POLL_INTERVAL_S = 0.2
 SETTLING_TIME_S = 1.0
@@ -34,18 +37,40 @@ async def connect_to_nodes(config: ClusterConfig) -> AsyncIterator[RpcPool]:
         yield peers
 
 
-async def fetch_statuses(config: ClusterConfig) -> list[NodeStatus]:
-    async with connect_to_nodes(config) as peers:
-        return await collect_statuses(config, peers)
-
-
-async def fetch_publication_status(config: ClusterConfig) -> PublicationStatus:
+@contextlib.asynccontextmanager
+async def _connect_to_store(config: ClusterConfig) -> AsyncIterator[tuple[MetadataStore, RpcPool]]:
     async with connect_to_nodes(config) as peers:
         store = create_checked_store(create_store(config, Security.from_config(config)), config, peers)
         try:
-            return await check_publication(store, config, peers)
+            yield store, peers
         finally:
             await store.close()
+
+
+async def fetch_statuses(config: ClusterConfig) -> list[NodeStatus]:
+    """Omit the log nodes that have left their shards and are stopped."""
+    async with connect_to_nodes(config) as peers:
+        statuses = await collect_statuses(config, peers)
+    stopped_names = {status.name for status in statuses if status.process is None and status.role == "log"}
+    retired_names = stopped_names and stopped_names & await _fetch_former_members(config)
+    return [status for status in statuses if status.name not in retired_names]
+
+
+async def _fetch_former_members(config: ClusterConfig) -> set[str]:
+    """Return the log nodes that were drained or replaced; none unless the metadata store is current."""
+    names = {node.name for node in config.get_nodes("log") if node.shard is not None}
+    with contextlib.suppress(UnavailableError):
+        async with _connect_to_store(config) as (store, _):
+            names |= {record.node.name for record in await fetch_node_records(store) if record.shard is not None}
+            memberships = await fetch_memberships(store, config)
+            await require_current_store(store)
+            return names.difference(*(membership.names for membership in memberships))
+    return set()
+
+
+async def fetch_publication_status(config: ClusterConfig) -> PublicationStatus:
+    async with _connect_to_store(config) as (store, peers):
+        return await check_publication(store, config, peers)
 
 
 async def restart_nodes(
@@ -59,7 +84,9 @@ async def restart_nodes(
     A node exits on request; its supervisor or systemd starts it again. Workers of different releases cannot complete an
     attempt together, so those that do not run the installed release restart all at once.
     """
-    nodes = [config.get_node(name) for name in names] or list(config.nodes)
+    former_names = await _fetch_former_members(config)
+    nodes = [config.get_node(name) for name in names]
+    nodes = nodes or [config.get_node(status.name) for status in await fetch_statuses(config)]
     async with connect_to_nodes(config) as peers:
         await _compile_on_every_host(nodes, peers, timeout_s, report_progress)
         statuses = await asyncio.gather(*(fetch_node_status(node, peers) for node in nodes if node.role == "worker"))
@@ -79,7 +106,9 @@ async def restart_nodes(
         healthy_names = {status.name for status in statuses if is_healthy(status) or not is_serving(status)}
         nodes.sort(key=lambda node: node.name in healthy_names)
         for index, node in enumerate(nodes):
-            others = [other for other in config.get_nodes(node.role) if other != node]
+            others = [
+                other for other in config.get_nodes(node.role) if other != node and other.name not in former_names
+            ]
             statuses = await asyncio.gather(*(fetch_node_status(other, peers) for other in others))
             if awaited := [
                 other.name for other, status in zip(others, statuses, strict=True) if not is_healthy(status)
@@ -106,7 +135,7 @@ async def _compile_on_every_host(
             report_progress(f"Host {node.host} needs to have run `gridtwin cluster compile`, because: {error}")
 
     await asyncio.to_thread(compile_kernels, report_progress)
-    host_nodes = {node.host: node for node in nodes if not is_loopback(node.host)}
+    host_nodes = {node.host: node for node in nodes}
     await asyncio.gather(*map(compile_on_host, host_nodes.values()))
 
 

@@ -7,11 +7,13 @@ import fcntl
 import hashlib
 import importlib
 import importlib.metadata
+import shutil
 import subprocess
 import sys
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
+from pathlib import Path
 
 from gridtwin.runtime.launcher import bind_to_parent, get_module_command
 from gridtwin.runtime.process import (
@@ -23,6 +25,7 @@ from gridtwin.runtime.process import (
 
 PROGRESS_INTERVAL_S = 10.0
 MAX_COMPILER_COUNT = 8
+STAMP_NAME = "kernels.stamp"
 COMPILATION_MESSAGE = "Compiling numerical kernels (up to two minutes, only after an installation or upgrade)"
 
 ProgressCallback = Callable[[str], None]
@@ -41,16 +44,34 @@ def compile_kernels(report_progress: ProgressCallback = ignore_progress) -> bool
     cache_directory = get_kernel_cache_directory()
     cache_directory.mkdir(parents=True, exist_ok=True)
     fingerprint = _compute_fingerprint()
-    with (cache_directory / "kernels.stamp").open("a+") as stamp_file:
+    with (cache_directory / STAMP_NAME).open("a+") as stamp_file:
         fcntl.flock(stamp_file, fcntl.LOCK_EX)
         stamp_file.seek(0)
         if stamp_file.read() != fingerprint:
-            report_progress(COMPILATION_MESSAGE)
-            packages = sorted(path.parent.name for path in PACKAGE_DIRECTORY.glob("*/warmup.py"))
-            if not compile_packages(packages, report_progress):
-                return False
+            if not _copy_package_cache(cache_directory, fingerprint):
+                report_progress(COMPILATION_MESSAGE)
+                packages = sorted(path.parent.name for path in PACKAGE_DIRECTORY.glob("*/warmup.py"))
+                if not compile_packages(packages, report_progress):
+                    return False
             stamp_file.truncate(0)
             stamp_file.write(fingerprint)
+    return True
+
+
+def _copy_package_cache(cache_directory: Path, fingerprint: str) -> bool:
+    """Return whether the package's own cache is current and has been copied. Numba uses no cache that is read-only."""
+    try:
+        if (PACKAGE_DIRECTORY / "__pycache__" / STAMP_NAME).read_text() != fingerprint:
+            return False
+        from numba.core.caching import UserProvidedCacheLocator
+
+        for path in PACKAGE_DIRECTORY.rglob("__pycache__/*.nb[ic]"):
+            # Only the directory of the source file counts.
+            directory = cache_directory / UserProvidedCacheLocator.get_suitable_cache_subpath(str(path.parent))
+            directory.mkdir(exist_ok=True)
+            shutil.copyfile(path, directory / path.name)
+    except (OSError, ImportError):
+        return False
     return True
 
 

@@ -61,6 +61,8 @@ ROLE_NICENESS = {"history": HISTORY_NICENESS, "whatif": BACKGROUND_NICENESS}
 STORE_ROLES = ("metadata", "etcd")
 CHILDLESS_ROLES = ("worker", "sequencer", "metadata")
 SHUTDOWN_TIMEOUT_S = 4.0
+RESTARTED_VARIABLE = "GRIDTWIN_NODE_IS_RESTARTED"
+"""The process has replaced itself, and so has its niceness already."""
 GC_THRESHOLDS = (20_000, 20, 50)
 """The default of 700 allocations would run a collection for every few batches."""
 
@@ -164,10 +166,13 @@ async def _compile_installed_kernels(request: PrepareRestart) -> None:
         raise GridtwinError(f"`gridtwin cluster compile` ended with {exit_status=}; the node's log has its output")
 
 
-async def _serve(config: ClusterConfig, node: NodeConfig) -> None:
-    """Run until a signal or a restart request arrives, or raise the first failure of any task."""
+async def _serve(config: ClusterConfig, node: NodeConfig) -> bool:
+    """Run until a signal or a restart request arrives, and return whether it was the latter.
+
+    Raises the first failure of any task.
+    """
     loop = asyncio.get_running_loop()
-    stop_requested = asyncio.Event()
+    stop_requested, restart_requested = asyncio.Event(), asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(signal_number, stop_requested.set)
     context = _create_context(config, node)
@@ -175,7 +180,7 @@ async def _serve(config: ClusterConfig, node: NodeConfig) -> None:
 
     def handle_restart(request: RestartNode) -> None:
         if request.instance_id == reporter.instance_id:
-            stop_requested.set()
+            restart_requested.set()
 
     context.server.register(GetWallTime, context.clock.handle_request)
     context.server.register(GetNodeStatus, reporter.get_status)
@@ -186,6 +191,7 @@ async def _serve(config: ClusterConfig, node: NodeConfig) -> None:
     has_revocations = asyncio.Event()
     services: list[Coroutine[Any, Any, Any]] = [
         stop_requested.wait(),
+        restart_requested.wait(),
         serve_monitoring(context),
         context.clock.follow(config, context.peers),
         _run_role(context, has_revocations),
@@ -211,13 +217,25 @@ async def _serve(config: ClusterConfig, node: NodeConfig) -> None:
     await asyncio.wait(pending, timeout=SHUTDOWN_TIMEOUT_S)
     for task in done:
         task.result()
+    return not stop_requested.is_set()
 
 
-async def _serve_and_exit(config: ClusterConfig, node: NodeConfig) -> NoReturn:
+def _replace_process(command: list[str]) -> NoReturn:
+    """Run `command` in this process. Its children would outlive that, unlike an exit."""
+    for child in psutil.Process().children(recursive=True):
+        with contextlib.suppress(psutil.Error):
+            child.kill()
+            child.wait(SHUTDOWN_TIMEOUT_S)
+    os.execve(command[0], command, {**os.environ, RESTARTED_VARIABLE: "1"})
+
+
+async def _serve_and_exit(config: ClusterConfig, node: NodeConfig, restart_command: list[str] | None) -> NoReturn:
     exit_status = 1
     try:
-        await _serve(config, node)
+        is_restart = await _serve(config, node)
         logger.info("node_stopped")
+        if is_restart and restart_command is not None:
+            _replace_process(restart_command)
         exit_status = 0
     except (GridtwinError, OSError) as error:
         logger.error("node_failed", error=str(error))
@@ -228,18 +246,22 @@ async def _serve_and_exit(config: ClusterConfig, node: NodeConfig) -> NoReturn:
         os._exit(exit_status)
 
 
-def run_node_process(config_path: Path, name: str) -> None:
-    """Run the node `name` in this process, which then exits. The caller must have run `configure_environment`."""
+def run_node_process(config_path: Path, name: str, is_supervised: bool = True) -> None:
+    """Run the node `name` in this process, which then exits. The caller must have run `configure_environment`.
+
+    Unless it `is_supervised`, the process starts the node again itself after a restart request.
+    """
     use_one_heap()
     config = load_config(config_path)
     node = config.get_node(name)
     configure_logging(name)
     open_file_limit = raise_open_file_limit()
-    if node.role in ROLE_NICENESS:
+    if node.role in ROLE_NICENESS and RESTARTED_VARIABLE not in os.environ:
         lower_priority(ROLE_NICENESS[node.role])
     gc.set_threshold(*GC_THRESHOLDS)
     logger.info("node_starting", role=node.role, address=str(node.rpc_address), open_file_limit=open_file_limit)
-    uvloop.run(_serve_and_exit(config, node))
+    restart_command = None if is_supervised else get_module_command("gridtwin", "node", config_path.absolute(), name)
+    uvloop.run(_serve_and_exit(config, node, restart_command))
 
 
 if __name__ == "__main__":

@@ -47,8 +47,8 @@ class NodeRecord(msgspec.Struct, frozen=True):
 
 def get_initial_membership(config: ClusterConfig, shard: int) -> Membership:
     members = tuple(node for node in config.get_nodes("log") if node.shard == shard)
-    if not 2 <= len(members) <= REPLICA_COUNT:
-        raise InvalidInputError(f"shard={shard} has {len(members)} log nodes; expected 2 or {REPLICA_COUNT}")
+    if not 1 <= len(members) <= REPLICA_COUNT:
+        raise InvalidInputError(f"shard={shard} has {len(members)} log nodes; expected 1 to {REPLICA_COUNT}")
     return Membership(shard, 0, members)
 
 

@@ -159,7 +159,12 @@ class _Member:
             self._executable,
             *await create_arguments(self._context, cluster_state, version, self._state.cluster_token),
         ]
-        environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
+        # etcd would take settings from its own variables, and send its peer traffic to a proxy.
+        environment = {
+            name: value
+            for name, value in os.environ.items()
+            if not name.startswith("ETCD_") and not name.upper().endswith("_PROXY")
+        }
         # With more threads the Go scheduler spins on idle cores; the load is a few hundred requests per second.
         environment.setdefault("GOMAXPROCS", "2")
         process = await asyncio.create_subprocess_exec(

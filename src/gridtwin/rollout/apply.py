@@ -161,6 +161,8 @@ class ModelRollout:
             if process is None or process.details.get("model_hash") == change.model_hash:
                 return
             await asyncio.sleep(POLL_INTERVAL_S)
+        if self._progress.get(node) != "unreachable":
+            self._report_progress(f"Node {node.name} has not activated the model yet; check its links and its log")
 
 
 async def load_cluster_model(context: NodeContext) -> System:

@@ -7,8 +7,9 @@ import gc
 import math
 import time
 import weakref
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable, Coroutine
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -21,12 +22,15 @@ from gridtwin.log.client import ShardClient
 from gridtwin.metadata.polling import get_poll_factor
 from gridtwin.model.storage import ModelLocation, load_system, read_content_hash
 from gridtwin.model.system import System
+from gridtwin.protocol.rpc import call_hedged
 from gridtwin.rollout.per_model import SPARE_LIFETIME_S, PerModel
 from gridtwin.rollout.records import FollowHead, ModelChange, PrepareModel, Progress
 from gridtwin.rollout.store import ModelStore, record_use
+from gridtwin.runtime.config import NodeConfig
 from gridtwin.runtime.files import read_checked_json, write_checked_json
 from gridtwin.runtime.process import release_freed_memory
 from gridtwin.versions.manifest import HEAD_KEY, Activation, Head, Manifest, decode_record
+from gridtwin.versions.reader import GetNewestManifest
 
 if TYPE_CHECKING:
     from gridtwin.runtime.context import NodeContext
@@ -37,6 +41,7 @@ POINTER_NAME = "model.json"
 RECENT_MODEL_COUNT = 4
 POLL_INTERVAL_S = 2.0
 CHANGE_POLL_INTERVAL_S = 0.1
+HEAD_HEDGE_DELAY_S = 0.5
 START_TIMEOUT_S = 1.0
 """A node that has run before waits this long for the metadata store, and then starts with the model that it had."""
 CANDIDATE_LIFETIME_S = 10.0
@@ -217,12 +222,23 @@ class ModelFollower:
         stored = await self._context.metadata.get(HEAD_KEY)
         return None if stored is None else decode_record(stored.value, Head).manifest
 
+    async def _fetch_seen_manifest(self, node: NodeConfig) -> Manifest | None:
+        client = self._context.peers.get(node.rpc_address)
+        for manifest in await client.call(GetNewestManifest(), list[Manifest], POLL_INTERVAL_S):
+            if self._pointer.history_id in ("", manifest.history_id):
+                return manifest
+        raise UnavailableError(f"node {node.name} has seen no version")
+
     async def _follow_head(self) -> None:
         started_at_s = time.monotonic()
-        manifest = await self.read_head()
+        # A node that is cut off from the metadata store alone would keep accepting a gateway that has moved.
+        api_nodes = self._context.config.get_nodes("api")
+        attempts: list[Callable[[], Coroutine[Any, Any, Manifest | None]]] = [self.read_head]
+        attempts += (partial(self._fetch_seen_manifest, node) for node in api_nodes)
+        source_index, manifest = await call_hedged(attempts, HEAD_HEDGE_DELAY_S)
         if manifest is not None and self._pointer.is_after(manifest):
             manifest = None
-        if manifest is not None:
+        if manifest is not None and source_index == 0:
             self._confirmed_at_s = started_at_s
         if manifest is not None and manifest.model_hash != self.system.content_hash:
             self._incoming_hash = manifest.model_hash

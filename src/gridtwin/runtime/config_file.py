@@ -159,8 +159,10 @@ def _validate_shards(config: ClusterConfig) -> None:
             "because at least one shard must store readings"
         )
     is_single_domain = len({node.domain for node in config.nodes}) == 1
+    spare_count = sum(node.shard is None for node in config.get_nodes("log"))
     for shard, nodes in replicas.items():
-        if not 2 <= len(nodes) <= REPLICA_COUNT:
+        # Spares may have replaced the other initial replicas.
+        if len(nodes) + spare_count < 2 or len(nodes) > REPLICA_COUNT:
             raise InvalidInputError(f"shard={shard} has {len(nodes)} log nodes; expected 2 or {REPLICA_COUNT}")
         domains = [node.domain for node in nodes]
         if not is_single_domain and len(set(domains)) < len(domains):

@@ -131,6 +131,14 @@ class VersionWitness:
                 self._refresh = asyncio.create_task(self._ask_peers(self._sources, REFRESH_TIMEOUT_S))
             await asyncio.shield(self._refresh)
 
+    async def is_newest(self, version: int) -> bool:
+        """Whether every sequencer answers, and no witness knows a later version."""
+        if self._sources is None:
+            return False
+        replies = await self._ask_peers(self._sources, REFRESH_TIMEOUT_S)
+        has_sequencers = all(node.name in replies for node in self._sources.config.get_nodes("sequencer"))
+        return has_sequencers and self.version <= version
+
     def start_consultation(self, prefers_peers: bool = False) -> None:
         """With `prefers_peers` the log is asked only if no other witness is informed, which saves connections."""
         if self._consultation is None:
