@@ -40,3 +40,11 @@ async def test_a_loss_before_the_first_version_of_a_restored_backup_reuses_no_ve
         write_checked_json(tmp_path / RESTORED_VERSION_NAME, 7)
         assert (version := await restore_and_commit(cluster, tmp_path)) > 10**12
         assert await restore_and_commit(cluster, tmp_path / "empty-disk") == version + 1
+
+
+async def test_the_log_nodes_remember_a_restored_backup_if_the_sequencer_loses_its_disk(tmp_path):
+    async with LogCluster(tmp_path) as cluster:
+        await cluster.blobs.put(encode_record(Manifest(7, 1, 1, "", (), ())), 60, tag=7)
+        for name in cluster.services:
+            write_checked_json(tmp_path / name / RESTORED_VERSION_NAME, 7)
+        assert await restore_and_commit(cluster, tmp_path / "empty-disk") > 10**12

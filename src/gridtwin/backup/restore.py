@@ -199,6 +199,7 @@ def _restore_node_files(
 ) -> None:
     if node.role == "sequencer":
         write_checked_json(directory / SEED_NAME, replace(seed, logged_version=state.logged_version))
+    if node.role in ("sequencer", "log"):
         write_checked_json(directory / RESTORED_VERSION_NAME, state.logged_version)
     if node.role in PUBLIC_ROLES:
         write_checked_json(directory / "revocations.json", seed.credential_records)

@@ -30,6 +30,7 @@ from gridtwin.log.status import CompactLog, GetLogStatus, LogNodeStatus, describ
 from gridtwin.log.store import SegmentCodec, SegmentStore
 from gridtwin.log.tagged_blobs import find_recent_tag, find_tagged_blobs
 from gridtwin.log.transfer import SegmentTransfer
+from gridtwin.versions.witness import read_restored_version
 
 if TYPE_CHECKING:
     from gridtwin.runtime.context import NodeContext
@@ -96,6 +97,7 @@ class LogService:
             streams = replica.core.streams.values()
             counts = {stream.stream_id: stream.durable_count for stream in streams if stream.kind == StreamKind.BLOB}
             status.version = await asyncio.to_thread(find_recent_tag, replica.store, counts) or None
+            status.restored_version = await asyncio.to_thread(read_restored_version, self._context.data_directory)
         return status
 
     async def _run_spare(self, coordinator: Coordinator) -> Membership:

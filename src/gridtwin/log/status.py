@@ -49,6 +49,8 @@ class LogNodeStatus(msgspec.Struct):
     damaged_segment_count: int = 0
     version: int | None = None
     """With `needs_version`, that of a recent manifest on this replica's disk, if there is one."""
+    restored_version: int = 0
+    """With `needs_version`, the newest version of the backup that this node was restored from."""
     days_until_full: float | None = None
     """Until live readings are refused, at the last hour's rate. None while the free space is not declining."""
     archive_problem: str | None = None

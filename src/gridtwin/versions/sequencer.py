@@ -466,7 +466,7 @@ async def run_node(context: NodeContext) -> None:
     blob_store = BlobStore(shards)
     context.server.register(RelayWatermark, lambda request: shards.call(request.shard, WatermarkRequest(), int, 1.0))
     witness = get_witness(context.metadata)
-    witness.restored_version = read_restored_version(context.data_directory)
+    witness.restored_version = max(witness.restored_version, read_restored_version(context.data_directory))
     sequencer = Sequencer(context, blob_store, home_worker, random.Random(), witness)
     await asyncio.gather(
         sequencer.run(),

@@ -76,7 +76,7 @@ class VersionWitness:
         self.is_informed = sources is None
         """Whether `version` covers the time before this process started."""
         self.restored_version = 0
-        """The newest version of the backup that this node was restored from. Clients may have seen any later one."""
+        """The newest version of the backup that the cluster was restored from. Clients may have seen any later one."""
         self._sources = sources
         self._awaited_shards = set(range(sources.config.total_shard_count if sources else 0))
         self._refreshed_at_s = -math.inf
@@ -197,6 +197,7 @@ class VersionWitness:
                 status = await client.call(GetLogStatus(needs_version=True), LogNodeStatus, timeout_s)
                 if status.shard is not None:
                     self.version = max(self.version, status.version or 0)
+                    self.restored_version = max(self.restored_version, status.restored_version)
                     (statuses := replies[status.shard])[node.name] = status
                     newest = max(statuses.values(), key=lambda item: item.epoch)
                     standing_count = sum(item.state in ("serving", "catching_up") for item in statuses.values())
