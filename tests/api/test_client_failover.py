@@ -71,3 +71,17 @@ def test_breaker_events_without_bounds_are_listed():
     groups = [msgspec.convert(fields, BreakerEventGroup)]
     report = SimpleNamespace(event_count=1, group_count=1, groups=groups, version=1, as_of="t", known_at=1, time="t")
     assert list(_format_events(report))[-1].endswith("cb  closed -> open")
+
+
+async def test_a_client_leaves_a_node_that_cannot_confirm_any_shard(cluster, monkeypatch):
+    monkeypatch.setattr("gridtwin.client.operator_subscription.FAILOVER_TIMEOUT_S", 10 * TIMEOUT_S)
+    monkeypatch.setattr("gridtwin.client.operator_subscription.LAGGING_AGE_S", 10 * TIMEOUT_S)
+    monkeypatch.setattr(cluster.services[0].currency, "find_stale_areas", list)
+    await cluster.publish()
+    client = cluster.create_client()
+    async with client.subscribe() as subscription, asyncio.timeout(TIMEOUT_S):
+        while subscription.is_stale() or cluster.services[0].feed.listener_count:
+            await cluster.publish()
+            await asyncio.sleep(0.05)
+        while (await client.get_status()).stale:
+            await cluster.publish()

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from gridtwin.cli.history import _format_heading
 from gridtwin.client.operator_transport import Response
 from gridtwin.protocol.alarms import AlarmList
 from tests.api.harness import AREA_COUNT
@@ -64,3 +65,31 @@ async def test_the_age_of_an_alarm_list_includes_its_delay(cluster, monkeypatch,
     delay_responses(client, monkeypatch, delay_s)
     listing = await client.list_alarms()
     assert (listing.stale, listing.age_s >= 0.25 + delay_s) == (delay_s > 5, True)
+
+
+async def test_get_state_expires_the_breakers_of_an_old_latest_version_only(cluster):
+    await cluster.publish(age_s=60)
+    client = cluster.create_client()
+    for version, expected in ((None, (None, "unknown", "expired")), (1, ("closed", "observed", "fresh"))):
+        breakers = (await client.get_state(version=version))["breakers"]
+        assert {(row["position"]["value"], row["position"]["label"], row["evidence"]) for row in breakers} == {expected}
+
+
+async def test_history_up_to_a_stale_latest_version_is_marked(cluster, monkeypatch):
+    async def dispatch_query(context, query, response_type):
+        fields = {"version": query.version, "as_of": "", "element_kind": "bus", "element_id": 1, "quantity": ""}
+        lists = ("readings", "adjacent_readings", "silent_sensor_ids", "points", "events", "groups")
+        return msgspec.json.encode(
+            {**fields, **dict.fromkeys(lists, ()), "values": {}, "event_count": 0, "group_count": 0}
+        )
+
+    monkeypatch.setattr("gridtwin.api.routes.history.dispatch_query", dispatch_query)
+    await cluster.publish(age_s=60)
+    client, bus_id, start_us = cluster.create_client(), int(cluster.system.grid.buses.id[0]), cluster.manifest.as_of_us
+    for version in (None, 1):
+        for answer in (
+            await client.get_provenance(bus_id=bus_id, version=version),
+            await client.get_series("voltage_pu", start_us - 1000, bus_id=bus_id, known_at=version),
+            await client.list_breaker_events(start_us, known_at=version),
+        ):
+            assert ("STALE" in _format_heading(answer)) == (version is None)

@@ -17,7 +17,7 @@ from gridtwin.ingest.admission import MAX_PENDING_BYTES
 from gridtwin.model.frame import Evidence
 from gridtwin.model.sensors import Quality
 from gridtwin.model.times import get_system_time_us
-from gridtwin.protocol.batch import MAX_READING_COUNT, Batch, create_batches
+from gridtwin.protocol.batch import MAX_READING_COUNT, READING_DTYPE, Batch, create_batches
 from gridtwin.protocol.gateway import SensorTable
 from gridtwin.runtime.config import Address
 from tests.ingest.harness import TIMEOUT_S, wait_until
@@ -404,3 +404,58 @@ async def test_a_paused_replica_behind_one_port_does_not_block_the_next_attempt(
         proxy.paused_targets.add(shard.addresses[0])
         client.report("v", 1.5)
         await wait_until(lambda: shard.read_values("v") == [1.5])
+
+
+async def test_only_the_first_start_without_a_flush_interval_needs_the_cluster(shard):
+    options = {"spool_directory": shard.spool_directory, "flush_interval_s": None}
+    async with shard.create_client(**options):
+        pass
+    for index in range(3):
+        await shard.stop_node(index)
+    async with shard.create_client(**options) as client:
+        assert client.sensor_ids.index("v") == get_wire_index("v")
+
+
+async def test_a_sensor_table_is_used_although_the_spool_is_full_and_saved_later(shard, monkeypatch):
+    def fail_save(*_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Spool, "save_sensors", fail_save)
+        client = shard.create_client(spool_directory=shard.spool_directory)
+        client.start()
+        await client.wait_until_connected()
+        assert "v" in client.sensor_ids
+    await client.close()
+    assert "v" in shard.create_client(spool_directory=shard.spool_directory).sensor_ids
+
+
+@pytest.mark.parametrize("is_retried", [False, True])
+async def test_a_refused_encoded_batch_is_a_gap_unless_it_is_submitted_again(shard, is_retried):
+    client, now_us = shard.create_client(flush_interval_s=None, max_buffered_bytes=10), get_system_time_us()
+    client.submit_encoded(memoryview(np.zeros(2, READING_DTYPE)), now_us - 40, now_us - 30)
+    with pytest.raises(UnavailableError):
+        client.submit_encoded(bytes(10), now_us - 30, now_us - 20)
+    client.start()
+    for until_us in [now_us - 20] * is_retried + [now_us - 10]:
+        await wait_until(lambda: not client.buffered_bytes)
+        client.submit_encoded(bytes(10), until_us, until_us)
+    await client.drain(TIMEOUT_S)
+    expected = [[-40, -10]] if is_retried else [[-20, -10], [-40, -30]]
+    assert (np.array(shard.list_intervals()) - now_us).tolist() == expected
+
+
+async def test_a_queue_on_the_uplink_keeps_the_replay_in_flight_small(shard, monkeypatch):
+    monkeypatch.setattr("gridtwin.client.gateway_delivery.read_queue_delay_s", lambda _: 0.5, raising=False)
+    in_flight_bytes, backlog = [], CountingBacklog(90_000)
+
+    def record_in_flight(batch):
+        if batch.reading_count:
+            in_flight_bytes.append(len(batch.body) + client._delivery.replay.in_flight_bytes)
+
+    async with shard.create_client(backlog=backlog, on_acknowledged=record_in_flight) as client:
+        await wait_until(lambda: len(in_flight_bytes) >= 5)
+        assert max(in_flight_bytes) < 2000
+        monkeypatch.undo()
+        initial_bytes = max(in_flight_bytes)
+        await wait_until(lambda: in_flight_bytes[-1] > 1.2 * initial_bytes)

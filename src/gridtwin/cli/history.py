@@ -14,7 +14,7 @@ from gridtwin.errors import InvalidInputError
 from gridtwin.model.times import format_time, parse_time
 from gridtwin.protocol import history as wire
 from gridtwin.protocol.names import find_element_id
-from gridtwin.protocol.operator import ClusterTime, ReadingPage
+from gridtwin.protocol.operator import ClusterTime, ReadingPage, VersionReport
 
 if TYPE_CHECKING:
     from gridtwin.client.operator import OperatorClient
@@ -251,7 +251,12 @@ def show_readings(
 
 
 def _format_heading(answer: wire.Series | wire.ChangeReport | wire.BreakerEventReport | wire.Provenance) -> str:
-    return f"{answer.as_of}, as known at version {answer.version}"
+    heading = f"{answer.as_of}, as known at version {answer.version}"
+    if isinstance(answer, VersionReport) and answer.stale:
+        return f"{heading} (STALE: {answer.age_s:.1f} s old, later changes are missing)"
+    if isinstance(answer, VersionReport) and answer.stale_areas:
+        return f"{heading} (areas {answer.stale_areas} are STALE)"
+    return heading
 
 
 def _format_value(value: wire.LabelledValue) -> str:

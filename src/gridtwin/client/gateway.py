@@ -30,6 +30,7 @@ TICK_INTERVAL_S = 0.04
 MAX_UNFLUSHED_READING_COUNT = 50_000
 MAX_FLUSH_DELAY_S = 2.0
 """A flush that is later than this shows a pause of the process, rather than a loaded machine."""
+SAVE_RETRY_DELAY_S = 5.0
 OFFLINE_HEARTBEAT_INTERVAL_US = 4_000_000
 """Keeps each claim below MAX_CLAIM_US while no batch can be sent."""
 
@@ -114,6 +115,12 @@ class GatewayClient:
         self._flush_timer: asyncio.TimerHandle | None = None
         self._ticker: _Ticker | None = None
         self._is_closed = False
+        self._claims_time = flush_interval_s is not None
+        """False while only `submit_encoded` is used, whose caller states the time that it has covered."""
+        self._first_refused_us = self._last_refused_us = 0
+        """The ends of the claims that `submit_encoded` has refused since it last accepted one."""
+        self._next_save_s = math.inf
+        """When to try again to write the sensor table to the spool."""
         callbacks = Callbacks(
             on_acknowledged, on_refused, on_rejected, self._handle_welcome, self._create_hello, self._clock
         )
@@ -190,7 +197,7 @@ class GatewayClient:
         A breaker's `value` is "open", "closed", "intermediate" or "bad". The client repeats the last position of an
         on-change breaker as current, so report `Quality.COMMUNICATION_LOST` when the device stops answering.
         """
-        buffer = self._get_buffer()
+        buffer, self._claims_time = self._get_buffer(), True
         if len(buffer) >= MAX_UNFLUSHED_READING_COUNT:
             self.flush()
         now_us = self._advance_time()
@@ -213,6 +220,8 @@ class GatewayClient:
     def flush(self) -> None:
         """Send the reported readings now, or a heartbeat if there are none."""
         now_us = self._advance_time()
+        if time.monotonic() >= self._next_save_s:
+            self._save_sensors()
         needs_heartbeat = self._delivery.live.can_send(time.monotonic())
         if self._buffer is not None:
             self._buffer.add_repetitions(now_us)
@@ -226,13 +235,25 @@ class GatewayClient:
         With reported_until_us=0 the batch makes no such claim. `body` must not change afterwards. A body that exceeds
         MAX_READING_COUNT is split, and each part has its own callbacks.
         """
-        self._check_capacity()
+        try:
+            self._check_capacity()
+        except UnavailableError:
+            self._first_refused_us = self._first_refused_us or reported_until_us
+            self._last_refused_us = max(self._last_refused_us, reported_until_us)
+            raise
+        if isinstance(body, memoryview):
+            body = body.cast("B")  # `len` would count the rows of a structured array.
         if not (0 < base_time_us < MAX_EVENT_TIME_US and 0 <= reported_until_us < MAX_EVENT_TIME_US):
             raise InvalidInputError(
                 f"{base_time_us=} or {reported_until_us=} is invalid; expected microseconds since 1970"
             )
         if len(body) % READING_SIZE:
             raise InvalidInputError(f"body has {len(body)} bytes; expected a multiple of {READING_SIZE}")
+        if reported_until_us and self._first_refused_us:
+            # Only a single refused claim that is now submitted again leaves no gap.
+            if not self._first_refused_us == self._last_refused_us == reported_until_us:
+                self._open_gap(max(self._reported_until_us, self._last_refused_us))
+            self._first_refused_us = self._last_refused_us = 0
         self._advance_time()
         previous_us = self._reported_until_us
         epoch = self._clock.find_epoch(Batch(b"", base_time_us, 0, reported_until_us))
@@ -280,6 +301,8 @@ class GatewayClient:
             if self.unacknowledged_count and self._flush_interval_s is not None:
                 logger.warning("closed_without_spool", unacknowledged_batch_count=self.unacknowledged_count)
             return
+        if self._next_save_s < math.inf:
+            self._save_sensors()
         try:
             await self._delivery.spool_remaining()
         except OSError as error:
@@ -296,8 +319,7 @@ class GatewayClient:
         clock, buffer = self._clock, self._buffer
         previous_us, epoch = clock.time_us, clock.epoch
         change = clock.advance_time()
-        # Without a buffer, the caller of `submit_encoded` states the time that it has covered.
-        if change is ClockChange.NONE or (buffer is None and change is not ClockChange.STEP):
+        if change is ClockChange.NONE or (change is ClockChange.PAUSE and (buffer is None or not self._claims_time)):
             return clock.time_us
         if buffer is not None:
             buffer.record_step(clock.step_us, clock.time_us)
@@ -356,15 +378,13 @@ class GatewayClient:
         self.flush()
 
     def _create_hello(self, channel: wire.Channel) -> wire.Hello:
-        needs_sensors = self._buffer is None and self._flush_interval_s is not None
+        needs_sensors = self._buffer is None and (self._flush_interval_s is not None or self._spool is not None)
         table_hash = None if self._buffer is None else self._buffer.sensor_table_hash
         time_us = int(self._clock.read_time_us())
         return wire.Hello(self.gateway_id, self._credential, channel, needs_sensors, table_hash, time_us)
 
     def _handle_welcome(self, welcome: wire.Welcome) -> None:
         now_us = self._advance_time()
-        if welcome.sensors is not None and self._spool is not None:
-            self._spool.save_sensors(welcome.sensors)
         if welcome.sensors is not None and self._buffer is not None:
             self._buffer.set_sensors(welcome.sensors, now_us)
         if self._buffer is None and welcome.sensors is not None:
@@ -372,13 +392,25 @@ class GatewayClient:
         elif self._buffer is not None and self._flush_interval_s is not None:
             self._buffer.request_repetitions()
             self.flush()
+        if welcome.sensors is not None:
+            self._save_sensors()
         if self._on_connected is not None:
             self._on_connected()
+
+    def _save_sensors(self) -> None:
+        """Until this succeeds, a restart needs the cluster or uses the earlier table, whose indices stay valid."""
+        self._next_save_s = math.inf
+        if self._spool is not None and self._buffer is not None:
+            try:
+                self._spool.save_sensors(self._buffer.sensors)
+            except OSError as error:
+                logger.error("sensor_table_not_saved", error=str(error))
+                self._next_save_s = time.monotonic() + SAVE_RETRY_DELAY_S
 
     def _get_buffer(self) -> ReadingBuffer:
         if self._buffer is None:
             raise UnavailableError(
-                f"the sensors of gateway_id={self.gateway_id!r} are unknown until it connects with a flush interval"
+                f"the sensors of gateway_id={self.gateway_id!r} need a first connection, and a flush interval or spool"
             )
         return self._buffer
 

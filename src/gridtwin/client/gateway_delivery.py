@@ -14,6 +14,7 @@ import structlog
 
 from gridtwin.client.gateway_addresses import AddressBook
 from gridtwin.client.gateway_clock import ClockEpoch, GatewayClock
+from gridtwin.client.gateway_congestion import ReplayWindow, read_queue_delay_s
 from gridtwin.client.gateway_link import Link, SslContextSource
 from gridtwin.client.spool import Location, Spool
 from gridtwin.protocol import gateway as wire
@@ -275,6 +276,8 @@ class _ReplayChannel(_Channel):
         self._queued_reading_count = 0
         self._request_time_s: float | None = None
         self._active_time_s = 0.0
+        self._credit = 0
+        self._link_window = ReplayWindow()
 
     @property
     def remaining_reading_count(self) -> int:
@@ -295,8 +298,16 @@ class _ReplayChannel(_Channel):
             self.queue.clear()
 
     def handle_connection(self, welcome: wire.Welcome) -> None:
-        self._request_time_s = None
+        self._request_time_s, self._credit = None, 0
         self.handle_tick(time.monotonic())
+
+    def handle_acknowledgement(self, batch_id: int) -> None:
+        if (item := self.in_flight.get(batch_id)) is not None:
+            connections = filter(None, (self.link.connection, self.delivery.live.link.connection))
+            delay_s = max((read_queue_delay_s(connection.socket) for connection in connections), default=0.0)
+            self._link_window.record_acknowledgement(item.message_size, self.in_flight_bytes, delay_s)
+        super().handle_acknowledgement(batch_id)
+        self._use_credit(time.monotonic())
 
     def handle_tick(self, now_s: float) -> None:
         remaining_count = self.remaining_reading_count
@@ -304,11 +315,14 @@ class _ReplayChannel(_Channel):
             self._active_time_s = now_s
         elif now_s - self._active_time_s > REPLAY_IDLE_TIMEOUT_S:
             self.link.close()
+            self._link_window = ReplayWindow()
         if self.link.is_open:
             self.link.handle_tick(now_s)
         elif remaining_count and self.delivery.live.is_healthy(now_s):
             self.link.open(random.uniform(0.0, MAX_REPLAY_START_DELAY_S))
-        if remaining_count and self._request_time_s is None and self.can_send(now_s):
+        self._use_credit(now_s)
+        remaining_count = self.remaining_reading_count
+        if remaining_count and self._credit <= 0 and self._request_time_s is None and self.can_send(now_s):
             self._request_time_s = now_s
             self.write_message(wire.encode_control(wire.Backlog(remaining_count)))
 
@@ -325,15 +339,29 @@ class _ReplayChannel(_Channel):
         if credit <= 0:  # The node is running, and the request keeps its position in the queue.
             self._request_time_s = self._request_time_s and now_s
             return
+        self._request_time_s, self._credit = None, credit
+        self._use_credit(now_s)
+        self.handle_tick(now_s)
+
+    def _use_credit(self, now_s: float) -> None:
+        """Send as much of the credit as the window allows. The rest waits for acknowledgements."""
+        if self._credit <= 0:
+            return
         messages = []
-        while credit > 0 and self.can_send(now_s) and (item := self._take_item(credit, now_s)) is not None:
+        while self._credit > 0 and self.can_send(now_s):
+            free_bytes = self._link_window.size_bytes - self.in_flight_bytes
+            if free_bytes < self._link_window.size_bytes / 4:
+                break
+            if (item := self._take_item(min(self._credit, int(free_bytes) // READING_SIZE), now_s)) is None:
+                self._credit = 0
+                break
             messages.append(self.encode_item(item, now_s))
-            credit -= item.reading_count or 1
+            self._credit -= item.reading_count or 1
         if not self.remaining_reading_count:
             messages.append(wire.encode_control(wire.Backlog(0)))
-        self.write_message(b"".join(messages))
-        self._request_time_s = None
-        self.handle_tick(now_s)
+            self._credit = 0
+        if messages:
+            self.write_message(b"".join(messages))
 
     def _take_item(self, credit: int, now_s: float) -> _Item | None:
         while self.queue:

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import random
+import socket
 import ssl
 import time
 from collections.abc import Callable
@@ -72,6 +73,7 @@ class _Connection(asyncio.Protocol):
         self.transport: asyncio.Transport
         self.greeting: asyncio.Future[wire.Welcome | wire.Redirect | GridtwinError]
         self.greeting = asyncio.get_running_loop().create_future()
+        self.socket: socket.socket | None = None
         self._link = link
         self._hello_time_us = 0
         self._splitter = wire.MessageSplitter(wire.MAX_RESPONSE_SIZE)
@@ -316,7 +318,10 @@ class Link:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
                 ssl_context = self._get_ssl_context(address)
                 protocol = connection if ssl_context is None else TlsLayer(connection, ssl_context, address.host)
-                await asyncio.get_running_loop().create_connection(lambda: protocol, address.host, address.port)
+                transport, _ = await asyncio.get_running_loop().create_connection(
+                    lambda: protocol, address.host, address.port
+                )
+                connection.socket = transport.get_extra_info("socket")
                 greeting = await asyncio.shield(connection.greeting)
         except OSError as error:
             greeting = UnavailableError(f"log node {address} is unreachable: {error!r}", 0.0)

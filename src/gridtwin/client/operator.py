@@ -7,7 +7,7 @@ import msgspec
 
 from gridtwin.client.operator_alarms import AlarmClient
 from gridtwin.client.operator_history import HistoryClient
-from gridtwin.client.operator_staleness import ExportedState, update_staleness
+from gridtwin.client.operator_staleness import ExportedState, expire_breakers
 from gridtwin.client.operator_subscription import Subscription
 from gridtwin.client.operator_telemetry import TelemetryClient
 from gridtwin.client.operator_transport import Parameters
@@ -53,9 +53,7 @@ class OperatorClient(AlarmClient, HistoryClient, TelemetryClient, WhatIfClient):
 
     async def get_status(self, areas: Sequence[int] | None = None) -> wire.VersionStatus:
         """Return the latest version's number and age. The age includes the time that this request took."""
-        requested_at_s = read_monotonic_clock_s()
-        status = await self.get_typed("/v1/status", {"areas": areas}, wire.VersionStatus)
-        update_staleness(status, requested_at_s, areas)
+        status = await self.get_report("/v1/status", {"areas": areas}, wire.VersionStatus, areas)
         self._record_version(status.version)
         return status
 
@@ -72,13 +70,17 @@ class OperatorClient(AlarmClient, HistoryClient, TelemetryClient, WhatIfClient):
         return Update.from_response(header, claim, keyframes, deltas, self.fetched_model_hashes)
 
     async def get_state(self, areas: Sequence[int] | None = None, *, version: int | None = None) -> dict[str, Any]:
-        """Return the latest or a stored version as the API's JSON. The latest has `stale`, `stale_areas`, `age_s`."""
+        """Return the latest or a stored version as the API's JSON.
+
+        The latest has `stale`, `stale_areas` and `age_s`, and a breaker whose evidence has expired is unknown.
+        """
         requested_at_s = read_monotonic_clock_s()
         state: dict[str, Any] = await self.request_json("GET", "/v1/state", {"areas": areas, "version": version})
         if version is None:
             status = msgspec.convert(state, wire.VersionReport)
-            update_staleness(status, requested_at_s, areas)
+            self.update_staleness(status, requested_at_s, areas)
             state.update(age_s=status.age_s, stale=status.stale, stale_areas=status.stale_areas)
+            expire_breakers(state["breakers"], state["age_s"])
         self._record_version(state["version"])
         return state
 
@@ -90,16 +92,14 @@ class OperatorClient(AlarmClient, HistoryClient, TelemetryClient, WhatIfClient):
         response = await self.request("GET", "/v1/state", {"format": export_format, "areas": areas, "version": version})
         self._record_version(int(response.headers["Gridtwin-Version"]))
         state = ExportedState.from_response(response.body, response.headers)
-        update_staleness(state.status, requested_at_s, areas)
+        self.update_staleness(state.status, requested_at_s, areas)
         return state
 
     async def list_violations(
         self, areas: Sequence[int] | None = None, *, version: int | None = None, limit: int = 100
     ) -> wire.ViolationReport:
         parameters: Parameters = {"areas": areas, "version": version, "limit": limit}
-        requested_at_s = read_monotonic_clock_s()
-        report = await self.get_typed("/v1/violations", parameters, wire.ViolationReport)
-        update_staleness(report, requested_at_s, areas)
+        report = await self.get_report("/v1/violations", parameters, wire.ViolationReport, areas)
         self._record_version(report.version)
         return report
 
@@ -107,9 +107,7 @@ class OperatorClient(AlarmClient, HistoryClient, TelemetryClient, WhatIfClient):
         self, areas: Sequence[int] | None = None, *, version: int | None = None, limit: int = 100
     ) -> wire.RejectionReport:
         parameters: Parameters = {"areas": areas, "version": version, "limit": limit}
-        requested_at_s = read_monotonic_clock_s()
-        report = await self.get_typed("/v1/rejections", parameters, wire.RejectionReport)
-        update_staleness(report, requested_at_s, areas)
+        report = await self.get_report("/v1/rejections", parameters, wire.RejectionReport, areas)
         self._record_version(report.version)
         return report
 

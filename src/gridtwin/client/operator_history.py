@@ -79,7 +79,7 @@ class HistoryClient(OperatorTransport):
             "point_count": point_count,
             "revised": revised,
         }
-        return await self.get_typed("/v1/history/series", parameters, Series)
+        return await self.get_report("/v1/history/series", parameters, Series)
 
     async def list_breaker_events(
         self,
@@ -100,7 +100,7 @@ class HistoryClient(OperatorTransport):
             "breaker_id": breaker_id,
             "limit": limit,
         }
-        return await self.get_typed("/v1/history/breaker-events", parameters, BreakerEventReport)
+        return await self.get_report("/v1/history/breaker-events", parameters, BreakerEventReport, areas)
 
     async def get_provenance(
         self,
@@ -119,4 +119,4 @@ class HistoryClient(OperatorTransport):
             "version": version,
             "time": format_optional_time(time_us),
         }
-        return await self.get_typed("/v1/provenance", parameters, Provenance)
+        return await self.get_report("/v1/provenance", parameters, Provenance)

@@ -1,20 +1,23 @@
-"""Adds the duration of a request to the age that its response states."""
+"""Staleness in the results that are not typed reports: the JSON state and exported files."""
 
-from collections.abc import Mapping, Sequence
-from typing import Self
+from collections.abc import Mapping
+from typing import Any, Self
 
-from gridtwin.client.operator_update import CurrencyClaim
-from gridtwin.protocol.operator import VersionReport, VersionStatus
+from gridtwin.model.sensors import MAX_READING_AGE_US
+from gridtwin.protocol.operator import VersionReport
 
 
-def update_staleness(status: VersionStatus | VersionReport, requested_at_s: float, areas: Sequence[int] | None) -> None:
-    """`areas` is the request's selection. The report on a stored version has no age, and stays as it is."""
-    if status.age_s is not None:
-        claim = CurrencyClaim(requested_at_s, status.age_s)
-        status.age_s = claim.get_age_s()
-        if claim.is_expired():
-            status.stale = True
-            status.stale_areas = sorted({*status.stale_areas, *map(int, areas or range(status.area_count))})
+def expire_breakers(breakers: list[dict[str, Any]], age_s: float) -> None:
+    """Apply `Update.get_current_breakers` to the breakers of a JSON state that is `age_s` old."""
+    for breaker in breakers:
+        position = breaker["position"]
+        if breaker["evidence_age_ms"] is not None:
+            breaker["evidence_age_ms"] += 1000 * age_s
+        is_expired = breaker["evidence_age_ms"] is None or breaker["evidence_age_ms"] > MAX_READING_AGE_US / 1000
+        if is_expired and position["label"] != "unknown" and "override" not in position.get("flags", ()):
+            position.update(value=None, label="unknown", reason="no_evidence")
+            if breaker["evidence"] == "fresh":
+                breaker["evidence"] = "expired"
 
 
 class ExportedState(bytes):

@@ -29,7 +29,7 @@ from gridtwin.protocol.subscription import (
 FAILOVER_TIMEOUT_S = 0.25
 """Without a later version for this long, one more node is asked for updates; the first to deliver is kept."""
 LAGGING_AGE_S = 1.0
-"""An update that is older than this on arrival makes the client try one more node, for TRIAL_DURATION_S."""
+"""An update that is older than this on arrival, or has stale areas, makes the client try one more node."""
 TRIAL_DURATION_S = 0.5
 MAX_TRIAL_INTERVAL_S = 8.0
 """Trials become rarer while updates keep lagging. If every node is overloaded, each trial only adds to the load."""
@@ -249,6 +249,18 @@ class Subscription:
                 await self._activate_standby()
             await asyncio.sleep(RECONNECT_DELAY_S * random.uniform(0.5, 1.5))
 
+    def _is_improvement(self, connection: _Connection, update: Update) -> bool:
+        """A node that is cut off from a shard delivers each version in time, but with more stale areas."""
+        if self.latest is None:
+            return True
+        stale_areas, known_areas = update.claim.stale_areas, self.latest.claim.stale_areas
+        is_on_trial = (
+            connection is self._trial and read_monotonic_clock_s() - self._trial_started_at_s < TRIAL_DURATION_S
+        )
+        if update.version == self.latest.version:
+            return stale_areas < known_areas and not update.claim.is_expired()
+        return update.version > self.latest.version and not (is_on_trial and stale_areas > known_areas)
+
     async def _receive_updates(self, index: int, socket: aiohttp.ClientWebSocketResponse) -> None:
         connection = self._connections[index] = _Connection(socket)
         # The first URL is preferred at the start, so that the order of URLs spreads clients over nodes.
@@ -258,11 +270,11 @@ class Subscription:
         while (message := await socket.receive()).type is aiohttp.WSMsgType.BINARY:
             update = connection.decode(message.data, self._transport.fetched_model_hashes)
             self._transport.check_history_id(connection.history_id)
-            if self.latest is None or update.version > self.latest.version:
+            if self._is_improvement(connection, update):
                 self.latest = update
                 self._has_news.set()
                 if connection.is_active:
-                    is_lagging = update.get_age_s() >= LAGGING_AGE_S
+                    is_lagging = update.get_age_s() >= LAGGING_AGE_S or bool(update.claim.stale_areas)
                     await self._keep_connection(connection, is_lagging, read_monotonic_clock_s())
             await connection.acknowledge()
         if message.type is aiohttp.WSMsgType.CLOSE and message.data == CLOSE_UNAUTHENTICATED:

@@ -12,9 +12,10 @@ import aiohttp
 import msgspec
 
 from gridtwin.client.operator_addresses import ApiNodeList
+from gridtwin.client.operator_update import CurrencyClaim, read_monotonic_clock_s
 from gridtwin.errors import GridtwinError, HistoryChangedError, InvalidInputError, UnavailableError, create_error
-from gridtwin.protocol.operator import API_NODES_HEADER
-from gridtwin.protocol.subscription import HISTORY_ID_HEADER
+from gridtwin.protocol.operator import API_NODES_HEADER, VersionReport, VersionStatus
+from gridtwin.protocol.subscription import HISTORY_ID_HEADER, STALE_AFTER_S
 from gridtwin.runtime.config import Address
 from gridtwin.runtime.profile import ConnectionProfile, load_profile
 
@@ -26,6 +27,7 @@ BALANCED_RESEND_DELAY_S = 1.0
 """Behind a load balancer a probe can reach another node, so a slow request is resent, with a delay that doubles."""
 
 Result = TypeVar("Result")
+Report = TypeVar("Report", bound=VersionStatus | VersionReport)
 Parameters = Mapping[str, str | int | float | bool | Sequence[int] | None]
 
 
@@ -123,6 +125,27 @@ class OperatorTransport:
 
     async def get_typed(self, path: str, parameters: Parameters, result_type: type[Result]) -> Result:
         return msgspec.json.decode((await self.request("GET", path, parameters)).body, type=result_type)
+
+    async def get_report(
+        self, path: str, parameters: Parameters, result_type: type[Report], areas: Sequence[int] | None = None
+    ) -> Report:
+        """Like `get_typed`, for a result that has an age if it is of the latest version. `areas` is its selection."""
+        requested_at_s = read_monotonic_clock_s()
+        report = await self.get_typed(path, parameters, result_type)
+        self.update_staleness(report, requested_at_s, areas)
+        return report
+
+    def update_staleness(self, report: Report, requested_at_s: float, areas: Sequence[int] | None) -> None:
+        """Add the duration of the request to the age. A report on a stored version has none, and stays as it is."""
+        if report.age_s is None:
+            return
+        if report.stale_areas and report.age_s <= STALE_AFTER_S:  # That node may be cut off from a shard.
+            self._preferred_index = (self._preferred_index + 1) % len(self.urls)
+        claim = CurrencyClaim(requested_at_s, report.age_s)
+        report.age_s = claim.get_age_s()
+        if claim.is_expired():
+            report.stale = True
+            report.stale_areas = sorted({*report.stale_areas, *map(int, areas or range(report.area_count))})
 
     async def request_json(self, method: str, path: str, parameters: Parameters | None = None, body: Any = None) -> Any:
         return msgspec.json.decode((await self.request(method, path, parameters, body)).body)

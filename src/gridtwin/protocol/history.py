@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from gridtwin.protocol.operator import LabelName
+from gridtwin.protocol.operator import LabelName, VersionReport
 
 ElementKind = Literal["bus", "branch", "breaker"]
 SeriesFormat = Literal["json", "csv", "parquet"]
@@ -44,7 +44,7 @@ class ReviewedReading(SensorReading, kw_only=True):
     """The reading minus the estimate, in the sensor's sigmas; null for a breaker or an unknown estimate."""
 
 
-class Provenance(msgspec.Struct, kw_only=True):
+class Provenance(VersionReport, kw_only=True):
     version: int
     as_of: str
     element_kind: ElementKind
@@ -88,7 +88,7 @@ class SeriesPoint(LabelledValue, kw_only=True):
     as_of: str
 
 
-class Series(msgspec.Struct, kw_only=True):
+class Series(VersionReport, kw_only=True):
     version: int
     as_of: str
     element_kind: ElementKind
@@ -127,7 +127,7 @@ class BreakerEventGroup(msgspec.Struct, kw_only=True):
     is_chatter: bool
 
 
-class BreakerEventReport(msgspec.Struct, kw_only=True):
+class BreakerEventReport(VersionReport, kw_only=True):
     """Both lists are newest first, and each is truncated to the request's limit."""
 
     version: int

@@ -9,7 +9,7 @@ from aiohttp import hdrs, web
 from gridtwin.api.limits import BULK
 from gridtwin.api.model_services import ModelServices
 from gridtwin.api.render_jobs import EncodedVersion, RenderState
-from gridtwin.api.routes.state import Areas, VersionParameters, get_version
+from gridtwin.api.routes.state import Areas, VersionParameters, add_status, get_version
 from gridtwin.api.routing import Call, Parameters, RouteTable
 from gridtwin.errors import InvalidInputError, NotFoundError
 from gridtwin.history import messages
@@ -166,14 +166,28 @@ async def _read_past_state(call: Call, parameters: PastParameters) -> EncodedVer
     )
 
 
+def _create_headers(media_type: str, version: int, time_us: int) -> dict[str, str]:
+    return {hdrs.CONTENT_TYPE: media_type, "Gridtwin-Version": str(version), "Gridtwin-As-Of": format_time(time_us)}
+
+
 async def _send(call: Call, chunks: list[bytes], media_type: str, version: int, time_us: int) -> web.StreamResponse:
-    headers = {"Gridtwin-Version": str(version), "Gridtwin-As-Of": format_time(time_us)}
-    return await call.services.renderer.send(call.request, chunks, {hdrs.CONTENT_TYPE: media_type, **headers})
+    return await call.services.renderer.send(call.request, chunks, _create_headers(media_type, version, time_us))
 
 
-async def _forward_query(call: Call, query: messages.HistoryQuery, file_format: str = "json") -> web.StreamResponse:
-    body = await dispatch_query(call.services.context, query, bytes)
-    return await _send(call, [body], MEDIA_TYPES[file_format], query.version, query.time_us)
+async def _forward_query(
+    call: Call,
+    query: messages.HistoryQuery,
+    file_format: str = "json",
+    latest: Manifest | None = None,
+    areas: list[int] | None = None,
+) -> web.StreamResponse:
+    """With `latest`, the request named no version and no time, so the response says whether `areas` are stale."""
+    services, headers = call.services, _create_headers(MEDIA_TYPES[file_format], query.version, query.time_us)
+    chunks = [await dispatch_query(services.context, query, bytes)]
+    if latest is not None:
+        records = await services.reader.read_areas(latest, services.resolve_areas(areas))
+        chunks = add_status(call, latest, records, chunks, headers)
+    return await services.renderer.send(call.request, chunks, headers)
 
 
 @routes.add("GET", "/v1/history/version")
@@ -254,7 +268,8 @@ async def get_series(call: Call, parameters: SeriesParameters) -> web.StreamResp
         parameters.format,
         model_hash,
     )
-    return await _forward_query(call, query, parameters.format)
+    is_latest = parameters.known_at is None and parameters.end is None
+    return await _forward_query(call, query, parameters.format, manifest if is_latest else None)
 
 
 @routes.add("GET", "/v1/history/breaker-events", rate_limit=BULK, response_type=BreakerEventReport)
@@ -270,9 +285,9 @@ async def list_breaker_events(call: Call, parameters: EventParameters) -> web.St
     if end_us - start_us > MAX_EVENT_RANGE_US:
         raise InvalidInputError(f"start={format_time(start_us)} is over 24 hours before end={format_time(end_us)}")
     owner, limit = call.principal.name, parameters.limit
-    return await _forward_query(
-        call, messages.ListBreakerEvents(owner, manifest.version, end_us, start_us, areas, breaker, limit)
-    )
+    query = messages.ListBreakerEvents(owner, manifest.version, end_us, start_us, areas, breaker, limit)
+    is_latest = parameters.known_at is None and parameters.end is None
+    return await _forward_query(call, query, latest=manifest if is_latest else None, areas=areas)
 
 
 @routes.add("GET", "/v1/provenance", rate_limit=BULK, response_type=Provenance)
@@ -280,4 +295,6 @@ async def get_provenance(call: Call, parameters: ProvenanceParameters) -> web.St
     """Return an element's values, why each has its label, and the readings behind them with ages and residuals."""
     manifest, time_us = await _resolve_time(call, parameters.version, parameters.time, "time")
     element = await _find_element(await _load_model(call, manifest, time_us), parameters)
-    return await _forward_query(call, messages.GetProvenance(call.principal.name, manifest.version, time_us, element))
+    query = messages.GetProvenance(call.principal.name, manifest.version, time_us, element)
+    is_latest = parameters.version is None and parameters.time is None
+    return await _forward_query(call, query, latest=manifest if is_latest else None)

@@ -100,18 +100,26 @@ async def _respond(
         file_name = f"gridtwin_{manifest.version}{FILE_EXTENSIONS[export_format]}"
         headers[hdrs.CONTENT_DISPOSITION] = f'attachment; filename="{file_name}"'
     if parameters.version is None:
-        status = _create_status(call, manifest, records)
-        headers["Gridtwin-Stale"] = "true" if status.stale else "false"
-        headers["Gridtwin-Stale-Areas"] = ",".join(map(str, status.stale_areas))
-        headers["Gridtwin-Age-Seconds"] = f"{status.age_s:.6f}"
-        headers["Gridtwin-Telemetry-Lost"] = "true" if status.telemetry_lost else "false"
-        headers["Gridtwin-Silent-Areas"] = ",".join(map(str, status.silent_areas))
-        headers["Gridtwin-Area-Count"] = str(status.area_count)
-        if export_format == "json":
-            fields = msgspec.structs.asdict(status)
-            claim = msgspec.json.encode({name: fields[name] for name in fields if name not in ("version", "as_of")})
-            chunks = [claim[:-1] + b"," + chunks[0][1:], *chunks[1:]]
+        chunks = add_status(call, manifest, records, chunks, headers)
     return await services.renderer.send(call.request, chunks, headers)
+
+
+def add_status(
+    call: Call, manifest: Manifest, records: Sequence[AreaRecord], chunks: list[bytes], headers: dict[str, str]
+) -> list[bytes]:
+    """Add the status of the latest version to `headers`, and return `chunks` with it if they are a JSON object."""
+    status = _create_status(call, manifest, records)
+    headers["Gridtwin-Stale"] = "true" if status.stale else "false"
+    headers["Gridtwin-Stale-Areas"] = ",".join(map(str, status.stale_areas))
+    headers["Gridtwin-Age-Seconds"] = f"{status.age_s:.6f}"
+    headers["Gridtwin-Telemetry-Lost"] = "true" if status.telemetry_lost else "false"
+    headers["Gridtwin-Silent-Areas"] = ",".join(map(str, status.silent_areas))
+    headers["Gridtwin-Area-Count"] = str(status.area_count)
+    if headers[hdrs.CONTENT_TYPE] == MEDIA_TYPES["json"]:
+        fields = msgspec.structs.asdict(status)
+        claim = msgspec.json.encode({name: fields[name] for name in fields if name not in ("version", "as_of")})
+        chunks = [claim[:-1] + b"," + chunks[0][1:], *chunks[1:]]
+    return chunks
 
 
 @routes.add(
