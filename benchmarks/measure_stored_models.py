@@ -28,6 +28,7 @@ from gridtwin.cluster.supervisor import Supervisor  # noqa: E402
 from gridtwin.model.sensors import SensorKind  # noqa: E402
 from gridtwin.model.system import System  # noqa: E402
 from gridtwin.rollout.apply import ModelRollout  # noqa: E402
+from gridtwin.rollout.overrides import OverrideGuard  # noqa: E402
 from gridtwin.rollout.per_model import SPARE_LIFETIME_S  # noqa: E402
 from gridtwin.rollout.successor import build_successor  # noqa: E402
 from gridtwin.runtime.config import EstimationConfig  # noqa: E402
@@ -64,7 +65,8 @@ def measure_restarts(config_path: Path) -> dict[str, object]:
 
 
 async def apply_changes(cluster: Connections, system: System, change_count: int) -> None:
-    rollout = ModelRollout(create_context(cluster), 600.0, ignore_progress)
+    context = create_context(cluster)
+    rollout = ModelRollout(context, 600.0, ignore_progress)
     model, bus_ids = EditedModel(system.grid, system.sensors), system.grid.buses.id[:2].tolist()
     analog_ids = system.sensors.id[system.sensors.kind == SensorKind.P_FLOW_MW]
     for index in range(change_count):
@@ -73,7 +75,8 @@ async def apply_changes(cluster: Connections, system: System, change_count: int)
         removed_id = analog_ids[(2 * index + 1) * len(analog_ids) // (2 * change_count)]
         model = model.remove_sensors(model.sensors.id == removed_id)
         base, previous = await rollout.read_active_model()
-        await rollout.apply_model(base, await asyncio.to_thread(build_successor, previous, model.grid, model.sensors))
+        successor = await asyncio.to_thread(build_successor, previous, model.grid, model.sensors)
+        await rollout.apply_model(base, successor, OverrideGuard(context, base, previous, successor, print))
 
 
 def main() -> None:

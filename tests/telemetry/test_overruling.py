@@ -1,17 +1,24 @@
-"""A crew report that flows have contradicted, on a cluster of real processes."""
+"""A crew report that newer readings have contradicted."""
 
 import asyncio
+from dataclasses import replace
+from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path
+from gridtwin.estimation.local import estimate_frames
+from gridtwin.model.assembly import build_system
 from gridtwin.model.frame import Evidence
-from gridtwin.model.sensors import Position
+from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.state import Label, Reason
 from gridtwin.model.times import get_system_time_us
 from gridtwin.runtime.profile import load_profile
-from tests.estimation.support import create_case
+from gridtwin.telemetry.overrides import Override
+from gridtwin.versions.overruling import Overruler
+from tests.estimation.support import AS_OF_US, create_case, create_system, find_meshed_branches, replace_branches
 from tests.history.support import create_supervisor, get_whole_state, send_readings, wait_for_complete_version
 from tests.polling import TIMEOUT_S
 
@@ -45,3 +52,92 @@ async def test_a_contradicted_report_returns_neither_in_an_outage_nor_after_a_re
     with type(supervisor)(supervisor.config_path) as supervisor:
         supervisor.wait_until_ready()
         assert (await get_breaker())["label"] == Label.UNKNOWN
+
+
+@pytest.fixture
+async def site(small_system, tmp_path):
+    """A cluster in which only the sensors of one breaker report, so that no flow tells its position."""
+    periodic = replace(small_system.sensors, is_on_change=np.zeros(len(small_system.sensors), np.bool_))
+    system = build_system(small_system.grid, periodic, 4)
+    sensors = np.flatnonzero((system.sensors.kind == SensorKind.BREAKER) & (system.sensor_target_index == 0))
+    sensor_ids = [sensor_id.decode() for sensor_id in system.sensors.id[sensors]]
+
+    async def send_positions(*positions):
+        """Return once a version has had the last position as fresh evidence."""
+        values, evidence = np.repeat(np.array(positions, float), len(sensors)), None
+        while evidence not in (Evidence.FRESH, Evidence.CONFLICT):
+            times_us = np.repeat(get_system_time_us() - 100_000 * np.arange(len(positions))[::-1], len(sensors))
+            version = await send_readings(supervisor, system, np.tile(sensors, len(positions)), times_us, values)
+            evidence = get_whole_state(await client.get_update(version=version)).breakers[0]["evidence"]
+
+    async def wait_for_breaker(is_expected):
+        while not is_expected(row := get_whole_state(await client.get_update()).breakers[0]):
+            await asyncio.sleep(0.1)
+        return row
+
+    with create_supervisor(tmp_path, system) as supervisor:
+        supervisor.wait_until_ready()
+        profile = load_profile(get_profile_path(supervisor.config_path, "operator"))
+        async with OperatorClient(profile, timeout_s=TIMEOUT_S) as client:
+            await client.report_breaker(sensor_ids[0], "open", reason="seen on site", duration_s=3600)
+            await wait_for_complete_version(supervisor)
+            yield SimpleNamespace(**locals())
+
+
+def is_in_outage(row):
+    return row["evidence"] in (Evidence.EXPIRED, Evidence.SEQUENCE_GAP, Evidence.OVERRIDE)
+
+
+async def test_a_reported_operation_overrules_an_earlier_report(site):
+    async with asyncio.timeout(TIMEOUT_S):
+        await site.send_positions(Position.OPEN, Position.CLOSED)
+        assert (await site.wait_for_breaker(is_in_outage))["label"] == Label.UNKNOWN
+    assert (await site.client.list_overrides())[0].overruled_at
+
+
+async def test_a_disputed_report_applies_in_an_outage_only_if_the_sensor_is_suppressed(site):
+    async with asyncio.timeout(TIMEOUT_S):
+        await site.send_positions(Position.CLOSED)
+        assert (await site.wait_for_breaker(is_in_outage))["label"] == Label.UNKNOWN
+        await site.client.suppress_sensor(site.sensor_ids[0], reason="stuck", duration_s=3600)
+        row = await site.wait_for_breaker(lambda row: row["reason"] == Reason.OVERRIDE)
+    assert row["position"] == Position.OPEN
+
+
+@pytest.mark.parametrize(("report_age_s", "expected_count"), [(60, 2), (0, 0)])
+async def test_newer_flows_overrule_reports_although_they_do_not_tell_the_open_end(report_age_s, expected_count):
+    charged = create_system(120, 1)
+    zeros = np.zeros(len(charged.grid.branches))
+    system = build_system(
+        replace_branches(charged.grid, from_susceptance_pu=zeros, to_susceptance_pu=zeros), charged.sensors, 1
+    )
+    branch = int(find_meshed_branches(system, False, 1)[0])
+    case = create_case(system, open_ends=[(branch, 0), (branch, 1)])
+    rows = [case.find_breaker(branch, side) for side in (0, 1)]
+    times_us = AS_OF_US - report_age_s * 10**6, AS_OF_US + 10**9
+    reports = [
+        Override("breaker_position", int(system.breakers.sensor_index[row]), "a", "b", *times_us, "closed")
+        for row in rows
+    ]
+    (frame,) = case.get_frames()
+    for name, value in (
+        ("evidence", Evidence.OVERRIDE),
+        ("position", Position.CLOSED),
+        ("override_position", Position.CLOSED),
+    ):
+        frame.breakers[name][rows] = value
+    state = estimate_frames(system, [frame], AS_OF_US)
+    assert state.breakers["label"][rows].tolist() == [Label.UNKNOWN] * 2
+    appended = []
+
+    class Store:
+        async def list_sensor_overrides(self, sensor_index, as_of_us):
+            return [report for report in reports if report.sensor_index == sensor_index]
+
+        async def append_override(self, override):
+            appended.append(override)
+
+    earlier_tasks = asyncio.all_tasks()
+    Overruler(lambda _: Store()).review_states(system, AS_OF_US, {0: frame}, {0: state})
+    await asyncio.gather(*(asyncio.all_tasks() - earlier_tasks))
+    assert [override.overruled_at_us for override in appended] == [AS_OF_US] * expected_count

@@ -11,6 +11,7 @@ from gridtwin.log.client import ShardClient
 from gridtwin.model.elements import ElementIndex
 from gridtwin.model.system import System
 from gridtwin.runtime.context import NodeContext
+from gridtwin.telemetry.override_writer import OverrideWriter
 from gridtwin.telemetry.queries import TelemetryQueries
 
 
@@ -19,6 +20,7 @@ class ModelServices:
         self.system = system
         self.elements = ElementIndex(system)
         self.telemetry = TelemetryQueries(system, shards)
+        self.overrides = OverrideWriter(context, self.telemetry)
         self.gateways = GatewaySurveyor(self.telemetry.list_gateway_health, context.clock.get_time_us)
         self._context = context
         self._renderer = renderer

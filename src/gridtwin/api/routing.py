@@ -42,6 +42,10 @@ class Call:
             raise AuthenticationError("the credential is missing")
         return self.optional_principal
 
+    def require_valid_credential(self) -> None:
+        """Call this after a wait, during which the caller's credential may have been revoked."""
+        self.services.access.credentials.require_not_revoked(self.principal)
+
 
 def _is_list(annotation: Any) -> bool:
     return get_origin(annotation) is list or any(map(_is_list, get_args(annotation)))

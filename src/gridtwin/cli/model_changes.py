@@ -32,7 +32,7 @@ def apply_model(
     from gridtwin.model.importers.system import read_cluster_model
     from gridtwin.rollout.apply import ModelRollout
     from gridtwin.rollout.difference import compare_models, format_differences
-    from gridtwin.rollout.overrides import describe_ended_overrides
+    from gridtwin.rollout.overrides import OverrideGuard
     from gridtwin.rollout.successor import build_successor
     from gridtwin.runtime.config_file import load_config
 
@@ -41,6 +41,14 @@ def apply_model(
     grid, sensor_table = read_cluster_model(model, sensors, frequency_hz, notes)
     for note in notes:
         typer.echo(note, err=True)
+
+    def review_ended_overrides(lines: list[str]) -> None:
+        typer.echo("\n".join([f"overrides: {len(lines)} end", *lines]))
+        if not dry_run and not end_overrides:
+            raise InvalidInputError(
+                f"the change would end {len(lines)} overrides, so nothing was changed; tell their authors, "
+                "pass --end-overrides, and have those that still hold entered again"
+            )
 
     async def change_model(cluster: Connections) -> None:
         context = create_context(cluster)
@@ -51,19 +59,14 @@ def apply_model(
             typer.echo(f"No difference from the active model {previous.content_hash}")
             return
         typer.echo("\n".join(format_differences(differences)))
-        if ended_overrides := await rollout.retry_request(lambda: describe_ended_overrides(context, previous, system)):
-            typer.echo("\n".join([f"overrides: {len(ended_overrides)} end", *ended_overrides]))
+        overrides = OverrideGuard(context, base, previous, system, review_ended_overrides)
+        await rollout.retry_request(overrides.review_overrides)
         if dry_run:
             typer.echo("Dry run: the model is valid, and nothing was changed")
             return
-        if ended_overrides and not end_overrides:
-            raise InvalidInputError(
-                f"the change would end {len(ended_overrides)} overrides, so nothing was changed; tell their authors, "
-                "pass --end-overrides, and have those that still hold entered again"
-            )
         await rollout.retry_request(lambda: cluster.registry.refresh_if_changed(cluster.store))
         memberships = await rollout.retry_request(lambda: fetch_memberships(cluster.store, config))
-        activation = await rollout.apply_model(base, system)
+        activation = await rollout.apply_model(base, system, overrides)
         typer.echo(f"Model {system.content_hash} is active from version {activation.first_version}")
         _add_gateway_profiles(config_path, cluster, previous, system, memberships)
 

@@ -38,7 +38,7 @@ from gridtwin.rollout.per_model import PerModel
 from gridtwin.runtime.config import Address, ClusterConfig
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.rate_limits import RateLimit, RateLimiter
-from gridtwin.telemetry.override_keys import convert_from_stored
+from gridtwin.telemetry.override_keys import convert_from_stored, get_gateway_key
 from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, encode_override, validate_override
 
 HELLO_LIMIT = RateLimit("gateway_connections", 10, 500, "connections")
@@ -301,10 +301,12 @@ class IngestServer:
 
     async def _append_override(self, request: OverrideRequest) -> None:
         catalog, override = self._points.catalog, request.override
-        if (local := convert_from_stored(catalog, override)) is None:
+        is_withdrawal = override.expires_at_us == override.created_at_us
+        if (local := convert_from_stored(catalog, override)) is not None:
+            validate_override(catalog.system, local)
+        elif not (is_withdrawal and 0 <= override.sensor_index < len(catalog)):  # A retired sensor may return.
             self._refuse_unknown(InvalidInputError(f"sensor_index={override.sensor_index} is not in the model"))
-        validate_override(catalog.system, local)
-        shard = self._get_shard(int(catalog.gateway_key[catalog.system.sensors.gateway_index[local.sensor_index]]))
+        shard = self._get_shard(get_gateway_key(catalog, override.sensor_index))
         if shard != self._replica.shard:
             raise InvalidInputError(f"sensor_index={override.sensor_index} is on {shard=}, not {self._replica.shard}")
         # The time range lets every scan find the override for as long as it can replace an earlier one.

@@ -16,7 +16,14 @@ from gridtwin.model.catalog import PointCatalog
 from gridtwin.model.system import System
 from gridtwin.model.times import format_time
 from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US
-from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, Override, OverrideIndex, decode_override, is_override
+from gridtwin.telemetry.overrides import (
+    MAX_OVERRIDE_DURATION_US,
+    Override,
+    OverrideIndex,
+    create_withdrawal,
+    decode_override,
+    is_override,
+)
 
 WITHDRAWAL_AUTHOR = "gridtwin"
 WITHDRAWAL_REASON = "A lost log entry may have ended this report"
@@ -85,7 +92,7 @@ def create_withdrawals(overrides: list[Override], tombstones: Collection[Segment
     """They are dated within the times that `tombstones` refuse, so that no earlier past state changes."""
     time_us = get_newest_override_us(tombstones) + 1
     return [
-        Override(item.kind, item.sensor_index, WITHDRAWAL_AUTHOR, WITHDRAWAL_REASON, time_us, time_us)
+        create_withdrawal(item, WITHDRAWAL_AUTHOR, WITHDRAWAL_REASON, time_us)
         for item in overrides
         if item.kind == "breaker_position"
     ]

@@ -279,7 +279,7 @@ class OverrideInfo(msgspec.Struct, kw_only=True):
     created_at: str
     expires_at: str
     overruled_at: str | None = None
-    """When flow readings refuted the crew's report, which from then on never applies."""
+    """When newer readings refuted the crew's report, which from then on never applies."""
 
 
 API_NODES_HEADER = "Gridtwin-Api-Nodes"

@@ -9,6 +9,7 @@ from typing import TypeVar
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.model.storage import encode_system
 from gridtwin.model.system import System
+from gridtwin.rollout.overrides import OverrideGuard
 from gridtwin.rollout.records import ActivateModel, FollowHead, ModelChange, PrepareModel
 from gridtwin.runtime.config import NodeConfig
 from gridtwin.runtime.context import NodeContext
@@ -59,7 +60,7 @@ class ModelRollout:
 
         return await self.retry_request(read_model)
 
-    async def apply_model(self, base: Manifest, system: System) -> Activation:
+    async def apply_model(self, base: Manifest, system: System, overrides: OverrideGuard) -> Activation:
         """Make `system`, a successor of the model of `base`, the active model."""
         models = self._context.models
         description, chunks = await asyncio.to_thread(encode_system, system)
@@ -69,10 +70,11 @@ class ModelRollout:
         self._report_progress(f"Stored model {system.content_hash}; {len(self._nodes)} nodes are preparing it")
         requests = [asyncio.create_task(self._request_preparation(node, change)) for node in self._nodes]
         try:
-            activation = await self._activate_change(change, requests)
+            activation = await self._activate_change(change, requests, overrides)
         finally:
             for request in requests:
                 request.cancel()
+        await overrides.remove_fence()
         await asyncio.gather(*(self._wait_until_active(node, change) for node in self._nodes))
         return activation
 
@@ -107,7 +109,9 @@ class ModelRollout:
             f"every node of {name}" for name, states in groups.items() if set(states) == {"unreachable"}
         ]
 
-    async def _activate_change(self, change: ModelChange, requests: list[asyncio.Task[None]]) -> Activation:
+    async def _activate_change(
+        self, change: ModelChange, requests: list[asyncio.Task[None]], overrides: OverrideGuard
+    ) -> Activation:
         deadline_s, is_requested = time.monotonic() + self._timeout_s, False
         while True:
             try:
@@ -117,6 +121,15 @@ class ModelRollout:
                 obstacles = [f"the metadata store ({error})"]
             else:
                 obstacles = self._list_obstacles()
+            try:
+                if not obstacles:
+                    await overrides.prepare_activation()
+            except UnavailableError as error:
+                obstacles = [f"the list of overrides ({error})"]
+            except InvalidInputError:
+                if not is_requested:
+                    await overrides.remove_fence()
+                raise
             for request in requests:
                 if request.done():
                     request.result()

@@ -1,18 +1,91 @@
-"""The operators' overrides that a model change would end."""
+"""What a model change does to the operators' overrides: none ends unnoticed, and none that has ended returns."""
+
+import math
+import time
+from collections.abc import Callable
+
+import numpy as np
 
 from gridtwin.log.client import ShardClient
 from gridtwin.model.catalog import PointCatalog, get_keys
 from gridtwin.model.system import System
 from gridtwin.runtime.context import NodeContext
+from gridtwin.telemetry.override_keys import convert_to_stored
+from gridtwin.telemetry.override_writer import MAX_REQUEST_LEAD_US, OverrideWriter
+from gridtwin.telemetry.overrides import create_withdrawal, get_target_sensor
 from gridtwin.telemetry.queries import TelemetryQueries
+from gridtwin.versions.manifest import Manifest
+
+FENCE_RENEWAL_INTERVAL_S = 2.0
+WITHDRAWAL_AUTHOR = "gridtwin"
+WITHDRAWAL_REASON = "A model change has ended this override"
 
 
-async def describe_ended_overrides(context: NodeContext, previous: System, system: System) -> list[str]:
-    """Return a line for each override in force whose sensor loses its key. A removed sensor needs no suppression."""
-    catalog, sensor_key, lines = PointCatalog(system), get_keys(previous).sensor_key, []
-    for override in await TelemetryQueries(previous, ShardClient(context)).list_overrides(context.clock.get_time_us()):
-        sensor_id = previous.sensors.id[override.sensor_index]
-        is_ended = catalog.find_sensor_row(int(sensor_key[override.sensor_index])) is None
-        if is_ended and (override.kind != "suppression" or sensor_id in system.sensors.id):
-            lines.append(f"  {override.kind} of {sensor_id.decode()} by {override.author}: {override.reason!r}")
-    return lines
+class OverrideGuard:
+    def __init__(
+        self,
+        context: NodeContext,
+        base: Manifest,
+        previous: System,
+        system: System,
+        review_ended: Callable[[list[str]], None],
+    ) -> None:
+        """`review_ended` gets a line for each override that the change to `system` would end, once, and may raise."""
+        shards = ShardClient(context)
+        self._context = context
+        self._previous, self._system = previous, system
+        self._active_since_us = base.activation.first_as_of_us if base.activation else 0
+        self._old, self._new = TelemetryQueries(previous, shards), TelemetryQueries(system, shards)
+        self._writer = OverrideWriter(context, self._old)
+        self._review_ended = review_ended
+        self._reviewed_lines: set[tuple[int, str]] = set()
+        self._fenced_at_s = -math.inf
+
+    async def review_overrides(self) -> None:
+        """An override ends if its sensor loses its key. A removed sensor needs no suppression."""
+        previous, lines = self._previous, []
+        for override in await self._old.list_overrides(self._get_listing_time_us()):
+            sensor_id = previous.sensors.id[get_target_sensor(previous, override)]
+            is_ended = _is_retired(self._new.catalog, convert_to_stored(previous, override).sensor_index)
+            if is_ended and (override.kind != "suppression" or sensor_id in self._system.sensors.id):
+                line = f"  {override.kind} of {sensor_id.decode()} by {override.author}: {override.reason!r}"
+                lines.append((override.created_at_us, line))
+        if added := [item[1] for item in lines if item not in self._reviewed_lines]:
+            self._review_ended(added)
+        self._reviewed_lines.update(lines)
+
+    async def prepare_activation(self) -> None:
+        """Call this before each request for the activation, once the log nodes have prepared the model."""
+        if (now_s := time.monotonic()) - self._fenced_at_s < FENCE_RENEWAL_INTERVAL_S:
+            return
+        old_keys, new_keys = get_keys(self._previous), get_keys(self._system)
+        retired = new_keys.retired
+        if np.isin(old_keys.retired.sensor_key, retired.sensor_key, invert=True).any():
+            await self._withdraw_returning_overrides()
+        is_newly_retired = np.isin(retired.sensor_key, old_keys.retired.sensor_key, invert=True)
+        is_newly_retired &= retired.sensor_key < len(self._old.catalog)
+        if is_newly_retired.any():
+            await self._writer.set_fence(np.unique(retired.gateway_key[is_newly_retired]).tolist())
+            await self.review_overrides()
+        self._fenced_at_s = now_s
+
+    async def remove_fence(self) -> None:
+        """Call this once the activation has happened, or can no longer happen."""
+        await self._writer.remove_fence()
+
+    async def _withdraw_returning_overrides(self) -> None:
+        """They do not apply in the active model, so a withdrawal dated at its start changes no past state."""
+        for override in await self._new.list_overrides(self._get_listing_time_us(), self._system.content_hash):
+            stored = convert_to_stored(self._system, override)
+            if _is_retired(self._old.catalog, stored.sensor_index):
+                time_us = max(self._active_since_us, stored.created_at_us + 1)
+                await self._old.append_stored_override(
+                    create_withdrawal(stored, WITHDRAWAL_AUTHOR, WITHDRAWAL_REASON, time_us)
+                )
+
+    def _get_listing_time_us(self) -> int:
+        return self._context.clock.get_time_us() + 2 * MAX_REQUEST_LEAD_US
+
+
+def _is_retired(catalog: PointCatalog, sensor_key: int) -> bool:
+    return catalog.find_sensor_row(sensor_key) is None

@@ -168,10 +168,13 @@ class CredentialRegistry:
         _, role, encoded_name, *numbers = body.split(".")
         name = base64.urlsafe_b64decode(encoded_name + "==").decode()
         principal = Principal(cast(CredentialRole, role), name, *map(int, numbers))
+        self.require_not_revoked(principal)
+        return principal
+
+    def require_not_revoked(self, principal: Principal) -> None:
         if self.is_revoked(principal):
             cause = "signed out, revoked or replaced" if principal.session_id else "revoked or replaced"
-            raise AuthenticationError(f"the credential of name={name!r} has been {cause}")
-        return principal
+            raise AuthenticationError(f"the credential of name={principal.name!r} has been {cause}")
 
     def is_revoked(self, principal: Principal) -> bool:
         record = self._records.get(_get_subject(principal.role, principal.name))

@@ -64,6 +64,8 @@ class OverridesRequest(msgspec.Struct, frozen=True):
     """Answered with the list of the shard's Override records that are in force, with sensor keys."""
 
     as_of_us: int
+    model_hash: str = ""
+    """Of a model that the node has prepared; by default the active one."""
 
 
 class ReadingsRequest(msgspec.Struct, frozen=True):

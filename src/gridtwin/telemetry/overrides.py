@@ -3,6 +3,7 @@
 An override is a log entry of its own, so a cut determines which overrides a frame contains.
 """
 
+import math
 from typing import Literal
 
 import msgspec
@@ -25,6 +26,7 @@ OVERRIDE_DTYPE = np.dtype(
         ("created_at_us", "<i8"),
         ("expires_at_us", "<i8"),
         ("overruled_at_us", "<i8"),
+        ("disputed_at_us", "<i8"),
         ("sensor_index", "<i4"),
         ("position", "<i4"),  # A Position, SUPPRESSION or NO_POSITION.
     ]
@@ -44,14 +46,16 @@ class Override(msgspec.Struct, frozen=True):
 
     kind: OverrideKind
     sensor_index: int
-    """For a breaker position, the breaker's first sensor."""
+    """For a breaker position, any sensor of the breaker."""
     author: str
     reason: str
     created_at_us: int
     expires_at_us: int
     position: Literal["open", "closed"] | None = None
     overruled_at_us: int = 0
-    """Set in a copy of a crew report that newer flow readings have contradicted: it applies only before this time."""
+    """Set in a copy of a crew report that newer readings have contradicted: it applies only before this time."""
+    disputed_at_us: int = 0
+    """Set in a copy of a crew report with which a newer status reading disagrees, though the sensor may be stuck."""
 
 
 def validate_override(system: System, override: Override) -> None:
@@ -70,10 +74,7 @@ def validate_override(system: System, override: Override) -> None:
         if override.position is not None:
             raise InvalidInputError(f"position={override.position!r} is invalid for a suppression; expected none")
         return
-    if (
-        system.sensors.kind[sensor] != SensorKind.BREAKER
-        or system.breakers.sensor_index[system.sensor_target_index[sensor]] != sensor
-    ):
+    if system.sensors.kind[sensor] != SensorKind.BREAKER:
         raise InvalidInputError(f"sensor_id={system.sensors.id[sensor].decode()!r} is not the ID of a breaker")
     if override.position is None and duration_us:
         raise InvalidInputError("position is missing; expected 'open' or 'closed'")
@@ -92,31 +93,53 @@ def decode_override(payload: bytes) -> Override:
     return msgspec.json.decode(payload[PREFIX.size :], type=Override)
 
 
-def _get_original(override: Override) -> Override:
-    return msgspec.structs.replace(override, overruled_at_us=0)
+def get_original(override: Override) -> Override:
+    """Return `override` as its author entered it."""
+    return msgspec.structs.replace(override, overruled_at_us=0, disputed_at_us=0)
+
+
+def create_withdrawal(override: Override, author: str, reason: str, time_us: int) -> Override:
+    return Override(override.kind, override.sensor_index, author, reason, time_us, time_us)
+
+
+def get_target_sensor(system: System, override: Override) -> int:
+    """Return the row whose ID names the target: the suppressed sensor, or the breaker's first sensor in `system`."""
+    sensor = override.sensor_index
+    if override.kind == "suppression" or system.sensors.kind[sensor] != SensorKind.BREAKER:
+        return sensor
+    return int(system.breakers.sensor_index[system.sensor_target_index[sensor]])
+
+
+def _get_copy_rank(override: Override) -> tuple[float, float]:
+    """Of the copies of one report, the one with the lowest rank counts."""
+    return override.overruled_at_us or math.inf, override.disputed_at_us or math.inf
 
 
 def _is_newer(override: Override, other: Override | None) -> bool:
     """A total order, so that the order of arrival does not matter."""
     if other is None or override.created_at_us != other.created_at_us:
         return other is None or override.created_at_us > other.created_at_us
-    if override.overruled_at_us != other.overruled_at_us and _get_original(override) == _get_original(other):
-        return not other.overruled_at_us or 0 < override.overruled_at_us < other.overruled_at_us
-    return msgspec.json.encode(override) > msgspec.json.encode(other)
+    original, other_original = get_original(override), get_original(other)
+    if original == other_original:
+        return _get_copy_rank(override) < _get_copy_rank(other)
+    return msgspec.json.encode(original) > msgspec.json.encode(other_original)
 
 
-def _create_row(override: Override) -> tuple[int, int, int, int, int]:
+def _create_row(override: Override) -> tuple[int, ...]:
     if override.kind == "suppression":
         position = SUPPRESSION
     else:
         position = NO_POSITION if override.position is None else Position[override.position.upper()]
-    return override.created_at_us, override.expires_at_us, override.overruled_at_us, override.sensor_index, position
+    times_us = override.created_at_us, override.expires_at_us, override.overruled_at_us, override.disputed_at_us
+    return *times_us, override.sensor_index, position
 
 
 class OverrideIndex:
     """The overrides in force from a horizon on. Only those created after it cost a frame any work in Python."""
 
-    def __init__(self, horizon_us: int) -> None:
+    def __init__(self, horizon_us: int, system: System | None = None) -> None:
+        """With `system`, whose rows the overrides have, all sensors of a breaker are one target of crew reports."""
+        self._system = system
         self._horizon_us = horizon_us
         self._pending: set[Override] = set()
         """Created after the horizon."""
@@ -129,7 +152,7 @@ class OverrideIndex:
         self._forget_time_us = horizon_us
 
     def add_override(self, override: Override) -> None:
-        target = (override.kind, override.sensor_index)
+        target = self._get_target(override)
         if override.created_at_us > self._horizon_us:
             self._pending.add(override)
         elif _is_newer(override, self._newest.get(target)):
@@ -167,10 +190,14 @@ class OverrideIndex:
             rows["expires_at_us"][[self._row_indices[target] for target in pending if target in self._row_indices]] = 0
         return np.compress(as_of_us < rows["expires_at_us"], rows)
 
+    def _get_target(self, override: Override) -> _Target:
+        sensor = override.sensor_index if self._system is None else get_target_sensor(self._system, override)
+        return override.kind, sensor
+
     def _select_pending(self, as_of_us: int) -> dict[_Target, Override]:
         newest: dict[_Target, Override] = {}
         for override in self._pending:
-            target = (override.kind, override.sensor_index)
+            target = self._get_target(override)
             if override.created_at_us <= as_of_us and _is_newer(override, newest.get(target)):
                 newest[target] = override
         return newest

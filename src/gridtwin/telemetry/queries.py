@@ -20,8 +20,8 @@ from gridtwin.model.system import System
 from gridtwin.model.tables import find_rows
 from gridtwin.protocol.batch import MAX_EVENT_TIME_US
 from gridtwin.telemetry import messages
-from gridtwin.telemetry.override_keys import convert_from_stored, convert_to_stored
-from gridtwin.telemetry.overrides import Override, validate_override
+from gridtwin.telemetry.override_keys import convert_from_stored, convert_to_stored, get_gateway_key
+from gridtwin.telemetry.overrides import Override, get_target_sensor, validate_override
 from gridtwin.telemetry.pages import PageCursor, create_cursor, is_after_cursor, select_after_cursor, truncate_page
 from gridtwin.telemetry.resent import compute_checksum, find_resent_readings, has_moved_gateway
 
@@ -195,20 +195,25 @@ class TelemetryQueries:
     async def append_override(self, override: Override) -> None:
         """Return once `override` is durable. Frames contain it from its `created_at_us` on."""
         validate_override(self._system, override)
-        shard = int(self._gateway_shard[self._system.sensors.gateway_index[override.sensor_index]])
-        await self._shards.call(
-            shard, OverrideRequest(convert_to_stored(self._system, override)), types.NoneType, OVERRIDE_TIMEOUT_S
-        )
+        await self.append_stored_override(convert_to_stored(self._system, override))
+
+    async def append_stored_override(self, stored: Override) -> None:
+        """`stored` has a sensor key. That of a withdrawal may be retired."""
+        shard = int(self._key_shard[get_gateway_key(self.catalog, stored.sensor_index)])
+        await self._shards.call(shard, OverrideRequest(stored), types.NoneType, OVERRIDE_TIMEOUT_S)
 
     async def list_sensor_overrides(self, sensor_index: int, as_of_us: int) -> list[Override]:
+        """Return those in force whose `get_target_sensor` is `sensor_index`."""
         shard = int(self._gateway_shard[self._system.sensors.gateway_index[sensor_index]])
         request = messages.OverridesRequest(as_of_us)
-        overrides = await self._shards.call(shard, request, list[Override], OVERRIDE_TIMEOUT_S)
-        return [override for override in self._convert_overrides(overrides) if override.sensor_index == sensor_index]
+        stored = await self._shards.call(shard, request, list[Override], OVERRIDE_TIMEOUT_S)
+        return [
+            item for item in self._convert_overrides(stored) if get_target_sensor(self._system, item) == sensor_index
+        ]
 
-    async def list_overrides(self, as_of_us: int) -> list[Override]:
-        """Return the overrides that are in force at `as_of_us`, oldest first."""
-        request = messages.OverridesRequest(as_of_us)
+    async def list_overrides(self, as_of_us: int, model_hash: str = "") -> list[Override]:
+        """Return those in force at `as_of_us`, oldest first, in the active model or the prepared `model_hash`."""
+        request = messages.OverridesRequest(as_of_us, model_hash)
         lists = await asyncio.gather(
             *(
                 self._shards.call(shard, request, list[Override], OVERRIDE_TIMEOUT_S)

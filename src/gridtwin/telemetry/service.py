@@ -272,7 +272,7 @@ class FrameService:
 
     async def _list_overrides(self, request: messages.OverridesRequest) -> list[Override]:
         await self._replica.wait_until_complete(COMPLETENESS_TIMEOUT_S)
-        table = self._get_complete_table()
+        table = self._get_complete_table(model_hash=request.model_hash)
         return [
             convert_to_stored(table.layout.system, item) for item in table.overrides.select_active(request.as_of_us)
         ]

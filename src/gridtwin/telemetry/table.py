@@ -29,7 +29,7 @@ class TelemetryTable:
         self.layout = layout
         self.newest_event_time_us = 0
         """Of the readings that are not marked FUTURE."""
-        self.overrides = OverrideIndex(as_of_us)
+        self.overrides = OverrideIndex(as_of_us, layout.system)
         self.area_as_of_us: Int64Array = np.full(area_count, as_of_us, np.int64)
         self.intervals: Int64Array = np.zeros((gateway_count, INTERVAL_COUNT, 2), np.int64)
         """For each gateway, the newest disjoint intervals (from, until] that it reported, newest first."""
@@ -193,8 +193,16 @@ class TelemetryTable:
         is_different = breakers["position"][rows] != reports["position"]
         breakers["override_position"][rows] = reports["position"]
         breakers["evidence"][rows[is_fresh & is_different]] = Evidence.CONFLICT
-        breakers["change_age_us"][rows[~is_fresh & is_different]] = NO_AGE_US
-        rows, reports = rows[~is_fresh], reports[~is_fresh]
+        # Silence does not settle a dispute. Only the sensor's agreement or its suppression does.
+        is_disputed = is_different & (reports["disputed_at_us"] > 0) & (reports["disputed_at_us"] <= as_of_us)
+        if is_disputed.any():
+            suppressed = overrides["sensor_index"][overrides["position"] == SUPPRESSION]
+            breaker_index = layout.system.sensor_target_index
+            suppressed_breakers = breaker_index[suppressed[layout.is_breaker[suppressed]]]
+            is_disputed &= ~np.isin(breaker_index[reports["sensor_index"]], suppressed_breakers)
+        is_applied = ~is_fresh & ~is_disputed
+        breakers["change_age_us"][rows[is_applied & is_different]] = NO_AGE_US
+        rows, reports = rows[is_applied], reports[is_applied]
         breakers["position"][rows] = reports["position"]
         breakers["evidence"][rows] = Evidence.OVERRIDE
         breakers["evidence_age_us"][rows] = np.minimum(as_of_us - reports["created_at_us"], NO_AGE_US)

@@ -17,7 +17,7 @@ from gridtwin.protocol.batch import (
     READING_SIZE,
 )
 from gridtwin.protocol.packing import decode_readings
-from gridtwin.telemetry.override_keys import convert_from_stored
+from gridtwin.telemetry.override_keys import translate_override
 from gridtwin.telemetry.overrides import decode_override, encode_override, is_override
 
 
@@ -42,7 +42,7 @@ class Translator:
     def translate_payload(self, payload: bytes) -> bytes:
         """Return `payload` itself if its keys are the model's rows."""
         if is_override(payload):
-            override = convert_from_stored(self._catalog, decode_override(payload))
+            override = translate_override(self._catalog, decode_override(payload))
             return b"" if override is None else encode_override(override)
         return self.translate_batches(payload)
 

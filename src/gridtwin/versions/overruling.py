@@ -1,22 +1,25 @@
-"""Logs that flows have contradicted a crew report, so that it applies in no later frame, on any replica."""
+"""Logs that newer readings have contradicted a crew report, so that no later frame relies on it, on any replica."""
 
 import asyncio
-from collections.abc import Callable, Mapping
-from typing import Protocol
+from collections.abc import Callable, Iterator, Mapping
+from typing import NamedTuple, Protocol
 
 import numpy as np
 import structlog
 from msgspec.structs import replace
 
 from gridtwin.errors import GridtwinError
-from gridtwin.model.frame import Frame
+from gridtwin.model.frame import NO_AGE_US, Evidence, Frame
 from gridtwin.model.sensors import Position
-from gridtwin.model.state import Reason, State
+from gridtwin.model.state import Reason, State, ValueFlag
 from gridtwin.model.system import System
+from gridtwin.model.validation import find_home_buses
 from gridtwin.telemetry.overrides import Override
 
 RETRY_DELAY_S = 0.2
 MAX_TRY_COUNT = 50
+DISPUTE_REVIEW_INTERVAL_S = 1.0
+"""A dispute can last for days, and each review lists the overrides of a shard."""
 
 logger = structlog.get_logger()
 
@@ -27,13 +30,41 @@ class OverrideStore(Protocol):
     async def append_override(self, override: Override) -> None: ...
 
 
-def find_contradicted_breakers(frame: Frame, state: State) -> list[int]:
-    """Return the area's breakers whose position the flows decide, and against their crew report."""
-    reported = frame.breakers["override_position"]
-    if not reported.any():
-        return []
-    is_decided = (reported != 0) & (state.breakers["reason"] == Reason.INFERRED_FROM_FLOWS)
-    return list(np.flatnonzero(is_decided & (state.breakers["position"] != reported)).tolist())
+class Contradiction(NamedTuple):
+    sensor_index: int
+    """The breaker's first sensor."""
+    reported_position: Position
+    evidence_age_us: int
+    is_final: bool
+    """False for a status reading that merely disagrees, as that of a stuck sensor does."""
+
+
+def find_contradictions(system: System, area: int, frame: Frame, state: State) -> Iterator[Contradiction]:
+    for row in np.flatnonzero(frame.breakers["override_position"]).tolist():
+        evidence, result = frame.breakers[row], state.breakers[row]
+        breaker, reported = int(system.partition.breaker_start[area]) + row, Position(evidence["override_position"])
+        subject = int(system.breakers.sensor_index[breaker]), reported
+        if result["reason"] == Reason.INFERRED_FROM_FLOWS:
+            if result["position"] == reported:
+                continue
+            yield Contradiction(*subject, int(result["evidence_age_us"]), True)
+        elif evidence["evidence"] == Evidence.OVERRIDE and result["flags"] & ValueFlag.CONFLICT:
+            yield Contradiction(*subject, _get_reading_age_us(system, area, frame, breaker), True)
+        if evidence["evidence"] == Evidence.CONFLICT:  # With a crew report, it means a fresh status that differs.
+            if evidence["change_age_us"] < NO_AGE_US:
+                yield Contradiction(*subject, int(evidence["change_age_us"]), True)
+            yield Contradiction(*subject, int(evidence["evidence_age_us"]), False)
+
+
+def _get_reading_age_us(system: System, area: int, frame: Frame, breaker: int) -> int:
+    """Return the age of the oldest reading at the buses of the breaker's branch or, without one, in the area."""
+    rows = slice(*system.partition.quantity_start[area : area + 2])
+    quantities, branches = system.quantities, system.grid.branches
+    buses = find_home_buses(system.grid, quantities.kind[rows], quantities.element_index[rows], quantities.side[rows])
+    branch, ages_us = system.breakers.branch_index[breaker], frame.quantities["oldest_age_us"]
+    is_used = frame.quantities["sensor_count"] > 0
+    is_near = is_used & np.isin(buses, (branches.from_bus_index[branch], branches.to_bus_index[branch]))
+    return int(ages_us[is_near if is_near.any() else is_used].max()) if is_used.any() else NO_AGE_US
 
 
 class Overruler:
@@ -41,33 +72,37 @@ class Overruler:
 
     def __init__(self, create_store: Callable[[System], OverrideStore]) -> None:
         self._create_store = create_store
-        self._tasks: dict[bytes, asyncio.Task[None]] = {}
+        self._tasks: dict[tuple[bytes, Position, bool], asyncio.Task[None]] = {}
 
     def review_states(
         self, system: System, as_of_us: int, frames: Mapping[int, Frame | None], states: Mapping[int, State]
     ) -> None:
+        newest: dict[tuple[bytes, Position, bool], Contradiction] = {}
         for area, frame in frames.items():
-            for row in find_contradicted_breakers(frame, states[area]) if frame is not None else ():
-                sensor = int(system.breakers.sensor_index[system.partition.breaker_start[area] + row])
-                sensor_id, breaker = bytes(system.sensors.id[sensor]), states[area].breakers[row]
-                if sensor_id not in self._tasks or self._tasks[sensor_id].done():
-                    times_us = as_of_us - int(breaker["evidence_age_us"]), as_of_us
-                    self._tasks[sensor_id] = asyncio.create_task(
-                        _overrule_report(self._create_store(system), sensor, Position(breaker["position"]), *times_us)
-                    )
+            for item in find_contradictions(system, area, frame, states[area]) if frame is not None else ():
+                key = bytes(system.sensors.id[item.sensor_index]), item.reported_position, item.is_final
+                newest[key] = min(newest.get(key, item), item)
+        for key, item in newest.items():
+            if key not in self._tasks or self._tasks[key].done():
+                self._tasks[key] = asyncio.create_task(_mark_report(self._create_store(system), item, as_of_us))
 
 
-async def _overrule_report(
-    store: OverrideStore, sensor_index: int, position: Position, evidence_time_us: int, as_of_us: int
-) -> None:
-    """Overrule the report that was in force at `as_of_us`, if the flow readings are newer than it."""
+async def _mark_report(store: OverrideStore, contradiction: Contradiction, as_of_us: int) -> None:
+    """Log a marked copy of the report that was in force at `as_of_us`, if the evidence is newer than it."""
     for _ in range(MAX_TRY_COUNT):
         try:
-            for report in await store.list_sensor_overrides(sensor_index, as_of_us):
-                is_contradicted = report.position not in (None, position.name.lower())
-                if is_contradicted and report.created_at_us < evidence_time_us and not report.overruled_at_us:
+            for report in await store.list_sensor_overrides(contradiction.sensor_index, as_of_us):
+                if report.position != contradiction.reported_position.name.lower() or report.overruled_at_us:
+                    continue
+                if report.created_at_us >= as_of_us - contradiction.evidence_age_us:
+                    return
+                if contradiction.is_final:
                     await store.append_override(replace(report, overruled_at_us=as_of_us))
+                elif not report.disputed_at_us:
+                    await store.append_override(replace(report, disputed_at_us=as_of_us))
+            if not contradiction.is_final:
+                await asyncio.sleep(DISPUTE_REVIEW_INTERVAL_S)
             return
         except GridtwinError as error:
-            logger.warning("overruling_failed", sensor_index=sensor_index, error=str(error))
+            logger.warning("overruling_failed", sensor_index=contradiction.sensor_index, error=str(error))
             await asyncio.sleep(RETRY_DELAY_S)

@@ -1,7 +1,5 @@
 """Crew reports of breaker positions, and suppressed sensors."""
 
-import msgspec
-
 from gridtwin.api.limits import WRITE
 from gridtwin.api.routing import Call, RouteTable
 from gridtwin.errors import InvalidInputError
@@ -9,10 +7,8 @@ from gridtwin.model.system import System
 from gridtwin.model.times import format_optional_time, format_time, parse_time
 from gridtwin.protocol.operator import OverrideInfo, OverrideRequest
 from gridtwin.protocol.sensor_info import describe_sensor
-from gridtwin.telemetry.overrides import Override
-
-MAX_REQUEST_AGE_US = 60_000_000
-MAX_REQUEST_LEAD_US = 1_000_000
+from gridtwin.telemetry.override_writer import MAX_REQUEST_AGE_US, MAX_REQUEST_LEAD_US
+from gridtwin.telemetry.overrides import Override, get_target_sensor
 
 routes = RouteTable("Overrides")
 
@@ -20,7 +16,7 @@ routes = RouteTable("Overrides")
 def _describe_override(system: System, override: Override) -> OverrideInfo:
     return OverrideInfo(
         kind=override.kind,
-        sensor=describe_sensor(system, override.sensor_index),
+        sensor=describe_sensor(system, get_target_sensor(system, override)),
         position=override.position,
         author=override.author,
         reason=override.reason,
@@ -28,17 +24,6 @@ def _describe_override(system: System, override: Override) -> OverrideInfo:
         expires_at=format_time(override.expires_at_us),
         overruled_at=format_optional_time(override.overruled_at_us or None),
     )
-
-
-def _check_replacement(override: Override, seen_us: int | None, in_force: list[Override]) -> None:
-    """Refuse to replace an override that its author has not seen. A repeated request finds itself in force."""
-    for other in in_force:
-        is_same_target = (other.kind, other.sensor_index) == (override.kind, override.sensor_index)
-        if is_same_target and other.created_at_us not in (seen_us, override.created_at_us):
-            raise InvalidInputError(
-                f"{other.author} entered a newer override at {format_time(other.created_at_us)} "
-                f"({other.position or 'suppressed'}: {other.reason}), so nothing was changed"
-            )
 
 
 @routes.add("GET", "/v1/overrides")
@@ -54,7 +39,7 @@ async def create_override(call: Call, body: OverrideRequest) -> OverrideInfo:
     """Log a crew's report of a breaker position, suppress a sensor, or withdraw either.
 
     The caller is the author. The response means that the override is synced on two nodes. It replaces any earlier
-    override of the same kind and sensor.
+    override of the same kind and sensor, and is refused if `created_at` is not later than that one's.
     """
     services, model = call.services, await call.services.find_model()
     now_us = services.context.clock.get_time_us()
@@ -73,8 +58,8 @@ async def create_override(call: Call, body: OverrideRequest) -> OverrideInfo:
         expires_at_us=created_at_us + round(body.duration_s * 1e6),
         position=body.position,
     )
-    if body.replaces is not msgspec.UNSET:
-        seen_us = None if body.replaces is None else parse_time(body.replaces, "replaces")
-        _check_replacement(override, seen_us, await model.telemetry.list_overrides(now_us + MAX_REQUEST_LEAD_US))
-    await model.telemetry.append_override(override)
+    replaces_us = parse_time(body.replaces, "replaces") if isinstance(body.replaces, str) else body.replaces
+    override = await model.overrides.write_override(
+        override, replaces_us, body.created_at is not None, call.require_valid_credential
+    )
     return _describe_override(model.system, override)

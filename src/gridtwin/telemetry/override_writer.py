@@ -1,0 +1,183 @@
+"""Orders the operators' writes to each breaker and sensor, and orders them with model changes.
+
+A writer puts its override into the target's metadata key by compare-and-swap, and then appends it to the log. The next
+writer appends it too before it reads the log, so it sees every write that can be acknowledged. Only the log holds
+acknowledged overrides: no backup or restore needs these keys.
+"""
+
+import asyncio
+import contextlib
+import uuid
+import weakref
+from collections.abc import Callable
+
+import msgspec
+from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
+
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.model.catalog import list_element_keys
+from gridtwin.model.times import format_time
+from gridtwin.runtime.context import NodeContext
+from gridtwin.telemetry.override_keys import convert_to_stored, get_gateway_key
+from gridtwin.telemetry.overrides import Override, encode_override, get_original, get_target_sensor, validate_override
+from gridtwin.telemetry.queries import TelemetryQueries
+
+TARGET_PREFIX = "overrides/targets/"
+FENCE_PREFIX = "overrides/fences/"
+MAX_REQUEST_AGE_US = 60_000_000
+MAX_REQUEST_LEAD_US = 1_000_000
+WRITE_TIMEOUT_S = 10.0
+PENDING_LIFETIME_US = 20_000_000
+"""It exceeds WRITE_TIMEOUT_S by more than clocks differ. A write that has failed is not completed any later."""
+FENCE_LIFETIME_US = 20_000_000
+"""How long an interrupted `model apply` blocks writes. An activation that it has requested happens sooner or never."""
+
+
+class TargetRecord(msgspec.Struct, frozen=True):
+    last: Override | None = None
+    """With a sensor key."""
+    pending_until_us: int = 0
+    """Until then `last` may be missing from the log, and may still be acknowledged."""
+    recent: list[tuple[int, int]] = []
+    """The `created_at_us` and checksum of each write whose request can still be repeated."""
+
+
+class Fence(msgspec.Struct, frozen=True):
+    gateway_keys: list[int]
+    """Of the sensors that a model change is about to retire."""
+    expires_at_us: int
+
+
+def _create_conflict_error(other: Override) -> InvalidInputError:
+    content = "withdrawn" if other.expires_at_us == other.created_at_us else other.position or "suppressed"
+    return InvalidInputError(
+        f"{other.author} entered a newer override at {format_time(other.created_at_us)} "
+        f"({content}: {other.reason}), so nothing was changed"
+    )
+
+
+class OverrideWriter:
+    """For the rows of the model of `queries`."""
+
+    def __init__(self, context: NodeContext, queries: TelemetryQueries) -> None:
+        self._context = context
+        self._queries = queries
+        self._system = queries.catalog.system
+        self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._fence_key = FENCE_PREFIX + uuid.uuid4().hex
+
+    async def write_override(
+        self,
+        override: Override,
+        replaces_us: int | msgspec.UnsetType | None,
+        has_fixed_time: bool,
+        require_permission: Callable[[], None],
+    ) -> Override:
+        """Log `override` as the newest of its target, and return it. Without `has_fixed_time`, it may be dated later.
+
+        Unless `replaces_us` is unset, an override in force with another `created_at_us` causes a refusal.
+        """
+        validate_override(self._system, override)
+        override = replace(override, sensor_index=get_target_sensor(self._system, override))
+        key, started_at_us = self._get_target_key(override), self._context.clock.get_time_us()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(WRITE_TIMEOUT_S), self._locks.setdefault(key, asyncio.Lock()):
+                written = None
+                while written is None:
+                    written = await self._try_write(key, override, replaces_us, has_fixed_time, require_permission)
+            if self._context.clock.get_time_us() - started_at_us < WRITE_TIMEOUT_S * 1e6:  # After a pause.
+                return written
+        raise UnavailableError(f"the override was not confirmed within {WRITE_TIMEOUT_S:g} s; it may be in force")
+
+    async def set_fence(self, gateway_keys: list[int]) -> None:
+        """Refuse writes for `gateway_keys`, and return once the log has every write that can still be acknowledged."""
+        metadata, now_us = self._context.metadata, self._context.clock.get_time_us()
+        fences = await metadata.list_prefix(FENCE_PREFIX)
+        revision = own.revision if (own := fences.pop(self._fence_key, None)) else 0
+        fence = msgspec.json.encode(Fence(gateway_keys, now_us + FENCE_LIFETIME_US))
+        if await metadata.compare_and_swap(self._fence_key, revision, fence) is None:
+            raise UnavailableError(f"key={self._fence_key!r} has changed meanwhile")
+        for key, entry in fences.items():
+            if msgspec.json.decode(entry.value, type=Fence).expires_at_us < now_us:
+                await metadata.compare_and_swap(key, entry.revision, None)
+        for entry in (await metadata.list_prefix(TARGET_PREFIX)).values():
+            await self._complete_write(msgspec.json.decode(entry.value, type=TargetRecord))
+
+    async def remove_fence(self) -> None:
+        with contextlib.suppress(UnavailableError):  # It expires.
+            if (entry := await self._context.metadata.get(self._fence_key)) is not None:
+                await self._context.metadata.compare_and_swap(self._fence_key, entry.revision, None)
+
+    def _get_target_key(self, override: Override) -> str:
+        system, sensor = self._system, override.sensor_index
+        if override.kind == "suppression":
+            return f"{TARGET_PREFIX}sensor/{convert_to_stored(system, override).sensor_index}"
+        breaker = int(system.sensor_target_index[sensor])
+        return f"{TARGET_PREFIX}breaker/{list_element_keys(system, 'breaker', slice(breaker, breaker + 1))[0]}"
+
+    async def _try_write(
+        self,
+        key: str,
+        override: Override,
+        replaces_us: int | msgspec.UnsetType | None,
+        has_fixed_time: bool,
+        require_permission: Callable[[], None],
+    ) -> Override | None:
+        """Return None if another write to the target came first."""
+        metadata, stored = self._context.metadata, convert_to_stored(self._system, override)
+        entry = await metadata.get(key)
+        record = TargetRecord() if entry is None else msgspec.json.decode(entry.value, type=TargetRecord)
+        await self._require_no_fence(stored.sensor_index)
+        await self._complete_write(record)
+        if record.last != stored and _identify_write(stored) in record.recent:
+            return override  # A repeated request, whose override has been replaced since.
+        now_us = self._context.clock.get_time_us()
+        latest_us = now_us + 2 * MAX_REQUEST_LEAD_US  # A later time comes from a clock that has been set back.
+        listed = await self._queries.list_sensor_overrides(override.sensor_index, now_us + MAX_REQUEST_LEAD_US)
+        others = [item for item in listed if item.kind == override.kind and get_original(item) != override]
+        if others and replaces_us is not msgspec.UNSET and others[0].created_at_us != replaces_us:
+            raise _create_conflict_error(others[0])
+        if record.last is not None and record.last != stored and record.last.created_at_us <= latest_us:
+            others.append(record.last)
+        for other in others:
+            if (delay_us := other.created_at_us + 1 - override.created_at_us) > 0:
+                if has_fixed_time:
+                    raise _create_conflict_error(other)
+                override = replace(
+                    override, created_at_us=other.created_at_us + 1, expires_at_us=override.expires_at_us + delay_us
+                )
+        stored = convert_to_stored(self._system, override)
+        recent = {item for item in record.recent if item[0] >= now_us - MAX_REQUEST_AGE_US - PENDING_LIFETIME_US}
+        claim = TargetRecord(stored, now_us + PENDING_LIFETIME_US, sorted(recent | {_identify_write(stored)}))
+        require_permission()
+        revision = await metadata.compare_and_swap(key, entry.revision if entry else 0, msgspec.json.encode(claim))
+        if revision is None:
+            return None
+        try:
+            # Either this read finds the fence, or `set_fence` finds the claim.
+            await self._require_no_fence(stored.sensor_index)
+        except UnavailableError:
+            await metadata.compare_and_swap(key, revision, msgspec.json.encode(record))
+            raise
+        await self._queries.append_stored_override(stored)
+        return override
+
+    async def _complete_write(self, record: TargetRecord) -> None:
+        is_pending = self._context.clock.get_time_us() < record.pending_until_us
+        if is_pending and record.last and self._queries.catalog.find_sensor_row(record.last.sensor_index) is not None:
+            await self._queries.append_stored_override(record.last)
+
+    async def _require_no_fence(self, sensor_key: int) -> None:
+        """A fence is removed after the activation, so the head is read second."""
+        now_us, gateway_key = self._context.clock.get_time_us(), get_gateway_key(self._queries.catalog, sensor_key)
+        entries = await self._context.metadata.list_prefix(FENCE_PREFIX)
+        fences = [msgspec.json.decode(entry.value, type=Fence) for entry in entries.values()]
+        is_fenced = any(now_us < fence.expires_at_us and gateway_key in fence.gateway_keys for fence in fences)
+        head = await self._context.models.read_head()
+        if is_fenced or (head is not None and head.model_hash != self._system.content_hash):
+            raise UnavailableError("the model is being changed; repeat the request", 0.2)
+
+
+def _identify_write(stored: Override) -> tuple[int, int]:
+    return stored.created_at_us, xxh3_64_intdigest(encode_override(stored))
