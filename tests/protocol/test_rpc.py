@@ -14,6 +14,7 @@ from gridtwin.errors import GridtwinError, InvalidInputError, NotFoundError, Una
 from gridtwin.protocol.rpc import RpcClient, RpcServer, call_hedged
 from gridtwin.protocol.rpc_framing import PROTOCOL_VERSION, FrameKind, FrameParser, encode_frame
 from gridtwin.runtime.config import Address
+from gridtwin.telemetry.messages import DigestsRequest
 
 
 class Echo(msgspec.Struct):
@@ -173,3 +174,31 @@ def test_oversized_frame_is_refused_from_its_header():
     header, _ = encode_frame(FrameKind.REQUEST, 1, b"", bytes(100))
     with pytest.raises(InvalidInputError, match="body_bytes=100"):
         list(FrameParser(99).parse_frames(header))
+
+
+@pytest.mark.parametrize("cause", ["cancellation", "timeout", "disconnection"])
+async def test_scan_ends_when_its_caller_has_gone(server, client, cause):
+    has_started, has_ended = asyncio.Event(), asyncio.Event()
+
+    async def scan(_):
+        has_started.set()
+        try:
+            await asyncio.Event().wait()
+        finally:
+            has_ended.set()
+
+    server.register(DigestsRequest, scan)
+    write = client.send_request(Fail("hang"), NoneType, 60)
+    reply = client.send_request(DigestsRequest([0], 0, 1, 1), bytes, 1 if cause == "timeout" else 60)
+    await has_started.wait()
+    if cause == "disconnection":
+        client.close()
+    elif cause == "cancellation":
+        write.cancel()
+        reply.cancel()
+    await asyncio.wait([asyncio.create_task(has_ended.wait())], timeout=20)
+    assert has_ended.is_set()
+    await asyncio.sleep(0.05)
+    assert len(server.tasks) == 1, "a request that may have effects runs on"
+    client.close()
+    await asyncio.gather(write, reply, return_exceptions=True)

@@ -9,17 +9,43 @@ import contextlib
 import time
 import types
 from collections import Counter, defaultdict
-from collections.abc import Callable, Coroutine, Generator, Iterator
+from collections.abc import AsyncIterator, Callable, Coroutine, Generator, Iterator
 from typing import Any, TypeVar
 
 from aiohttp import web
 
-from gridtwin.runtime.rate_limits import RateLimit, TokenBucket
+from gridtwin.api.limits import MAX_SCANS_PER_PERSON
+from gridtwin.errors import UnavailableError
+from gridtwin.runtime.rate_limits import RateLimit, RateLimitedError, TokenBucket
 
 MIN_SLEEP_S = 0.001
 """The resolution of the event loop's timers."""
+DISCONNECTION_POLL_INTERVAL_S = 0.1
 
 Result = TypeVar("Result")
+
+
+@contextlib.asynccontextmanager
+async def _end_on_disconnection(request: web.Request) -> AsyncIterator[None]:
+    """aiohttp can cancel only every handler with its connection, which would also interrupt writes."""
+    loop = asyncio.get_running_loop()
+    timer: asyncio.Handle
+
+    def check_connection() -> None:
+        nonlocal timer
+        if request.transport is None:
+            timeout.reschedule(loop.time())
+        else:
+            timer = loop.call_later(DISCONNECTION_POLL_INTERVAL_S, check_connection)
+
+    timer = loop.call_soon(check_connection)
+    try:
+        async with asyncio.timeout(None) as timeout:
+            yield
+    except TimeoutError as error:
+        raise UnavailableError("the client has disconnected") from error
+    finally:
+        timer.cancel()
 
 
 class _Share:
@@ -41,6 +67,7 @@ class CpuShares:
         self._shares: dict[tuple[str, RateLimit], _Share] = {}
         self._socket_counts: Counter[str] = Counter()
         self._scan_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._scan_counts: Counter[str] = Counter()
 
     @contextlib.contextmanager
     def track_socket(self, name: str) -> Iterator[None]:
@@ -50,9 +77,23 @@ class CpuShares:
         finally:
             self._socket_counts -= Counter([name])
 
-    def take_scan_turn(self, name: str) -> contextlib.AbstractAsyncContextManager[None]:
-        """Admit one scan of the log at a time for person `name`, so that the log nodes' queues stay open to others."""
-        return self._scan_locks[name] if self._is_contended(name) else contextlib.nullcontext()
+    @contextlib.asynccontextmanager
+    async def take_scan_turn(self, name: str, request: web.Request) -> AsyncIterator[None]:
+        """Admit one scan of the log at a time for person `name`, so that the log nodes' queues stay open to others.
+
+        The wait and the scan end with an UnavailableError once the client of `request` has disconnected.
+        """
+        if self._scan_counts[name] >= MAX_SCANS_PER_PERSON:
+            raise RateLimitedError(f"name={name!r} has the limit of {MAX_SCANS_PER_PERSON} waiting scans", 1.0)
+        self._scan_counts[name] += 1
+        try:
+            async with (
+                _end_on_disconnection(request),
+                self._scan_locks[name] if self._is_contended(name) else contextlib.nullcontext(),
+            ):
+                yield
+        finally:
+            self._scan_counts -= Counter([name])
 
     async def wait_for_write(self, name: str, limit: RateLimit) -> None:
         """Spread a burst of person `name`'s writes, whose syncs queue on the disks ahead of each version's."""

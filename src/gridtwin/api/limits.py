@@ -11,12 +11,12 @@ MAX_ANONYMOUS_CONNECTIONS = 1024
 MAX_AUTHENTICATED_CONNECTIONS = 4096
 MAX_SOCKETS = 2048
 MAX_SOCKETS_PER_PERSON = 256
+MAX_SCANS_PER_PERSON = 256
+"""Running or waiting."""
 MAX_SOCKET_MESSAGE_BYTES = 64 * 1024
 MAX_BUFFERED_RESPONSE_BYTES = 256 * 2**20
 """Bulk responses that are being sent; further bulk requests get a retry signal."""
 MAX_BUFFERED_RESPONSE_BYTES_PER_PERSON = 32 * 2**20
-WRITE_TIMEOUT_S = 15.0
-"""A client that accepts nothing of a response or an update for this long is disconnected."""
 
 PUBLIC = RateLimit("public", 1000, 2000)
 INTERACTIVE = RateLimit("interactive", 200, 1000)

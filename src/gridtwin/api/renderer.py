@@ -96,7 +96,7 @@ class Renderer:
         return await asyncio.shield(self._pending[job])
 
     async def send(self, request: web.Request, chunks: Chunks, headers: Mapping[str, str]) -> web.StreamResponse:
-        """Send `chunks` at the client's pace. A client that stops reading is disconnected."""
+        """Send `chunks` at the client's pace. The listener disconnects a client that stops reading."""
         client, size = request[CLIENT_KEY], sum(map(len, chunks))
         if size > CHUNK_BYTES:
             if (own_bytes := self._buffered_bytes[client]) > limits.MAX_BUFFERED_RESPONSE_BYTES_PER_PERSON:
@@ -112,8 +112,7 @@ class Renderer:
         try:
             await response.prepare(request)
             for chunk in chunks:
-                async with asyncio.timeout(limits.WRITE_TIMEOUT_S):
-                    await response.write(chunk)
+                await response.write(chunk)
                 await asyncio.sleep(0)  # A fast client never makes `write` yield to subscribers.
         except OSError:
             if request.transport is not None:

@@ -62,6 +62,16 @@ class NodeSecurity(Protocol):
     def get_node_client_context(self, address: Address) -> ssl.SSLContext | None: ...
 
 
+class CancellableRequest(msgspec.Struct, frozen=True):
+    """The base of a request without effects, whose handler is cancelled once its caller no longer waits."""
+
+
+class CancelRequest(msgspec.Struct):
+    """A notification. A node of a release before 0.4 ignores it."""
+
+    request_id: int
+
+
 class _ErrorBody(msgspec.Struct, array_like=True):
     code: str
     message: str
@@ -117,6 +127,7 @@ class _ServerConnection(_Connection):
         self._server = server
         self._is_authenticated = False
         self._shard: int | None = None
+        self._cancellable_tasks: dict[int, asyncio.Future[Any]] = {}
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -129,10 +140,16 @@ class _ServerConnection(_Connection):
         self._hello_timer.cancel()
         self._server.connections.discard(self)
         self._server.unauthenticated.remove_connection(self)
+        for task in self._cancellable_tasks.values():
+            task.cancel()
 
     def handle_frame(self, frame: RpcFrame) -> None:
         if not self._is_authenticated:
             self._authenticate(frame)
+            return
+        if frame.name == CancelRequest.__name__.encode():
+            if task := self._cancellable_tasks.get(_get_decoder(CancelRequest)(frame.body).request_id):
+                task.cancel()
             return
         try:
             if self._shard is not None and self._server.shard not in (None, self._shard):
@@ -141,13 +158,15 @@ class _ServerConnection(_Connection):
                 # A starting node listens before its role has registered every handler.
                 raise UnavailableError(f"node has no handler for message type {frame.name!r}")
             decode, handler = self._server.handlers[frame.name]
-            result = handler(decode(frame.body))
+            result = handler(request := decode(frame.body))
         except Exception as error:
             self._send_error(frame, error)
             return
         if asyncio.iscoroutine(result) or asyncio.isfuture(result):
             task = asyncio.ensure_future(result)
             self._server.tasks.add(task)
+            if isinstance(request, CancellableRequest):
+                self._cancellable_tasks[frame.request_id] = task
             task.add_done_callback(functools.partial(self._finish_task, frame))
         else:
             self._send_reply(frame, FrameKind.RESPONSE, result)
@@ -165,6 +184,7 @@ class _ServerConnection(_Connection):
 
     def _finish_task(self, frame: RpcFrame, task: asyncio.Future[Any]) -> None:
         self._server.tasks.discard(task)
+        self._cancellable_tasks.pop(frame.request_id, None)
         try:
             self._send_reply(frame, FrameKind.RESPONSE, task.result())
         except asyncio.CancelledError as error:
@@ -272,6 +292,8 @@ class RpcClient:
         if self._send(FrameKind.REQUEST, request_id, request):
             timer = loop.call_later(timeout_s, self._expire_request, request_id, type(request).__name__, timeout_s)
             self._pending[request_id] = (future, response_type, timer)
+            if isinstance(request, CancellableRequest):
+                future.add_done_callback(functools.partial(self._cancel_request, request_id))
         else:
             future.set_exception(UnavailableError(f"node {self.address} is unreachable: {self._failure}"))
         return future
@@ -353,6 +375,11 @@ class RpcClient:
         self._connection, self._connect_task = connection, None
         self._queued_pieces, self._queued_bytes = [], 0
         self.connection_count += 1
+
+    def _cancel_request(self, request_id: int, future: asyncio.Future[Any]) -> None:
+        is_connected = self._connection is not None or self._connect_task is not None
+        if is_connected and (future.cancelled() or future.exception() is not None):
+            self.notify(CancelRequest(request_id))
 
     def _expire_request(self, request_id: int, name: str, timeout_s: float) -> None:
         self._fail_request(request_id, f"node {self.address} did not answer {name} within timeout_s={timeout_s:g}")

@@ -1,9 +1,13 @@
 """Accepts HTTP connections within limits. aiohttp's own listener has none, and hides those in a TLS handshake."""
 
+import array
 import asyncio
 import contextlib
+import fcntl
+import math
 import socket
 import ssl
+import termios
 from collections.abc import AsyncIterator, Callable
 from typing import cast
 
@@ -18,16 +22,29 @@ ACCEPT_INTERVAL_S = 0.002
 ACCEPT_BATCH_SIZE = 2
 """At most about 1,000 connections per second, so that a flood of them leaves most of the event loop to the others."""
 ACCEPT_RETRY_DELAY_S = 0.1
+WRITE_TIMEOUT_S = 15.0
+"""A client that accepts nothing of a response or an update for this long is disconnected."""
+PROGRESS_CHECK_INTERVAL_S = 0.5
+
+
+def _count_unsent_bytes(transport: asyncio.Transport) -> int:
+    """Include the kernel's queue, of which a slow client may have to read megabytes before it takes more."""
+    queued = array.array("i", [0])
+    if (connection := transport.get_extra_info("socket")) is not None:
+        with contextlib.suppress(OSError, ValueError):  # The socket has been closed.
+            fcntl.ioctl(connection.fileno(), termios.TIOCOUTQ, queued)
+    return transport.get_write_buffer_size() + queued[0]
 
 
 class _Connection(asyncio.Protocol):
-    """Forwards to aiohttp's protocol, and reports the end of the connection."""
+    """Forwards to aiohttp's protocol, and reports the end of the connection, and ends one that does not read."""
 
     def __init__(self, handler: asyncio.Protocol, on_closed: Callable[[asyncio.Protocol], None]) -> None:
         self.handler = handler
         self.handshake: asyncio.Task[None]
         self._on_closed = on_closed
         self._transport: asyncio.Transport | None = None
+        self._progress_timer: asyncio.TimerHandle | None = None
 
     def abort(self) -> None:
         if self._transport is None:
@@ -42,6 +59,7 @@ class _Connection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._on_closed(self.handler)
+        self._stop_progress_checks()
         if self._transport is not None:
             self.handler.connection_lost(exc)
 
@@ -52,10 +70,28 @@ class _Connection(asyncio.Protocol):
         return self.handler.eof_received()
 
     def pause_writing(self) -> None:
+        self._stop_progress_checks()
+        self._check_progress(math.inf, 0.0)
         self.handler.pause_writing()
 
     def resume_writing(self) -> None:
+        self._stop_progress_checks()
         self.handler.resume_writing()
+
+    def _check_progress(self, previous_bytes: float, deadline_s: float) -> None:
+        assert self._transport is not None
+        loop, unsent_bytes = asyncio.get_running_loop(), _count_unsent_bytes(self._transport)
+        if unsent_bytes < previous_bytes:
+            deadline_s = loop.time() + WRITE_TIMEOUT_S
+        if loop.time() >= deadline_s:
+            self._transport.abort()
+        else:
+            arguments = unsent_bytes, deadline_s
+            self._progress_timer = loop.call_later(PROGRESS_CHECK_INTERVAL_S, self._check_progress, *arguments)
+
+    def _stop_progress_checks(self) -> None:
+        if self._progress_timer is not None:
+            self._progress_timer.cancel()
 
 
 class HttpListener:

@@ -3,6 +3,8 @@
 import msgspec
 import numpy as np
 
+from gridtwin.protocol.rpc import CancellableRequest
+
 MAX_PAGE_READING_COUNT = 100_000
 MAX_DIGEST_COUNT = 1_000_000
 """The limit for the gateways of one shard times the intervals of one request."""
@@ -68,7 +70,7 @@ class OverridesRequest(msgspec.Struct, frozen=True):
     """Of a model that the node has prepared; by default the active one."""
 
 
-class ReadingsRequest(msgspec.Struct, frozen=True):
+class ReadingsRequest(CancellableRequest, frozen=True):
     sensor_ranges: list[tuple[int, int]]
     """Half-open ranges of sensor keys."""
     start_us: int
@@ -89,7 +91,7 @@ class ReadingsResponse(msgspec.Struct, frozen=True):
     is_last_page: bool
 
 
-class DigestsRequest(msgspec.Struct, frozen=True):
+class DigestsRequest(CancellableRequest, frozen=True):
     """Answered with the bytes of a DIGEST_DTYPE array of shape (len(gateways), interval_count)."""
 
     gateways: list[int]

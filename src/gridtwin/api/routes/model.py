@@ -12,9 +12,12 @@ from gridtwin.api.routing import Call, Parameters, RouteTable
 from gridtwin.errors import InvalidInputError, NotFoundError
 from gridtwin.model.times import parse_time
 from gridtwin.protocol.operator import GridModel, SensorInfo
-from gridtwin.protocol.sensor_info import describe_sensor
+from gridtwin.protocol.sensor_info import describe_sensors
 
 MAX_SENSOR_KEYS = 500
+
+SENSOR_BATCH_SIZE = 2000
+"""Described in one step of the event loop."""
 
 routes = RouteTable("Model")
 
@@ -89,4 +92,8 @@ async def list_sensors(call: Call, parameters: SensorParameters) -> list[SensorI
     for index in indices:
         if not 0 <= index < len(system.sensors):
             raise NotFoundError(f"sensor index={index} does not exist; expected 0 to {len(system.sensors) - 1}")
-    return [describe_sensor(system, index) for index in indices]
+    descriptions: list[SensorInfo] = []
+    for start in range(0, len(indices), SENSOR_BATCH_SIZE):
+        descriptions += describe_sensors(system, indices[start : start + SENSOR_BATCH_SIZE])
+        await asyncio.sleep(0)
+    return descriptions

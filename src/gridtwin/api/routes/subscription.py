@@ -87,8 +87,7 @@ class _Connection:
                     await asyncio.sleep(error.retry_after_s)
             snapshot = services.feed.snapshot
             if snapshot is not None and (update := subscriber.create_update(snapshot)) is not None:
-                async with asyncio.timeout(limits.WRITE_TIMEOUT_S):
-                    await self._socket.send_bytes(update)
+                await self._socket.send_bytes(update)
                 SENT_BYTES.inc(len(update))
                 UPDATE_AGE_SECONDS.observe((services.currency.get_present_us() - snapshot.manifest.as_of_us) / 1e6)
 

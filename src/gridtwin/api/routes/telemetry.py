@@ -111,7 +111,7 @@ async def list_readings(call: Call, parameters: ReadingParameters) -> web.Stream
     if parameters.format == "json" and parameters.limit > MAX_JSON_READINGS:
         raise InvalidInputError(f"limit={parameters.limit} needs format=npy; JSON allows {MAX_JSON_READINGS}")
     after = None if parameters.after is None else tuple(map(int, parameters.after.split("-")))
-    async with call.request.app[CPU_SHARES_KEY].take_scan_turn(call.principal.name):
+    async with call.request.app[CPU_SHARES_KEY].take_scan_turn(call.principal.name, call.request):
         page = await model.telemetry.read_readings(sensors, *parameters.parse_range(), parameters.limit, after)
     next_after = "-".join(map(str, page.next_after)) if page.next_after else None
     if parameters.format == "npy":
@@ -137,7 +137,7 @@ async def list_checksums(call: Call, parameters: ChecksumParameters) -> web.Stre
     checksum_count = len(gateways) * -((start_us - end_us) // parameters.interval_us)
     if parameters.format == "json" and checksum_count > MAX_JSON_CHECKSUMS:
         raise InvalidInputError(f"{checksum_count} checksums need format=npy; JSON allows {MAX_JSON_CHECKSUMS}")
-    async with call.request.app[CPU_SHARES_KEY].take_scan_turn(call.principal.name):
+    async with call.request.app[CPU_SHARES_KEY].take_scan_turn(call.principal.name, call.request):
         digests = await model.telemetry.compute_digests(gateways, start_us, end_us, parameters.interval_us)
     if parameters.format == "npy":
         return await _send_array(call, digests, {})
