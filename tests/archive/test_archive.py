@@ -329,3 +329,17 @@ async def test_an_archive_that_refuses_deletions_does_not_stop_local_expiry(tmp_
             await wait_until(lambda: not any(list_local_files(cluster, name) for name in NAMES))
             assert list(tmp_path.glob("archive/shard-0/*/*.seg"))
         await wait_until(lambda: not list(tmp_path.glob("archive/shard-0/*/*.seg")))
+
+
+async def test_a_starved_budget_does_not_hold_up_archiving_until_the_alarm(tmp_path, monkeypatch):
+    async def wait_forever(*_):
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr("gridtwin.log.maintenance.measure_capacity", lambda _, used_bytes, __: 2**30)
+    monkeypatch.setattr("gridtwin.log.store.SegmentStore.get_used_bytes", lambda _: 2**30 * 65 // 100)
+    monkeypatch.setattr("gridtwin.log.budget.DiskBudget.run_in_thread", wait_forever)
+    async with create_cluster(tmp_path) as cluster:
+        written = await append_segments(cluster, 1)
+        await archive_all(cluster)
+        assert cluster.services["a0"].get_status().disk_state == "normal"
+        await check_payloads(cluster, written)

@@ -156,3 +156,14 @@ async def test_a_backup_starts_with_a_copy_of_the_alarm_list(tmp_path):
             await run.run()
         newest = await AlarmStore(cluster.metadata, cluster.blobs, get_system_time_us)._find_newest_backup()
         assert newest.revision == alarms.table.revision
+
+
+async def test_the_first_read_after_a_restore_has_the_alarms(tmp_path):
+    async with create_cluster(tmp_path, archive=None) as cluster:
+        await cluster.publish_cut(b"")
+        alarms = AlarmStore(cluster.metadata, cluster.blobs, get_system_time_us)
+        await retry_call(raise_alarm, alarms)
+        await alarms.store_backup()
+        await cluster.metadata.compare_and_swap(alarm_store.HEAD_KEY, alarms._head_revision, None)
+        table = await AlarmStore(cluster.metadata, cluster.blobs, get_system_time_us).refresh_table()
+        assert table.open.keys() == alarms.table.open.keys() != set()

@@ -73,6 +73,10 @@ class AlarmStore:
         """Return the table with every change that was committed before this call."""
         async with self._lock:
             await self._read_head()
+            if self._head is None and await self._answers.list_chunks(_get_backup_key(0)):
+                # After a restore, the list is not empty, although no node has evaluated a version yet.
+                await self._create_head()
+                await self._read_head()
             return self.table
 
     async def commit_alarms(

@@ -252,7 +252,7 @@ class Archiver:
 
     async def _run_transfer(self, function: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
         """A disk that fills up will refuse readings, which is worse than slow syncs."""
-        if self._replica.core.disk_state >= DiskState.ALARM:
+        if self._maintenance.has_archive_backlog:
             return await asyncio.to_thread(function, *arguments)
         return await self._store.budget.run_in_thread(function, *arguments)
 

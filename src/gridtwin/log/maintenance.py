@@ -30,6 +30,8 @@ CANDIDATE_COUNT = 12
 SHORT_OF_SPACE_FRACTION = 0.5
 SHORT_OF_SPACE_AGE_S = 10.0
 """On a disk that is fuller than the fraction, segments are compacted and archived at this age at the latest."""
+BACKLOG_FRACTION = 0.6
+"""On a disk that is fuller than this, archiving has fallen behind, and no longer waits for the budget."""
 COMPACTION_TAKEOVER_S = 120.0
 """How long a replica waits for the responsible peer to compact a segment before it does so itself."""
 
@@ -45,6 +47,7 @@ class Maintenance:
         self._stored_committed_counts = {key: item.committed_count for key, item in replica.core.streams.items()}
         self._compact_before_us = 0
         self._is_short_of_space = False
+        self.has_archive_backlog = False
         self._forecast = FillForecast()
         self._awaited_since_s: dict[tuple[int, int], float] = {}
 
@@ -68,6 +71,7 @@ class Maintenance:
         days = self._replica.days_until_full = self._forecast.estimate_days(time.monotonic(), self._replica.free_bytes)
         metrics.DAYS_UNTIL_FULL.set(math.inf if days is None else days)
         self._is_short_of_space = used_bytes > SHORT_OF_SPACE_FRACTION * capacity_bytes
+        self.has_archive_backlog = used_bytes > BACKLOG_FRACTION * capacity_bytes
         if state != core.disk_state:
             report = logger.info if state == DiskState.NORMAL else logger.warning
             report("log_disk_state", state=state.name.lower(), used_bytes=used_bytes, capacity_bytes=capacity_bytes)
