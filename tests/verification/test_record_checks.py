@@ -145,7 +145,7 @@ def test_tail_is_attributed_to_the_step_that_its_first_version_withheld(simulati
 
 @pytest.mark.parametrize(
     ("baseline_ms", "loaded_ms", "violation_count"),
-    [(200, 200, 0), (150, 245, 0), (240, 260, 1), (300, 360, 0), (300, 400, 1)],
+    [(200, 200, 0), (150, 245, 0), (240, 260, 1), (300, 360, 0), (300, 400, 1), (2000, 1000, 0)],
 )
 def test_load_that_delays_the_live_estimate_violates_isolation(
     simulation, monkeypatch, baseline_ms, loaded_ms, violation_count
@@ -156,7 +156,8 @@ def test_load_that_delays_the_live_estimate_violates_isolation(
     is_loaded = loaded.get_steps()["event_time_us"] > loaded.measurement_start_us + 6e6
     record.shown_steps["shown_at_us"] += (np.where(is_loaded, loaded_ms, baseline_ms) - 200) * 1000
     report = create_report(loaded, record)
-    assert (report["checked_promises"], report["violation_count"]) == (["P12"], violation_count)
+    expected_promises = ["P12"] if violation_count or loaded_ms <= 250 else []
+    assert (report["checked_promises"], report["violation_count"]) == (expected_promises, violation_count)
     assert ("freshness_with_queries_ratio" in report["missed_targets"]) == (loaded_ms > 1.25 * baseline_ms)
 
 

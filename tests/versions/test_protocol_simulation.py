@@ -260,12 +260,13 @@ def test_lost_machine_delays_the_head_the_adoption_and_the_frames_at_the_same_ti
         assert get_max_gap_s(world, 2.5) <= 1.0, f"seed={seed}"
 
 
-def test_slow_first_attempt_of_a_term_is_not_abandoned():
+@pytest.mark.parametrize("leader_delay_s", [0, 0.1])
+def test_slow_first_attempt_of_a_term_is_not_abandoned(leader_delay_s):
     async def run_scenario(world):
         world.solve_duration_s = dict.fromkeys(WORKERS, 0.35)
         await asyncio.sleep(5)
         world.inject_fault("isolate", WORKERS[1])
-        await asyncio.sleep(0.1)
+        await asyncio.sleep(leader_delay_s)
         world.inject_fault("isolate", world.leader)
         world.solve_duration_s[WORKERS[0]] = 1.5
         await asyncio.sleep(1)

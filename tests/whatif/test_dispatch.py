@@ -96,7 +96,20 @@ async def test_job_stays_cancelled_after_its_worker_restarts():
         await dispatcher.cancel_job(REQUEST.compute_id())
         restarted = start_idle_worker(system)
         progress = await create_dispatcher(restarted, answers=answers).wait_for_job(REQUEST, "viewer", 0)
-        assert (progress.status, list_message_types(restarted)) == ("cancelled", [GetWhatIfProgress])
+        assert progress.status == "cancelled"
+        assert SubmitWhatIf not in list_message_types(restarted)
+
+
+async def test_cancellation_holds_when_the_worker_of_the_job_is_reachable_again():
+    system = load_unlimited_system("case14")
+    owner, other = start_idle_worker(system), start_idle_worker(system)
+    dispatcher = create_dispatcher(owner, other)
+    await dispatcher.submit_job(REQUEST, "operator")
+    call_handler, owner.call.side_effect = owner.call.side_effect, UnavailableError("the worker is unreachable")
+    await dispatcher.cancel_job(REQUEST.compute_id())
+    assert (await dispatcher.wait_for_job(REQUEST, "operator", 0)).status == "cancelled"
+    owner.call.side_effect = call_handler
+    assert (await dispatcher.wait_for_job(REQUEST, "operator", 0)).status == "cancelled"
 
 
 async def test_burst_delays_the_admission_of_another_owner_by_one_job():

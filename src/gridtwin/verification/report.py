@@ -90,9 +90,12 @@ def _find_undisturbed_seconds(simulation: Simulation, second_count: int) -> Bool
 
 
 def _check_isolation(simulation: Simulation, findings: Findings, by_second: Int64Array, report: Report) -> None:
-    """P12. A missed target is blamed on a load only by comparison with a part of the same run without it."""
+    """P12. A missed target is blamed on a load only by comparison with a part of the same run without it.
+
+    A run that misses the target can violate P12, but never pass it: its baseline may have been disturbed.
+    """
     seconds, target_ms = np.arange(len(by_second)), UPPER_TARGETS["freshness_p99_ms"]
-    is_usable = _find_undisturbed_seconds(simulation, len(by_second))
+    is_usable, is_inconclusive = _find_undisturbed_seconds(simulation, len(by_second)), False
     for name, (start_s, end_s) in _get_load_periods(simulation, findings).items():
         is_loaded = (seconds + 1 > start_s) & (seconds < end_s)
         loaded_ms = get_percentile_ms(by_second[is_usable & is_loaded], 99)
@@ -105,10 +108,12 @@ def _check_isolation(simulation: Simulation, findings: Findings, by_second: Int6
             report[f"freshness_with_{name}_ratio"] = loaded_ms / baseline_ms
         if loaded_ms <= target_ms:
             findings.mark_checked("P12")
-        elif baseline_ms is not None:
-            findings.mark_checked("P12")
-            if baseline_ms <= target_ms or loaded_ms > MAX_INTERFERENCE_RATIO * baseline_ms:
-                findings.add_violation("P12", f"p99 freshness is {loaded_ms} ms with {name}, {baseline_ms} ms without")
+        elif baseline_ms is not None and (baseline_ms <= target_ms or loaded_ms > MAX_INTERFERENCE_RATIO * baseline_ms):
+            findings.add_violation("P12", f"p99 freshness is {loaded_ms} ms with {name}, {baseline_ms} ms without")
+        else:
+            is_inconclusive = True
+    if is_inconclusive and not findings.violation_counts.get("P12"):
+        findings.violation_counts.pop("P12", None)
 
 
 def _find_missed_targets(simulation: Simulation, report: Report) -> list[str]:

@@ -121,8 +121,10 @@ class WhatIfDispatcher:
     async def _assign_worker(self, request: WhatIfRequest, owner: str) -> _WorkerReply:
         job_id = request.compute_id()
         replies = await self._ask_workers(GetWhatIfProgress(job_id))
-        if all(progress.status is None for _, progress in replies) and await is_job_cancelled(self._answers, job_id):
-            return replies[0][0], WhatIfProgress("cancelled", 0)
+        is_unfinished = all(progress.status != "done" for _, progress in replies)
+        if is_unfinished and await is_job_cancelled(self._answers, job_id):
+            # A worker may have restarted since, or have been unreachable.
+            replies = await self._ask_workers(CancelWhatIf(job_id))
         return await _find_or_submit_job(replies, _PRECEDENCE, SubmitWhatIf(request, owner))
 
     async def cancel_job(self, job_id: str) -> None:
