@@ -83,7 +83,9 @@ class Pipeline:
             if controller.record_attempt(now_us / 1e6, lagged_us - as_of_us, [counts]):
                 version += 1
                 sample = StateSample(version, as_of_us, now_us, state)
-                self._versions += [sample] * options.keeps_entries
+                self._versions += [
+                    Version(as_of_us, state, [*self.workers.checkpoints.values()])
+                ] * options.keeps_entries
                 yield sample, frames
 
     def _build_past_frames(self, time_us):
@@ -94,7 +96,7 @@ class Pipeline:
 
     def _find_version_as_of(self, time_us):
         count = bisect_right(self._versions, time_us, key=lambda version: version.as_of_us)
-        return Version(self._versions[count - 1].as_of_us, self._versions[count - 1].state) if count else None
+        return self._versions[count - 1] if count else None
 
     def compute_past_state(self, time_us):
         """Return the state at `time_us` as known now, as a history node computes it."""

@@ -20,7 +20,7 @@ class WorkerGroup:
         self.estimators = [Estimator(system) for _ in range(worker_count)]
         self._active = list(self.estimators)
         self.area_worker = assign_areas(system.partition, worker_count)
-        self._states = {}
+        self._states, self.checkpoints = {}, {}
 
     def get_area(self, area):
         return self._active[self.area_worker[area]].get_area(int(area))
@@ -36,6 +36,7 @@ class WorkerGroup:
             for index, estimator in enumerate(self._active)
         ]
         self._states = {area: state for part in await asyncio.gather(*calls) for area, state in part.items()}
+        self.checkpoints = {area: self.get_area(area).create_checkpoint() for area in sorted(self._states)}
         return concatenate_states([self._states[area] for area in sorted(self._states)])
 
     def run_deferred_searches(self, interval_ms):
@@ -46,7 +47,8 @@ class WorkerGroup:
 
     async def cancel_attempt(self, as_of_us, frames):
         """Cancel an attempt at a random point, then start a generation with a random subset of the workers."""
-        states, task = self._states, asyncio.create_task(self.run_attempt(as_of_us, frames))
+        states, checkpoints = self._states, self.checkpoints
+        task = asyncio.create_task(self.run_attempt(as_of_us, frames))
         for _ in range(self._random.integers(1, 25)):
             await asyncio.sleep(0)
         task.cancel()
@@ -56,6 +58,7 @@ class WorkerGroup:
         excluded = self._random.integers(2 * len(self.estimators)) if len(self.estimators) > 1 else 1
         self._active = [estimator for index, estimator in enumerate(self.estimators) if index != excluded]
         self.area_worker, self._states = assign_areas(self._system.partition, len(self._active)), states
+        self.checkpoints = checkpoints
         for area, state in states.items():
             if (estimator := self._active[self.area_worker[area]]) is not owners[area]:
-                estimator.adopt(area, state)
+                estimator.adopt(area, state, checkpoints[area])

@@ -13,7 +13,7 @@ from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.assembly import build_system, choose_area_count
 from gridtwin.model.importers.measurements import CurrentPhasors
 from gridtwin.model.importers.system import read_model_with_sensors
-from gridtwin.model.sensors import Quality, Readings, Sensors, compute_max_reading_age_us
+from gridtwin.model.sensors import Quality, Readings, SensorKind, Sensors, compute_max_reading_age_us
 from gridtwin.model.state import BUS_COLUMNS, State
 from gridtwin.model.system import System
 from gridtwin.model.tables import find_rows, select_rows
@@ -21,6 +21,10 @@ from gridtwin.telemetry.offline import build_frames
 
 MAX_CLOCK_LEAD_US = 86_400_000_000
 """A reading this far ahead of the machine's clock does not set the default as-of time, unless all readings are."""
+REPORT_SAMPLE_INTERVAL_US = 4_000_000
+"""Less than the time for which a frame shows a breaker's operation."""
+MAX_TIMED_CHANGE_COUNT = 16
+"""Each takes two frames. An earlier change of a setting is known only within REPORT_SAMPLE_INTERVAL_US."""
 _PHASOR_ITERATION_LIMIT = 30
 _PHASOR_TOLERANCE_PU = 1e-9
 
@@ -69,7 +73,24 @@ def estimate_files(
 
 def estimate_readings(estimator: Estimator, readings: Readings, as_of_us: int) -> State:
     estimator.reset()
-    return estimate_frames(estimator.system, build_frames(estimator.system, readings, as_of_us), as_of_us, estimator)
+    system = estimator.system
+    for time_us in _list_report_times(system.sensors, readings, as_of_us):
+        estimator.record_earlier_reports(time_us, dict(enumerate(build_frames(system, readings, time_us))))
+    return estimate_frames(system, build_frames(system, readings, as_of_us), as_of_us, estimator)
+
+
+def _list_report_times(sensors: Sensors, readings: Readings, as_of_us: int) -> list[int]:
+    """Return the earlier times whose frames show the changes of breakers and settings that a scan may precede."""
+    if not (sensors.scan_period_s > 0).any():
+        return []
+    start_us = as_of_us - int(compute_max_reading_age_us(sensors).max())
+    reports = select_rows(readings, sensors.kind[readings.sensor_index] > SensorKind.BREAKER)
+    reports = select_rows(reports, np.lexsort((reports.event_time_us, reports.sensor_index)))
+    is_change = (np.diff(reports.sensor_index) == 0) & (np.diff(reports.value) != 0)
+    times_us = np.unique(reports.event_time_us[1:][is_change])
+    times_us = times_us[(start_us < times_us) & (times_us <= as_of_us)][-MAX_TIMED_CHANGE_COUNT:]
+    samples_us = np.arange(start_us, as_of_us, REPORT_SAMPLE_INTERVAL_US)
+    return list(np.unique(np.concatenate([samples_us, times_us - 1, times_us])).tolist())
 
 
 def find_newest_valid_time(readings: Readings, now_us: int) -> int:

@@ -166,7 +166,7 @@ def test_sigmas_keep_their_lag_term_when_an_area_moves(system):
     *cases, last_case = generate_lagging_cases(system, 0.004, 25)
     states = [case.estimate(estimator, is_live=True) for case in cases]
     for area, state in enumerate(last_case.split_state(states[-1])):
-        successor.adopt(area, state)
+        successor.adopt(area, state, estimator.create_checkpoints([area])[area])
     expected, actual = (last_case.estimate(item, is_live=True).buses["sigma"][:, 1] for item in (estimator, successor))
     assert 0.8 < np.median(actual / expected) < 1.25
 

@@ -3,9 +3,10 @@
 import numpy as np
 import pytest
 
+from gridtwin.model.frame import RejectionReason
 from gridtwin.model.sensors import Position
 from gridtwin.model.state import Label
-from tests.estimation.timeline import FEEDER_ID, LOADS, Timeline, create_ring_system, list_flow_sensors
+from tests.estimation.timeline import FEEDER_ID, LOADS, TRANSFORMER_ID, Timeline, create_ring_system, list_flow_sensors
 
 
 def start_timeline(system):
@@ -40,18 +41,75 @@ def test_older_scans_do_not_refute_an_opening(branch_id, area_count, scan_period
 def test_older_zeros_do_not_refute_a_restoration(scanned_buses, area_count):
     omitted = list_flow_sensors(FEEDER_ID, 10)
     timeline = start_timeline(create_ring_system(area_count, scanned_buses=scanned_buses, omitted=omitted))
-    timeline.switch_branch(FEEDER_ID, False, [0])
-    timeline.scan_sensors()
-    timeline.advance(6)
-    timeline.scan_sensors()
-    timeline.samples.clear()
-    timeline.switch_branch(FEEDER_ID, True, [0])
+    apply_change(timeline, "restoration")
     state = timeline.advance(9)
     if len(scanned_buses) == 2:  # The flow through the transformer confirms the restoration.
         assert state.energized["value"].all()
     state = timeline.advance(2)
     assert_no_error_or_rejection(timeline)
     assert (state.buses["label"] != Label.UNKNOWN).all()
+
+
+def apply_change(timeline, name):
+    if name == "restoration":
+        timeline.switch_branch(FEEDER_ID, False, [0])
+        timeline.scan_sensors()
+        timeline.advance(6)
+        timeline.scan_sensors()
+        timeline.samples.clear()
+        timeline.switch_branch(FEEDER_ID, True, [0])
+    elif name == "opening":
+        timeline.switch_branch(3, False)
+    else:
+        timeline.change_setting(name, {"tap": -3, "capacitor": 2, "generator": 0}[name])
+
+
+@pytest.mark.parametrize("area_count", [1, 4])
+@pytest.mark.parametrize("name", ["opening", "restoration", "tap", "capacitor", "generator"])
+def test_a_change_outlasts_a_failover_and_holds_in_past_states_and_for_files(name, area_count):
+    timeline = start_timeline(create_ring_system(area_count, scanned_buses=LOADS))
+    apply_change(timeline, name)
+    timeline.advance(6)
+    timeline.move_areas()
+    timeline.advance(3)
+    assert_no_error_or_rejection(timeline)
+    # The base is too old to be kept, so the whole grid is estimated again.
+    for state in (timeline.estimate_past(timeline.samples[-1], timeline.samples[-25]), timeline.estimate_files()):
+        assert timeline.list_errors(timeline.time_s, state) == []
+        assert RejectionReason.CONTRADICTED_BY_FLOWS not in state.rejections["reason"]
+
+
+@pytest.mark.parametrize("name", ["opening", "tap", "generator"])
+def test_older_scans_do_not_refute_a_change_whose_report_has_expired(name):
+    timeline = start_timeline(create_ring_system(scanned_buses=LOADS))
+    apply_change(timeline, name)
+    timeline.advance(0.5)
+    timeline.silent_gateways = {"g3", "g4"}
+    timeline.advance(12)
+    assert timeline.list_lasting_errors() == []
+
+
+@pytest.mark.parametrize(("name", "value"), [("tap", -3), ("capacitor", 2)])
+def test_older_scans_of_a_restored_feeder_do_not_refute_a_new_setting(name, value):
+    timeline = start_timeline(create_ring_system(scanned_buses=LOADS))
+    timeline.switch_branch(TRANSFORMER_ID, False)
+    timeline.scan_sensors()
+    timeline.switch_branch(TRANSFORMER_ID, True)
+    timeline.scan_sensors()
+    timeline.change_setting(name, value)
+    timeline.advance(9)
+    assert timeline.list_lasting_errors() == []
+
+
+@pytest.mark.parametrize("area_count", [1, 4])
+def test_older_scans_do_not_keep_a_disconnected_feeder_live(area_count):
+    timeline = start_timeline(create_ring_system(area_count, scanned_buses=LOADS))
+    timeline.switch_branch(TRANSFORMER_ID, False, [0])
+    timeline.advance(3)
+    timeline.samples.clear()
+    state = timeline.advance(9)
+    assert not np.any([sample.state.energized["value"][timeline.find_bus(9)] for sample in timeline.samples])
+    assert timeline.list_rejected_sensors(state) == []
 
 
 def test_a_false_opening_is_not_confirmed_by_older_scans():

@@ -47,3 +47,50 @@ def test_a_current_does_not_give_a_flow_the_sign_that_its_loss_leaves_open(load,
         state = timeline.advance(2 if is_live else 0.1)
         state = state if is_live else estimate_frames(system, timeline.samples[-1].frames, timeline.as_of_us)
         assert state.branches["label"][0, column] == Label.UNKNOWN, seed
+
+
+@pytest.mark.parametrize("suffix", ["", "-backup"])
+def test_the_outage_of_one_of_two_redundant_gateways_changes_no_label(suffix):
+    backups = [name for name, point in list_points().items() if point[0] in (6, 10)]
+    timeline = Timeline(create_ring_system(backups=backups))
+    before = timeline.advance(2)
+    timeline.silent_gateways = {f"g6{suffix}", f"g10{suffix}"}
+    timeline.samples.clear()
+    timeline.advance(8)
+    for state in (sample.state for sample in timeline.samples):
+        for name in ("buses", "energized", "branches", "breakers"):
+            np.testing.assert_array_equal(getattr(state, name)["label"], getattr(before, name)["label"])
+        assert state.branches["sigma"][:, :4].max() < 1
+
+
+def test_sigmas_cover_a_change_within_the_deadbands_of_many_meters():
+    points = [("voltage_pu", bus, "", 0.002) for bus in (1, 2, 3)]
+    for kind, unit in (("p", "mw"), ("q", "mvar")):
+        points += 4 * [(f"{kind}_injection_{unit}", bus, "", 0.3) for bus in (1, 3)]
+        points += 4 * [(f"{kind}_flow_{unit}", branch, side, 0.3) for branch in (1, 2) for side in ("from", "to")]
+    timeline = Timeline(create_chain_system([(0, 0), (0, 0), (600, 50)], (0.0005, 0.005, 0), points, deadband=12))
+    timeline.advance(1)
+    timeline.change_load(3, 11)
+    state = timeline.advance(3)
+    assert timeline.list_lasting_errors() == []
+    assert state.branches["sigma"][0, 0] < 12 / np.sqrt(3)
+
+
+@pytest.mark.parametrize("offset_hz", [0.0, 0.001, 0.003, 0.02])
+@pytest.mark.parametrize("bus_count", [2, 3])
+def test_angles_of_different_times_give_right_flows_off_the_nominal_frequency(bus_count, offset_hz):
+    points = [
+        (kind, bus, "", sigma)
+        for kind, sigma in (("angle_deg", 0.02), ("voltage_pu", 0.001))
+        for bus in range(1, bus_count + 1)
+    ]
+    loads = [(0, 0), (40, 8), (30, 5)][:bus_count]
+    timeline = Timeline(create_chain_system(loads, (0.002, 0.05, 0), points, scan_period_s=2))
+    for index in range(bus_count):
+        timeline.filters[f"s{index}"] = lambda angle: angle + 360 * offset_hz * timeline.time_s
+        timeline.due_times_s[timeline.sensor_ids == f"s{index}"] = 0.6 * index
+    timeline.advance(8)
+    timeline.move_areas()
+    state = timeline.advance(4)
+    assert timeline.list_lasting_errors() == timeline.list_rejected_sensors(state) == []
+    assert (state.branches["sigma"][:, 0] < 8).all()

@@ -1,19 +1,21 @@
 """A small grid that is switched over time, its telemetry, and the live versions that follow from it."""
 
 import tempfile
-from dataclasses import dataclass
+from dataclasses import astuple, dataclass
 from pathlib import Path
 
 import numpy as np
 
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
+from gridtwin.history.estimator import PastEstimate, Version, split_state
 from gridtwin.model.grid import get_end_buses
 from gridtwin.model.importers.system import import_system
 from gridtwin.model.power_flow import solve_power_flow
 from gridtwin.model.sensors import IS_DISCRETE, Position, Readings, SensorKind
 from gridtwin.model.settings import apply_settings, create_unknown_settings
 from gridtwin.model.state import Label, State
+from gridtwin.offline import estimate_readings
 from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.table import TelemetryTable
 from tests.estimation.support import AS_OF_US
@@ -54,14 +56,14 @@ def import_tables(loads, generators, lines, sensor_rows, area_count, **other_tab
         return import_system(*paths, area_count)
 
 
-def create_chain_system(loads, line, points, area_count=1, deadband=""):
+def create_chain_system(loads, line, points, area_count=1, deadband="", scan_period_s=""):
     """Return buses 1, 2, ... with `loads`, in a chain of equal lines (r, x, b) that bus 1 supplies.
 
     `points` are (kind, element ID, side, sigma). With a `deadband`, the power sensors report on change.
     """
     rows = []
     for index, (kind, element_id, side, sigma) in enumerate(points):
-        timing = f"on_change,,{deadband}" if deadband and kind[0] in "pq" else "periodic,,"
+        timing = f"on_change,,{deadband}" if deadband and kind[0] in "pq" else f"periodic,{scan_period_s},"
         rows.append(f"s{index},g{element_id + (side == 'to')},{kind},{element_id},{side},{sigma},{timing}")
     lines = [(bus, bus + 1, *line, 0) for bus in range(1, len(loads))]
     return import_tables(dict(enumerate(loads, 1)), GENERATORS[:1], lines, rows, area_count)
@@ -118,6 +120,7 @@ class Sample:
     time_s: float
     state: State
     frames: list
+    checkpoints: list
 
 
 class Timeline:
@@ -129,7 +132,7 @@ class Timeline:
         self.samples, self.truths, self.readings = [], [], []
         self.sensor_ids = system.sensors.id.astype(str)
         self._random = np.random.default_rng(seed)
-        self._table = TelemetryTable(TableLayout(system), range(system.partition.area_count), AS_OF_US)
+        self.restart_telemetry()
         self._is_closed = np.ones((len(system.grid.branches), 2), np.bool_)
         self._is_setting = system.sensors.kind > SensorKind.BREAKER
         self._settings = create_unknown_settings(system, system.sensor_target_index[self._is_setting])
@@ -202,7 +205,7 @@ class Timeline:
         sensors = self.system.sensors
         is_online = ~np.isin(sensors.gateway_id.astype(str), list(self.silent_gateways))
         due = np.flatnonzero((self.due_times_s < self.time_s + 1e-6) & is_online[sensors.gateway_index])
-        periods_s = np.where(sensors.is_on_change, 9.0, np.nan_to_num(sensors.scan_period_s, nan=REPORT_PERIOD_S))
+        periods_s = np.where(sensors.is_on_change, 25.0, np.nan_to_num(sensors.scan_period_s, nan=REPORT_PERIOD_S))
         self.due_times_s[due] = self.time_s + periods_s[due]
         values, is_exact = self._values[due], IS_DISCRETE[sensors.kind[due]]
         is_exact = is_exact | (self.has_zero_clamp & (np.abs(values) < 1e-6))
@@ -224,8 +227,33 @@ class Timeline:
             self._send_readings()
             frames = self._table.build_frames(range(self.system.partition.area_count), self.as_of_us)
             state = estimate_frames(self.system, frames, self.as_of_us, self.estimator, is_live=True)
-            self.samples.append(Sample(self.time_s, state, frames))
+            self.samples.append(Sample(self.time_s, state, frames, self._create_checkpoints()))
         return self.samples[-1].state
+
+    def _create_checkpoints(self):
+        return [*self.estimator.create_checkpoints(range(self.system.partition.area_count)).values()]
+
+    def move_areas(self, estimator=None):
+        """Have `estimator`, or a new one, continue from the last version."""
+        self.estimator, sample = estimator or Estimator(self.system), self.samples[-1]
+        for area, state in enumerate(split_state(self.system, sample.state)):
+            self.estimator.adopt(area, state, sample.checkpoints[area])
+
+    def restart_telemetry(self):
+        """Forget all readings, as log nodes that start after a long outage do."""
+        areas = range(self.system.partition.area_count)
+        self._table = TelemetryTable(TableLayout(self.system), areas, self.as_of_us)
+
+    def estimate_past(self, sample, base):
+        """Return the past state at the time of `sample`, if `base` is the last version before it."""
+        as_of_us, base_us = (AS_OF_US + round(item.time_s * 1e6) for item in (sample, base))
+        versions = [Version(base_us, base.state, base.checkpoints), None, None, None, None]
+        return PastEstimate(self.system, as_of_us, dict(enumerate(sample.frames)), versions).compute_state({})
+
+    def estimate_files(self):
+        """Return what `gridtwin estimate` makes of all readings so far."""
+        columns = zip(*(astuple(item) for item in self.readings), strict=True)
+        return estimate_readings(Estimator(self.system), Readings(*map(np.concatenate, columns)), self.as_of_us)
 
     def list_errors(self, time_s, state, tolerance_s=0.0):
         """Describe what `state` shows, but was not true at `time_s` nor during the `tolerance_s` before it."""

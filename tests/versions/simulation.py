@@ -114,6 +114,8 @@ class Process:
 
     async def get(self, key):
         await asyncio.sleep(self.world.read_delay_s)
+        if self.world.are_blobs_unreadable and self.name in WORKERS:
+            raise UnavailableError("every replica is down")
         return await self.call_stores(lambda: self.world.head if isinstance(key, str) else self.world.blobs[key])
 
     async def compare_and_swap(self, key, expected_revision, value):
@@ -192,9 +194,15 @@ class TracingEstimator:
 
     def __init__(self, world, name):
         self.world, self.name = world, name
+        self.attempt_counts = defaultdict(int)
+        """For each area, the attempts with a frame that any worker has made. It stands for the area's verdicts."""
 
-    def adopt(self, area, state):
-        assert state.buses.shape == (1, 4)
+    def adopt(self, area, state, checkpoint):
+        assert state is None or state.buses.shape == (1, 4)
+        self.attempt_counts[area] = int(checkpoint)
+
+    def create_checkpoints(self, areas):
+        return {area: b"%d" % self.attempt_counts[area] for area in areas}
 
     def preload_frames(self, as_of_us, frames):
         assert all(frame.as_of_us == as_of_us for frame in frames.values())
@@ -217,6 +225,7 @@ class TracingEstimator:
         states = {area: create_unknown_state(1, 0, 0) for area in frames}
         for area, frame in frames.items():
             if frame is not None:
+                self.attempt_counts[area] += 1
                 states[area].buses[0, 2] = (frame.as_of_us // 1000, 0, Label.INFERRED, 0, 0)
         return states
 
@@ -235,7 +244,7 @@ class World:
         self.delivery_time_s = defaultdict(float)
         self.blobs, self.head, self.frame_delay_s = {}, None, 0.0
         self.read_delay_s, self.arrival_delay_us, self.avoided_hosts = 0.0, 0, set()
-        self.served_as_of_us = {}
+        self.served_as_of_us, self.are_blobs_unreadable = {}, False
         self.replica_lag_us = self.declined_count = 0
         """The requests for frames that a real replica would have declined as too old."""
         self.commits, self.failures, self.leader = [], [], SEQUENCERS[0]

@@ -44,8 +44,11 @@ def check_safety(world):
     manifests = [manifest for _, manifest in world.commits]
     assert [manifest.version for manifest in manifests] == list(range(1, len(manifests) + 1))
     assert all(first.as_of_us < second.as_of_us for first, second in pairwise(manifests))
-    offsets = [0] * AREA_COUNT
+    offsets, attempt_counts = [0] * AREA_COUNT, [0] * AREA_COUNT
     for manifest in manifests:
+        for area, count in read_checkpoints(world, manifest).items():
+            assert count > attempt_counts[area], "an area has lost its checkpoint"
+            attempt_counts[area] = count
         areas = read_areas(world, manifest)
         assert sorted(areas) == list(range(AREA_COUNT))
         for area, (frame_time_ms, offset) in areas.items():
@@ -207,6 +210,32 @@ def test_lost_shard_leaves_only_its_areas_without_frames():
     assert [area for area, item in sorted(read_areas(world, world.during_loss).items()) if not item[0]] == [1, 3, 5]
     assert all(frame_time_ms for frame_time_ms, _ in read_areas(world, world.commits[-1][1]).values())
     assert get_max_gap_s(world, 2.6) < 0.15
+
+
+def read_checkpoints(world, manifest):
+    """Return the attempt count in the checkpoint of each area that has a frame."""
+    parts = ((part.areas, decode_record(world.blobs[part.blob], Part).areas) for part in manifest.parts)
+    items = (pair for areas, part_areas in parts for pair in zip(areas, part_areas, strict=True))
+    return {area: int(item.checkpoint) for area, item in items if item.has_frame}
+
+
+@pytest.mark.parametrize("crash_count", [1, 2])
+def test_an_area_waits_for_its_checkpoint_without_stopping_the_versions(crash_count):
+    async def run_scenario(world):
+        await asyncio.sleep(2)
+        world.are_blobs_unreadable = True
+        for name in WORKERS[:crash_count]:
+            world.inject_fault("crash", name)
+            await asyncio.sleep(1.5)
+        world.while_unreadable = world.commits[-1][1]
+        world.are_blobs_unreadable = False
+        await asyncio.sleep(1)
+
+    world = run_simulation(run_scenario, 0)
+    check_safety(world)
+    assert get_max_gap_s(world, 1.4) <= 1.0
+    assert len(read_checkpoints(world, world.while_unreadable)) == AREA_COUNT - crash_count * AREA_COUNT // len(WORKERS)
+    assert len(read_checkpoints(world, world.commits[-1][1])) == AREA_COUNT
 
 
 def test_reader_finds_every_version_by_number_and_time():

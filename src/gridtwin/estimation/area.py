@@ -1,10 +1,13 @@
 """One area's part of an attempt, from its frame to its labelled state."""
 
+from functools import cached_property
+
 import numpy as np
 
-from gridtwin.arrays import FloatArray, RecordArray
+from gridtwin.arrays import FloatArray, IndexArray, RecordArray
 from gridtwin.estimation.boundary.blocks import Boundary, BoundaryBlock
 from gridtwin.estimation.boundary.influence import measure_influence
+from gridtwin.estimation.checkpoints import AreaHistory, CheckpointCodec, CheckpointKeys
 from gridtwin.estimation.explanations import residuals
 from gridtwin.estimation.explanations.conflicts import ConflictTimer
 from gridtwin.estimation.explanations.evidence import Evidence
@@ -12,6 +15,7 @@ from gridtwin.estimation.explanations.explainer import Budget, Explainer, Urgenc
 from gridtwin.estimation.explanations.region import RegionBuilder
 from gridtwin.estimation.explanations.screening import Screening
 from gridtwin.estimation.measurements import facts, readings, steps
+from gridtwin.estimation.measurements.backups import BackupGateways
 from gridtwin.estimation.measurements.bursts import BurstFilter
 from gridtwin.estimation.measurements.expiry import discount_expired_gateways, expire_silent_gateways
 from gridtwin.estimation.measurements.failures import FailureDetector
@@ -48,7 +52,7 @@ from gridtwin.estimation.parameters import (
     URGENT_SIGMAS,
     WITHDRAWAL_SIGMAS,
 )
-from gridtwin.estimation.publication import relaxation
+from gridtwin.estimation.publication import deadbands, relaxation
 from gridtwin.estimation.publication.settings import SettingLabeller
 from gridtwin.estimation.publication.states import StateBuilder
 from gridtwin.estimation.rounds import Change, Round
@@ -57,7 +61,7 @@ from gridtwin.estimation.solver.structure_cache import RETAINED_STRUCTURE_COUNT,
 from gridtwin.estimation.solver.variances import Variances
 from gridtwin.model.frame import NO_AGE_US, Frame
 from gridtwin.model.gateways import MAX_LATENESS_US
-from gridtwin.model.state import State, create_unknown_state
+from gridtwin.model.state import Label, State, create_unknown_state
 from gridtwin.model.system import System
 
 
@@ -99,6 +103,9 @@ class Area:
         gateways = slice(partition.gateway_start[area], partition.gateway_start[area + 1] + 1)
         self._gateway_sensor_start = np.array(system.gateway_sensor_start[gateways], np.int32)
         self._states = StateBuilder(system, builder, area, self.tables, self._quantity_map)
+        self._backups = BackupGateways(system, area, self.tables, self._quantity_map)
+        self._deadbands = deadbands.compute_deadbands(system, *builder.get_analog_sensors(area), self._quantity_map)
+        self._has_deadbands = bool(self._deadbands.any())
         self._clear_history()
         self._frame: Frame
         self._structure: Structure
@@ -106,6 +113,10 @@ class Area:
     def _clear_history(self) -> None:
         self._states.clear_history()
         self._settings.reset()
+        self._backups.reset()
+        self._is_pristine = True
+        self._adopted: tuple[State | None, int] | None = None
+        """The state and the as-of time of a checkpoint that no frame has followed yet."""
         max_age_us = self._builder.max_reading_age_us
         self._operations = OperationHistory(self.tables, self._quantity_map, self._frame_counts[1], max_age_us)
         self._setting_changes = SettingChanges(self._system, self.index, self.tables, self._settings, max_age_us)
@@ -123,6 +134,14 @@ class Area:
         self._bursts = BurstFilter(self.tables, self._quantity_map, self._gateway_count)
         self._relaxation = relaxation.Relaxation(self.tables, self._gateway_count)
         self._variances = Variances(self.tables, self.block, self.index)
+
+    @cached_property
+    def _checkpoints(self) -> CheckpointCodec:
+        return CheckpointCodec(self._system, self.index, self.tables, self._quantity_map)
+
+    @property
+    def _history(self) -> AreaHistory:
+        return AreaHistory(self._operations, self._setting_changes, self._failures)
 
     def prepare_structures(self) -> None:
         self._structures.prepare_structures()
@@ -153,14 +172,37 @@ class Area:
         # Without their flows, the differences between the angles would be taken for a resynchronization and removed.
         flows = state.branches["value"][:, :4].reshape(-1, 2) / self._base_mva
         np.copyto(tables.estimate_point[len(tables.buses) :][: len(flows)], flows, where=np.isfinite(flows))
+        is_decided = state.energized["label"] != Label.UNKNOWN
+        energization = np.where(state.energized["value"], layout.LIVE, layout.DEAD)
+        tables.buses["energization"][: tables.own_count] = energization * is_decided
         self._is_flat, self._needs_screening = self._is_cold and bool(is_known.mean() < 0.5), True
 
-    def adopt_state(self, state: State) -> None:
-        self.load_start(state)
-        self._is_cold = self._is_flat
-        self._states.adopt_state(state)
-        if self._rejects_bad_data and len(rows := self._states.find_rejected_rows()):
-            # The conclusion of the next search replaces these doubts.
+    def adopt_state(self, state: State | None, checkpoint: bytes) -> None:
+        if not self._is_pristine:
+            self.reset()
+        self._is_pristine = False
+        self.load_checkpoint(checkpoint)
+        if state is not None:
+            self.load_start(state)
+            self._is_cold = self._is_flat
+            self._states.adopt_state(state)
+            self._adopted = self._adopted and (state, self._adopted[1])
+            self._reject_rows(self._states.find_rejected_rows())
+
+    def create_checkpoint(self) -> bytes:
+        return self._checkpoints.encode_checkpoint(self._history, self._loaded_at_us)
+
+    def load_checkpoint(self, checkpoint: bytes, keys: CheckpointKeys | None = None) -> None:
+        """`checkpoint` may be empty. `keys` are for an area of an excerpt."""
+        if checkpoint:
+            self._adopted = None, self._checkpoints.load_checkpoint(self._history, checkpoint, keys)
+            self._reject_rows(np.flatnonzero(self.tables.facts["is_transformed"]).astype(np.int32))
+            if self.tables.branches["plausible"].any():
+                self.explainer.request_handover()
+
+    def _reject_rows(self, rows: IndexArray) -> None:
+        """The conclusion of the next search replaces these doubts."""
+        if self._rejects_bad_data and len(rows):
             self.tables.doubts["added_variance"][rows], self.tables.doubts["is_rejected"][rows] = np.inf, True
             self.explainer.request_handover()
 
@@ -168,9 +210,13 @@ class Area:
         """Start an attempt: apply the conclusion, and screen the readings if anything changed."""
         tables = self.tables
         self._has_frame, self._has_failed, self._is_estimated = frame is not None, False, False
-        self._is_live = is_live
+        self._is_live, self._is_pristine = is_live, False
         whole_frame = normalize_frame(frame, self.index, self._frame_counts)
+        self._backups.select_gateways(whole_frame.gateway_age_us)
         self._frame = self._load_settings(whole_frame)
+        if self._adopted is not None and self._has_frame:
+            self._checkpoints.continue_facts(*self._adopted, self._frame.quantities, as_of_us)
+            self._adopted = None
         has_new_change = self._setting_changes.record_changes(whole_frame.quantities, as_of_us)
         frame = self._operations.filter_frame(self._frame, as_of_us, tie_table)
         has_new_change |= self._operations.has_new_operation
@@ -195,6 +241,7 @@ class Area:
         )
         if is_live:
             expire_silent_gateways(tables, frame.gateway_age_us)
+        self._operations.restore_change_ages(as_of_us)
         reports.void_doubted_reports(tables, frame.breakers, as_of_us, self._is_cold)
         cuts.void_possible_cuts(tables, tie_table, self._is_cold)
         steps.discount_hidden_steps(tables, tie_table, max(elapsed_us, 0))
@@ -234,6 +281,11 @@ class Area:
         reported = self._operations.record_operations(frame, as_of_us)
         return self._operations.spread_restorations(reported, as_of_us, tie_table)
 
+    def record_earlier_reports(self, frame: Frame, as_of_us: int) -> None:
+        frame, self._is_live = normalize_frame(frame, self.index, self._frame_counts), False
+        self._operations.record_operations(self._load_settings(frame), as_of_us)
+        self._setting_changes.record_changes(frame.quantities, as_of_us)
+
     def record_earlier_frame(self, frame: Frame, as_of_us: int) -> None:
         """Note the readings of an earlier time, so that those of the next attempt show their steps and repeats."""
         frame = self._bursts.filter_frame(normalize_frame(frame, self.index, self._frame_counts), as_of_us)[0]
@@ -253,7 +305,8 @@ class Area:
 
     def collect_evidence(self) -> Evidence:
         evidence = self.explainer.collect_evidence(self._frame.gateway_age_us, self._failures.has_failed)
-        return evidence._replace(setting_changes=self._setting_changes.list_changes(self._loaded_at_us))
+        changes = self._setting_changes.list_changes(self._loaded_at_us, self._frame.gateway_age_us)
+        return evidence._replace(setting_changes=changes)
 
     def _apply_conclusion(self, keeps_pocket: bool = False) -> bool:
         """Derive verdicts, energization and positions. Return whether the area's topology has changed."""
@@ -567,6 +620,8 @@ class Area:
         relaxation.count_undetermined_rows(tables)
         relaxation.exclude_weak_rows(tables)
         self._states.load_fault_kernels()
+        self._checkpoints.select_records(self._history, 0)
+        deadbands.cover_shared_lag(tables, structure, self._quantity_map, self._deadbands)
         self._operations.load_fault_kernels(self._frame.quantities)
         relaxation.relax_unmeasured_branches(tables, np.zeros(self._gateway_count, np.bool_))
         critical.add_critical_errors(tables, structure, np.zeros(len(tables.rows)))
@@ -609,6 +664,8 @@ class Area:
             state = self._states.create_failed_state(frame, breaker_states, is_live)
             return self._setting_labeller.add_settings(state, as_of_us)
         self._states.update_lag_variances(as_of_us, is_live)
+        if self._has_deadbands:
+            deadbands.cover_shared_lag(tables, self._structure, self._quantity_map, self._deadbands)
         if self.residual_score == 0 and not self._is_unsettled:
             self.explainer.drop_tentative_search()
         self.explainer.relax_extent()

@@ -118,9 +118,13 @@ class Estimator:
         """Build the regions of `areas`. Otherwise the first search of each starts with a step that delays a version."""
         self._regions.prepare_regions(map(int, areas))
 
-    def adopt(self, area: int, state: State) -> None:
-        """Seed the warm start of `area` from its last published state."""
-        self.get_area(area).adopt_state(state)
+    def adopt(self, area: int, state: State | None, checkpoint: bytes = b"") -> None:
+        """Continue `area` from its last published state and checkpoint, instead of this estimator's own past."""
+        self.get_area(area).adopt_state(state, checkpoint)
+
+    def create_checkpoints(self, areas: Iterable[int]) -> dict[int, bytes]:
+        """Return the checkpoints that belong to the latest attempt's states."""
+        return {area: self.get_area(area).create_checkpoint() for area in areas}
 
     def reset(self) -> None:
         """Forget every estimate and verdict, so that the next result equals that of a new estimator."""
@@ -255,6 +259,11 @@ class Estimator:
         """Give an estimate without a previous attempt the facts that a live one would have: steps and repeats."""
         for index, frame in frames.items():
             self.get_area(index).record_earlier_frame(frame, as_of_us)
+
+    def record_earlier_reports(self, as_of_us: int, frames: Mapping[int, Frame]) -> None:
+        """Give an estimate without a previous attempt the changes of positions that slow scans may precede."""
+        for index, frame in frames.items():
+            self.get_area(index).record_earlier_reports(frame, as_of_us)
 
     def _update_model_sigma(self, areas: list[Area], is_live: bool) -> None:
         self.model_sigma = choose_model_sigma(self._summaries["model_costs"].sum(axis=0), self.model_sigma)

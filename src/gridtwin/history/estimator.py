@@ -48,6 +48,8 @@ class Version:
     as_of_us: int
     state: State
     """Of the whole grid."""
+    checkpoints: Sequence[bytes] = ()
+    """Of each area. A version of release 0.3.0 or earlier has empty ones."""
 
 
 class EstimatorCache:
@@ -97,6 +99,7 @@ class PastEstimate:
         base, max_age_us = versions[0], MAX_READING_AGE_US if surroundings.later else MAX_RECENT_BASE_AGE_US
         self._has_base = base is not None and time_us - base.as_of_us <= max_age_us
         self._base = base if base is not None and self._has_base else Version(time_us, _create_empty_state(system))
+        self._checkpoints = base.checkpoints if base is not None else ()
         self._innovations = innovations = Innovations(system, frames, self._base.state)
         self._is_unseen = innovations.find_unseen_buses(surroundings)
         self._is_changed = innovations.find_changed_buses(surroundings.later)
@@ -172,6 +175,8 @@ class PastEstimate:
         for area, state in enumerate(split_state(system, base)):
             estimator.get_area(area).load_start(state)
         estimator.record_earlier_frames(self._time_us - EARLIER_FRAME_AGE_US, excerpt.select_frames(earlier_frames))
+        for index, area in enumerate(excerpt.areas if self._checkpoints else ()):
+            estimator.get_area(index).load_checkpoint(self._checkpoints[area], excerpt.select_checkpoint_keys(index))
         frames = excerpt.select_frames(self._frames)
         estimate = estimate_frames(system, [frames[area] for area in sorted(frames)], self._time_us, estimator)
         has_failed = np.isin(np.arange(len(frames)), estimator.unexplained_areas).repeat(

@@ -6,6 +6,7 @@ from dataclasses import replace
 import numpy as np
 
 from gridtwin.arrays import BoolArray, IndexArray, RecordArray
+from gridtwin.estimation.checkpoints import CheckpointKeys, list_checkpoint_keys
 from gridtwin.model.frame import Frame
 from gridtwin.model.grid import Grid, get_end_buses
 from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, SensorKind
@@ -96,6 +97,19 @@ class Excerpt:
                     frame.gateway_age_us,
                 )
         return selected
+
+    def select_checkpoint_keys(self, index: int) -> CheckpointKeys:
+        """Return the whole system's keys for the rows of the excerpt's area `index`."""
+        area, whole, own = self.areas[index], self._whole.partition, self.system.partition
+        keys = list_checkpoint_keys(self._whole, area)
+        if self.is_whole:
+            return keys
+        rows = self.breakers, self.buses, self._quantities
+        starts = ((item.breaker_start, item.bus_start, item.quantity_start) for item in (own, whole))
+        return CheckpointKeys._make(
+            column[selected[own_start[index] : own_start[index + 1]] - whole_start[area]]
+            for column, selected, own_start, whole_start in zip(keys, rows, *starts, strict=True)
+        )
 
     def select_state(self, whole: State) -> State:
         """Return a copy of the excerpt's values, energization and positions, without rejections and settings."""

@@ -158,7 +158,9 @@ class PastStates:
             return None
         records = await self._reader.read_areas(manifest, range(self._area_count))
         states = (decode_state(get_keyframe(record.keyframe), record.delta) for record in records)
-        return Version(manifest.as_of_us, await self._run_in_thread(lambda: concatenate_states(list(states))))
+        state = await self._run_in_thread(lambda: concatenate_states(list(states)))
+        checkpoints = [record.checkpoint if isinstance(record.checkpoint, bytes) else b"" for record in records]
+        return Version(manifest.as_of_us, state, checkpoints)
 
     async def _read_versions(self, system: System, head: Manifest, time_us: int) -> list[Version | None]:
         """Return the versions up to `head` at VERSION_OFFSETS_US from `time_us`, or None for those of another model."""

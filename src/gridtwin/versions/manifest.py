@@ -13,23 +13,6 @@ HEAD_KEY = "versions/head"
 Record = TypeVar("Record", bound=msgspec.Struct)
 
 
-class PartArea(msgspec.Struct, array_like=True):
-    delta: bytes
-    has_frame: bool
-    silent_gateways: tuple[int, ...] = ()
-    """The rows, within the area, of the gateways that had not reported for over MAX_READING_AGE_US."""
-    is_silent: bool = False
-    """The area has a frame, but most of its gateways are silent or none of its voltages is known."""
-
-
-class Part(msgspec.Struct):
-    """One worker's result for one attempt; `areas` and `keyframes` follow the order of `PartRef.areas`."""
-
-    areas: list[PartArea]
-    keyframes: list[bytes]
-    """Empty unless this part is its own `PartRef.keyframe_blob`."""
-
-
 class PartRef(msgspec.Struct, frozen=True, array_like=True):
     areas: tuple[int, ...]
     blob: BlobRef
@@ -40,6 +23,25 @@ class PartRef(msgspec.Struct, frozen=True, array_like=True):
 
     def get_area_cuts(self) -> dict[int, bytes]:
         return {area: self.cuts[index] for area, index in zip(self.areas, self.cut_indices, strict=True)}
+
+
+class PartArea(msgspec.Struct, array_like=True):
+    delta: bytes
+    has_frame: bool
+    silent_gateways: tuple[int, ...] = ()
+    """The rows, within the area, of the gateways that had not reported for over MAX_READING_AGE_US."""
+    is_silent: bool = False
+    """The area has a frame, but most of its gateways are silent or none of its voltages is known."""
+    checkpoint: bytes | PartRef = b""
+    """See `estimation.checkpoints`. While the worker could not read the previous one, the part that has it."""
+
+
+class Part(msgspec.Struct):
+    """One worker's result for one attempt; `areas` and `keyframes` follow the order of `PartRef.areas`."""
+
+    areas: list[PartArea]
+    keyframes: list[bytes]
+    """Empty unless this part is its own `PartRef.keyframe_blob`."""
 
 
 class Ancestor(msgspec.Struct, frozen=True, array_like=True):

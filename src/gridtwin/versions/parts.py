@@ -22,14 +22,13 @@ class _StoredKeyframes:
     blob: BlobRef
 
 
-def create_part_area(delta: bytes, state: State, frame: Frame | None) -> PartArea:
+def create_part_area(delta: bytes, state: State, frame: Frame | None, checkpoint: bytes | PartRef) -> PartArea:
     if frame is None:
-        return PartArea(delta, False)
+        return PartArea(delta, False, checkpoint=checkpoint)
     silent_gateways = tuple((frame.gateway_age_us > MAX_READING_AGE_US).nonzero()[0].tolist())
     has_voltage = state.buses["label"][:, 0].any()
-    return PartArea(
-        delta, True, silent_gateways, 2 * len(silent_gateways) > len(frame.gateway_age_us) or not has_voltage
-    )
+    is_silent = 2 * len(silent_gateways) > len(frame.gateway_age_us) or not has_voltage
+    return PartArea(delta, True, silent_gateways, is_silent, checkpoint)
 
 
 class PartWriter:
@@ -43,7 +42,11 @@ class PartWriter:
         self._stored: _StoredKeyframes | None = None
 
     async def store_part(
-        self, states: Mapping[int, State], frames: Mapping[int, Frame | None], cuts: Mapping[int, bytes]
+        self,
+        states: Mapping[int, State],
+        frames: Mapping[int, Frame | None],
+        cuts: Mapping[int, bytes],
+        checkpoints: Mapping[int, bytes | PartRef],
     ) -> PartRef:
         areas = tuple(sorted(states))
         self._part_count += 1
@@ -52,7 +55,7 @@ class PartWriter:
         keyframes = stored.keyframes if stored else [keyframe for keyframe, _ in encoded]
         cut_index = {cut: index for index, cut in enumerate(dict.fromkeys(cuts.values()))}
         items = [
-            create_part_area(encode_delta(keyframe, states[area]), states[area], frames[area])
+            create_part_area(encode_delta(keyframe, states[area]), states[area], frames[area], checkpoints[area])
             for area, keyframe in zip(areas, keyframes, strict=True)
         ]
         data = encode_record(Part(items, [keyframe_data for _, keyframe_data in encoded]))

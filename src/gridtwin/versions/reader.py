@@ -40,7 +40,8 @@ class AreaRecord(NamedTuple):
     has_frame: bool
     silent_gateways: tuple[int, ...] = ()
     is_silent: bool = False
-    """Both as in `PartArea`."""
+    checkpoint: bytes | PartRef = b""
+    """All three as in `PartArea`."""
 
 
 def decode_area(record: AreaRecord) -> State:
@@ -179,6 +180,7 @@ class VersionReader:
                 item.has_frame,
                 item.silent_gateways,
                 item.is_silent,
+                item.checkpoint,
             )
             for area, item, keyframe in zip(reference.areas, part.areas, keyframes, strict=True)
         ]

@@ -1,7 +1,6 @@
 """The estimator worker role. It holds no durable state: a generation starts from the newest committed version."""
 
 import asyncio
-import contextlib
 import itertools
 import time
 from collections import deque
@@ -10,6 +9,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 import numpy as np
+import structlog
 
 from gridtwin.arrays import IndexArray
 from gridtwin.errors import GridtwinError, UnavailableError
@@ -51,12 +51,15 @@ from gridtwin.versions.reader import VersionReader, decode_area
 from gridtwin.versions.warmup import warm_up_kernels
 
 ADOPTION_TIMEOUT_S = 0.15
+ADOPTION_RETRY_S = 0.1
 STORE_WAIT_S = 0.015
 REQUEST_PASS_COUNT = 6
 """The passes of the event loop from the receipt of an attempt until its frames are requested."""
 PREPARATION_PAUSE_S = 0.02
 PREPARATION_SHARE = 0.1
 MAX_PREPARATION_SLICE_S = 0.03
+
+logger = structlog.get_logger()
 
 
 @dataclass
@@ -67,8 +70,11 @@ class WorkerModel:
     lateness_meter: LatenessMeter = field(default_factory=LatenessMeter)
     recent_blobs: deque[BlobRef] = field(default_factory=lambda: deque(maxlen=16))
     """The parts that `estimator` produced, and so need not adopt."""
+    unread_parts: dict[int, PartRef] = field(default_factory=dict)
+    """For each area that waits for its checkpoint, the part that has it."""
+    checkpoints: Mapping[int, bytes] = field(default_factory=dict)
     states: Mapping[int, State] = field(default_factory=dict)
-    """Of the newest attempt."""
+    """Of the newest attempt, like `checkpoints`."""
     as_of_us: int = 0
     """Of the newest attempt that has started."""
 
@@ -87,6 +93,9 @@ class _Generation:
     writer: PartWriter
     fetch_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     tasks: set[asyncio.Task[AttemptResult]] = field(default_factory=set)
+    reads: set[asyncio.Task[None]] = field(default_factory=set)
+    handovers: dict[int, tuple[State | None, bytes]] = field(default_factory=dict)
+    """The states and checkpoints that the next attempt adopts."""
     storing: asyncio.Task[object] | None = None
     """The newest attempt that has left the solve."""
 
@@ -191,7 +200,7 @@ class Worker:
             model_hash = request.generation.model_hash or self.models.active.system.content_hash
             if (model := self.models.values.get(model_hash)) is None:
                 raise UnavailableError(f"worker {self._context.node.name} has not prepared {model_hash=}")
-            for task in previous.tasks if previous else ():
+            for task in (*previous.tasks, *previous.reads) if previous else ():
                 task.cancel()
             if request.as_of_us < model.as_of_us - MAX_AS_OF_LEAD_US:
                 # After a correction of the clock, the estimator's timers would wait for the wrong time.
@@ -228,7 +237,8 @@ class Worker:
 
         async def preload_frames(frames: Mapping[int, Frame]) -> None:
             for area, frame in frames.items():
-                if request.generation is None and not self._solve_lock.locked():
+                is_adopted = area not in generation.model.unread_parts and area not in generation.handovers
+                if request.generation is None and is_adopted and not self._solve_lock.locked():
                     generation.model.estimator.preload_frames(request.as_of_us, {area: frame})
                     # The previous attempt's result must not wait for a whole shard's areas.
                     for _ in range(REQUEST_PASS_COUNT // 2):
@@ -244,7 +254,7 @@ class Worker:
                     if generation.base is None:
                         frames, cuts = await fetch
                     else:  # After the loss of a machine, each of the two can wait for a hedge.
-                        (frames, cuts), _ = await asyncio.gather(fetch, self._adopt_base(generation))
+                        (frames, cuts), _ = await asyncio.gather(fetch, self._read_base(generation))
                     generation.cuts, arrival_delay_us = cuts, generation.model.fetcher.arrival_delay_us
                 async with self._solve_lock:
                     # Kernels hold the event loop, and would delay the previous attempt's result by a whole solve.
@@ -254,10 +264,14 @@ class Worker:
                     clients = [peers.get(self._addresses[name]) for name in generation.workers]
                     index = generation.worker_index
                     exchange = SocketExchange(self._router, request.attempt, index, generation.workers, clients)
+                    frames = _adopt_handovers(generation, frames)
                     states = await generation.model.estimator.estimate(
                         request.as_of_us, frames, generation.area_worker, index, exchange
                     )
                     generation.storing, generation.model.states = asyncio.current_task(), states
+                    model = generation.model
+                    model.checkpoints = model.estimator.create_checkpoints(states)
+                    checkpoints: dict[int, bytes | PartRef] = {**model.checkpoints, **model.unread_parts}
                     has_backlog = generation.model.estimator.has_search_backlog
                     self._searches.wake()
                 solved_at_s = time.monotonic()
@@ -265,7 +279,7 @@ class Worker:
                 # If another worker has finished earlier, the next frames are then built while this one encodes.
                 for _ in range(REQUEST_PASS_COUNT):
                     await asyncio.sleep(0)
-                part = await generation.writer.store_part(states, frames, cuts)
+                part = await generation.writer.store_part(states, frames, cuts, checkpoints)
         except TimeoutError as error:
             raise UnavailableError(f"{request.attempt} took over {MAX_ATTEMPT_TIMEOUT_S} s") from error
         generation.model.recent_blobs.append(part.blob)
@@ -278,27 +292,66 @@ class Worker:
         lateness_counts = generation.model.lateness_meter.count_gateways(request.as_of_us, frames)
         return AttemptResult(part, durations_s, lateness_counts, arrival_delay_us, has_backlog)
 
-    async def _adopt_base(self, generation: _Generation) -> None:
-        """Load the warm starts and verdicts of the areas that another worker published last."""
-        base, generation.base = generation.base, None
-        if base is None or (source := self.models.values.get(base.model_hash)) is None:
+    async def _read_base(self, generation: _Generation) -> None:
+        """Fetch the warm starts and checkpoints of the areas that another worker, or another model, published last."""
+        base, generation.base, model = generation.base, None, generation.model
+        if base is None:
             return
-        parts = [part for part in base.parts if not generation.cuts.keys().isdisjoint(part.areas)]
-        await asyncio.gather(*(self._adopt_part(generation, source, part) for part in parts))
+        source = self.models.values.get(base.model_hash)
+        for part in base.parts:
+            for area in generation.cuts.keys() & part.areas:
+                if source is None or part.blob not in source.recent_blobs:
+                    model.unread_parts[area] = part
+                elif area in source.unread_parts:
+                    model.unread_parts[area] = source.unread_parts[area]
+                elif source is not model and area in source.states:
+                    state = move_state(source.states[area], area, source.system, model.system)
+                    generation.handovers[area] = state, source.checkpoints[area]
+        unread = {area: part for area, part in model.unread_parts.items() if area in generation.cuts}
+        for part in set(unread.values()):
+            areas = {area for area in unread if unread[area] == part}
+            read = self._read_part(generation, part, areas, source if part in base.parts else None)
+            generation.reads.add(asyncio.create_task(read))
+        if generation.reads:  # A part on a lost shard must not stop every version.
+            await asyncio.wait(generation.reads, timeout=ADOPTION_TIMEOUT_S)
 
-    async def _adopt_part(self, generation: _Generation, source: WorkerModel, part: PartRef) -> None:
-        model, states = generation.model, {}
-        if part.blob not in source.recent_blobs:
-            # A part on a lost shard must not stop every version; its areas then start cold.
-            with contextlib.suppress(GridtwinError, TimeoutError):
-                async with asyncio.timeout(ADOPTION_TIMEOUT_S):
-                    records = await self._reader.read_part(part)
-                states = {record.area: decode_area(record) for record in records if record.area in generation.cuts}
-        elif source is not model:
-            states = {area: state for area, state in source.states.items() if area in generation.cuts}
-        for area, state in states.items():
-            moved = state if source is model else move_state(state, area, source.system, model.system)
-            model.estimator.adopt(area, moved)
+    async def _read_part(
+        self, generation: _Generation, part: PartRef, areas: set[int], source: WorkerModel | None
+    ) -> None:
+        """Add `areas` to the generation's handovers. Without the part's model, `source`, they get no warm start."""
+        model = generation.model
+        while True:
+            try:
+                records = await self._reader.read_part(part)
+                break
+            except (UnavailableError, TimeoutError):
+                await asyncio.sleep(ADOPTION_RETRY_S)
+            except GridtwinError as error:
+                logger.warning("checkpoints_lost", areas=sorted(areas), error=str(error))
+                generation.handovers |= dict.fromkeys(areas, (None, b""))
+                return
+        earlier_parts: dict[PartRef, set[int]] = {}
+        for record in (record for record in records if record.area in areas):
+            if isinstance(record.checkpoint, PartRef):
+                model.unread_parts[record.area] = record.checkpoint
+                earlier_parts.setdefault(record.checkpoint, set()).add(record.area)
+            elif source is None:
+                generation.handovers[record.area] = None, record.checkpoint
+            else:
+                state = decode_area(record)
+                state = state if source is model else move_state(state, record.area, source.system, model.system)
+                generation.handovers[record.area] = state, record.checkpoint
+        await asyncio.gather(*(self._read_part(generation, *item, None) for item in earlier_parts.items()))
+
+
+def _adopt_handovers(generation: _Generation, frames: Mapping[int, Frame | None]) -> dict[int, Frame | None]:
+    """Return `frames` without those of the areas whose checkpoints are unread, which would lack their verdicts."""
+    model = generation.model
+    while generation.handovers:
+        area, (state, checkpoint) = generation.handovers.popitem()
+        model.estimator.adopt(area, state, checkpoint)
+        model.unread_parts.pop(area, None)
+    return {area: None if area in model.unread_parts else frame for area, frame in frames.items()}
 
 
 def _find_home_areas(context: NodeContext, system: System, worker_distance: int) -> list[int]:

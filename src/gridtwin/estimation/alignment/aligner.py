@@ -12,9 +12,9 @@ from gridtwin.estimation.alignment.observations import ROW_DTYPE, STEP_DTYPE
 from gridtwin.estimation.alignment.sensitivities import CURRENT, VOLTAGE, Sensitivities, Surroundings
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
-from gridtwin.estimation.measurements.readings import MIN_VOLTAGE_PU
-from gridtwin.estimation.network.layout import DOUBT_DTYPE, OPEN
-from gridtwin.estimation.parameters import EVENT_SPREAD_US, MAX_PROMPT_AGE_US, STEP_MEMORY_US
+from gridtwin.estimation.measurements.readings import MIN_VOLTAGE_PU, SIGNIFICANT_SIGMAS
+from gridtwin.estimation.network.layout import CLOSED, DOUBT_DTYPE, OPEN
+from gridtwin.estimation.parameters import EVENT_SPREAD_US, MAX_PROMPT_AGE_US, STEP_MEMORY_US, TRIP_VOLTAGE_CHANGE
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.state import SettingKind
 from gridtwin.model.system import System
@@ -74,6 +74,35 @@ def _create_setting_event(model: Sensitivities, change: RecordArray, ends: Recor
         (min(start_us, end_us) - EVENT_SPREAD_US, end_us + parameters.CLOCK_TOLERANCE_US),
         *model.predict_setting_effects(change, ends),
     )
+
+
+def _discount_switched_readings(
+    region: Region, readings: RecordArray, changes: RecordArray, is_usable: BoolArray
+) -> None:
+    """The sensitivities omit a part that was just restored, so its older readings are widened for setting changes."""
+    is_voltage = (np.arange(len(readings)) < region.bus_count)[:, None]
+    is_dead = is_voltage & (readings["value"] < MIN_VOLTAGE_PU) & np.isfinite(readings["variance"])
+    for change in changes:
+        is_tap = change["kind"] == SettingKind.TAP_POSITION
+        power = 0.0 if is_tap else abs(change["change"]) + change["sigmas"].max()
+        # The effects of an injection in that part are unknown everywhere.
+        is_omitted = ~is_usable | (not is_tap and not is_usable[change["index"]] and not is_dead[change["index"], 1])
+        is_older = readings["confirmed_age_us"] > change["end_age_us"] - parameters.CLOCK_TOLERANCE_US
+        is_older &= is_omitted[:, None] & ~is_dead
+        readings["change_variance"] += is_older * np.where(is_voltage, TRIP_VOLTAGE_CHANGE, power) ** 2
+
+
+def _discount_disconnected_readings(region: Region, evidence: Evidence, is_usable: BoolArray) -> None:
+    """A part that a reported opening has cut off may have lost its voltage and all its powers since their readings."""
+    readings, ends, end_bus = evidence.readings, evidence.ends, region.layout.end_bus
+    paired = np.arange(2 * region.branch_count)
+    is_cutting = ~is_usable[end_bus]
+    is_cutting[paired] |= is_cutting[paired ^ 1]
+    age_us = ends["change_age_us"][is_cutting & (ends["report"] != CLOSED)].min(initial=NO_AGE_US)
+    is_older = ~is_usable[:, None] & (readings["confirmed_age_us"] > age_us) & np.isfinite(readings["variance"])
+    is_older &= readings["value"] ** 2 > SIGNIFICANT_SIGMAS**2 * readings["variance"]
+    factor = max(np.count_nonzero(is_older) / parameters.SHARED_ERROR_SIGMAS**2, 1.0)
+    readings["change_variance"][is_older] += factor * readings["value"][is_older] ** 2
 
 
 def _create_rows(model: Sensitivities, readings: RecordArray, is_usable: BoolArray, as_of_us: int) -> RecordArray:
@@ -187,6 +216,8 @@ class Aligner:
         ages_us = as_of_us - parameters.CLOCK_TOLERANCE_US - results["event_us"]
         table["event_age_us"][model.elements] = np.minimum(ages_us, NO_AGE_US)
         readings["change_variance"][model.elements] = results["ambiguity"]
+        _discount_switched_readings(region, readings, changes, is_usable)
+        _discount_disconnected_readings(region, evidence, is_usable)
         table["aligned_value"] = readings["value"] = readings["value"] + table["shift"]
         readings["shift_variance"] = table["shift_variance"]
         readings["variance"] += table["shift_variance"]

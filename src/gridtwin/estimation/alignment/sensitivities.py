@@ -187,7 +187,8 @@ class Sensitivities:
             branch = int(np.argmax(network.branch_ends[:, 0] == index))
             patterns, end = self.patterns[branch - len(network.branch_ends), :2], ends[index]
             impedance = end["impedance"] if abs(end["impedance"]) >= MIN_IMPEDANCE_PU else 1j * MIN_IMPEDANCE_PU
-            amplitude = -np.conj(amplitude / impedance) / abs(end["tap"]) ** 2 * self._is_closed[branch]
+            amplitude = -np.conj(amplitude / impedance) / abs(end["tap"]) ** 2
+            amplitude *= self._is_closed[branch] and self._is_live[network.end_node[branch]].all()
         elif change["kind"] == SettingKind.SHUNT_STEP:
             patterns["factors"][1, 0] = network.capacity_shares[index] == 0
             patterns["own_rows"][:, 0] = self.element_rows[self._region.bus_count + index] + np.arange(2)

@@ -9,6 +9,7 @@ from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region
 from gridtwin.estimation.measurements.readings import DEAD_VOLTAGE_PU, SIGNIFICANT_SIGMAS
 from gridtwin.estimation.network.layout import OPEN
+from gridtwin.model.frame import NO_AGE_US
 
 
 def find_live_readings(region: Region, values: FloatArray, variances: FloatArray) -> BoolArray:
@@ -51,7 +52,6 @@ def find_expected_zeros(region: Region, evidence: Evidence, suspects: Int64Array
         region.bus_count,
         2 * region.branch_count,
     )
-    is_live = find_live_readings(region, readings["value"], readings["variance"].astype(np.float64))
     is_witness = np.isfinite(readings["variance"]) & ~np.isin(readings["gateway"], suspects)
     active = readings[2 * bus_count : 2 * bus_count + paired_count, 0]
     is_unloaded = is_witness[2 * bus_count : 2 * bus_count + paired_count, 0] & (
@@ -61,6 +61,9 @@ def find_expected_zeros(region: Region, evidence: Evidence, suspects: Int64Array
     is_independent = ~np.isin(ends["gateway"][:paired_count], suspects).reshape(-1, 2)
     is_open = (is_reported & is_independent).any(axis=1)
     is_open |= is_reported.any(axis=1) & is_unloaded.reshape(-1, 2).any(axis=1)
+    opening_age_us = ends["change_age_us"][:paired_count][is_open.repeat(2)].min(initial=NO_AGE_US)
+    variances = np.where(readings["age_us"] < opening_age_us, readings["variance"], np.inf)
+    is_live = find_live_readings(region, readings["value"], variances.astype(np.float64))
     is_dead = find_idle_buses(region, evidence, is_live, ~is_open)
     # A part with a source can stay live by itself, so one gateway's zeros do not show that it is dead.
     parts, voltages = _label_parts(region, ~is_open), readings[:bus_count, 1]

@@ -86,6 +86,11 @@ class FailureDetector:
         self._gateways = np.zeros(len(gateway_sensor_start) - 1, _GATEWAY_DTYPE)
         self.has_failed: BoolArray = np.zeros(len(self._gateways), np.bool_)
 
+    @property
+    def is_frozen(self) -> BoolArray:
+        """A writable view of which gateways have been found frozen."""
+        return self._gateways["is_frozen"]
+
     def update_failures(self, excluded: RecordArray, as_of_us: int) -> bool:
         """Call this after recording a frame's facts. Return whether `has_failed` has changed."""
         has_failed, gateways = self._find_discordant_gateways(excluded), self._gateways

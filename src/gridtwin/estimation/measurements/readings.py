@@ -27,6 +27,7 @@ from gridtwin.estimation.network.layout import (
     Tables,
 )
 from gridtwin.estimation.network.physics import wrap_angle
+from gridtwin.estimation.parameters import STEP_MEMORY_US
 from gridtwin.model.frame import NO_AGE_US, Evidence
 from gridtwin.model.sensors import MAX_READING_AGE_US
 
@@ -41,6 +42,8 @@ REPORTED_CHANGE_SIGMAS = 3.0
 MAX_DRIFT_AGE_S = 1.5
 ANGLE_DRIFT_RATE = 10.0
 """The variance that an angle reading gains per second, in its sensor's variance: every load change moves all angles."""
+UNKNOWN_RATE_SIGMA = 0.05
+"""In radians per second, until two readings give an angle's rate. Six of these are 50 mHz off the nominal frequency."""
 SIGNIFICANT_SIGMAS = 6.0
 MIN_CURRENT_SIGMAS = 6.0
 """A smaller current magnitude is not a differentiable function of the flow within its noise."""
@@ -129,9 +132,19 @@ def _track_angle(bus: RecordArray, angle: float, age_s: float, as_of_us: int) ->
     bus["angle_reading"], bus["angle_age_s"] = angle, age_s
     time_us = as_of_us - round(age_s * 1e6)
     interval_us = time_us - bus["anchor_time_us"]
-    if abs(interval_us) >= MIN_RATE_INTERVAL_US:
-        bus["has_rate"] = 0 < interval_us < MAX_READING_AGE_US
-        bus["measured_rate"] = wrap_angle(angle - bus["anchor_angle"]) * 1e6 / interval_us
+    if bus["anchor_time_us"] == 0:  # A rate from a checkpoint stays.
+        bus["anchor_angle"], bus["anchor_time_us"] = angle, time_us
+    elif abs(interval_us) >= MIN_RATE_INTERVAL_US:
+        rate = wrap_angle(angle - bus["anchor_angle"]) * 1e6 / interval_us
+        first, second = (bus["previous_rate"], bus["latest_rate"]) if bus["has_rate"] else (rate, rate)
+        # A change of the grid turns an angle once. An island without a slack bus may accelerate, so it has no median.
+        median = max(min(first, second), min(max(first, second), rate))
+        bus["measured_rate"], bus["previous_rate"], bus["latest_rate"] = (
+            median if bus["had_slack"] else rate,
+            second,
+            rate,
+        )
+        bus["has_rate"] = 0 < interval_us < (STEP_MEMORY_US if bus["had_slack"] else MAX_READING_AGE_US)
         bus["anchor_angle"], bus["anchor_time_us"] = angle, time_us
 
 
@@ -170,6 +183,7 @@ def load_quantities(
         if is_angle:
             _track_angle(tables.buses[element], value, age_s, as_of_us)
             value += tables.buses[element].island_rate * age_s
+            variance += (UNKNOWN_RATE_SIGMA * age_s) ** 2 * (not tables.buses[element].has_rate)
         if is_angle and estimate_age_us >= 0:
             variance += ANGLE_DRIFT_RATE * age_s * past.sensor_sigma**2
         past.variance, past.hidden_variance, past.oldest_age_us = variance, 0.0, oldest_age_us

@@ -1,9 +1,12 @@
 """Remembers the reported changes of taps, shunts and generators, so that no older reading refutes one."""
 
+from functools import cached_property
+
 import numpy as np
 
-from gridtwin.arrays import RecordArray
+from gridtwin.arrays import FloatArray, IndexArray, RecordArray
 from gridtwin.estimation.explanations.evidence import SETTING_CHANGE_DTYPE
+from gridtwin.estimation.measurements.expiry import MAX_LIVE_SILENCE_US
 from gridtwin.estimation.measurements.settings import ReportedSettings
 from gridtwin.estimation.network.layout import Tables
 from gridtwin.model.generation import LOAD_ERROR_FRACTION
@@ -17,7 +20,7 @@ CHANGE_HISTORY_DTYPE = np.dtype(
         ("setting", "i4"),
         ("old_position", "f4"),
         ("new_position", "f4"),
-        ("injection", "c8"),  # For a generator: the estimate at its bus before the change.
+        ("injection", "c8"),  # For a generator: the estimate at its bus before the change; 0 without one.
     ]
 )
 
@@ -28,10 +31,32 @@ class SettingChanges:
         self._grid, self._tables, self._settings, self._max_age_us = system.grid, tables, settings, max_age_us
         self._first_bus = int(system.partition.bus_start[area])
         self._first_branch = int(system.partition.branch_start[area])
+        self._sensor_gateway = system.sensors.gateway_index[settings.sensors] - system.partition.gateway_start[area]
         self.positions = np.full(len(settings.rows), np.nan)
         """The latest usable report of each setting."""
         self.confirmed_at_us = np.zeros(len(settings.rows), np.int64)
         self.changes = np.zeros(0, CHANGE_HISTORY_DTYPE)
+
+    @cached_property
+    def model_positions(self) -> FloatArray:
+        grid, settings = self._grid, self._settings
+        is_initial = {
+            SettingKind.TAP_POSITION: grid.taps.is_initial,
+            SettingKind.SHUNT_STEP: grid.shunt_steps.is_initial,
+        }
+        elements = settings.rows[["kind", "element_index"]].tolist()
+        positions = [
+            positions[is_initial[kind][rows].argmax()] if kind in is_initial else grid.generators.is_in_service[element]
+            for (kind, element), rows, positions in zip(elements, settings.table_rows, settings.positions, strict=True)
+        ]
+        return np.array(positions, np.float64)
+
+    def remove_invalid_positions(self) -> None:
+        """Call this after loading the history of another model, whose settings may have other positions."""
+        valid = self._settings.positions
+        self.positions[[index for index, item in enumerate(self.positions) if item not in valid[index]]] = np.nan
+        changes = self.changes[["setting", "old_position", "new_position"]].tolist()
+        self.changes = self.changes[np.array([old in valid[i] and new in valid[i] for i, old, new in changes], bool)]
 
     def record_changes(self, quantities: RecordArray, as_of_us: int) -> bool:
         """Call this after the settings have loaded the frame of `quantities`. Return whether one has changed."""
@@ -59,9 +84,13 @@ class SettingChanges:
         row = 2 * (self._tables.injection_start + self._grid.generators.bus_index[element] - self._first_bus)
         return complex(*np.nan_to_num(self._tables.estimates[row : row + 2]))
 
-    def list_changes(self, as_of_us: int) -> RecordArray:
-        """Return the changes (SETTING_CHANGE_DTYPE) of the settings whose present report is usable."""
-        changes = self.changes[self._settings.is_fresh[self.changes["setting"]]]
+    def list_changes(self, as_of_us: int, gateway_age_us: IndexArray) -> RecordArray:
+        """Return the changes (SETTING_CHANGE_DTYPE) of the settings whose report is usable, or has only expired."""
+        if len(self.changes) == 0:
+            return np.zeros(0, SETTING_CHANGE_DTYPE)
+        is_trusted = self._settings.is_fresh.copy()
+        is_trusted[self._settings.sensor_setting[gateway_age_us[self._sensor_gateway] > MAX_LIVE_SILENCE_US]] = True
+        changes = self.changes[is_trusted[self.changes["setting"]]]
         listed = np.zeros(len(changes), SETTING_CHANGE_DTYPE)
         listed["kind"] = self._settings.rows["kind"][changes["setting"]]
         for name in ("start", "end"):
@@ -77,7 +106,7 @@ class SettingChanges:
             generators, bus = grid.generators, grid.generators.bus_index[element]
             load = complex(grid.buses.load_p_mw[bus], grid.buses.load_q_mvar[bus]) / grid.base_mva
             output, is_alone = complex(change["injection"]) + load, np.count_nonzero(generators.bus_index == bus) == 1
-            if change["new_position"] == 0:
+            if change["new_position"] == 0 and change["injection"] != 0:
                 # The sensitivities hold the bus's voltage, so they say little about reactive power without the unit.
                 active_sigma = LOAD_ERROR_FRACTION * abs(load) + abs(output.real) * (not is_alone)
                 return bus - self._first_bus, -output.real * is_alone, (active_sigma, abs(output) + active_sigma)

@@ -100,6 +100,7 @@ def summarize_components(tables: Tables, components: RecordArray) -> int:
             component.has_angle_sensor = component.had_slack = component.has_current_voltage = False
             component.newest_angle_age_us = component.live_age_us = NO_AGE_US
             component.has_slack = component.has_source = component.has_readings = False
+            component.has_unconfirmed_opening = False
         component.live_count += bus.reading == LIVE
         if bus.reading == LIVE and component.live_age_us > MAX_CONFIRMATION_DELAY_US:
             component.live_age_us = min(component.live_age_us, _get_live_age(tables, index))
@@ -126,6 +127,9 @@ def summarize_components(tables: Tables, components: RecordArray) -> int:
             component.angle_sine += math.sin(angle.measured - tables.point[index, 0])
             component.newest_angle_age_us = min(component.newest_angle_age_us, angle.age_us)
             component.oldest_angle_age_us = max(component.oldest_angle_age_us, angle.age_us)
+    for index in range(len(ends)):
+        if ends[index].is_own and tables.branches[index // 2].is_unconfirmed:
+            components[buses[ends[index].bus].component].has_unconfirmed_opening = True
     for index in range(tables.own_count):
         component = components[buses[index].component]
         buses[index].is_solved = component.has_readings and component.dead_count <= component.live_count
@@ -246,6 +250,8 @@ def resolve_islands(
             total.live_count += component.live_count
             total.dead_count += component.dead_count
             total.has_readings |= component.has_readings
+            total.has_source |= component.has_source
+            total.has_unconfirmed_opening |= component.has_unconfirmed_opening
             total.live_age_us = min(total.live_age_us, component.live_age_us)
 
     # Totals of each set of islands that undecided breakers may join, at its root.
@@ -285,17 +291,22 @@ def resolve_islands(
         is_unproven = not may_be_live[group] or live_counts[group] < MIN_SOURCELESS_BUS_COUNT
         if total.live_count > 0 and total.live_count >= total.dead_count and not has_source[group] and is_unproven:
             island.energization = DISPUTED
-        # A slowly scanned reading may precede the loss of supply that another part of the group shows.
-        if island.energization == LIVE and has_dead_part[group] and total.live_age_us > MAX_CONFIRMATION_DELAY_US:
+        # A slowly scanned reading may precede the loss of supply that a report or another part of the group shows.
+        is_cut_off = not has_source[group] or (total.has_unconfirmed_opening and not total.has_source)
+        if (
+            island.energization == LIVE
+            and (has_dead_part[group] or is_cut_off)
+            and total.live_age_us > MAX_CONFIRMATION_DELAY_US
+        ):
             island.energization = DISPUTED
         island.sourceless_age_us = NO_AGE_US if has_source[group] else total.live_age_us
         island.is_solved = total.has_readings and island.energization in (LIVE, UNDETERMINED)
         # Angles of different times can be combined only at a known frequency. An island that has just lost its slack
-        # bus has a new one; with a slack bus, it is nominal unless the readings agree that it is not.
+        # bus has a new one; with a slack bus, it is nominal unless the readings agree on another.
         rate = rates[group, 1] / max(rates[group, 0], 1.0)
         scatter = rates[group, 2] / max(rates[group, 0], 1.0) - rate**2
         has_rate = rates[group, 0] > 0 and scatter < (RATE_TOLERANCE + 0.1 * abs(rate)) ** 2
-        has_rate &= abs(rate) > 2 * RATE_TOLERANCE and rates[group, 0] > 2 if has_slack[group] else not had_slack[group]
+        has_rate &= has_slack[group] or not had_slack[group]
         island.rate, island.has_slack = rate if has_rate else 0.0, has_slack[group]
         is_synchronous = has_rate or has_slack[group] or oldest_us[group] - newest_us[group] <= SIMULTANEOUS_US
         island.uses_angles = oldest_us[group] >= 0 and is_synchronous

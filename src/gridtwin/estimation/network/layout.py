@@ -71,6 +71,8 @@ BUS_DTYPE = np.dtype(
         ("anchor_angle", "f8"),  # An earlier reading, from which the next rate is measured.
         ("anchor_time_us", "i8"),
         ("measured_rate", "f4"),  # Of the angle readings, per second.
+        ("latest_rate", "f4"),  # Between the last two readings. With a slack bus, `measured_rate` is a median of three.
+        ("previous_rate", "f4"),
         ("island_rate", "f4"),
         ("has_rate", "?"),
         ("had_slack", "?"),  # In the bus's island, in the previous attempt.
@@ -301,6 +303,7 @@ TIE_UNEXPLAINED = 32
 TIE_RELAXED = 64
 TIE_UNCONFIRMED = 128
 TIE_BOUNDED = 256
+TIE_DEAD = 512  # The bus at this end is de-energized.
 
 COMPONENT_DTYPE = np.dtype(
     [
@@ -325,6 +328,7 @@ COMPONENT_DTYPE = np.dtype(
         ("has_slack", "?"),
         ("has_source", "?"),
         ("has_readings", "?"),
+        ("has_unconfirmed_opening", "?"),
     ],
     align=True,
 )

@@ -14,7 +14,7 @@ from gridtwin.estimation.alignment.parameters import CLOCK_TOLERANCE_US
 from gridtwin.estimation.compilation import compile_entry, compile_helper, widen_integer
 from gridtwin.estimation.measurements.readings import MIN_VOLTAGE_PU, SIGNIFICANT_SIGMAS
 from gridtwin.estimation.network.breakers import get_estimated_flow, is_refuted
-from gridtwin.estimation.network.layout import BOTH_CLOSED, CLOSED, LIVE, OPEN, Tables
+from gridtwin.estimation.network.layout import BOTH_CLOSED, CLOSED, LIVE, OPEN, UNREPORTED, Tables
 from gridtwin.estimation.parameters import EVENT_SPREAD_US
 from gridtwin.model.frame import NO_AGE_US, Evidence, Frame
 from gridtwin.model.sensors import MAX_READING_AGE_US
@@ -44,6 +44,7 @@ def _extend_change_ages(breakers: RecordArray, history: RecordArray, as_of_us: i
     has_new = False
     for index in range(len(breakers)):
         breaker, past = breakers[index], history[index]
+        past.changed_at_us *= 0 <= as_of_us - past.changed_at_us <= max_age_us
         if breaker.evidence not in (_FRESH, _OVERRIDE) or breaker.position not in (OPEN, CLOSED):
             continue
         previous_us = past.changed_at_us
@@ -60,6 +61,13 @@ def _extend_change_ages(breakers: RecordArray, history: RecordArray, as_of_us: i
         else:
             past.changed_at_us = 0
     return has_new
+
+
+@compile_entry
+def _restore_change_ages(ends: RecordArray, history: RecordArray, as_of_us: int) -> None:
+    for end in ends:
+        if end.breaker >= 0 and end.report == UNREPORTED and history[end.breaker].changed_at_us > 0:
+            end.change_age_us = as_of_us - history[end.breaker].changed_at_us
 
 
 @compile_helper
@@ -214,6 +222,10 @@ class OperationHistory:
             quantities, self.buses["has_obsolete_zero"] = quantities.copy(), False
             _remove_obsolete_zeros(self._tables, self._quantity_map, self.buses, quantities, as_of_us)
         return replace(frame, quantities=quantities, breakers=breakers)
+
+    def restore_change_ages(self, as_of_us: int) -> None:
+        """Call this once the reports are loaded. An operation stays known although its report has expired."""
+        _restore_change_ages(self._tables.ends, self.breakers, as_of_us)
 
     def withhold_unconfirmed_restorations(self, state: State) -> None:
         """A closing may be false, so it shows no bus as live against the bus's last reading until a newer one does."""

@@ -90,12 +90,22 @@ def _is_idle(tables: Tables, index: int) -> bool:
     return True
 
 
+@compile_helper
+def _get_closing_time(ends: RecordArray, index: int, as_of_us: int) -> int:
+    """Return the time of the latest reported closing of end `index`'s branch, which was open before it; else 0."""
+    time_us = 0
+    for end in (ends[index], ends[index ^ 1]):
+        if end.report == CLOSED and end.change_age_us < NO_AGE_US:
+            time_us = max(time_us, as_of_us - end.change_age_us)
+    return time_us
+
+
 @compile_allocating_helper
 def _is_drop_explained(tables: Tables, index: int, bus_index: int, as_of_us: int) -> bool:
     """Return whether the idle branches beyond `bus_index` explain why the flow at end `index` has ended.
 
-    They do if they lead to a simultaneous opening, which may be beyond a tie, or only to buses that have a generator
-    or are still live: then an injection has ended.
+    They do if they lead to a simultaneous opening, which may be beyond a tie, to a later closing, or only to buses that
+    have a generator or are still live: then an injection has ended.
     """
     ends, fact = tables.ends, tables.facts[2 * (tables.flow_start + index)]
     since_us = (fact.step_start_us if fact.flags & _SCANNED else fact.step_time_us) - EVENT_SPREAD_US
@@ -111,7 +121,7 @@ def _is_drop_explained(tables: Tables, index: int, bus_index: int, as_of_us: int
             is_live |= tables.buses[end.bus].is_source or (is_usable(voltage) and is_newer)
             if other // 2 == index // 2:
                 continue
-            if max(end.opened_at_us, far_end.opened_at_us) > since_us:
+            if max(end.opened_at_us, far_end.opened_at_us, _get_closing_time(ends, other, as_of_us)) > since_us:
                 return True
             if end.tie_slot >= 0 and has_dropped(tables, other, since_us):
                 return True
@@ -148,7 +158,7 @@ def _may_be_stuck(tables: Tables, index: int, as_of_us: int) -> bool:
         return bool(is_standing or far_end.change_age_us < min(end.change_age_us, as_of_us - end.confirmed_at_us))
     if far_end.report == UNREPORTED and _has_opened_unreported(tables.branches[index // 2], far_end):
         return True
-    since_us = max(as_of_us - STEP_MEMORY_US, end.confirmed_at_us)
+    since_us = max(as_of_us - STEP_MEMORY_US, end.confirmed_at_us, _get_closing_time(tables.ends, index, as_of_us))
     near = index if has_dropped(tables, index, since_us) else index ^ 1
     if not has_dropped(tables, near, since_us):
         return bool(end.is_doubted)

@@ -35,12 +35,14 @@ from gridtwin.estimation.network.layout import (
     MODE_SERIES,
     NEEDS_SEARCH,
     TIE_BOUNDED,
+    TIE_DEAD,
     TIE_P_OBSERVED,
     TIE_P_REJECTED,
     TIE_RELAXED,
     TIE_UNCONFIRMED,
     TIE_UNEXPLAINED,
     TIE_WAKES,
+    UNDETERMINED,
     Tables,
 )
 from gridtwin.estimation.network.physics import MAX_MAGNITUDE_PU, MIN_MAGNITUDE_PU, compute_voltage_ratio, wrap_angle
@@ -73,6 +75,7 @@ def describe_tie_ends(tables: Tables, is_estimated: bool, is_global: bool, tie_t
         record.plausible, record.assumed_far_report = branch.plausible, tables.ends[index ^ 1].assumed_report
         copy_correction(branch.estimated, record.correction)
         record.flags = TIE_UNEXPLAINED * tables.buses[end.bus].is_unexplained
+        record.flags |= TIE_DEAD * (tables.buses[end.bus].energization == DEAD)
         record.flags |= TIE_RELAXED * branch.is_relaxed | TIE_UNCONFIRMED * branch.is_unconfirmed
         record.flags |= TIE_BOUNDED * (branch.may_be_bounded and branch.plausible != 0)
         is_current = not is_outdated(tables.ends, index)
@@ -163,6 +166,7 @@ def apply_islands(
         end, branch = ends[index ^ 1], tables.branches[index // 2]
         record = tie_table[end.tie_slot]
         end.report, end.change_age_us = record.report, record.change_age_us
+        tables.buses[end.bus].energization = DEAD if record.flags & TIE_DEAD else UNDETERMINED
         branch.accepted = slot_accepted[end.tie_slot] & ALL_HYPOTHESES
         branch.needs_search = slot_accepted[end.tie_slot] & NEEDS_SEARCH != 0
         branch.is_bounded = slot_accepted[end.tie_slot] & IS_BOUNDED != 0

@@ -1,0 +1,285 @@
+"""An area's checkpoint: what it knows from the order of past events, and no later frame shows.
+
+Each version stores one for each area, so that moving the area makes no value more certain. Its records are sparse, and
+name their elements by permanent keys, so that they apply to another model and to an excerpt of the grid.
+"""
+
+import struct
+from typing import NamedTuple
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, Int64Array, RecordArray
+from gridtwin.errors import InvalidInputError
+from gridtwin.estimation.compilation import compile_entry
+from gridtwin.estimation.measurements.failures import FailureDetector
+from gridtwin.estimation.measurements.setting_changes import CHANGE_HISTORY_DTYPE, SettingChanges
+from gridtwin.estimation.network.layout import CLOSED, OPEN, UNREPORTED, Tables
+from gridtwin.estimation.network.operations import OperationHistory
+from gridtwin.estimation.network.reports import has_dropped
+from gridtwin.estimation.parameters import MAX_CONFIRMATION_DELAY_US, STEP_MEMORY_US
+from gridtwin.model.catalog import get_sensor_keys, list_element_keys
+from gridtwin.model.sensors import SensorKind
+from gridtwin.model.state import Label, State
+from gridtwin.model.system import System
+from gridtwin.model.tables import find_rows
+
+FORMAT_VERSION = 1
+_HEADER = struct.Struct("<Bq?f5I")
+"""The format version, the as-of time, whether any breaker has reported, the rate of the angles in an island with a slack
+bus (NaN if unknown), and the row count of each table."""
+_END_FIELDS = [
+    *((name, "<i8") for name in ("opened_at_us", "refuted_at_us", "confirmed_at_us")),
+    ("switched_flow", "<f4"),
+    *((name, "?") for name in ("is_doubted", "is_refuted", "may_be_cut", "has_been_closed", "is_inferred_open")),
+]
+_CONCLUSION_FIELDS = [
+    ("plausible", "u1"),
+    ("assumed_report", "u1"),
+    ("assumed_far_report", "u1"),
+    ("is_distrusted", "?"),
+]
+"""They apply until the adopting worker has searched."""
+_BREAKER_DTYPE = np.dtype(
+    [("key", "<i8"), ("changed_at_us", "<i8"), ("position", "u1"), *_END_FIELDS, *_CONCLUSION_FIELDS]
+)
+"""A breaker without a record has long reported the model's position, and nothing doubts that."""
+_BUS_DTYPE = np.dtype([("key", "<i8"), ("dead_until_us", "<i8"), ("restored_at_us", "<i8"), ("had_slack", "?")])
+"""For a bus that was just restored, or that has an angle sensor and no path to a slack bus."""
+_FACT_FIELDS = [
+    ("value", "<f8"),
+    *((name, "<i8") for name in ("time_us", "step_time_us", "step_start_us")),
+    *((name, "<f4") for name in ("variance", "step_size")),
+    ("fingerprint", "<u2"),
+    ("flags", "u1"),
+    *((name, "?") for name in ("is_repeated", "is_transformed", "is_misscaled")),
+]
+_QUANTITY_DTYPE = np.dtype([("key", "<i8"), ("is_frozen", "?"), *_FACT_FIELDS])
+"""For a reading that is transformed, of a failed gateway, or of a flow that has just ended."""
+_SETTING_DTYPE = np.dtype([("key", "<i8"), ("position", "<f4")])
+"""A setting without a record has reported the model's position."""
+_CHANGE_FIELDS = [
+    *((name, "<i8") for name in ("start_us", "end_us")),
+    *((name, "<f4") for name in ("old_position", "new_position")),
+    ("injection", "<c8"),
+]
+_CHANGE_DTYPE = np.dtype([("key", "<i8"), *_CHANGE_FIELDS])
+_DTYPES = _BREAKER_DTYPE, _BUS_DTYPE, _QUANTITY_DTYPE, _SETTING_DTYPE, _CHANGE_DTYPE
+
+
+class CheckpointKeys(NamedTuple):
+    """The permanent keys of an area's rows. That of a quantity is the lowest of its sensors'."""
+
+    breakers: Int64Array
+    buses: Int64Array
+    quantities: Int64Array
+
+
+def list_checkpoint_keys(system: System, area: int) -> CheckpointKeys:
+    partition = system.partition
+    sensors = np.arange(*system.gateway_sensor_start[partition.gateway_start[area : area + 2]])
+    sensors = sensors[system.sensors.kind[sensors] != SensorKind.BREAKER]
+    first, stop = partition.quantity_start[area : area + 2]
+    quantities = np.full(stop - first, np.iinfo(np.int64).max)
+    np.minimum.at(quantities, system.sensor_target_index[sensors] - first, get_sensor_keys(system, sensors))
+    breakers, buses = (slice(*start[area : area + 2]) for start in (partition.breaker_start, partition.bus_start))
+    return CheckpointKeys(
+        list_element_keys(system, "breaker", breakers), list_element_keys(system, "bus", buses), quantities
+    )
+
+
+class AreaHistory(NamedTuple):
+    """What holds an area's past besides its tables."""
+
+    operations: OperationHistory
+    setting_changes: SettingChanges
+    failures: FailureDetector
+
+
+@compile_entry
+def _select_records(
+    tables: Tables,
+    quantity_map: RecordArray,
+    breakers: tuple[RecordArray, Int64Array, BoolArray],
+    has_failed: BoolArray,
+    as_of_us: int,
+    rows: Int64Array,
+) -> tuple[int, int, bool]:
+    """Write the breakers and then the quantities that need a record to `rows`.
+
+    Return both stop indices, and whether any breaker has reported. `breakers` are the history of each, its end, and
+    whether the model has it closed.
+    """
+    (history, ends, is_closed), count, has_report = breakers, 0, False
+    for past in history:
+        has_report |= past.position != 0
+    for index in range(len(history)):
+        past, end = history[index], tables.ends[ends[index]]
+        is_default = past.position == (CLOSED if is_closed[index] else OPEN) or not has_report
+        is_default &= end.has_been_closed == (is_closed[index] and has_report) and not end.is_inferred_open
+        is_default &= not (end.is_doubted or end.is_refuted or end.may_be_cut or past.changed_at_us > 0)
+        is_default &= tables.branches[ends[index] // 2].plausible == 0 or end.report == UNREPORTED
+        rows[count] = index
+        count += not is_default or as_of_us - end.confirmed_at_us < STEP_MEMORY_US
+    breaker_count = count
+    for index in range(len(quantity_map)):
+        target = quantity_map[index]
+        is_listed = tables.facts[target.row].is_transformed or has_failed[target.gateway]
+        if 2 * tables.flow_start <= target.row < 2 * tables.current_start and target.row % 2 == 0:
+            is_listed |= has_dropped(tables, target.row // 2 - tables.flow_start, as_of_us - STEP_MEMORY_US)
+        rows[count] = index
+        count += is_listed
+    return breaker_count, count, has_report
+
+
+def _copy_fields(target: RecordArray, rows: Int64Array | slice, source: RecordArray) -> None:
+    """Copy the fields that both types have from `source` into `target[rows]`."""
+    for name in set(target.dtype.names or ()) & set(source.dtype.names or ()):
+        target[name][rows] = source[name]
+
+
+def _create_records(dtype: np.dtype[np.void], keys: Int64Array, *sources: RecordArray) -> RecordArray:
+    records = np.zeros(len(keys), dtype)
+    records["key"] = keys
+    for source in sources:
+        _copy_fields(records, slice(None), source)
+    return records
+
+
+def _find_records(records: RecordArray, keys: Int64Array) -> tuple[Int64Array, RecordArray]:
+    """Return the rows of `keys` that have a record, and those records."""
+    rows, is_found = find_rows(keys, records["key"])
+    return rows[is_found].astype(np.int64), records[is_found]
+
+
+class CheckpointCodec:
+    def __init__(self, system: System, area: int, tables: Tables, quantity_map: RecordArray) -> None:
+        self._tables, self._quantity_map = tables, quantity_map
+        self._keys, self._base_mva = list_checkpoint_keys(system, area), system.grid.base_mva
+        ends = np.flatnonzero(tables.ends["breaker"] >= 0)
+        self._breaker_ends = ends[np.argsort(tables.ends["breaker"][ends])]
+        breakers, branches = slice(*system.partition.breaker_start[area : area + 2]), system.grid.branches
+        index, side = system.breakers.branch_index[breakers], system.breakers.side[breakers]
+        self._is_closed = np.where(side, branches.is_to_closed[index], branches.is_from_closed[index])
+        self._has_angle = tables.history["sensor_sigma"][: 2 * tables.own_count : 2] > 0
+        self._rows = np.zeros(len(ends) + len(quantity_map) + 1, np.int64)
+
+    def select_records(self, history: AreaHistory, as_of_us: int) -> tuple[int, int, bool]:
+        breakers, has_failed = (
+            (history.operations.breakers, self._breaker_ends, self._is_closed),
+            history.failures.has_failed,
+        )
+        return _select_records(self._tables, self._quantity_map, breakers, has_failed, as_of_us, self._rows)
+
+    def encode_checkpoint(self, history: AreaHistory, as_of_us: int) -> bytes:
+        tables, keys, (operations, settings, failures) = self._tables, self._keys, history
+        breaker_count, count, has_report = self.select_records(history, as_of_us)
+        parts, setting_keys = [b""] * len(_DTYPES), keys.quantities[len(self._quantity_map) :]
+        if len(rows := self._rows[:breaker_count]):
+            ends = self._breaker_ends[rows]
+            records = _create_records(_BREAKER_DTYPE, keys.breakers[rows], operations.breakers[rows], tables.ends[ends])
+            records["plausible"] = tables.branches["plausible"][ends // 2]
+            records["assumed_far_report"] = tables.ends["assumed_report"][ends ^ 1]
+            parts[0] = records.tobytes()
+        has_slack = tables.buses["had_slack"][: tables.own_count]
+        rates = tables.buses["island_rate"][: tables.own_count][
+            has_slack & tables.buses["has_rate"][: tables.own_count]
+        ]
+        if len(rows := ((operations.buses["restored_at_us"] > 0) | (self._has_angle > has_slack)).nonzero()[0]):
+            parts[1] = _create_records(
+                _BUS_DTYPE, keys.buses[rows], operations.buses[rows], tables.buses[rows]
+            ).tobytes()
+        if len(rows := self._rows[breaker_count:count]):
+            targets = self._quantity_map.take(rows)
+            records = _create_records(_QUANTITY_DTYPE, keys.quantities[rows], tables.facts.take(targets["row"]))
+            records["is_frozen"] = failures.is_frozen[targets["gateway"]]
+            parts[2] = records.tobytes()
+        if len(setting_keys):
+            rows = (settings.positions != settings.model_positions).nonzero()[0]
+            records = _create_records(_SETTING_DTYPE, setting_keys[rows])
+            records["position"] = settings.positions[rows]
+            parts[3] = records.tobytes()
+        if len(changes := settings.changes):
+            parts[4] = _create_records(_CHANGE_DTYPE, setting_keys[changes["setting"]], changes).tobytes()
+        counts = (len(part) // dtype.itemsize for part, dtype in zip(parts, _DTYPES, strict=True))
+        return b"".join(
+            [_HEADER.pack(FORMAT_VERSION, as_of_us, has_report, rates[0] if len(rates) else np.nan, *counts), *parts]
+        )
+
+    def load_checkpoint(self, history: AreaHistory, checkpoint: bytes, keys: CheckpointKeys | None = None) -> int:
+        """Return the checkpoint's as-of time. `keys` replace those of the area's own system."""
+        if checkpoint[0] != FORMAT_VERSION:
+            raise InvalidInputError(f"a checkpoint has format_version={checkpoint[0]}; expected {FORMAT_VERSION}")
+        _, as_of_us, has_report, rate, *counts = _HEADER.unpack_from(checkpoint)
+        offsets = np.cumsum(
+            [_HEADER.size, *(count * dtype.itemsize for count, dtype in zip(counts, _DTYPES, strict=True))]
+        )
+        breakers, buses, quantities, positions, changes = (
+            np.frombuffer(checkpoint, *table) for table in zip(_DTYPES, counts, offsets[:-1].tolist(), strict=True)
+        )
+        tables, keys, (operations, settings, failures) = self._tables, keys or self._keys, history
+
+        operations.breakers["position"] = np.where(self._is_closed, CLOSED, OPEN) * has_report
+        tables.ends["has_been_closed"][self._breaker_ends] = self._is_closed & has_report
+        tables.ends["opened_at_us"][self._breaker_ends] = ~self._is_closed & has_report
+        rows, records = _find_records(breakers, keys.breakers)
+        _copy_fields(operations.breakers, rows, records)
+        _copy_fields(tables.ends, self._breaker_ends[rows], records)
+        tables.branches["plausible"][self._breaker_ends[rows] // 2] = records["plausible"]
+        tables.ends["assumed_report"][self._breaker_ends[rows] ^ 1] = records["assumed_far_report"]
+        # An unchanged report must not look like an operation.
+        tables.ends["report"][self._breaker_ends] = operations.breakers["position"]
+        rows, records = _find_records(buses, keys.buses)
+        _copy_fields(operations.buses, rows, records)
+        if not np.isnan(rate):
+            has_rate = self._has_angle.copy()
+            has_rate[rows] &= records["had_slack"]
+            rows = np.flatnonzero(has_rate)
+            tables.buses["has_rate"][rows] = tables.buses["had_slack"][rows] = True
+            for name in ("measured_rate", "latest_rate", "previous_rate", "island_rate"):
+                tables.buses[name][rows] = rate
+
+        rows, records = _find_records(quantities, keys.quantities[: len(self._quantity_map)])
+        _copy_fields(tables.facts, self._quantity_map["row"][rows], records)
+        failures.is_frozen[self._quantity_map["gateway"][rows[records["is_frozen"]]]] = True
+
+        setting_keys = keys.quantities[len(self._quantity_map) :]
+        rows, records = _find_records(positions, setting_keys)
+        settings.positions[:] = settings.model_positions
+        settings.positions[rows] = records["position"]
+        settings.confirmed_at_us[:] = as_of_us - MAX_CONFIRMATION_DELAY_US
+        rows, records = _find_records(changes, setting_keys)
+        settings.changes = np.zeros(len(rows), CHANGE_HISTORY_DTYPE)
+        settings.changes["setting"] = rows
+        _copy_fields(settings.changes, slice(None), records)
+        settings.remove_invalid_positions()
+        # The older readings must be advanced by these changes again.
+        operations.has_new_operation = bool(operations.breakers["changed_at_us"].any() or len(settings.changes))
+        return int(as_of_us)
+
+    def continue_facts(self, state: State | None, state_as_of_us: int, quantities: RecordArray, as_of_us: int) -> None:
+        """Before the first frame after a checkpoint, let `state` stand for the readings that `quantities` replace.
+
+        Otherwise nothing would show a step that happened while the area was moving.
+        """
+        tables, rows = self._tables, self._quantity_map["row"]
+        if state_as_of_us > as_of_us:  # The cluster's clock has been corrected.
+            for table in (tables.ends, tables.facts):
+                for name in (name for name in table.dtype.names or () if table.dtype[name] == np.int64):
+                    np.minimum(table[name], as_of_us - STEP_MEMORY_US, out=table[name])
+        if state is None or not 0 <= as_of_us - state_as_of_us <= STEP_MEMORY_US:
+            return
+        values = np.full((len(tables.rows) // 2, 2), np.nan)
+        buses, branches = (
+            np.where(table["label"] == Label.OBSERVED, table["value"], np.nan)
+            for table in (state.buses, state.branches)
+        )
+        values[: tables.own_count, 1] = buses[:, 0]
+        values[tables.injection_start : tables.flow_start] = buses[:, 2:] / self._base_mva
+        values[tables.flow_start :][: 2 * len(branches)] = branches[:, :4].reshape(-1, 2) / self._base_mva
+        is_replaced = (quantities["oldest_age_us"] < as_of_us - state_as_of_us) & np.isfinite(values.flat[rows])
+        is_replaced &= (tables.facts["time_us"][rows] == 0) & (quantities["variance"] > 0)
+        variances, rows = (quantities["variance"] * self._quantity_map["scale"] ** 2)[is_replaced], rows[is_replaced]
+        tables.facts["value"][rows], tables.facts["variance"][rows] = values.flat[rows], variances
+        tables.facts["time_us"][rows] = tables.reported_times_us[:] = state_as_of_us
+        np.copyto(tables.first_times_us, state_as_of_us, where=tables.facts["time_us"] > 0)
