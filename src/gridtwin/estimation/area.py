@@ -251,7 +251,7 @@ class Area:
         if is_concluded and was_unresolved and not self.explainer.is_unresolved:
             self.explainer.load_start()
             self._is_flat = False
-        has_returned |= self._failures.update_failures(frame.excluded, as_of_us)
+        has_returned |= self._has_frame and self._failures.update_failures(frame.excluded, as_of_us)
         is_needed |= is_surprising
         if (is_unpredicted or has_new_change) and self.explainer.has_slow_sensors and self._rejects_bad_data:
             # Without redundancy, an old reading beside a new one leaves no residual.

@@ -26,8 +26,8 @@ from gridtwin.model.tables import find_rows
 
 FORMAT_VERSION = 1
 _HEADER = struct.Struct("<Bq?f5I")
-"""The format version, the as-of time, whether any breaker has reported, the rate of the angles in an island with a slack
-bus (NaN if unknown), and the row count of each table."""
+"""The format version, the as-of time, whether any breaker has reported, the rate of the angles in an island with a
+slack bus (NaN if unknown), and the row count of each table."""
 _END_FIELDS = [
     *((name, "<i8") for name in ("opened_at_us", "refuted_at_us", "confirmed_at_us")),
     ("switched_flow", "<f4"),
