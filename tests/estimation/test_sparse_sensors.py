@@ -5,6 +5,7 @@ import pytest
 
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.state import Label, ValueFlag
+from tests.estimation.support import assert_ties_agree
 from tests.estimation.timeline import LOADS, Timeline, create_chain_system, create_ring_system, list_points
 
 VOLTAGE = "voltage_pu", 1, "", 0.002
@@ -94,3 +95,24 @@ def test_angles_of_different_times_give_right_flows_off_the_nominal_frequency(bu
     state = timeline.advance(4)
     assert timeline.list_lasting_errors() == timeline.list_rejected_sensors(state) == []
     assert (state.branches["sigma"][:, 0] < 8).all()
+
+
+@pytest.mark.parametrize("area_count", [1, 2])
+@pytest.mark.parametrize("side", ["from", "to"])
+def test_a_measured_tie_between_undetermined_voltages_is_observed(side, area_count):
+    points = [VOLTAGE, ("p_flow_mw", 2, side, 0.4), ("q_flow_mvar", 2, side, 0.4)]
+    system = create_chain_system([(0, 0), *[(20, 5)] * 3], (0.01, 0.05, 0.02), points, area_count)
+    timeline = Timeline(system)
+    live = timeline.advance(1)
+    for state in (live, timeline.estimate_files()):
+        flows = state.branches[timeline.find_branch(2), :4].reshape(2, 2)
+        assert (flows["label"][int(side == "to")] == Label.OBSERVED).all()
+        assert timeline.list_errors(timeline.time_s, state) == []
+        assert_ties_agree(system, state)
+
+
+def test_a_tiny_loss_at_an_undetermined_voltage_leaves_the_far_flow_unknown():
+    points = [VOLTAGE, ("p_flow_mw", 2, "to", 0.0007), ("q_flow_mvar", 2, "to", 0.0007)]
+    timeline = Timeline(create_chain_system([(0, 0), (0.1, 0.05), (0.064, 0.04)], (0.0055, 0.004, 0), points))
+    labels = timeline.advance(1).branches["label"][timeline.find_branch(2), :4]
+    assert labels.tolist() == [Label.UNKNOWN, Label.UNKNOWN, Label.OBSERVED, Label.OBSERVED]

@@ -54,7 +54,7 @@ _NO_ANGLE_REFERENCE, _FROM_FLOWS = int(Reason.NO_ANGLE_REFERENCE), int(Reason.IN
 _NO_EVIDENCE, _CONTRADICTED, _OVERRIDE = int(Reason.NO_EVIDENCE), int(Reason.CONTRADICTED), int(Reason.OVERRIDE)
 _CRITICAL, _CONFLICT, _OVERRIDE_FLAG = int(ValueFlag.CRITICAL), int(ValueFlag.CONFLICT), int(ValueFlag.OVERRIDE)
 _OVERRIDE_EVIDENCE, _FRESH = int(Evidence.OVERRIDE), int(Evidence.FRESH)
-EXACT_EXCESS_RATIO = 1e-4
+EXACT_EXCESS_RATIO = 1e-8
 """A value can depend very weakly on an undetermined one at the same bus, so it then needs a stricter test."""
 
 
@@ -211,11 +211,13 @@ def _is_relaxed_tie(tables: Tables, tie_table: RecordArray, index: int) -> bool:
 
 
 @compile_helper
-def _is_withheld(tables: Tables, tie_table: RecordArray, index: int) -> bool:
+def _is_withheld(tables: Tables, tie_table: RecordArray, index: int, part: int) -> bool:
     """Return whether a free flow could disagree, by its noise, with a published position or with the neighbour."""
     end, branch = tables.ends[index], tables.branches[index // 2]
-    if _is_relaxed_tie(tables, tie_table, index // 2):
-        return True
+    if _is_relaxed_tie(tables, tie_table, index // 2):  # Its meters need none of its equations.
+        if end.is_own:
+            return not is_observed(tables.rows[2 * (tables.flow_start + index) + part])
+        return bool(tie_table[end.tie_slot].flags >> part & layout.TIE_P_OBSERVED == 0)
     if end.mode not in (MODE_FREE, MODE_REMOTE):
         return False
     is_open = branch.accepted & (TO_CLOSED if index % 2 else FROM_CLOSED) == 0
@@ -236,7 +238,9 @@ def label_branches(tables: Tables, tie_table: RecordArray, base_mva: float, valu
             end = ends[2 * index + side]
             bus = buses[end.bus if end.is_own else end.far_bus]
             # A ghost shares its island with the own bus only while the tie is closed.
-            is_far = not end.is_own and branch.modelled != layout.BOTH_CLOSED
+            is_far = not end.is_own and (
+                branch.modelled != layout.BOTH_CLOSED or _is_relaxed_tie(tables, tie_table, index)
+            )
             for part in range(2):
                 target, row_index = values[index, 2 * side + part], 2 * (tables.flow_start + 2 * index + side) + part
                 if end.mode == MODE_ZERO or (is_open and end.open_term == 0):
@@ -245,7 +249,7 @@ def label_branches(tables: Tables, tie_table: RecordArray, base_mva: float, valu
                     is_unexplained = buses[end.bus].is_unexplained or buses[end.far_bus].is_unexplained
                     _write_value(target, 0.0, 0.0, _UNKNOWN, _CONTRADICTED if is_unexplained else _NOT_CONVERGED)
                     continue
-                elif _is_withheld(tables, tie_table, 2 * index + side):
+                elif _is_withheld(tables, tie_table, 2 * index + side, part):
                     _write_value(target, 0.0, 0.0, _UNKNOWN, free_reason)
                     continue
                 elif is_far:
