@@ -102,3 +102,19 @@ def test_silent_and_slowly_flushing_gateways_have_no_arrival_delay():
         slow_us, silent_us = (now_us - 300_000) // 10**6 * 10**6, min(now_us, 3 * 10**6) - 300_000
         arrivals.record_sample(now_us, np.where(select_gateways(100), slow_us, silent_us))
     assert arrivals.delay_us == 0
+
+
+def test_one_late_gateway_does_not_keep_the_extra_lag():
+    arrivals, meter, controller = ArrivalMeter(), LatenessMeter(), LagController()
+    as_of_us, was_raised = 0, False
+    for elapsed_us in range(0, 60_000_000, INTERVAL_US):
+        now_us, delays_us = 10**9 + elapsed_us, np.array([1_200_000, 0, 0, 0, 0, 0])
+        delays_us[1:4] = 200_000 * (5e6 < elapsed_us < 7.5e6)
+        arrivals.record_sample(now_us, now_us - delays_us)
+        as_of_us = max(now_us - controller.extra_lag_us, as_of_us + 1)
+        age_us = np.maximum(as_of_us - (now_us - delays_us), 0).astype(np.int32)
+        counts = meter.count_gateways(as_of_us, {0: SimpleNamespace(gateway_age_us=age_us)})
+        controller.record_attempt(now_us / 1e6, now_us - as_of_us, [counts], arrivals.delay_us)
+        was_raised |= controller.extra_lag_us > 0
+    assert was_raised
+    assert controller.extra_lag_us < 100_000

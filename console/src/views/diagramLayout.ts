@@ -127,7 +127,7 @@ export function layOutSubstation(model: GridModel, substation: number): DiagramL
       layout.height += LANE_HEIGHT;
     }
     layout.height += MARGIN;
-    layout.width = Math.max(layout.width, x + 2 * MARGIN);
+    layout.width = Math.max(layout.width, x + 3 * MARGIN);
     layout.bays.push(...bays);
     layout.busbars.push(...busbars);
   }

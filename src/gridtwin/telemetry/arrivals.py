@@ -10,6 +10,8 @@ MAX_ADVANCE_US = 350_000
 MAX_SILENCE_US = 500_000
 DELAYED_SHARE = 0.15
 """Below the share of late gateways at which a sequencer discards an attempt."""
+TOLERATED_LATE_COUNT = 2
+"""So many late gateways never hold the as-of time back, however few there are."""
 
 
 class ArrivalMeter:
@@ -33,5 +35,5 @@ class ArrivalMeter:
         np.copyto(self._delay_us, delay_us * is_awaited, where=advance_us > 0)
         self._arrived_at_us[advance_us > 0] = now_us
         if len(delays_us := self._delay_us * (now_us - self._arrived_at_us <= MAX_SILENCE_US)):
-            rank = int((1 - DELAYED_SHARE) * len(delays_us))
-            self.delay_us = max(int(np.partition(delays_us, rank)[rank]), 0)
+            rank = min(int((1 - DELAYED_SHARE) * len(delays_us)), len(delays_us) - 1 - TOLERATED_LATE_COUNT)
+            self.delay_us = max(int(np.partition(delays_us, rank)[rank]), 0) if rank >= 0 else 0

@@ -13,6 +13,7 @@ import numpy as np
 
 from gridtwin.model.frame import Frame
 from gridtwin.model.sensors import MAX_READING_AGE_US
+from gridtwin.telemetry.arrivals import TOLERATED_LATE_COUNT
 
 LATENESS_BOUNDS_US = (*(round(20_000 * 1.5**index) for index in range(11)), MAX_READING_AGE_US)
 """The upper bounds of a histogram's bins. The first bin counts as punctual."""
@@ -21,7 +22,6 @@ MAX_AWAITED_AGE_US = 150_000
 SLOW_MEMORY_US = 60_000_000
 """Longer than MAX_HOLD_S: an extra lag makes slow gateways look faster, and waiting for those would add more."""
 TOLERATED_LATE_SHARE = 0.03
-TOLERATED_LATE_COUNT = 2
 MAX_EXTRA_LAG_US = 1_500_000
 """The lag adds to the time for which a silent gateway's breaker can be shown wrong, which must stay below 5 s."""
 MAX_LAG_STEP_US = 350_000

@@ -1,9 +1,10 @@
 """Decides which workers take part in attempts, and which areas each gets. No I/O; time is an argument."""
 
-from collections.abc import Collection, Sequence
+from collections import Counter
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
-from gridtwin.versions.messages import HEARTBEAT_INTERVAL_S
+from gridtwin.versions.messages import HEARTBEAT_INTERVAL_S, AttemptResult
 
 MAX_HEARTBEATS_PER_S = 800
 """From all workers to one sequencer. Each costs a one-core machine about 0.3 ms, with its reply."""
@@ -16,6 +17,8 @@ PROBATION_S = 1.0
 """A worker must have been live for this long before it gets areas, so that a flapping one gets none."""
 MIN_QUARANTINE_S = 2.0
 MAX_QUARANTINE_S = 60.0
+CUT_OFF_TIMEOUT_S = 1.0
+"""A worker loses its areas after this long without frames from a shard that supplies another worker."""
 
 
 def get_heartbeat_interval_s(worker_count: int) -> float:
@@ -40,6 +43,9 @@ class WorkerMonitor:
         self._longest_silences_s = [self.max_timeout_s, self.max_timeout_s]
         """Of the previous and the present period of SILENCE_MEMORY_S."""
         self._period_end_s = 0.0
+        self._suspicion_counts: Counter[str] = Counter()
+        """How often each worker has been at an end of a lost message since the last commit."""
+        self._cut_off_since_s: dict[str, float] = {}
 
     def record_silence(self, silence_s: float, now_s: float) -> None:
         """Adapt `suspicion_timeout_s` to the time between two heartbeats of one node, unless that was a failure."""
@@ -86,7 +92,12 @@ class WorkerMonitor:
         quarantined = [name for name, worker in live.items() if now_s - worker.quarantined_at_s < worker.quarantine_s]
         quarantined.sort(key=lambda name: -live[name].quarantined_at_s)
         # If many workers fail, the cause is not theirs, and excluding them would only overload the rest.
-        excluded = set(quarantined[: min(len(live) - 1, max(1, len(live) // 4))])
+        limit = min(len(live) - 1, max(1, len(live) // 4))
+        excluded = set(quarantined[:limit])
+        # Those that fail again whenever they are used, as all workers of one failure domain can, count separately.
+        repeated = {name for name in quarantined if live[name].quarantine_s > MIN_QUARANTINE_S}
+        widened = repeated | set([name for name in quarantined if name not in repeated][:limit])
+        excluded = widened if 2 * len(widened) <= len(live) else excluded
         trusted = [name for name in live if name not in excluded]
         established = [
             name
@@ -98,7 +109,8 @@ class WorkerMonitor:
     def find_stalled_worker(self, unfinished: Collection[str]) -> str:
         """Return the worker to blame for a late attempt: the end of a chain of waits, not the workers on it.
 
-        A chain that ends at a finished worker, or in a cycle, means a lost message; its receiver is blamed.
+        A chain that ends at a finished worker, or in a cycle, means a lost message. Of its sender and its receiver,
+        the one that was involved in the previous failures is blamed, or else the one that more workers wait for.
         """
         name = min(unfinished)
         visited = {name}
@@ -106,6 +118,25 @@ class WorkerMonitor:
             assert awaited is not None
             name = awaited
             visited.add(name)
+        if awaited not in self._workers:
+            return name
+        assert awaited is not None
+        waiter_counts = Counter(self._workers[other].waiting_for for other in unfinished)
+        self._suspicion_counts.update((name, awaited))
+        return max((name, awaited), key=lambda end: (self._suspicion_counts[end], waiter_counts[end]))
+
+    def record_results(self, results: Mapping[str, AttemptResult], now_s: float) -> None:
+        """Note an attempt that every worker has finished."""
+        self._suspicion_counts.clear()
+        reached = {shard for result in results.values() for shard in result.reached_shards}
+        names = [name for name, result in results.items() if not reached.isdisjoint(result.missed_shards)]
+        self._cut_off_since_s = {name: self._cut_off_since_s.get(name, now_s) for name in names}
+
+    def find_cut_off_worker(self, now_s: float) -> str | None:
+        """Return a worker that keeps getting no frames from a healthy shard, once for each CUT_OFF_TIMEOUT_S."""
+        name = next((name for name, since in self._cut_off_since_s.items() if now_s - since > CUT_OFF_TIMEOUT_S), None)
+        if name is not None:
+            del self._cut_off_since_s[name]
         return name
 
 

@@ -67,6 +67,9 @@ class AttemptResult(msgspec.Struct):
     arrival_delay_us: int = 0
     """The largest of its shards, from `ArrivalMeter`."""
     has_search_backlog: bool = False
+    reached_shards: list[int] = []
+    missed_shards: list[int] = []
+    """The shards of this worker's areas that supplied frames, and those that did not."""
 
 
 class AttemptSolved(msgspec.Struct):
@@ -103,6 +106,8 @@ class WorkerHeartbeat(msgspec.Struct):
     """The worker whose boundary message this one awaits."""
     prepared_hashes: list[str] = []
     """Every model with which the worker can run a generation."""
+    generation: tuple[int, int] | None = None
+    """The term and number of the newest generation that it has received. Releases before 0.4 send none."""
 
 
 class SequencerHeartbeat(msgspec.Struct):
@@ -114,7 +119,7 @@ class SequencerHeartbeat(msgspec.Struct):
 
 
 class SequencerStalled(msgspec.Struct):
-    """Replaces the heartbeat of a leader that hears no worker, or whose commit is late."""
+    """Replaces the heartbeat of a leader that hears or reaches no worker, or whose commit is late."""
 
 
 class PartStored(msgspec.Struct):

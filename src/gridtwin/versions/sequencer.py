@@ -119,6 +119,8 @@ class Sequencer:
         self._led_term = 0
         self._commit_started_at_s = math.inf
         self._worker_heard_at_s = 0.0
+        self._failed_generation = self._received_generation = (0, 0)
+        """A leader yields while no worker has received the generation that failed last."""
         self._attempts: deque[_Attempt] = deque()
         self._attempt_number = 0
         self._attempt_durations_s: deque[float] = deque(maxlen=21)
@@ -165,6 +167,7 @@ class Sequencer:
             self._running_s += min(self._get_time_s() - before_s, 2 * TICK_S)
             self._changed.set()
             is_stalled = self._running_s - min(self._commit_started_at_s, self._worker_heard_at_s) > STALL_TIMEOUT_S
+            is_stalled |= self._failed_generation > self._received_generation
             if self._is_leader and self._running_s - heartbeat_at_s >= HEARTBEAT_INTERVAL_S:
                 heartbeat_at_s, channel = self._running_s, next(channels)
                 lag_us, duration_s = (
@@ -223,7 +226,9 @@ class Sequencer:
         logger.info("sequencer_term_started", term=self._writer.head.term)
         self._is_leader, self._led_term = True, self._writer.head.term
         # The machine of the last leader may have had a worker too, whose areas now start cold.
-        self._abandoned_count = 1
+        # Failures in an earlier term still count, or two sequencers could yield to each other before any deadline fits.
+        self._abandoned_count = max(self._abandoned_count, 1)
+        self._failed_generation = self._received_generation = (0, 0)
         if self._leader_position is not None and self._leader_position[0] == self._led_term - 1:
             self._await_gateways(node.host for node in self._context.config.get_nodes("sequencer"))
         generation = failure_count = 0
@@ -247,6 +252,8 @@ class Sequencer:
                 logger.warning("model_activation_failed", model_hash=model_hash)
                 self.changes.record_failure(self._change, self._running_s)
             failure_count = failure_count + 1 if self._writer.revision == revision else 0
+            if failure_count:
+                self._failed_generation = self._led_term, generation
             if failure_count > 2:
                 await asyncio.sleep(FAILURE_BACKOFF_S)
         raise UnavailableError("no worker is live")
@@ -320,6 +327,9 @@ class Sequencer:
             attempt = self._attempts[0] if self._attempts else None
             if attempt is not None and not attempt.pending:
                 await self._commit_attempt()
+                if cut_off := self._monitor.find_cut_off_worker(self._running_s):
+                    self._quarantine(cut_off, "cut_off")
+                    return
                 if self.clock_correction.is_due(self._writer.head.manifest):
                     return
                 if self._change is None and (
@@ -348,6 +358,7 @@ class Sequencer:
             attempt = self._attempts.popleft()
         self._changed.set()
         finished_at_s = self._get_time_s()
+        self._monitor.record_results(attempt.results, self._running_s)
         histograms = (result.lateness_counts for result in attempt.results.values())
         delay_us = max(result.arrival_delay_us for result in attempt.results.values())
         is_usable = self._lag_controller.record_attempt(finished_at_s, attempt.extra_lag_us, histograms, delay_us)
@@ -388,7 +399,7 @@ class Sequencer:
     def _quarantine(self, name: str, reason: str) -> None:
         logger.warning("worker_quarantined", worker=name, reason=reason)
         self._monitor.quarantine(name, self._running_s)
-        if reason != "late":
+        if reason in ("failed", "silent"):
             self._await_gateways([self._addresses[name].host])
         # The workers that inherit the areas start them cold, so the next attempt needs a longer timeout.
         self._abandoned_count += 1
@@ -435,11 +446,14 @@ class Sequencer:
         # After a partition of this node, the workers' connections can recover seconds before the leader's.
         self._is_leader_link_suspect |= 0 < self._worker_heard_at_s < self._running_s - self._monitor.max_timeout_s
         self._worker_heard_at_s = self._running_s
+        self._received_generation = max(self._received_generation, message.generation or self._failed_generation)
         self._monitor.record_heartbeat(message.name, message.waiting_for, self._running_s)
 
     def _handle_sequencer_heartbeat(self, message: SequencerHeartbeat) -> None:
         self._witness.record_version(message.version)
         if message.term >= self._writer.head.term:
+            if not self._is_leader and self._leader_position and message.version > self._leader_position[1]:
+                self._abandoned_count = 0
             self._monitor.record_silence(self._running_s - self._leader_heard_at_s, self._running_s)
             self._leader_heard_at_s, self._leader_position = self._running_s, (message.term, message.version)
             self._is_leader_link_suspect = False

@@ -136,7 +136,8 @@ class Worker:
 
     def create_heartbeat(self) -> WorkerHeartbeat:
         name, models = self._context.node.name, self.models
-        return WorkerHeartbeat(name, models.active.system.content_hash, self._router.awaited_worker, [*models.values])
+        model_hash, key = models.active.system.content_hash, self._generation.key if self._generation else (0, 0)
+        return WorkerHeartbeat(name, model_hash, self._router.awaited_worker, [*models.values], key)
 
     def _create_model(self, system: System, estimator: Estimator) -> WorkerModel:
         fetcher = FrameFetcher(self._frame_client, self._context.config.shard_count, system.content_hash)
@@ -290,7 +291,10 @@ class Worker:
             "store": time.monotonic() - solved_at_s,
         }
         lateness_counts = generation.model.lateness_meter.count_gateways(request.as_of_us, frames)
-        return AttemptResult(part, durations_s, lateness_counts, arrival_delay_us, has_backlog)
+        shard_count = self._context.config.shard_count
+        reached = {area % shard_count for area, frame in frames.items() if frame is not None}
+        missed = {area % shard_count for area in frames} - reached
+        return AttemptResult(part, durations_s, lateness_counts, arrival_delay_us, has_backlog, [*reached], [*missed])
 
     async def _read_base(self, generation: _Generation) -> None:
         """Fetch the warm starts and checkpoints of the areas that another worker, or another model, published last."""
