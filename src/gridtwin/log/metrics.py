@@ -1,5 +1,7 @@
 """Prometheus metrics of a log node."""
 
+import math
+
 from prometheus_client import Counter, Gauge, Histogram
 
 _LATENCY_BUCKETS_S = (0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.25, 1.0)
@@ -20,3 +22,13 @@ SYNC_SECONDS = Gauge("gridtwin_log_sync_seconds", "The slowest live write in the
 BUDGET_BYTES_PER_S = Gauge("gridtwin_log_background_budget_bytes_per_second", "For background reads and writes")
 DAYS_UNTIL_FULL = Gauge("gridtwin_log_days_until_full", "Until readings are refused, at the last hour's rate; or +Inf")
 ARCHIVE_FAILING = Gauge("gridtwin_log_archive_failing", "1 while segments cannot be moved to the archive")
+
+
+def reset_replica_gauges() -> None:
+    """Set the values of a node that holds no replica, on which no alert fires. Every role exports these gauges."""
+    for gauge in (DATA_BYTES, CAPACITY_BYTES, DISK_STATE, MISSING_ENTRIES, DAMAGED_SEGMENTS, ARCHIVE_FAILING):
+        gauge.set(0)
+    DAYS_UNTIL_FULL.set(math.inf)
+
+
+reset_replica_gauges()

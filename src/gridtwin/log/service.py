@@ -22,6 +22,7 @@ from gridtwin.log.live_blobs import FetchRetentionState
 from gridtwin.log.loss import LossService
 from gridtwin.log.maintenance import Maintenance
 from gridtwin.log.membership import Membership
+from gridtwin.log.metrics import reset_replica_gauges
 from gridtwin.log.recovery import has_catalog, open_store
 from gridtwin.log.replica import Replica
 from gridtwin.log.salvage import index_damaged_files, list_salvageable_indexes, salvage_damaged_files
@@ -146,6 +147,7 @@ class LogService:
                     task.cancel()
         finally:
             self.replica = self.maintenance = self.archiver = None
+            reset_replica_gauges()
             replica.close()
             store.close()
 
