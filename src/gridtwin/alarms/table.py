@@ -3,6 +3,7 @@
 A `plan_*` method returns the alarms that a change would replace. They take effect in `apply_change`, once stored.
 """
 
+import hashlib
 import itertools
 from collections.abc import Iterable, Iterator
 from typing import Any, get_args
@@ -94,7 +95,8 @@ class AlarmTable:
                     fields |= self._get_annunciation()
                 alarms.append(self._revise(previous, **fields))
             elif condition.ended_at is None:
-                alarm = Alarm(**fields, id=next(ids), state="unacknowledged", revision=0, annunciated_revision=revision)
+                fields |= {"annunciated_revision": revision, "raised_revision": revision}
+                alarm = Alarm(**fields, id=next(ids), state="unacknowledged", revision=0)
                 if previous is not None:
                     alarms.append(replace(previous, state="closed", revision=revision))
                     shelf = {name: getattr(previous, name) for name in _NO_SHELF}
@@ -102,6 +104,8 @@ class AlarmTable:
                         alarm = replace(alarm, **shelf)
                     alarm = replace(alarm, occurrence_count=previous.occurrence_count + 1)
                 alarms.append(self._revise(alarm))
+            elif previous is not None:
+                alarms.append(self._revise(previous, **{name: fields[name] for name in ("element_id", "name", "area")}))
         return alarms
 
     def plan_acknowledgement(self, command: AlarmCommand, name: str, now_us: int) -> list[Alarm]:
@@ -116,10 +120,19 @@ class AlarmTable:
         alarms = self._select_seen(command)
         if not command.duration_s:
             return [self._unshelve(alarm) for alarm in alarms if alarm.state == "shelved"]
-        until = format_time(now_us + round(command.duration_s * 1e6))
-        return [
-            self._revise(alarm, shelved_by=name, shelved_until=until, shelf_reason=command.reason) for alarm in alarms
-        ]
+        shelf = {
+            "shelved_by": name,
+            "shelved_until": format_time(now_us + round(command.duration_s * 1e6)),
+            "shelf_reason": command.reason,
+            "shelved_revision": self.revision + 1,
+            "shelf_command_hash": _hash_command(command, name),
+        }
+        return [self._revise(alarm, **shelf) for alarm in alarms]
+
+    def list_shelved_by_command(self, command: ShelveCommand, name: str) -> list[Alarm]:
+        """Return the alarms on which an earlier request with `command` is still in force."""
+        command_hash = _hash_command(command, name)
+        return [alarm for alarm in self._select_open(command) if alarm.shelf_command_hash == command_hash]
 
     def plan_expiry(self, now_us: int) -> list[Alarm]:
         return [self._unshelve(self.open[key]) for key, end_us in self._shelf_ends_us.items() if end_us <= now_us]
@@ -128,9 +141,11 @@ class AlarmTable:
     def _is_within_shelved_priority(shelved: Alarm, condition: Condition) -> bool:
         return PRIORITY_RANKS[condition.priority] >= PRIORITY_RANKS[shelved.priority]
 
+    def _select_open(self, command: AlarmCommand) -> Iterator[Alarm]:
+        return filter(None, map(self.open.get, dict.fromkeys(command.ids)))
+
     def _select_seen(self, command: AlarmCommand) -> Iterator[Alarm]:
-        alarms = filter(None, map(self.open.get, dict.fromkeys(command.ids)))
-        return (alarm for alarm in alarms if alarm.annunciated_revision <= command.revision)
+        return (alarm for alarm in self._select_open(command) if alarm.is_seen_at(command.revision))
 
     def _unshelve(self, alarm: Alarm) -> Alarm:
         if alarm.ended_at is not None:
@@ -157,7 +172,11 @@ class AlarmTable:
             self._shelf_ends_us.pop(alarm.id, None)
 
 
-_NO_SHELF = dict.fromkeys(("shelved_by", "shelved_until", "shelf_reason"))
+_NO_SHELF = dict.fromkeys(("shelved_by", "shelved_until", "shelf_reason", "shelf_command_hash"))
+
+
+def _hash_command(command: ShelveCommand, name: str) -> str:
+    return hashlib.blake2b(msgspec.json.encode((name, command)), digest_size=8).hexdigest()
 
 
 def _get_state(alarm: Alarm) -> AlarmState:

@@ -1,6 +1,7 @@
 """The part of `OperatorClient` that concerns alarms."""
 
 from collections.abc import AsyncIterator, Callable, Sequence
+from functools import cached_property
 
 import msgspec
 
@@ -40,23 +41,35 @@ class AlarmClient(OperatorTransport):
                 return
 
     async def acknowledge_alarms(self, alarms: Sequence[Alarm]) -> list[Alarm]:
-        """Return the alarms that changed; one that has escalated since it was listed does not. Needs an operator."""
+        """Return the alarms that changed; one that was annunciated or shelved since it was listed does not."""
         return await self._send_commands("acknowledge", alarms, AlarmCommand)
 
     async def shelve_alarms(self, alarms: Sequence[Alarm], *, reason: str, duration_s: float) -> list[Alarm]:
-        return await self._send_commands("shelve", alarms, ShelveCommand, reason=reason, duration_s=duration_s)
+        changed = await self._send_commands("shelve", alarms, ShelveCommand, reason=reason, duration_s=duration_s)
+        self._shelving_revisions.update((alarm.id, alarm.revision) for alarm in changed)
+        return changed
 
     async def unshelve_alarms(self, alarms: Sequence[Alarm]) -> list[Alarm]:
         return await self.shelve_alarms(alarms, reason="", duration_s=0)
 
+    @cached_property
+    def _shelving_revisions(self) -> dict[int, int]:
+        """By alarm ID, the revision of this client's last confirmed shelving, which its caller has therefore seen."""
+        return {}
+
     async def _send_commands(
         self, verb: str, alarms: Sequence[Alarm], create_command: Callable[..., AlarmCommand], **fields: object
     ) -> list[Alarm]:
-        changed = []
-        for start in range(0, len(alarms), MAX_COMMAND_ALARM_COUNT):
-            chunk = alarms[start : start + MAX_COMMAND_ALARM_COUNT]
-            revision = max(alarm.revision for alarm in chunk)
-            body = create_command(ids=[alarm.id for alarm in chunk], revision=revision, **fields)
+        revisions = {alarm.id: max(alarm.revision, self._shelving_revisions.get(alarm.id, 0)) for alarm in alarms}
+        if len(set(revisions.values())) > 1:
+            # A command has one revision, the highest, so the node detects only the changes after that one.
+            for alarm in (await self.list_alarms(after=min(revisions.values()))).alarms:
+                if alarm.id in revisions and not alarm.is_seen_at(revisions[alarm.id]):
+                    del revisions[alarm.id]
+        changed, ids = [], list(revisions)
+        for start in range(0, len(ids), MAX_COMMAND_ALARM_COUNT):
+            chunk = ids[start : start + MAX_COMMAND_ALARM_COUNT]
+            body = create_command(ids=chunk, revision=max(revisions[alarm_id] for alarm_id in chunk), **fields)
             response = await self.request("POST", f"/v1/alarms/{verb}", body=body)
             changed += msgspec.json.decode(response.body, type=list[Alarm])
         return changed

@@ -18,7 +18,7 @@ AlarmState = Literal["unacknowledged", "acknowledged", "returned", "shelved", "c
 """`returned` has ended and awaits its acknowledgement. `closed` has left the list."""
 
 
-class AlarmValue(msgspec.Struct, frozen=True, gc=False):
+class AlarmValue(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """A loading in percent or a voltage in per unit."""
 
     value: float
@@ -27,6 +27,8 @@ class AlarmValue(msgspec.Struct, frozen=True, gc=False):
     version: int
     as_of: str
     limit: float
+    is_lower_bound: bool = False
+    """The loading is unknown, and the known flows show that it is at least `value`."""
 
 
 class Condition(msgspec.Struct, frozen=True, kw_only=True, gc=False):
@@ -38,6 +40,7 @@ class Condition(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     priority: Priority
     element_kind: Literal["bus", "branch", "breaker", "gateway", "area"]
     element_id: int | str
+    """In the active model while the alarm is listed. -1 if the element is removed and another one has its ID."""
     name: str
     area: int
     group: str
@@ -66,6 +69,16 @@ class Alarm(Condition, frozen=True, kw_only=True, gc=False):
     shelved_by: str | None = None
     shelved_until: str | None = None
     shelf_reason: str | None = None
+    raised_revision: int = 0
+    """The list's revision when this occurrence was raised; 0 if that was before release 0.4.0."""
+    shelved_revision: int = 0
+    """The list's revision when a command last shelved this occurrence."""
+    shelf_command_hash: str | None = None
+    """Identifies that command while it is in force, so that a repeated request gets the same response."""
+
+    def is_seen_at(self, revision: int) -> bool:
+        """Return whether the list at `revision` had this alarm's last annunciation and its last shelving."""
+        return max(self.annunciated_revision, self.shelved_revision) <= revision
 
 
 class AlarmList(msgspec.Struct, kw_only=True):
@@ -90,7 +103,7 @@ class AlarmHistory(msgspec.Struct):
 class AlarmCommand(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     ids: Annotated[list[int], msgspec.Meta(min_length=1, max_length=MAX_COMMAND_ALARM_COUNT)]
     revision: int
-    """Of the list that the operator saw. An alarm that was annunciated later is left as it is."""
+    """Of the list that the operator saw. An alarm that was annunciated or shelved later is left as it is."""
 
 
 class ShelveCommand(AlarmCommand, kw_only=True):

@@ -66,5 +66,12 @@ async def shelve_alarms(call: Call, body: ShelveCommand) -> list[Alarm]:
     if body.duration_s and not body.reason.strip():
         raise InvalidInputError("reason is empty; expected why the alarms are shelved")
     now_us = call.services.context.clock.get_time_us()
-    plan = partial(AlarmTable.plan_shelving, command=body, name=call.principal.name, now_us=now_us)
-    return await call.services.alarms.store.commit_command(plan)
+    store, name = call.services.alarms.store, call.principal.name
+    plan = partial(AlarmTable.plan_shelving, command=body, name=name, now_us=now_us)
+    repeated: list[Alarm] = []
+
+    def plan_once(table: AlarmTable) -> list[Alarm]:
+        repeated[:] = table.list_shelved_by_command(body, name)
+        return [] if repeated else plan(table)
+
+    return await store.commit_command(plan_once) or repeated
