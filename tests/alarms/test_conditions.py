@@ -8,7 +8,7 @@ import pytest
 from gridtwin.alarms.elements import describe_elements
 from gridtwin.alarms.rules import AreaTelemetry
 from gridtwin.alarms.tracker import ConditionTracker
-from gridtwin.api.reports import describe_model
+from gridtwin.api.reports import describe_model, rank_violations
 from gridtwin.model.sensors import Position
 from gridtwin.model.state import Label, ValueFlag, concatenate_states
 from gridtwin.model.times import parse_time
@@ -142,3 +142,95 @@ def test_successor_continues_conditions_by_key_in_a_changed_model(grid):
         None,
     )
     assert (removed.kind, bool(removed.ended_at)) == ("overvoltage", True)
+
+
+def set_active_power_only(grid, loading_percent):
+    cells = grid.state.branches[grid.branch]
+    cells["value"][1:], cells["sigma"][1:], cells["label"][1:] = np.nan, np.nan, Label.UNKNOWN
+    cells["value"][0] = -loading_percent / 100 * grid.system.grid.branches.rating_mva[grid.branch]
+
+
+def list_violations(grid):
+    return rank_violations(grid.system, grid.state, range(AREA_COUNT), 1, 0, 10)
+
+
+def test_known_flow_over_the_rating_is_an_overload_and_a_lower_one_is_not_normal(grid):
+    set_active_power_only(grid, 160)
+    changed, report = grid.advance(2), list_violations(grid)
+    assert [(item.kind, item.priority) for item in changed] == [("overload", "high")]
+    for value in (changed[0].worst, *report.violations):
+        assert (value.value, value.label, value.is_lower_bound) == (pytest.approx(160), "inferred", True)
+        assert value.sigma == pytest.approx(50 / grid.system.grid.branches.rating_mva[grid.branch], rel=0.01)
+    assert (report.violation_count, report.unknown_count) == (1, 0)
+    set_active_power_only(grid, 50)
+    assert [(item.is_unknown, item.ended_at) for item in grid.advance(20)] == [(True, None)]
+    assert (list_violations(grid).violation_count, list_violations(grid).unknown_count) == (0, 1)
+
+
+@pytest.mark.parametrize(
+    ("voltage_pu", "power_percent", "expected"), [(0.96, 99, [103.125]), (np.nan, 150, [125]), (np.nan, 110, [])]
+)
+def test_bound_of_a_current_uses_the_voltage_or_its_upper_bound(system, voltage_pu, power_percent, expected):
+    branches = dataclasses.replace(system.grid.branches, rating_voltage_pu=np.ones(len(system.grid.branches)))
+    grid = Grid(dataclasses.replace(system, grid=dataclasses.replace(system.grid, branches=branches)))
+    set_active_power_only(grid, power_percent)
+    voltage = grid.state.buses[branches.from_bus_index[grid.branch], :1]
+    voltage["value"], voltage["label"] = voltage_pu, Label.UNKNOWN if np.isnan(voltage_pu) else Label.OBSERVED
+    assert [item.worst.value for item in grid.advance(2)] == pytest.approx(expected)
+    assert [item.value for item in list_violations(grid).violations] == pytest.approx(expected)
+
+
+def test_dead_bus_has_an_alarm_if_it_had_an_injection_that_the_model_lacks(system):
+    grid = Grid(system)
+    loaded, unloaded = np.flatnonzero(system.grid.buses.is_zero_injection)[:2]
+    grid.state.buses["value"][unloaded, 2:] = 0.3
+    grid.advance(1)
+    grid.state.buses["value"][loaded, 2:] = 0
+    grid.advance(2)
+    grid.state.energized["value"][[loaded, unloaded]] = 0
+    assert [(item.kind, item.element_id) for item in grid.advance(80)] == [
+        ("loss_of_supply", system.grid.buses.id[loaded])
+    ]
+
+
+def test_loss_of_supply_outlasts_a_model_without_the_load(grid):
+    bus = np.flatnonzero(~grid.system.grid.buses.is_zero_injection)[0]
+    grid.state.energized["value"][bus] = 0
+    active = grid.advance(2)
+    buses = dataclasses.replace(grid.system.grid.buses, is_zero_injection=np.ones(len(grid.state.buses), np.bool_))
+    successor = Grid(dataclasses.replace(grid.system, grid=dataclasses.replace(grid.system.grid, buses=buses)), active)
+    successor.state.energized["value"][bus] = successor.state.buses["value"][bus] = 0
+    assert successor.advance(10) == []
+    successor.state.energized["value"][bus] = successor.state.buses["value"][bus, 0] = 1
+    assert [(item.key, bool(item.ended_at)) for item in successor.advance(6)] == [(active[0].key, True)]
+
+
+@pytest.mark.parametrize("gap_us", [1_000_000, 6_000_000])
+def test_gap_between_samples_is_not_normal_time(grid, gap_us):
+    grid.set_loading(141)
+    grid.advance(2)
+    grid.set_loading(80)
+    grid.advance(2)
+    grid.time_us += gap_us
+    normal_since_us = grid.time_us + STEP_US
+    assert grid.advance(5) == []
+    assert [parse_time(item.ended_at) for item in grid.advance(1)] == [normal_since_us]
+
+
+def test_two_samples_around_a_gap_raise_nothing_but_a_third_does(grid):
+    grid.set_loading(141)
+    counts = []
+    for _ in range(3):
+        counts.append(len(grid.advance(0.5)))
+        grid.time_us += 6_000_000
+    assert counts == [0, 0, 1]
+
+
+def test_worst_value_and_priority_include_the_on_delay_but_no_earlier_spike(grid):
+    for value in (190, 50, 152):
+        grid.set_loading(value)
+        grid.advance(0.5)
+    peak_us = grid.time_us
+    grid.set_loading(107)
+    (raised,) = grid.advance(5)
+    assert (raised.priority, raised.worst.value, parse_time(raised.worst.as_of)) == ("high", 152, peak_us)

@@ -45,6 +45,14 @@ class CauseFinder:
         self._operations: dict[int, tuple[int, Cause]] = {}
         """By branch, the as-of time and the description of a recent operation."""
 
+    def inherit_operations(
+        self, previous: "CauseFinder", branches: tuple[IndexArray, IndexArray], breakers: tuple[IndexArray, IndexArray]
+    ) -> None:
+        """`branches` and `breakers` are the rows of the same elements in this model and in that of `previous`."""
+        self._positions[breakers[0]] = previous._positions[breakers[1]]
+        pairs = zip(branches[0].tolist(), branches[1].tolist(), strict=True)
+        self._operations = {row: previous._operations[old] for row, old in pairs if old in previous._operations}
+
     def record_operations(self, state: State, as_of_us: int) -> None:
         positions, is_known = state.breakers["position"], state.breakers["label"] != Label.UNKNOWN
         branches = self._elements["branch"]

@@ -1,13 +1,14 @@
 """The rules: when each kind of alarm is violated, and when it is normal again."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
 
+from gridtwin.alarms.loadings import compute_loading_bounds
 from gridtwin.arrays import BoolArray, FloatArray, RecordArray
-from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, State, ValueFlag
+from gridtwin.model.state import BUS_COLUMNS, Label, State, ValueFlag
 from gridtwin.model.system import System, get_gateway_areas
 from gridtwin.protocol.alarms import AlarmKind, Priority
 
@@ -55,17 +56,20 @@ class Finding:
     limits: FloatArray | None = None
     signed_deadband: float = 0.0
     """Negative for a lower limit."""
+    is_lower_bound: BoolArray | None = None
 
 
 def find_dead_buses(state: State) -> BoolArray:
     return np.asarray((state.energized["value"] == 0) & (state.energized["label"] != Label.UNKNOWN))
 
 
-def apply_rules(system: System, state: State, areas: Sequence[AreaTelemetry]) -> dict[AlarmKind, Finding]:
+def apply_rules(
+    system: System, state: State, areas: Sequence[AreaTelemetry], has_injection: BoolArray, is_moved: BoolArray
+) -> dict[AlarmKind, Finding]:
+    """`has_injection` marks the buses at which one was estimated, and `is_moved` the gateways without a known age."""
     buses, partition, is_dead = system.grid.buses, system.partition, find_dead_buses(state)
     voltages = state.buses[:, BUS_COLUMNS.index("voltage_pu")]
-    loadings = state.branches[:, BRANCH_COLUMNS.index("loading_percent")]
-    loading_limits = np.where(np.isfinite(system.grid.branches.rating_mva), LOADING_LIMIT_PERCENT, np.nan)
+    has_load = has_injection | ~buses.is_zero_injection
     is_supply_unknown = state.energized["label"] == Label.UNKNOWN
     is_conflict = (state.breakers["flags"] & ValueFlag.CONFLICT.value) != 0
     is_silent = np.zeros(len(system.sensors.gateway_id), np.bool_)
@@ -77,14 +81,22 @@ def apply_rules(system: System, state: State, areas: Sequence[AreaTelemetry]) ->
     )
     unknown_excess = unknown_counts / np.maximum(UNKNOWN_REGION_FRACTION * np.diff(partition.bus_start), 1)
     return {
-        "loss_of_supply": _check_flag(is_dead & ~buses.is_zero_injection, is_supply_unknown),
+        "loss_of_supply": Finding(is_dead & has_load, ~is_dead & ~is_supply_unknown, is_supply_unknown),
         "breaker_conflict": _check_flag(is_conflict, (state.breakers["label"] == Label.UNKNOWN) & ~is_conflict),
-        "overload": _check_limit(loadings, loading_limits, LOADING_DEADBAND_PERCENT),
+        "overload": _check_loadings(system, state),
         "undervoltage": _check_limit(voltages, np.where(is_dead, np.nan, buses.min_voltage_pu), -VOLTAGE_DEADBAND_PU),
         "overvoltage": _check_limit(voltages, np.where(is_dead, np.nan, buses.max_voltage_pu), VOLTAGE_DEADBAND_PU),
-        "silent_gateway": _check_flag(is_silent, ~has_frame),
+        "silent_gateway": _check_flag(is_silent & ~is_moved, ~has_frame | (is_silent & is_moved)),
         "unknown_region": Finding(unknown_excess >= 1, unknown_excess < 0.5, np.zeros(len(areas), np.bool_)),
     }
+
+
+def _check_loadings(system: System, state: State) -> Finding:
+    loadings, is_bound = compute_loading_bounds(system, state, range(system.partition.area_count))
+    limits = np.where(np.isfinite(system.grid.branches.rating_mva), LOADING_LIMIT_PERCENT, np.nan)
+    finding = _check_limit(loadings, limits, LOADING_DEADBAND_PERCENT)
+    is_unknown = finding.is_unknown | (is_bound & ~finding.is_violated)
+    return replace(finding, is_normal=finding.is_normal & ~is_bound, is_unknown=is_unknown, is_lower_bound=is_bound)
 
 
 def _check_flag(is_violated: BoolArray, is_unknown: BoolArray) -> Finding:

@@ -9,15 +9,21 @@ from msgspec.structs import replace
 from gridtwin.alarms.causes import Cause, CauseFinder
 from gridtwin.alarms.elements import Elements
 from gridtwin.alarms.rules import OFF_DELAY_US, RULES, SEVERE_OVERLOAD_PERCENT, AreaTelemetry, Finding, apply_rules
+from gridtwin.alarms.timers import (
+    MAX_SAMPLE_INTERVAL_US,
+    UNKNOWN_DELAY_US,
+    advance_injection_timers,
+    advance_timers,
+    create_timers,
+)
 from gridtwin.arrays import IndexArray
+from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import Label, State
 from gridtwin.model.system import System
 from gridtwin.model.times import format_time
 from gridtwin.protocol.alarms import AlarmKind, AlarmValue, Condition
 
-UNKNOWN_DELAY_US = 2_000_000
-"""A value that is unknown for less, as after switching, neither marks its alarm nor restarts the on-delay."""
-_NEVER = np.iinfo(np.int64).max
+REMOVED_ELEMENT_ID = -1
 
 
 class _KindTracker:
@@ -28,39 +34,38 @@ class _KindTracker:
         self.elements = elements
         self.active: dict[int, Condition] = {}
         """By row."""
+        self.timers = create_timers(len(elements.keys))
         self._is_active = np.zeros(len(elements.keys), np.bool_)
         self._is_marked_unknown = np.zeros(len(elements.keys), np.bool_)
         self._worst = np.full(len(elements.keys), np.nan)
-        self._differs_since_us = np.full(len(elements.keys), _NEVER)
-        """Since when an inactive row has been violated, or an active one normal."""
-        self._unknown_since_us = np.full(len(elements.keys), _NEVER)
 
     def adopt_conditions(self, conditions: Sequence[Condition], as_of_us: int) -> Iterator[Condition]:
-        """Continue `conditions`, and yield those that the model has renamed or removed."""
-        rows = {f"{self.kind}/{key}": row for row, key in enumerate(self.elements.keys)} if conditions else {}
+        """Continue the active ones of `conditions`, and yield all that the model has renamed or removed."""
+        if not conditions:
+            return
+        rows, ids = {f"{self.kind}/{key}": row for row, key in enumerate(self.elements.keys)}, set(self.elements.ids)
         for condition in conditions:
             if (row := rows.get(condition.key)) is None:
-                yield replace(condition, ended_at=format_time(as_of_us))
-                continue
-            if self._record(row, replace(condition, **self._describe_element(row))) != condition:
-                yield self.active[row]
-            if condition.is_unknown:
-                self._unknown_since_us[row] = 0
+                element_id = REMOVED_ELEMENT_ID if condition.element_id in ids else condition.element_id
+                adopted = replace(
+                    condition, element_id=element_id, ended_at=condition.ended_at or format_time(as_of_us)
+                )
+            else:
+                adopted = self._record(row, replace(condition, **self._describe_element(row)))
+                if condition.is_unknown and condition.ended_at is None:
+                    self.timers["unknown_since_us"][row] = 0
+            if adopted != condition:
+                yield adopted
 
-    def advance_timers(self, finding: Finding, as_of_us: int) -> IndexArray:
-        """Return the rows whose on-delay has passed."""
-        self._unknown_since_us = np.where(finding.is_unknown, np.minimum(self._unknown_since_us, as_of_us), _NEVER)
-        is_interrupted = finding.is_unknown & (self._unknown_since_us > as_of_us - UNKNOWN_DELAY_US)
-        is_pending = finding.is_violated | (is_interrupted & (self._differs_since_us != _NEVER))
-        differs = np.where(self._is_active, finding.is_normal, is_pending)
-        self._differs_since_us = np.where(differs, np.minimum(self._differs_since_us, as_of_us), _NEVER)
-        is_due = self._differs_since_us <= as_of_us - RULES[self.kind].on_delay_us
-        return np.flatnonzero(is_due & finding.is_violated).astype(np.int32)
+    def find_due_rows(self, finding: Finding) -> IndexArray:
+        """Return the inactive rows whose on-delay has passed."""
+        is_due = self.timers["violated_duration_us"] >= RULES[self.kind].on_delay_us
+        return np.flatnonzero(is_due & finding.is_violated & ~self._is_active).astype(np.int32)
 
-    def update_conditions(self, finding: Finding, version: int, as_of_us: int) -> Iterator[Condition]:
+    def update_conditions(self, finding: Finding, as_of_us: int) -> Iterator[Condition]:
         """Yield the active conditions that have ended, worsened by a deadband, or turned unknown or known."""
-        has_ended = self._differs_since_us <= as_of_us - OFF_DELAY_US
-        is_unknown = self._unknown_since_us <= as_of_us - UNKNOWN_DELAY_US
+        has_ended = self.timers["normal_since_us"] <= as_of_us - OFF_DELAY_US
+        is_unknown = self.timers["unknown_since_us"] <= as_of_us - UNKNOWN_DELAY_US
         is_worse = np.zeros_like(has_ended)
         if finding.values is not None:
             values = finding.values["value"]
@@ -68,21 +73,21 @@ class _KindTracker:
             is_worse |= (values >= SEVERE_OVERLOAD_PERCENT) & (self._worst < SEVERE_OVERLOAD_PERCENT)
         is_changed = has_ended | is_worse | (is_unknown != self._is_marked_unknown)
         for row in np.flatnonzero(self._is_active & is_changed).tolist():
-            fields = self._describe_severity(finding, row, version, as_of_us) if is_worse[row] else {}
+            fields = self._describe_severity(finding, row) if is_worse[row] else {}
             if has_ended[row]:
-                fields["ended_at"] = format_time(self._differs_since_us[row])
+                fields["ended_at"] = format_time(self.timers["normal_since_us"][row])
             yield self._record(row, replace(self.active[row], is_unknown=bool(is_unknown[row]), **fields))
 
-    def raise_condition(self, finding: Finding, row: int, cause: Cause, version: int, as_of_us: int) -> Condition:
+    def raise_condition(self, finding: Finding, row: int, cause: Cause) -> Condition:
         condition = Condition(
             key=f"{self.kind}/{self.elements.keys[row]}",
             kind=self.kind,
             element_kind=cast(Any, RULES[self.kind].element_kind),
             group=cause.group,
             cause=cause.text,
-            started_at=format_time(self._differs_since_us[row]),
+            started_at=format_time(self.timers["violated_since_us"][row]),
             **self._describe_element(row),
-            **self._describe_severity(finding, row, version, as_of_us),
+            **self._describe_severity(finding, row),
         )
         return self._record(row, condition)
 
@@ -90,22 +95,25 @@ class _KindTracker:
         elements = self.elements
         return {"element_id": elements.ids[row], "name": elements.names[row], "area": int(elements.areas[row])}
 
-    def _describe_severity(self, finding: Finding, row: int, version: int, as_of_us: int) -> dict[str, Any]:
-        priority = RULES[self.kind].priority
-        if finding.values is None or finding.limits is None:
+    def _describe_severity(self, finding: Finding, row: int) -> dict[str, Any]:
+        priority, timer = RULES[self.kind].priority, self.timers[row]
+        if finding.limits is None:
             return {"priority": priority}
-        value, sigma, label, *_ = finding.values[row].tolist()
-        label_name: Any = Label(label).name.lower()
-        limit = float(finding.limits[row])
-        return {
-            "priority": "high" if self.kind == "overload" and value >= SEVERE_OVERLOAD_PERCENT else priority,
-            "worst": AlarmValue(value, float(f"{sigma:.3g}"), label_name, version, format_time(as_of_us), limit),
-        }
+        value, sigma, label, *_ = timer["worst"].tolist()
+        worst = AlarmValue(
+            value,
+            float(f"{sigma:.3g}"),
+            cast(Any, Label(label).name.lower()),
+            int(timer["worst_version"]),
+            format_time(timer["worst_as_of_us"]),
+            float(finding.limits[row]),
+            bool(timer["is_worst_lower_bound"]),
+        )
+        is_severe = self.kind == "overload" and value >= SEVERE_OVERLOAD_PERCENT
+        return {"priority": "high" if is_severe else priority, "worst": worst}
 
     def _record(self, row: int, condition: Condition) -> Condition:
         is_active = condition.ended_at is None
-        if is_active != self._is_active[row]:
-            self._differs_since_us[row] = _NEVER
         self._is_active[row], self._is_marked_unknown[row] = is_active, condition.is_unknown
         self._worst[row] = condition.worst.value if condition.worst else np.nan
         self.active[row] = condition
@@ -114,27 +122,69 @@ class _KindTracker:
         return condition
 
 
+def _match_rows(elements: Elements, previous: Elements) -> tuple[IndexArray, IndexArray]:
+    """Return the rows in `elements` and in `previous` of the elements that both have."""
+    previous_rows = {key: row for row, key in enumerate(previous.keys)}
+    matches = np.array([previous_rows.get(key, -1) for key in elements.keys], np.int32)
+    return np.flatnonzero(matches >= 0).astype(np.int32), matches[matches >= 0]
+
+
 class ConditionTracker:
-    """Serves one model. `active` are the conditions that the alarm list has when the tracker starts."""
+    """Serves one model. `active` are the conditions that the alarm list has when the tracker starts, ended or not."""
 
     def __init__(self, system: System, elements: dict[str, Elements], active: Sequence[Condition]) -> None:
         self.system = system
+        self.elements = elements
         self._causes = CauseFinder(system, elements)
         self._kinds = {kind: _KindTracker(kind, elements[rule.element_kind]) for kind, rule in RULES.items()}
         self._inherited = active
+        self._as_of_us: int | None = None
+        self._injection_remaining_us = np.zeros(len(elements["bus"].keys), np.int64)
+        self._move_remaining_us = np.zeros(len(elements["gateway"].keys), np.int64)
+        """Versions call a gateway silent from its move to another area until its first report there."""
+
+    def inherit_timers(self, previous: "ConditionTracker") -> None:
+        """Continue the samples of `previous`, which may serve another model."""
+        matches = {kind: _match_rows(elements, previous.elements[kind]) for kind, elements in self.elements.items()}
+        self._as_of_us = previous._as_of_us
+        for kind, tracker in self._kinds.items():
+            rows, previous_rows = matches[RULES[kind].element_kind]
+            tracker.timers[rows] = previous._kinds[kind].timers[previous_rows]
+        rows, previous_rows = matches["bus"]
+        self._injection_remaining_us[rows] = previous._injection_remaining_us[previous_rows]
+        rows, previous_rows = matches["gateway"]
+        is_unmoved = self.elements["gateway"].areas[rows] == previous.elements["gateway"].areas[previous_rows]
+        self._move_remaining_us[:] = MAX_READING_AGE_US + MAX_SAMPLE_INTERVAL_US
+        self._move_remaining_us[rows[is_unmoved]] = previous._move_remaining_us[previous_rows[is_unmoved]]
+        self._causes.inherit_operations(previous._causes, matches["branch"], matches["breaker"])
+
+    def sample_version(
+        self, state: State, areas: Sequence[AreaTelemetry], version: int, as_of_us: int
+    ) -> dict[AlarmKind, Finding]:
+        """Advance the timers without changing a condition. `state` is that of the whole grid."""
+        elapsed_us = 0 if self._as_of_us is None else as_of_us - self._as_of_us
+        interval_us = elapsed_us if 0 <= elapsed_us <= MAX_SAMPLE_INTERVAL_US else None
+        self._as_of_us = as_of_us
+        self._causes.record_operations(state, as_of_us)
+        advance_injection_timers(self._injection_remaining_us, state, self.system.grid.base_mva, interval_us)
+        self._move_remaining_us -= MAX_SAMPLE_INTERVAL_US if interval_us is None else interval_us
+        findings = apply_rules(self.system, state, areas, self._injection_remaining_us > 0, self._move_remaining_us > 0)
+        for kind, tracker in self._kinds.items():
+            advance_timers(tracker.timers, findings[kind], version, as_of_us, interval_us)
+        return findings
 
     def evaluate_version(
         self, state: State, areas: Sequence[AreaTelemetry], version: int, as_of_us: int
     ) -> list[Condition]:
-        """Return the conditions that have changed, each once. `state` is that of the whole grid."""
-        self._causes.record_operations(state, as_of_us)
-        findings = apply_rules(self.system, state, areas)
+        """Sample a version, and return the conditions that have changed, each once."""
         changed: list[Condition] = []
         for kind, tracker in self._kinds.items():
-            finding = findings[kind]
             changed += tracker.adopt_conditions([item for item in self._inherited if item.kind == kind], as_of_us)
-            rows = tracker.advance_timers(finding, as_of_us)
-            changed += tracker.update_conditions(finding, version, as_of_us)
+        findings = self.sample_version(state, areas, version, as_of_us)
+        for kind, tracker in self._kinds.items():
+            finding = findings[kind]
+            rows = tracker.find_due_rows(finding)
+            changed += tracker.update_conditions(finding, as_of_us)
             if not len(rows):
                 continue
             if tracker.elements.buses is not None:
@@ -144,6 +194,6 @@ class ConditionTracker:
                 is_silent = findings["silent_gateway"].is_violated
                 causes = self._causes.find_telemetry_causes(tracker.elements.areas[rows], is_silent, silent, as_of_us)
             for row, cause in zip(rows.tolist(), causes, strict=True):
-                changed.append(tracker.raise_condition(finding, row, cause, version, as_of_us))
+                changed.append(tracker.raise_condition(finding, row, cause))
         self._inherited = ()
         return list({condition.key: condition for condition in changed}.values())

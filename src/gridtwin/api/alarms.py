@@ -1,9 +1,11 @@
 """An API node's part in alarms. One node at a time evaluates versions, in a low-priority child process."""
 
 import asyncio
+import contextlib
 import math
+import statistics
 import time
-from collections import Counter
+from collections import Counter, deque
 from functools import partial
 from typing import TYPE_CHECKING, get_args
 
@@ -11,23 +13,32 @@ import msgspec
 import structlog
 from prometheus_client import Gauge
 
+from gridtwin.alarms.rules import OFF_DELAY_US
 from gridtwin.alarms.store import AlarmStore, EvaluationLostError, Progress
 from gridtwin.alarms.table import AlarmTable
+from gridtwin.alarms.timers import MAX_SAMPLE_INTERVAL_US, SAMPLE_INTERVAL_US
 from gridtwin.api.currency import SharedHeadReader
 from gridtwin.api.render_jobs import EvaluateAlarms
 from gridtwin.api.renderer import Renderer
-from gridtwin.errors import GridtwinError
+from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.protocol.alarms import AlarmState, Condition
 from gridtwin.versions.manifest import Manifest
 
 if TYPE_CHECKING:
     from gridtwin.api.services import Services
 
-EVALUATION_INTERVAL_S = 0.5
+EVALUATION_INTERVAL_S = SAMPLE_INTERVAL_US / 1e6
 TAKEOVER_TIMEOUT_S = 2.0
 """A node starts to evaluate when no other has committed an evaluation for this long."""
-CATCH_UP_FRACTION = 0.05
-"""After an interruption, each evaluation advances by at least this fraction of the lag, so a long one is sampled."""
+REPLAY_DURATION_US = OFF_DELAY_US + 2 * MAX_SAMPLE_INTERVAL_US
+"""A node that starts to evaluate first samples this much of the evaluated time again, which rebuilds the timers."""
+MIN_CATCH_UP_SPEED = 1.5
+"""The as-of time between samples is at least this multiple of the time that one takes, so that a lag shrinks."""
+MAX_DENSE_LAG_S = 10.0
+CATCH_UP_TIME_CONSTANT_S = 2.0
+"""The lag beyond MAX_DENSE_LAG_S decays at least at this rate, so a long interruption is sampled sparsely."""
+MAX_BATCH_DURATION_S = 0.5
+"""Samples share a commit for this long, so that the catch-up does not depend on the metadata store's latency."""
 BACKUP_INTERVAL_S = 10.0
 """Conditions need no backup at every commit: a restored list evaluates the versions since its backup again."""
 WARNING_INTERVAL_S = 10.0
@@ -49,6 +60,10 @@ class AlarmService:
         self._renderer = renderer
         self._tracked: Progress | None = None
         """What the child has evaluated last, if all of its result is committed."""
+        self._model_hash: str | None = None
+        """Of the child's last evaluation; None if it does not have the listed alarms."""
+        self._has_samples = False
+        self._sample_durations_s = deque([0.0], maxlen=5)
 
     def get_age_s(self) -> float | None:
         progress = self.store.progress
@@ -75,7 +90,7 @@ class AlarmService:
                     now_us = self._services.context.clock.get_time_us()
                     if table.plan_expiry(now_us):
                         await self.store.commit_alarms(partial(AlarmTable.plan_expiry, now_us=now_us))
-                    is_behind = await self._evaluate_next_version()
+                    is_behind = await self._evaluate_new_versions()
                     await self.store.archive_page()
                     if started_at_s >= next_backup_s:
                         next_backup_s = started_at_s + BACKUP_INTERVAL_S
@@ -94,44 +109,98 @@ class AlarmService:
             ALARMS.labels(state).set(counts[state])
         ALARM_AGE_SECONDS.set(math.inf if (age_s := self.get_age_s()) is None else age_s)
 
-    async def _evaluate_next_version(self) -> bool:
-        """Return whether that version was not the latest."""
+    async def _evaluate_new_versions(self) -> bool:
+        """Sample versions for up to MAX_BATCH_DURATION_S, and return whether newer ones remain."""
         head, base = await self._services.heads.get_head(), self.store.progress
         if base is not None and head.version <= base.version:
             return False
-        try:
-            manifest = await self._choose_version(head, base)
-            job = await self._create_job(manifest)
-        except GridtwinError:
-            # An old version that cannot be read must not hold up the alarms of the present.
-            manifest, job = head, await self._create_job(head)
         tracked, self._tracked = self._tracked, None
-        conditions = await self._run_job(job) if tracked is not None and tracked == base else None
-        if conditions is None:
-            alarms = (alarm for alarm in self.store.table.open.values() if alarm.ended_at is None)
-            conditions = await self._run_job(msgspec.structs.replace(job, active=tuple(alarms)))
-        assert conditions is not None
-        progress = Progress(manifest.version, manifest.as_of_us)
-        for start in range(0, max(len(conditions), 1), MAX_COMMIT_CONDITION_COUNT):
-            plan = partial(AlarmTable.plan_conditions, conditions=conditions[start:][:MAX_COMMIT_CONDITION_COUNT])
-            await self.store.commit_alarms(plan, (base, progress))
-            base = progress
-        self._tracked = progress
-        return manifest.version < head.version
+        if tracked is None or tracked != base:
+            await self._replay_versions(base)
+        progress, deadline_s = base, time.monotonic() + MAX_BATCH_DURATION_S
+        batch: dict[str, Condition] = {}
+        while True:
+            started_at_s = time.monotonic()
+            try:
+                manifest = await self._choose_version(head, progress)
+                job = await self._create_job(manifest)
+            except GridtwinError:
+                # An old version that cannot be read must not hold up the alarms of the present.
+                manifest, job = head, await self._create_job(head)
+            if manifest.model_hash != self._model_hash:
+                base = await self._commit_batch(batch, base, progress)
+                job = msgspec.structs.replace(job, active=tuple(self.store.table.open.values()))
+            conditions = await self._run_job(job, started_at_s)
+            self._model_hash = manifest.model_hash
+            # A change holds one state of each key, so it cannot both raise and end an occurrence.
+            if any(item.key in batch and (item.ended_at or batch[item.key].ended_at) for item in conditions):
+                base = await self._commit_batch(batch, base, progress)
+            batch.update((item.key, item) for item in conditions)
+            progress = Progress(manifest.version, manifest.as_of_us)
+            if manifest.version == head.version or time.monotonic() >= deadline_s:
+                self._tracked = await self._commit_batch(batch, base, progress)
+                return manifest.version < head.version
+
+    async def _commit_batch(
+        self, batch: dict[str, Condition], base: Progress | None, progress: Progress | None
+    ) -> Progress | None:
+        """Commit and clear `batch`, the result of the samples after `base` up to `progress`. Return `progress`."""
+        if progress is not None and progress != base:
+            conditions = list(batch.values())
+            for start in range(0, max(len(conditions), 1), MAX_COMMIT_CONDITION_COUNT):
+                plan = partial(AlarmTable.plan_conditions, conditions=conditions[start:][:MAX_COMMIT_CONDITION_COUNT])
+                await self.store.commit_alarms(plan, (base, progress))
+                base = progress
+            batch.clear()
+        return progress
+
+    async def _replay_versions(self, base: Progress | None) -> None:
+        """Reset the child, and rebuild its timers up to `base`, as far as the versions are readable."""
+        self._model_hash, self._has_samples = None, False
+        if base is None:
+            return
+        reader = self._services.reader
+        with contextlib.suppress(GridtwinError):
+            last = await reader.get_manifest(base.version)
+            first = await reader.find_version_as_of(last.as_of_us - REPLAY_DURATION_US, last)
+            manifest, started_at_s = first or await reader.get_manifest(1), time.monotonic()
+            while True:
+                job = msgspec.structs.replace(await self._create_job(manifest), is_replay=True)
+                await self._run_job(job, started_at_s)
+                if manifest.version == last.version:
+                    return
+                started_at_s = time.monotonic()
+                manifest = await self._choose_version(last, Progress(manifest.version, manifest.as_of_us))
 
     async def _choose_version(self, head: Manifest, base: Progress | None) -> Manifest:
-        """Return the head, or after an interruption a version that was missed."""
-        lag_s = 0.0 if base is None else (head.as_of_us - base.as_of_us) / 1e6
-        if base is None or lag_s <= 3 * EVALUATION_INTERVAL_S:
+        """Return the version to sample after `base`, up to `head`."""
+        if base is None:
             return head
-        fraction = max(EVALUATION_INTERVAL_S / lag_s, CATCH_UP_FRACTION)
-        return await self._services.reader.get_manifest(
-            base.version + math.ceil(fraction * (head.version - base.version))
-        )
+        lag_s = (head.as_of_us - base.as_of_us) / 1e6
+        speed = max(MIN_CATCH_UP_SPEED, (lag_s - MAX_DENSE_LAG_S) / CATCH_UP_TIME_CONSTANT_S)
+        step_s = max(EVALUATION_INTERVAL_S, speed * statistics.median_low(self._sample_durations_s))
+        if lag_s <= step_s + EVALUATION_INTERVAL_S / 4:
+            return head
+        reader = self._services.reader
+        manifest = await reader.find_version_as_of(base.as_of_us + round(step_s * 1e6), head)
+        if manifest is not None and manifest.version > base.version:
+            return manifest
+        version = base.version + 1
+        for first, last in head.skipped_ranges:
+            version = last + 1 if first <= version <= last else version
+        return await reader.get_manifest(version)
 
     async def _create_job(self, manifest: Manifest) -> EvaluateAlarms:
         source, records = await self._services.read_version(manifest, self._services.resolve_areas(None))
-        return EvaluateAlarms(source, tuple((record.has_frame, record.silent_gateways) for record in records))
+        areas = tuple((record.has_frame, record.silent_gateways) for record in records)
+        return EvaluateAlarms(source, areas, is_first=not self._has_samples)
 
-    async def _run_job(self, job: EvaluateAlarms) -> list[Condition] | None:
-        return msgspec.msgpack.decode(b"".join(await self._renderer.render(job)), type=list[Condition] | None)
+    async def _run_job(self, job: EvaluateAlarms, started_at_s: float) -> list[Condition]:
+        """`started_at_s` is the monotonic time at which the search for the job's version began."""
+        output = b"".join(await self._renderer.render(job))
+        conditions: list[Condition] | None = msgspec.msgpack.decode(output, type=list[Condition] | None)
+        if conditions is None:
+            raise UnavailableError("the process that evaluates alarms has restarted")
+        self._has_samples = True
+        self._sample_durations_s.append(time.monotonic() - started_at_s)
+        return conditions

@@ -45,13 +45,17 @@ class RenderModel(msgspec.Struct, frozen=True, tag=True):
 
 
 class EvaluateAlarms(msgspec.Struct, frozen=True, tag=True):
-    """The output is the changed conditions in MessagePack, or nil if the process needs `active` to start from."""
+    """The output is the changed conditions in MessagePack, or nil if the process lacks the earlier samples."""
 
     source: EncodedVersion
     areas: tuple[tuple[bool, tuple[int, ...]], ...]
     """Whether each area had a frame, and its silent gateways."""
     active: tuple[Condition, ...] | None = None
-    """None continues from the process's previous evaluation."""
+    """The listed alarms, for the first evaluation and after a change of the model."""
+    is_first: bool = False
+    """Discard the earlier samples."""
+    is_replay: bool = False
+    """The list already reflects this version, so it only advances the timers."""
 
 
 RenderJob = RenderState | RenderViolations | RenderRejections | RenderModel | EvaluateAlarms

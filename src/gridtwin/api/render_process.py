@@ -87,13 +87,19 @@ class JobRunner:
         return renderer.render(job)
 
     def _evaluate_alarms(self, system: System, state: State, job: EvaluateAlarms) -> list[Condition] | None:
-        if job.active is not None:
-            elements = describe_elements(system, reports.describe_model(system))
-            self._tracker = ConditionTracker(system, elements, job.active)
-        if self._tracker is None or self._tracker.system.content_hash != system.content_hash:
+        tracker = None if job.is_first else self._tracker
+        if tracker is None and not job.is_first and job.active is None:
             return None
-        areas = [AreaTelemetry(*area) for area in job.areas]
-        return self._tracker.evaluate_version(state, areas, job.source.version, job.source.as_of_us)
+        if tracker is None or tracker.system.content_hash != system.content_hash or job.active is not None:
+            elements = describe_elements(system, reports.describe_model(system))
+            previous, tracker = tracker, ConditionTracker(system, elements, job.active or ())
+            if previous is not None:
+                tracker.inherit_timers(previous)
+        self._tracker, areas = tracker, [AreaTelemetry(*area) for area in job.areas]
+        if job.is_replay:
+            tracker.sample_version(state, areas, job.source.version, job.source.as_of_us)
+            return []
+        return tracker.evaluate_version(state, areas, job.source.version, job.source.as_of_us)
 
 
 def serve_jobs(runner: JobRunner, requests: IO[bytes], replies: IO[bytes]) -> None:

@@ -7,11 +7,12 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import ndtr
 
+from gridtwin.alarms.loadings import compute_loading_bounds
 from gridtwin.alarms.rules import LOADING_LIMIT_PERCENT, find_dead_buses
 from gridtwin.arrays import TextArray
 from gridtwin.model.catalog import get_branch_keys
 from gridtwin.model.frame import RejectionReason
-from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, State
+from gridtwin.model.state import BUS_COLUMNS, Label, State
 from gridtwin.model.system import System, list_area_rows
 from gridtwin.model.times import format_time
 from gridtwin.protocol import operator as wire
@@ -60,13 +61,14 @@ def rank_violations(
     bus_rows = list_area_rows(partition.bus_start, areas)[~is_dead]
     voltages = state.buses[~is_dead, BUS_COLUMNS.index("voltage_pu")]
     branch_rows = list_area_rows(partition.branch_start, areas)
-    loadings = state.branches[:, BRANCH_COLUMNS.index("loading_percent")]
+    loadings, is_bound = compute_loading_bounds(system, state, areas)
     loading_limits = np.full(len(loadings), LOADING_LIMIT_PERCENT)
     checks = (
         ("overload", branches, partition.branch_start, branch_rows, loadings, loading_limits, 1),
         ("undervoltage", buses, partition.bus_start, bus_rows, voltages, buses.min_voltage_pu[bus_rows], -1),
         ("overvoltage", buses, partition.bus_start, bus_rows, voltages, buses.max_voltage_pu[bus_rows], 1),
     )
+    is_unknown_loading = is_bound | (loadings["label"] == Label.UNKNOWN) & np.isfinite(branches.rating_mva[branch_rows])
     ranked = []
     violation_count = 0
     for kind, table, starts, rows, values, limits, sign in checks:
@@ -76,6 +78,8 @@ def rank_violations(
         severity = (excess - 2 * values["sigma"]) / SEVERITY_SCALES[kind]
         candidates = np.flatnonzero(probability >= MIN_VIOLATION_PROBABILITY)
         violation_count += len(candidates)
+        if kind == "overload":
+            is_unknown_loading[candidates] = False
         for index in candidates[np.argsort(-severity[candidates], kind="stable")[:limit]]:
             violation = wire.Violation(
                 kind=cast(Literal["overload", "undervoltage", "overvoltage"], kind),
@@ -87,10 +91,10 @@ def rank_violations(
                 label=cast(wire.LabelName, Label(values["label"][index]).name.lower()),
                 limit=float(limits[index]),
                 probability=round(float(probability[index]), 3),
+                is_lower_bound=kind == "overload" and bool(is_bound[index]),
             )
             ranked.append((severity[index], violation))
     ranked.sort(key=lambda item: -item[0])
-    is_unknown_loading = (loadings["label"] == Label.UNKNOWN) & np.isfinite(branches.rating_mva[branch_rows])
     return wire.ViolationReport(
         version=version,
         as_of=format_time(as_of_us),

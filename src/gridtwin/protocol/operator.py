@@ -144,7 +144,7 @@ class GridModel(msgspec.Struct):
         return len(self.areas.bus_start) - 1
 
 
-class Violation(msgspec.Struct, kw_only=True):
+class Violation(msgspec.Struct, kw_only=True, omit_defaults=True):
     kind: Literal["overload", "undervoltage", "overvoltage"]
     element_id: int
     """A branch for an overload, and otherwise a bus."""
@@ -157,6 +157,8 @@ class Violation(msgspec.Struct, kw_only=True):
     limit: float
     probability: float
     """That the true value is beyond the limit."""
+    is_lower_bound: bool = False
+    """The loading is unknown. `value` is the least that the known flows allow, and `probability` is that of `value`."""
 
 
 class ViolationReport(VersionReport, kw_only=True):

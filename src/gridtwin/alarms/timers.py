@@ -1,0 +1,75 @@
+"""What the samples so far show about each element. It does not depend on the alarm list, so a replay rebuilds it."""
+
+import numpy as np
+
+from gridtwin.alarms.rules import Finding
+from gridtwin.arrays import BoolArray, RecordArray
+from gridtwin.model.state import ANALOG_DTYPE, BUS_COLUMNS, Label, State
+
+SAMPLE_INTERVAL_US = 500_000
+MAX_SAMPLE_INTERVAL_US = 1_000_000
+"""A longer interval between samples is a gap: it could hide a violation that lasts for the on-delay."""
+UNKNOWN_DELAY_US = 2_000_000
+"""A value that is unknown for less, as after switching, neither marks its alarm nor restarts the on-delay."""
+INJECTION_TIMEOUT_US = 60_000_000
+"""A bus counts as one with load or generation until its injection has been known to be 0 for this long."""
+MIN_INJECTION_SIGMAS = 5.0
+MIN_INJECTION_PU = 1e-4
+NEVER = np.iinfo(np.int64).max
+
+_TIMER_DTYPE = np.dtype(
+    [
+        ("violated_since_us", "<i8"),
+        ("violated_duration_us", "<i8"),
+        ("normal_since_us", "<i8"),
+        ("unknown_since_us", "<i8"),
+        ("worst", ANALOG_DTYPE),  # Since `violated_since_us`, like the following fields.
+        ("worst_version", "<i8"),
+        ("worst_as_of_us", "<i8"),
+        ("is_worst_lower_bound", "?"),
+    ],
+    align=True,
+)
+_INJECTIONS = slice(BUS_COLUMNS.index("p_injection_mw"), BUS_COLUMNS.index("q_injection_mvar") + 1)
+
+
+def create_timers(row_count: int) -> RecordArray:
+    timers = np.zeros(row_count, _TIMER_DTYPE)
+    timers["violated_since_us"] = timers["normal_since_us"] = timers["unknown_since_us"] = NEVER
+    return timers
+
+
+def advance_timers(timers: RecordArray, finding: Finding, version: int, as_of_us: int, interval_us: int | None) -> None:
+    """Add one sample. `interval_us` is the time since the previous one, or None after a gap.
+
+    A gap restarts the normal time. It adds one regular interval to a violation, so sparse samples still raise alarms.
+    """
+
+    def update_start(name: str, is_running: BoolArray) -> None:
+        timers[name] = np.where(is_running, np.minimum(timers[name], as_of_us), NEVER)
+
+    if interval_us is None:
+        timers["normal_since_us"], interval_us = NEVER, SAMPLE_INTERVAL_US
+    was_violated = timers["violated_since_us"] != NEVER
+    update_start("normal_since_us", finding.is_normal)
+    update_start("unknown_since_us", finding.is_unknown)
+    is_interrupted = finding.is_unknown & (timers["unknown_since_us"] > as_of_us - UNKNOWN_DELAY_US)
+    is_continued = was_violated & (finding.is_violated | is_interrupted)
+    update_start("violated_since_us", finding.is_violated | is_continued)
+    timers["violated_duration_us"] = np.where(is_continued, timers["violated_duration_us"] + interval_us, 0)
+    if finding.values is not None:
+        is_worse = (finding.values["value"] - timers["worst"]["value"]) * finding.signed_deadband > 0
+        rows = np.flatnonzero(finding.is_violated & (is_worse | ~was_violated))
+        timers["worst"][rows] = finding.values[rows]
+        timers["worst_version"][rows], timers["worst_as_of_us"][rows] = version, as_of_us
+        if finding.is_lower_bound is not None:
+            timers["is_worst_lower_bound"][rows] = finding.is_lower_bound[rows]
+
+
+def advance_injection_timers(remaining_us: RecordArray, state: State, base_mva: float, interval_us: int | None) -> None:
+    """Restart the timer of each bus that has an injection, and count down where an energized bus has none."""
+    injections = state.buses[:, _INJECTIONS]
+    threshold = np.fmax(MIN_INJECTION_SIGMAS * injections["sigma"], MIN_INJECTION_PU * base_mva)
+    is_known = (injections["label"] != Label.UNKNOWN).all(axis=1) & (state.energized["value"] != 0)
+    remaining_us[is_known & (remaining_us > 0)] -= interval_us or 0
+    remaining_us[(np.abs(injections["value"]) > threshold).any(axis=1)] = INJECTION_TIMEOUT_US
