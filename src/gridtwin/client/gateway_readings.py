@@ -55,6 +55,7 @@ class ReadingBuffer:
         self._mistimed_readings: list[_Reading] = []
         """Their event times do not say when they happened."""
         self._positions: dict[int, _Position] = {}
+        self._is_integrity_due = False
         self._due_indices: set[int] = set()
         """Of the positions that await a repetition."""
         self._newest_times_us: dict[int, int] = {}
@@ -122,7 +123,7 @@ class ReadingBuffer:
             self._positions.pop(self._wire_indices.get(sensor_id, -1), None)
 
     def request_repetitions(self) -> None:
-        self._due_indices = set(self._positions)
+        self._is_integrity_due = True
 
     def record_gap(self, end_us: int) -> None:
         """The cluster voids the reports before `end_us`, so the known positions need a later repetition."""
@@ -145,6 +146,8 @@ class ReadingBuffer:
         if not 0 <= now_us - self._integrity_time_us < _INTEGRITY_PERIOD_US:
             self._integrity_time_us = now_us
             self.request_repetitions()
+        if self._is_integrity_due:
+            self._due_indices, self._is_integrity_due = set(self._positions), False
         time_us = now_us - REPETITION_DELAY_US
         for index in sorted(self._due_indices) if time_us >= self._gap_end_us else ():
             if (position := self._positions.get(index)) is not None:
