@@ -8,12 +8,13 @@ import aiohttp
 import pytest
 import structlog.testing
 
-from gridtwin.api import limits
+from gridtwin.api import application, audit_files, limits
 from gridtwin.api.application import load_route_tables
 from gridtwin.api.audit_files import AuditFiles, AuditQuery
 from gridtwin.cluster.initialization import initialize_cluster
 from gridtwin.cluster.layout import Layout
 from gridtwin.errors import AuthenticationError
+from gridtwin.model.times import format_time
 from gridtwin.protocol.operator import AuditRecord
 from gridtwin.protocol.subscription import decode_update
 from gridtwin.runtime import rate_limits
@@ -172,3 +173,55 @@ async def test_client_connects_over_tls(api_system, tmp_path):
             assert (await asyncio.wait_for(anext(subscription), TIMEOUT_S)).version == 1
         with pytest.raises(aiohttp.ClientConnectorCertificateError):
             await cluster.request("GET", "/healthz")
+
+
+async def test_a_request_whose_body_arrives_after_a_revocation_is_refused(cluster, monkeypatch):
+    is_authenticated, read_body = asyncio.Event(), application._read_body
+
+    async def signal_and_read_body(*arguments):
+        is_authenticated.set()
+        return await read_body(*arguments)
+
+    async def stream_body():
+        yield b" "
+        await is_authenticated.wait()
+        await cluster.security.credentials.revoke(cluster.store, "operator")
+        yield json.dumps({"kind": "suppression", "sensor_id": "s", "reason": "late", "duration_s": 60}).encode()
+
+    monkeypatch.setattr(application, "_read_body", signal_and_read_body)
+    await cluster.publish()
+    assert (await cluster.request("POST", "/v1/overrides", role="operator", data=stream_body())).status == 401
+
+
+async def test_commands_that_are_refused_for_their_body_or_origin_are_audited(cluster, monkeypatch):
+    is_answered = asyncio.Event()
+
+    async def stream_incomplete_body():
+        yield b"{"
+        await is_answered.wait()
+
+    monkeypatch.setattr(application, "BODY_TIMEOUT_S", 0.2)
+    foreign = {"headers": {"Origin": "http://other.invalid"}, "json": {}}
+    for options, status in (({"data": b" " * 20_000}, 413), (foreign, 403), ({"data": stream_incomplete_body()}, 400)):
+        assert (await cluster.request("POST", "/v1/overrides", role="operator", **options)).status == status
+    is_answered.set()
+    records = await cluster.create_client("administrator").list_audit_records()
+    assert sorted((record.name, record.status) for record in records) == [("operator", n) for n in (400, 403, 413)]
+
+
+@pytest.mark.parametrize("max_file_bytes", [3000, 10**6])
+def test_audit_pages_skip_no_request_that_overlaps_others_or_has_their_time(tmp_path, monkeypatch, max_file_bytes):
+    monkeypatch.setattr(audit_files, "MAX_FILE_BYTES", max_file_bytes)
+    monkeypatch.setattr("os.fsync", lambda _: None)
+    files, numbers = AuditFiles(tmp_path), range(60)
+    for first in numbers[::12]:  # Twelve requests begin, three at a time, and end in the reverse order.
+        group = numbers[first : first + 12]
+        for number, status in (*((n, None) for n in group), *((n, 200) for n in reversed(group))):
+            time = format_time(10**15 + 500 * (number // 3))
+            files.append_record(
+                AuditRecord(id=str(number), time=time, name="", role="", method="", path="", body="", status=status)
+            )
+    listed = []
+    while page := files.read_records(AuditQuery(5, before=listed[-1].time if listed else None)):
+        listed += audit_files.merge_records(page, AuditQuery(5))
+    assert sorted((int(record.id), record.status) for record in listed) == [(number, 200) for number in numbers]

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from gridtwin.cluster import key_rotation
 from gridtwin.errors import AuthenticationError
 from gridtwin.metadata.memory import MemoryStore
 from gridtwin.protocol.subscription import CLOSE_UNAUTHENTICATED
@@ -68,3 +69,20 @@ async def test_no_ended_session_returns_when_the_list_is_full_and_revocation_end
     assert not registries[2].is_revoked(Principal("viewer", "ada"))
     await registries[2].revoke(store, "ada")
     assert registries[2].is_revoked(sessions[-1])
+
+
+async def test_retiring_a_key_ends_the_sessions_that_its_credentials_began(cluster):
+    async def restart_node():
+        await cluster.stop_node(0)
+        cluster.security = Security.from_config(cluster.config)
+        await cluster.start_node(0)
+
+    old_headers, paths = {"Authorization": f"Bearer {cluster.sign('operator')}"}, cluster.security.paths
+    key_rotation.add_key(paths)
+    key_rotation.switch_key(paths)
+    await restart_node()
+    sessions = [(await sign_in(cluster, None, old_headers))[1], (await sign_in(cluster))[1]]
+    assert [await get_status(cluster, headers) for headers in sessions] == [200, 200]
+    key_rotation.retire_key(paths)
+    await restart_node()
+    assert [await get_status(cluster, headers) for headers in sessions] == [401, 200]

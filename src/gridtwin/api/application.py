@@ -89,15 +89,21 @@ def create_error_response(error: Exception) -> web.Response:
 async def _execute(route: Route, call: Call, data: bytes) -> web.StreamResponse:
     try:
         if route.role is not None:
+            call.require_valid_credential()
             call.principal.require_role(route.role)
         result = await route.handler(call, **route.parse_arguments(call.request, data))
+        is_sent = isinstance(result, web.StreamResponse) and result.prepared
+        if route.role is not None and route.method == hdrs.METH_GET and not is_sent:
+            call.require_valid_credential()
         return result if isinstance(result, web.StreamResponse) else create_json_response(result)
     except Exception as error:
         return create_error_response(error)
 
 
-async def _execute_audited(limiter: RateLimiter, route: Route, call: Call, data: bytes) -> web.StreamResponse:
-    """Record the request before it has any effect, and its outcome afterwards. Refusals are recorded too."""
+async def _execute_audited(
+    limiter: RateLimiter, route: Route, call: Call, data: bytes, refusal: Exception | None = None
+) -> web.StreamResponse:
+    """Record the request before it has any effect, and its outcome afterwards. With `refusal`, it is only recorded."""
     record = AuditRecord(
         id=uuid.uuid4().hex,
         time=format_time(call.services.context.clock.get_time_us()),
@@ -110,7 +116,7 @@ async def _execute_audited(limiter: RateLimiter, route: Route, call: Call, data:
     limit = limits.AUDIT_BYTES if call.principal.has_role(route.role or "viewer") else limits.FORBIDDEN_AUDIT_BYTES
     limiter.take_token(call.request[CLIENT_KEY], limit, 2 * len(msgspec.json.encode(record)))
     await call.services.audit.append(record)
-    response = await _execute(route, call, data)
+    response = await _execute(route, call, data) if refusal is None else create_error_response(refusal)
     # The request has had its effect, so a failure to record the outcome must not invite a retry.
     with contextlib.suppress(UnavailableError):
         await call.services.audit.append(msgspec.structs.replace(record, status=response.status))
@@ -131,10 +137,12 @@ async def _read_body(route: Route, request: web.Request) -> bytes:
 
 def _create_handler(route: Route, services: Services, limiter: RateLimiter, listener: HttpListener) -> RequestHandler:
     async def handle_request(request: web.Request) -> web.StreamResponse:
-        services.access.check_origin(request)
+        if not route.is_audited:
+            services.access.check_origin(request)
         try:
             principal = services.access.authenticate(request)
         except GridtwinError:
+            services.access.check_origin(request)
             if route.role is not None:
                 raise
             principal = None
@@ -142,7 +150,15 @@ def _create_handler(route: Route, services: Services, limiter: RateLimiter, list
             request[CLIENT_KEY] = f"{principal.role}/{principal.name}"
             listener.assign_connection(request, request[CLIENT_KEY])
         limiter.take_token(request[CLIENT_KEY], route.rate_limit)
-        call, data = Call(request, services, principal), await _read_body(route, request)
+        call = Call(request, services, principal)
+        try:
+            if route.is_audited:
+                services.access.check_origin(request)
+            data = await _read_body(route, request)
+        except (GridtwinError, web.HTTPException) as error:
+            if not route.is_audited:
+                raise
+            return await _execute_audited(limiter, route, call, b"", error)
         if principal is not None and route.method != hdrs.METH_GET:
             await request.app[CPU_SHARES_KEY].wait_for_write(principal.name, limits.PROMPT_WRITES)
         execute = functools.partial(_execute_audited, limiter) if route.is_audited else _execute

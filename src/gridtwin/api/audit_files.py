@@ -42,15 +42,24 @@ def _is_refused(record: AuditRecord) -> bool:
     return record.status is not None and 400 <= record.status < 500
 
 
+def _is_requested(record: AuditRecord, query: AuditQuery) -> bool:
+    is_too_late = query.before is not None and _get_time_key(record.time) >= _get_time_key(query.before)
+    return not is_too_late and query.name in (None, record.name)
+
+
 def select_records(records: Iterable[AuditRecord], query: AuditQuery) -> list[AuditRecord]:
-    """Take the records that `query` asks for from `records`, in which the newest and any outcome come first."""
+    """Take the records that `query` asks for from `records`, in which the newest and any outcome come first.
+
+    Records with the time of the last one exceed `query.limit`, because the next page starts before that time.
+    """
     selected: list[AuditRecord] = []
     seen_ids: set[str] = set()
     refusal_counts: Counter[str] = Counter()
     remaining_count = query.limit
     for record in records:
-        is_too_late = query.before is not None and _get_time_key(record.time) >= _get_time_key(query.before)
-        if record.id in seen_ids or is_too_late or query.name not in (None, record.name):
+        if remaining_count <= 0 and record.time != selected[-1].time:
+            break
+        if record.id in seen_ids or not _is_requested(record, query):
             continue
         seen_ids.add(record.id)
         if _is_refused(record):
@@ -59,8 +68,7 @@ def select_records(records: Iterable[AuditRecord], query: AuditQuery) -> list[Au
                 selected.append(record)
         else:
             selected.append(record)
-            if not (remaining_count := remaining_count - 1):
-                break
+            remaining_count -= 1
     return selected
 
 
@@ -128,7 +136,18 @@ class AuditFiles:
         return max(self._list_numbers(), default=0) + 1
 
     def read_records(self, query: AuditQuery) -> list[AuditRecord]:
-        return select_records(self._read_backwards(), query)
+        """Files are in the order of writing, so the search ends only with a full file that is too old throughout."""
+        selected: list[AuditRecord] = []
+        finished_ids: set[str] = set()
+        for index, records in enumerate(self._read_backwards()):
+            candidates = [item for item in records if item.id not in finished_ids and _is_requested(item, query)]
+            finished_ids.update(item.id for item in candidates if item.status is not None)
+            selected = merge_records(selected + candidates, query)
+            if index and sum(not _is_refused(item) for item in selected) >= query.limit:
+                oldest_key = _get_time_key(selected[-1].time)
+                if records and all(_get_time_key(item.time) < oldest_key for item in records):
+                    break
+        return selected
 
     def get_path(self, number: int) -> Path:
         """Number 0 is the file that is being written."""
@@ -177,11 +196,11 @@ class AuditFiles:
         texts = [path.name.split(".")[1] for path in self._path.parent.glob("audit.*.jsonl")]
         return {int(text) for text in texts if text.isdecimal()}.union(self._list_archived_checksums())
 
-    def _read_backwards(self) -> Iterator[AuditRecord]:
+    def _read_backwards(self) -> Iterator[list[AuditRecord]]:
         # Listing after the first file is read keeps a rotation meanwhile from hiding records.
-        yield from _decode_backwards(self.read_file(0))
+        yield list(_decode_backwards(self.read_file(0)))
         for number in sorted(self._list_numbers(), reverse=True):
-            yield from _decode_backwards(self.read_file(number))
+            yield list(_decode_backwards(self.read_file(number)))
 
 
 def _decode_backwards(data: bytes) -> Iterator[AuditRecord]:

@@ -42,7 +42,7 @@ from gridtwin.model.storage import load_system
 from gridtwin.model.times import get_system_time_us
 from gridtwin.runtime.config import ClusterConfig, LogConfig, NodeConfig
 from gridtwin.runtime.config_file import CONFIG_FILE_NAME, save_config, validate_config
-from gridtwin.runtime.credentials import PUBLIC_ROLES
+from gridtwin.runtime.credentials import PUBLIC_ROLES, REVOCATION_CACHE_NAME
 from gridtwin.runtime.files import write_checked_json, write_file_atomically
 from gridtwin.runtime.security import SecretPaths
 from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, Override, encode_override
@@ -202,7 +202,7 @@ def _restore_node_files(
     if node.role in ("sequencer", "log"):
         write_checked_json(directory / RESTORED_VERSION_NAME, state.logged_version)
     if node.role in PUBLIC_ROLES:
-        write_checked_json(directory / "revocations.json", seed.credential_records)
+        write_checked_json(directory / REVOCATION_CACHE_NAME, seed.credential_records)
     if node.role == "api":
         for name, files in state.audit_files.items():
             if name == node.name or "/" in name:

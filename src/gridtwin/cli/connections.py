@@ -55,4 +55,6 @@ def create_context(cluster: Connections) -> "NodeContext":
     security = Security.from_config(config)
     server = RpcServer(node.rpc_address, security)
     directory = Path(config.data_directory)
-    return NodeContext(config, node, directory, security, ClusterClock(), cluster.store, server, cluster.peers)
+    return NodeContext(
+        config, node, directory, security, ClusterClock(), cluster.store, server, cluster.peers, is_command=True
+    )

@@ -12,8 +12,9 @@ from gridtwin.cluster.layout import Layout, choose_layout
 from gridtwin.cluster.placement import place_nodes
 from gridtwin.errors import InvalidInputError
 from gridtwin.log.membership import Membership, get_initial_membership
+from gridtwin.model.catalog import PointCatalog
 from gridtwin.model.storage import save_system
-from gridtwin.model.system import System, get_gateway_areas
+from gridtwin.model.system import System
 from gridtwin.runtime.certificates import create_secrets
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.config_file import CONFIG_FILE_NAME, FORMAT_VERSION, load_config, save_config, validate_config
@@ -80,9 +81,11 @@ def get_profile_path(config_path: Path, name: str) -> Path:
 
 
 def get_gateway_shards(config: ClusterConfig, system: System) -> dict[str, int]:
+    """Removed gateways are included, because they can still deliver their spools."""
+    catalog = PointCatalog(system)
     return {
-        gateway_id.decode(): int(area) % config.shard_count
-        for gateway_id, area in zip(system.sensors.gateway_id, get_gateway_areas(system), strict=True)
+        gateway_id: int(catalog.gateways.area[key]) % config.shard_count
+        for gateway_id, key in catalog.newest_gateway_keys.items()
     }
 
 

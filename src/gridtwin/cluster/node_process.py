@@ -28,7 +28,7 @@ from gridtwin.runtime.clock import ClusterClock, GetWallTime
 from gridtwin.runtime.config import ClusterConfig, NodeConfig, Role
 from gridtwin.runtime.config_file import load_config
 from gridtwin.runtime.context import NodeContext
-from gridtwin.runtime.credentials import PUBLIC_ROLES, GetCredentialRecords
+from gridtwin.runtime.credentials import PUBLIC_ROLES, REVOCATION_CACHE_NAME, GetCredentialRecords
 from gridtwin.runtime.files import sync_directory
 from gridtwin.runtime.launcher import bind_to_parent, get_module_command
 from gridtwin.runtime.logs import configure_logging
@@ -199,7 +199,7 @@ async def _serve(config: ClusterConfig, node: NodeConfig) -> bool:
     if node.role not in STORE_ROLES:
         services.append(context.models.run())
     if node.role in PUBLIC_ROLES:
-        cache_path = context.data_directory / "revocations.json"
+        cache_path = context.data_directory / REVOCATION_CACHE_NAME
         context.security.credentials.load_cache(cache_path)
         context.server.register(GetCredentialRecords, lambda _: context.security.credentials.get_records())
         poll_factor = get_poll_factor(config, node)

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from gridtwin.arrays import IndexArray, Int64Array
+from gridtwin.arrays import ByteArray, IndexArray, Int64Array
 from gridtwin.errors import NotFoundError
 from gridtwin.model.grid import Grid
 from gridtwin.model.keys import BranchKeys, GatewayKeys, Keys, Points
@@ -39,6 +39,25 @@ def get_element_keys(grid: Grid, sensors: Sensors, branch_key: IndexArray) -> In
     is_branch = element_type == ElementType.BRANCH
     keys[is_branch] = branch_key[sensors.element_index[is_branch]]
     return keys
+
+
+def get_element_sides(grid: Grid, sensors: Sensors) -> ByteArray:
+    """Return `Points.side` for each sensor."""
+    sides, element_type = sensors.side.copy(), ELEMENT_TYPES[sensors.kind]
+    for unit_type, unit_id, bus_index in list_units(grid):
+        units, rows = np.unique(np.column_stack([bus_index, unit_id]), axis=0, return_inverse=True)
+        ranks = np.arange(len(units)) - np.searchsorted(units[:, 0], units[:, 0])
+        is_selected = element_type == unit_type
+        sides[is_selected] = ranks[rows.ravel()[sensors.element_index[is_selected]]] % 256
+    return sides
+
+
+def list_units(grid: Grid) -> list[tuple[ElementType, Int64Array, IndexArray]]:
+    """Return the type, IDs and bus rows of the tables in which several elements can have one bus."""
+    return [
+        (ElementType.GENERATOR, grid.generators.id, grid.generators.bus_index),
+        (ElementType.SHUNT, grid.shunt_steps.shunt_id, grid.shunt_steps.bus_index),
+    ]
 
 
 def get_keys(system: System) -> Keys:

@@ -4,9 +4,10 @@ A stored reading is identified by a gateway key and a wire index. A gateway's wi
 each such pair, a point, is one sensor for ever. In a cluster's first model, every key equals its row.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array, TextArray
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, TextArray
+from gridtwin.model.grid import create_undeclared_column, expand_undeclared_column
 
 
 @dataclass(frozen=True)
@@ -21,6 +22,7 @@ class Points:
     element_key: Int64Array
     """A branch key, or the ID of the bus of any other element."""
     side: ByteArray
+    """A branch end, or the rank of a generator or shunt among those of its bus, in the order of their IDs."""
     is_on_change: BoolArray
 
     def __len__(self) -> int:
@@ -45,6 +47,13 @@ class BranchKeys:
 
     from_bus_id: Int64Array
     to_bus_id: Int64Array
+    resistance_pu: FloatArray = field(default_factory=create_undeclared_column)
+    reactance_pu: FloatArray = field(default_factory=create_undeclared_column)
+    """Of a retired branch, as it was last; otherwise NaN."""
+
+    def __post_init__(self) -> None:
+        for name in ("resistance_pu", "reactance_pu"):
+            expand_undeclared_column(self, name, len(self))
 
     def __len__(self) -> int:
         return len(self.from_bus_id)

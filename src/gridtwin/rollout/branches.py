@@ -12,12 +12,11 @@ import numpy as np
 
 from gridtwin.arrays import IndexArray
 from gridtwin.errors import InvalidInputError
-from gridtwin.model.catalog import get_branch_keys, get_keys
+from gridtwin.model.catalog import get_keys
 from gridtwin.model.grid import Grid
-from gridtwin.model.keys import BranchKeys
+from gridtwin.model.keys import BranchKeys, Keys
 from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, Sensors
 from gridtwin.model.system import System
-from gridtwin.model.tables import find_rows
 
 Ends = tuple[int, int]
 
@@ -42,8 +41,11 @@ class _Circuits:
     def get_impedance(self, row: int) -> tuple[float, float]:
         return float(self._branches.resistance_pu[row]), float(self._branches.reactance_pu[row])
 
+    def get_sensor_id_set(self, row: int) -> frozenset[bytes]:
+        return frozenset(self._sensors.id[self._sensor_branch == row].tolist())
+
     def get_sensor_ids(self, row: int) -> Hashable:
-        return frozenset(self._sensors.id[self._sensor_branch == row].tolist()) or object()
+        return self.get_sensor_id_set(row) or object()
 
     def get_id(self, row: int) -> int:
         return self.ids[row]
@@ -62,41 +64,50 @@ def assign_branch_keys(previous: System, grid: Grid, sensors: Sensors) -> tuple[
     branch_key = np.empty(len(new.ids), np.int32)
     for ends, rows in new.rows.items():
         old_rows = _match_circuits(old, new, ends, has_stable_ids)
+        added_rows = [row for row in rows if row not in old_rows]
+        regained_keys = _match_retired_circuits(keys, retired[ends], new, added_rows, bool(old.rows[ends]))
         for row in rows:
             if row in old_rows:
                 branch_key[row] = keys.branch_key[old_rows[row]]
-            elif retired[ends]:
-                branch_key[row] = retired[ends].pop(0)
+            elif row in regained_keys:
+                branch_key[row] = regained_keys[row]
             else:
                 branch_key[row] = len(key_ends)
                 key_ends.append(ends)
-    _refuse_stale_sensors(previous, grid, sensors, branch_key)
-    return branch_key, BranchKeys(*np.array(key_ends, np.int64).reshape(-1, 2).T.copy())
+    impedances = np.full((2, len(key_ends)), np.nan)
+    impedances[:, : len(keys.branches)] = keys.branches.resistance_pu, keys.branches.reactance_pu
+    impedances[:, keys.branch_key] = previous.grid.branches.resistance_pu, previous.grid.branches.reactance_pu
+    impedances[:, branch_key] = np.nan
+    return branch_key, BranchKeys(*np.array(key_ends, np.int64).reshape(-1, 2).T.copy(), *impedances)
 
 
-def _refuse_stale_sensors(previous: System, grid: Grid, sensors: Sensors, branch_key: IndexArray) -> None:
-    """Refuse a sensor list that still has the old row numbers, which would put its sensors on other branches.
-
-    Some renumbered branch then has no sensor left, although one of its sensors names the same ID as before.
-    """
-    old_sensors, old_ids = previous.sensors, previous.grid.branches.id
-    new_row, is_kept = find_rows(branch_key, get_branch_keys(previous))
-    is_on_branch = ELEMENT_TYPES[sensors.kind] == ElementType.BRANCH
-    has_sensor = np.bincount(sensors.element_index[is_on_branch], minlength=len(branch_key)) > 0
-    is_suspect = is_kept.copy()
-    is_suspect[is_kept] = (grid.branches.id[new_row[is_kept]] != old_ids[is_kept]) & ~has_sensor[new_row[is_kept]]
-    rows = np.flatnonzero(ELEMENT_TYPES[old_sensors.kind] == ElementType.BRANCH)
-    rows = rows[is_suspect[old_sensors.element_index[rows]]]
-    if not len(rows):
-        return
-    found, is_found = find_rows(sensors.id[is_on_branch], old_sensors.id[rows])
-    rows, new_ids = rows[is_found], grid.branches.id[sensors.element_index[is_on_branch][found[is_found]]]
-    if len(stale := rows[new_ids == old_ids[old_sensors.element_index[rows]]]):
-        branch = old_sensors.element_index[stale[0]]
-        raise InvalidInputError(
-            f"sensor {old_sensors.id[stale[0]].decode()!r} still has element_id={old_ids[branch]}, but its branch is "
-            f"now branch {grid.branches.id[new_row[branch]]}; expected a sensor list with the new model's branch IDs"
-        )
+def _match_retired_circuits(
+    keys: Keys, retired_keys: list[int], new: _Circuits, rows: list[int], has_active_circuit: bool
+) -> dict[int, int]:
+    """Return the key that each of the added `rows` regains. All are between the same buses."""
+    if not rows or not retired_keys:
+        return {}
+    if len(rows) == len(retired_keys) == 1 and not has_active_circuit:
+        return {rows[0]: retired_keys[0]}
+    points, branches = keys.retired, keys.branches
+    is_on_branch = ELEMENT_TYPES[points.kind] == ElementType.BRANCH
+    key_ids = {key: frozenset(points.id[is_on_branch & (points.element_key == key)].tolist()) for key in retired_keys}
+    row_ids = {row: new.get_sensor_id_set(row) for row in rows}
+    common_ids = frozenset().union(*key_ids.values()) & frozenset().union(*row_ids.values())
+    key_features = {
+        key: ((float(branches.resistance_pu[key]), float(branches.reactance_pu[key])), ids & common_ids)
+        for key, ids in key_ids.items()
+    }
+    row_features = {row: (new.get_impedance(row), ids & common_ids) for row, ids in row_ids.items()}
+    matches: dict[int, int] = {}
+    for part in (slice(0, 2), slice(0, 1), slice(1, 2)):  # Both features, the impedance, the sensor IDs.
+        for feature in dict.fromkeys(features[part] for features in row_features.values()):
+            equal_rows = [row for row in rows if row not in matches and row_features[row][part] == feature]
+            free_keys = (key for key in retired_keys if key not in matches.values())
+            equal_keys = [key for key in free_keys if key_features[key][part] == feature]
+            if any(feature) and len(equal_rows) == len(equal_keys):
+                matches.update(zip(equal_rows, equal_keys, strict=True))
+    return matches
 
 
 def _match_circuits(old: _Circuits, new: _Circuits, ends: Ends, has_stable_ids: bool) -> dict[int, int]:

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from gridtwin.model.catalog import get_element_keys, get_keys
+from gridtwin.model.catalog import get_element_keys, get_element_sides, get_keys
 from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, SensorKind
 from gridtwin.model.system import System, get_gateway_areas
 from gridtwin.model.tables import find_rows, join_text
@@ -69,13 +69,18 @@ def _describe_tables(system: System) -> dict[str, _Table]:
             return str(branch_names[index[0]].decode())
         return str(get_element_ids(grid, element_type, index)[0])
 
-    formatters = {"element_id": format_element, "kind": lambda row: SensorKind(int(sensors.kind[row])).name.lower()}
+    formatters = {
+        "element_id": format_element,
+        "unit": format_element,
+        "kind": lambda row: SensorKind(int(sensors.kind[row])).name.lower(),
+    }
     sensor_table = _describe_table(
         sensors,
         keys.sensor_key,
         sensors.id,
         gateway_id=sensors.gateway_id[sensors.gateway_index],
         element_id=get_element_keys(grid, sensors, keys.branch_key),
+        unit=get_element_sides(grid, sensors) - sensors.side,
     )
     gateway_columns: dict[str, NDArray[Any]] = {
         "area": get_gateway_areas(system),

@@ -92,7 +92,9 @@ class ModelFollower:
     @property
     def store(self) -> ModelStore:
         if self._store is None:
-            self._store = ModelStore(self._context.config, BlobStore(ShardClient(self._context)))
+            self._store = ModelStore(
+                self._context.config, BlobStore(ShardClient(self._context)), self._context.is_command
+            )
         return self._store
 
     @property

@@ -5,7 +5,9 @@ import contextlib
 import fcntl
 import os
 import shutil
+import tempfile
 import time
+import weakref
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -37,11 +39,13 @@ LOST_MODEL_HASH = "lost"
 
 
 class ModelStore:
-    def __init__(self, config: ClusterConfig, blobs: BlobStore) -> None:
+    def __init__(self, config: ClusterConfig, blobs: BlobStore, uses_temporary_copies: bool = False) -> None:
+        """With `uses_temporary_copies`, a model that the machine lacks is kept only as long as this object."""
         self.directory = Path(config.data_directory) / COPIES_DIRECTORY_NAME
         """Shared by the nodes of a machine, which then also share the pages of each model."""
         self._initial_path = Path(config.model_path)
         self._blobs = blobs
+        self._uses_temporary_copies = uses_temporary_copies
         self._history: tuple[BlobRef | None, list[Activation]] = (None, [])
 
     async def put_model(self, description: bytes, arrays: bytes, earlier: list[Activation]) -> BlobRef:
@@ -98,6 +102,9 @@ class ModelStore:
             )
         path = self.directory / model_hash
         try:
+            if self._uses_temporary_copies:
+                path = Path(tempfile.mkdtemp(prefix="gridtwin-model-"))
+                weakref.finalize(self, shutil.rmtree, path, ignore_errors=True)
             path.mkdir(parents=True, exist_ok=True)
             with (path / "lock").open("w") as lock_file:
                 while not _try_lock(lock_file.fileno()):
@@ -105,7 +112,8 @@ class ModelStore:
                 with contextlib.suppress(InvalidInputError):
                     return await asyncio.to_thread(load_system, path), path
                 await self._download_model(model_hash, record, path)
-            await asyncio.to_thread(self.remove_unused_copies)
+            if not self._uses_temporary_copies:
+                await asyncio.to_thread(self.remove_unused_copies)
         except OSError as error:
             raise UnavailableError(f"model_hash={model_hash} cannot be written to {path}: {error}", 1.0) from error
         return await asyncio.to_thread(load_system, path), path

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from gridtwin.arrays import IndexArray, TextArray
 from gridtwin.model.assembly import assemble_system
-from gridtwin.model.catalog import PointCatalog, get_element_keys, get_keys
+from gridtwin.model.catalog import PointCatalog, get_element_keys, get_element_sides, get_keys
 from gridtwin.model.grid import Grid
 from gridtwin.model.importers.system import MAX_GATEWAY_SENSOR_COUNT
 from gridtwin.model.keys import GatewayKeys, Keys, Points
@@ -21,6 +21,7 @@ from gridtwin.protocol.sensor_table import create_sensor_table, describe_table
 from gridtwin.rollout.areas import assign_bus_areas
 from gridtwin.rollout.branches import assign_branch_keys
 from gridtwin.rollout.positions import keep_positions
+from gridtwin.rollout.stale_sensors import refuse_stale_sensors
 
 _IDENTITY_COLUMNS = ("id", "gateway_key", "kind", "element_key", "side")
 
@@ -32,6 +33,7 @@ def build_successor(previous: System, grid: Grid, sensors: Sensors) -> System:
     grid, sensors = keep_positions(previous.grid, grid), _drop_unused_gateways(sensors)
     catalog, old_keys = PointCatalog(previous), get_keys(previous)
     branch_key, branch_keys = assign_branch_keys(previous, grid, sensors)
+    refuse_stale_sensors(previous, grid, sensors, branch_key)
     bus_area = assign_bus_areas(catalog, grid, sensors)
     gateway_area = np.empty(len(sensors.gateway_id), np.int32)
     home_bus = find_home_buses(grid, sensors.kind, sensors.element_index, sensors.side)
@@ -92,7 +94,7 @@ def _create_points(grid: Grid, sensors: Sensors, branch_key: IndexArray, gateway
         wire_index=np.empty(len(sensors), np.int32),
         kind=sensors.kind,
         element_key=get_element_keys(grid, sensors, branch_key),
-        side=sensors.side,
+        side=get_element_sides(grid, sensors),
         is_on_change=sensors.is_on_change,
     )
 

@@ -32,6 +32,8 @@ class NodeContext:
     peers: RpcPool
     ready: asyncio.Event = field(default_factory=asyncio.Event)
     status_providers: dict[str, Callable[[], Any]] = field(default_factory=dict)
+    is_command: bool = False
+    """An administrator's command, which writes nothing to the nodes' data directory."""
 
     @cached_property
     def models(self) -> "ModelFollower":

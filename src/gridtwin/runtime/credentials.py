@@ -34,6 +34,8 @@ PERSON_ROLES: tuple[PersonRole, ...] = get_args(PersonRole)
 
 PUBLIC_ROLES = ("log", "api")
 """The node roles that verify credentials."""
+REVOCATION_CACHE_NAME = "revocations.json"
+"""In a node's data directory."""
 
 MAX_CREDENTIAL_LENGTH = 1024
 MAX_NAME_BYTES = 256
@@ -147,14 +149,23 @@ class CredentialRegistry:
         self._marker_revision = 0
         self._next_full_refresh_s = 0.0
 
-    def sign(self, principal: Principal) -> str:
+    def sign(self, principal: Principal, parent_credential: str | None = None) -> str:
+        """With `parent_credential`, use the key that signed it, so that retiring that key refuses both."""
+        key = self._keys[0] if parent_credential is None else self._find_signing_key(parent_credential)
         fields = f"{principal.role}.{_encode_base64(principal.name.encode())}.{principal.generation}"
         body = (
             f"{_SESSION_PREFIX}.{fields}.{principal.session_id}"
             if principal.session_id
             else f"{_TOKEN_PREFIX}.{fields}"
         )
-        return f"{body}.{_compute_signature(self._keys[0], body)}"
+        return f"{body}.{_compute_signature(key, body)}"
+
+    def _find_signing_key(self, credential: str) -> bytes:
+        body, _, signature = credential.rpartition(".")
+        for key in self._keys:
+            if hmac.compare_digest(signature, _compute_signature(key, body)):
+                return key
+        raise AuthenticationError("the credential was not issued by this cluster")
 
     def authenticate(self, credential: str) -> Principal:
         """Return the holder of `credential`, or raise AuthenticationError. No error message quotes the credential."""
@@ -162,10 +173,8 @@ class CredentialRegistry:
             raise AuthenticationError("the credential is missing")
         if len(credential) > MAX_CREDENTIAL_LENGTH or not credential.isascii():
             raise AuthenticationError("the credential is malformed")
-        body, _, signature = credential.rpartition(".")
-        if not any(hmac.compare_digest(signature, _compute_signature(key, body)) for key in self._keys):
-            raise AuthenticationError("the credential was not issued by this cluster")
-        _, role, encoded_name, *numbers = body.split(".")
+        self._find_signing_key(credential)
+        _, role, encoded_name, *numbers, _ = credential.split(".")
         name = base64.urlsafe_b64decode(encoded_name + "==").decode()
         principal = Principal(cast(CredentialRole, role), name, *map(int, numbers))
         self.require_not_revoked(principal)

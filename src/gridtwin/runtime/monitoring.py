@@ -7,8 +7,10 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, Gauge, Histogram, generate_latest
 
 from gridtwin.errors import AuthenticationError, PermissionDeniedError, UnavailableError
+from gridtwin.metadata.polling import get_poll_factor
 from gridtwin.runtime.config import NODE_ID_HEADER
 from gridtwin.runtime.context import NodeContext
+from gridtwin.runtime.credentials import PUBLIC_ROLES, REVOCATION_CACHE_NAME
 from gridtwin.runtime.http_listener import HttpListener
 from gridtwin.versions.checked_store import get_unchecked_store
 
@@ -27,6 +29,7 @@ EVENT_LOOP_DELAY = Histogram(
 async def serve_monitoring(context: NodeContext) -> None:
     """Serve until cancelled."""
     NODE_READY.set_function(context.ready.is_set)
+    context.security.credentials.load_cache(context.data_directory / REVOCATION_CACHE_NAME)
 
     async def get_health(request: web.Request) -> web.Response:
         return web.Response(text="alive\n")
@@ -52,13 +55,20 @@ async def serve_monitoring(context: NodeContext) -> None:
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
     address, listener = context.node.monitoring_address, HttpListener("monitoring", MAX_CONNECTION_COUNT)
     async with listener.serve(runner, address, context.security.get_public_server_context(address)):
-        await _probe_event_loop()
+        await asyncio.gather(_probe_event_loop(), _follow_revocations(context))
+
+
+async def _follow_revocations(context: NodeContext) -> None:
+    """Nodes with a public listener do this already."""
+    if context.node.role not in PUBLIC_ROLES:
+        store, poll_factor = get_unchecked_store(context.metadata), get_poll_factor(context.config, context.node)
+        await context.security.credentials.follow(store, context.data_directory / REVOCATION_CACHE_NAME, poll_factor)
 
 
 async def _authorize(context: NodeContext, credential: str) -> None:
     registry = context.security.credentials
     registry.authenticate(credential).require_role("viewer")
-    # Nodes without a public listener do not poll for revocations. Metrics must outlive the metadata quorum.
+    # A node that has just started may have missed a revocation. Metrics must outlive the metadata quorum.
     with contextlib.suppress(UnavailableError, TimeoutError):
         async with asyncio.timeout(REVOCATION_CHECK_TIMEOUT_S):
             await registry.refresh_if_changed(get_unchecked_store(context.metadata))

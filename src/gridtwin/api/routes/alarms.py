@@ -1,5 +1,6 @@
 """The alarm list that all operators share."""
 
+from collections.abc import Callable
 from functools import partial
 from typing import Annotated
 
@@ -52,12 +53,20 @@ async def list_closed_alarms(call: Call, parameters: HistoryParameters) -> Alarm
     return await call.services.alarms.store.read_history(parameters.page)
 
 
+async def _commit_command(call: Call, plan: Callable[[AlarmTable], list[Alarm]]) -> list[Alarm]:
+    def plan_if_permitted(table: AlarmTable) -> list[Alarm]:
+        call.require_valid_credential()  # The command may have waited behind others.
+        return plan(table)
+
+    return await call.services.alarms.store.commit_command(plan_if_permitted)
+
+
 @routes.add("POST", "/v1/alarms/acknowledge", role="operator", rate_limit=WRITE, is_audited=True)
 async def acknowledge_alarms(call: Call, body: AlarmCommand) -> list[Alarm]:
     """Acknowledge alarms in the caller's name, and return those that this changed. The change is then durable."""
     now_us = call.services.context.clock.get_time_us()
     plan = partial(AlarmTable.plan_acknowledgement, command=body, name=call.principal.name, now_us=now_us)
-    return await call.services.alarms.store.commit_command(plan)
+    return await _commit_command(call, plan)
 
 
 @routes.add("POST", "/v1/alarms/shelve", role="operator", rate_limit=WRITE, is_audited=True)
@@ -66,7 +75,7 @@ async def shelve_alarms(call: Call, body: ShelveCommand) -> list[Alarm]:
     if body.duration_s and not body.reason.strip():
         raise InvalidInputError("reason is empty; expected why the alarms are shelved")
     now_us = call.services.context.clock.get_time_us()
-    store, name = call.services.alarms.store, call.principal.name
+    name = call.principal.name
     plan = partial(AlarmTable.plan_shelving, command=body, name=name, now_us=now_us)
     repeated: list[Alarm] = []
 
@@ -74,4 +83,4 @@ async def shelve_alarms(call: Call, body: ShelveCommand) -> list[Alarm]:
         repeated[:] = table.list_shelved_by_command(body, name)
         return [] if repeated else plan(table)
 
-    return await store.commit_command(plan_once) or repeated
+    return await _commit_command(call, plan_once) or repeated

@@ -53,7 +53,7 @@ async def sign_in(call: Call) -> web.StreamResponse:
         await sessions.end_session(earlier)
     if not principal.session_id:
         principal = sessions.create_session(principal)
-    session = _describe_session(call, access.credentials.sign(principal))
+    session = _describe_session(call, access.credentials.sign(principal, access.get_credential(call.request)))
     response = web.Response(body=msgspec.json.encode(session), content_type="application/json")
     is_secure = call.request.secure or call.request.headers.get("Origin", "").startswith("https:")
     cookie_name = call.services.access.cookie_name

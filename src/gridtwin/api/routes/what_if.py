@@ -74,6 +74,7 @@ async def submit_what_if(call: Call, body: WhatIfRequest) -> WhatIfJob:
     manifest = await services.find_manifest(body.version)
     request = msgspec.structs.replace(body, version=manifest.version)
     await dispatcher.wait_for_admission(call.principal.name)
+    call.require_valid_credential()
     if (result := await dispatcher.read_result(request.compute_id())) is not None:
         await dispatcher.store_request(request)
         return await _describe_job(call, request, WhatIfProgress("done", 0), result)
@@ -96,5 +97,6 @@ async def cancel_what_if(call: Call, parameters: JobParameters) -> WhatIfJob:
     """Cancel a queued or running job. A stored result stays."""
     dispatcher = call.services.what_ifs
     await dispatcher.read_request(parameters.id)
+    call.require_valid_credential()
     await dispatcher.cancel_job(parameters.id)
     return await get_what_if(call, WaitParameters(id=parameters.id))
