@@ -8,8 +8,9 @@ exited with 0, and no override was in force.
 **Fix.** Just before the activation, it sets a fence in the metadata store for the gateways that lose sensors, completes
 the writes in progress, and lists again. A writer reads the fences and the head's model after it has claimed its target,
 so one of the two sees the other.
+The command now also uses the cluster's clock: with its own behind, it did not list the newest overrides.
 
-**Test.** tests/rollout/test_overrides.py.
+**Test.** tests/rollout/test_overrides.py and tests/telemetry/test_override_writer.py.
 
 **Cost.** Overrides on those gateways get status 503 during the activation, and for up to 20 s if the command is
 interrupted then. Not measured.

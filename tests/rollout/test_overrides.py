@@ -1,18 +1,22 @@
 """Concurrent overrides, and overrides across model changes, on a cluster of real processes."""
 
 import asyncio
+import random
 import sys
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gridtwin.cli import model_changes
 from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.sensors import SensorKind
-from gridtwin.model.times import format_time, parse_time
+from gridtwin.model.times import format_time, get_system_time_us, parse_time
+from gridtwin.runtime import clock
 from gridtwin.runtime.credentials import Principal
 from gridtwin.runtime.profile import load_profile
 from gridtwin.verification.model_edits import EditedModel
@@ -127,3 +131,50 @@ async def test_a_report_that_is_entered_during_a_change_stops_it(cluster, superv
     assert (process.returncode, await cluster.list_reasons(breaker_id)) == (1, ["meanwhile"])
     assert f"breaker_position of {breaker_id} by first" in output.decode()
     await cluster.client.withdraw_override("breaker_position", breaker_id, reason="done")
+
+
+async def test_a_wrong_clock_on_the_administrators_machine_hides_no_override(
+    cluster, supervisor, monkeypatch, tmp_path
+):
+    breaker_id = cluster.breaker_ids[5]
+    await cluster.client.report_breaker(breaker_id, "open", reason="recent", duration_s=3600)
+    path = save_model(cluster.original.remove_sensors(cluster.original.sensors.id == breaker_id.encode()), tmp_path)
+    monkeypatch.setattr(clock, "ClusterClock", partial(clock.ClusterClock, lambda: get_system_time_us() - 600 * 10**6))
+    with pytest.raises(InvalidInputError, match="would end 1 overrides"):
+        await asyncio.to_thread(model_changes.apply_model, supervisor.config_path, path)
+
+
+async def test_random_writes_and_model_changes_agree_with_a_reference_model(cluster, small_system):
+    """An override lasts until a later write to its target, or until the sensor that named the target leaves."""
+    generator, sensors, breaker_ids = random.Random(1), small_system.sensors, cluster.breaker_ids[20:24]
+    expected = {}  # The sensor ID and the reason, by kind and target.
+    for step in range(6):
+        model = cluster.original
+        for breaker_id in breaker_ids:
+            row, added_id = np.flatnonzero(sensors.id == breaker_id.encode())[0], f"{breaker_id}-added"
+            if generator.random() < 0.5:
+                branch_id = small_system.grid.branches.id[sensors.element_index[row]]
+                model = model.add_sensor(added_id, f"a-{added_id}", SensorKind.BREAKER, branch_id, np.nan)
+            if generator.random() < 0.3:
+                model = model.remove_sensors(model.sensors.id == breaker_id.encode())
+        await cluster.apply_model(model, "--end-overrides")
+        listed_ids = (await cluster.client.get_model()).breakers.id
+        first_ids = {
+            name.removesuffix("-added"): name for name in listed_ids if name.removesuffix("-added") in breaker_ids
+        }
+        expected = {target: item for target, item in expected.items() if item[0].encode() in model.sensors.id}
+        for index in range(6):
+            listed = await cluster.list_reasons(*breaker_ids, *(f"{name}-added" for name in breaker_ids))
+            assert sorted(listed) == sorted(reason for _, reason in expected.values()), (step, index)
+            breaker_id, reason = generator.choice(sorted(first_ids)), f"{step}.{index}"
+            kind, sensor_id = generator.choice(["breaker_position"] * 2 + ["suppression"]), first_ids[breaker_id]
+            target = kind, sensor_id if kind == "suppression" else breaker_id
+            duration_s, client = (
+                generator.choice([0, 3600, 3600]),
+                generator.choice([cluster.client, cluster.other_client]),
+            )
+            position = None if kind == "suppression" else "open"
+            await post_report(client, sensor_id, reason, duration_s, kind=kind, position=position)
+            expected.pop(target, None)
+            if duration_s:
+                expected[target] = sensor_id, reason

@@ -1,11 +1,13 @@
 """What a model change does to the operators' overrides: none ends unnoticed, and none that has ended returns."""
 
+import asyncio
 import math
 import time
 from collections.abc import Callable
 
 import numpy as np
 
+from gridtwin.errors import UnavailableError
 from gridtwin.log.client import ShardClient
 from gridtwin.model.catalog import PointCatalog, get_keys
 from gridtwin.model.system import System
@@ -17,6 +19,7 @@ from gridtwin.telemetry.queries import TelemetryQueries
 from gridtwin.versions.manifest import Manifest
 
 FENCE_RENEWAL_INTERVAL_S = 2.0
+CLOCK_TIMEOUT_S = 5.0
 WITHDRAWAL_AUTHOR = "gridtwin"
 WITHDRAWAL_REASON = "A model change has ended this override"
 
@@ -43,6 +46,7 @@ class OverrideGuard:
 
     async def review_overrides(self) -> None:
         """An override ends if its sensor loses its key. A removed sensor needs no suppression."""
+        await self._synchronize_clock()
         previous, lines = self._previous, []
         for override in await self._old.list_overrides(self._get_listing_time_us()):
             sensor_id = previous.sensors.id[get_target_sensor(previous, override)]
@@ -58,6 +62,7 @@ class OverrideGuard:
         """Call this before each request for the activation, once the log nodes have prepared the model."""
         if (now_s := time.monotonic()) - self._fenced_at_s < FENCE_RENEWAL_INTERVAL_S:
             return
+        await self._synchronize_clock()
         old_keys, new_keys = get_keys(self._previous), get_keys(self._system)
         retired = new_keys.retired
         if np.isin(old_keys.retired.sensor_key, retired.sensor_key, invert=True).any():
@@ -82,6 +87,19 @@ class OverrideGuard:
                 await self._old.append_stored_override(
                     create_withdrawal(stored, WITHDRAWAL_AUTHOR, WITHDRAWAL_REASON, time_us)
                 )
+
+    async def _synchronize_clock(self) -> None:
+        """Overrides and fences have cluster times, from which the clock of the administrator's machine may differ."""
+        context = self._context
+        if context.clock.synchronized.is_set():
+            return
+        task = asyncio.create_task(context.clock.follow(context.config, context.peers))
+        try:
+            await asyncio.wait_for(context.clock.synchronized.wait(), CLOCK_TIMEOUT_S)
+        except TimeoutError:
+            raise UnavailableError("no two reachable nodes agree on the time") from None
+        finally:
+            task.cancel()
 
     def _get_listing_time_us(self) -> int:
         return self._context.clock.get_time_us() + 2 * MAX_REQUEST_LEAD_US
