@@ -6,7 +6,15 @@ import pytest
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.state import Label, ValueFlag
 from tests.estimation.support import assert_ties_agree
-from tests.estimation.timeline import LOADS, Timeline, create_chain_system, create_ring_system, list_points
+from tests.estimation.timeline import (
+    GENERATORS,
+    LOADS,
+    Timeline,
+    create_chain_system,
+    create_ring_system,
+    import_tables,
+    list_points,
+)
 
 VOLTAGE = "voltage_pu", 1, "", 0.002
 
@@ -116,3 +124,20 @@ def test_a_tiny_loss_at_an_undetermined_voltage_leaves_the_far_flow_unknown():
     timeline = Timeline(create_chain_system([(0, 0), (0.1, 0.05), (0.064, 0.04)], (0.0055, 0.004, 0), points))
     labels = timeline.advance(1).branches["label"][timeline.find_branch(2), :4]
     assert labels.tolist() == [Label.UNKNOWN, Label.UNKNOWN, Label.OBSERVED, Label.OBSERVED]
+
+
+def test_an_undetermined_tie_does_not_cost_the_flows_beside_it():
+    loads = dict(enumerate([(0, 0), (25, -3), (23, 19), (29, -6), (34, -6), (22, 20), (27, 15), (10, 12), (0, 0)], 1))
+    lines = [(1, 2, 0.01, 0.02, 0.02), (2, 3, 0.01, 0.02, 0.02), (3, 4, 0.005, 0.08, 0), (4, 5, 0.02, 0.08, 0.1)]
+    lines += [(4, 6, 0.02, 0.08, 0), (5, 7, 0.01, 0.08, 0.1), (6, 8, 0.01, 0.02, 0), (7, 9, 0.04, 0.05, 0.02)]
+    lines += [(1, 3, 0.04, 0.08, 0.1), (5, 9, 0.01, 0.08, 0.02)]
+    rows = [f"v{bus},g{bus},voltage_pu,{bus},,0.002,periodic,," for bus in loads]
+    for kind in ("p_injection_mw", "q_injection_mvar"):
+        rows += [f"{kind[0]}{bus},g{bus},{kind},{bus},,0.4,periodic,," for bus in (1, 3, 5, 8)]
+    is_known = []
+    for area_count in (1, 2):
+        timeline = Timeline(import_tables(loads, GENERATORS[:1], [(*line, 0) for line in lines], rows, area_count))
+        timeline.advance(0.1)
+        labels = timeline.estimate_files().branches["label"][np.argsort(timeline.system.grid.branches.id), :4]
+        is_known.append(labels != Label.UNKNOWN)
+    np.testing.assert_array_equal(*is_known)

@@ -96,7 +96,8 @@ def _mark_weak_branches(tables: Tables, structure: Structure, are_variances_new:
         if end.mode in (MODE_SERIES, MODE_SHORT) and end.is_own and tables.buses[end.bus].is_solved:
             drop_sigma = abs(tables.branches[index // 2].impedance) * math.sqrt(row.variance)
             is_coarse = row.variance + row.excess > (COARSE_FLOW_SIGMAS * tables.typical_sigma) ** 2
-            if is_determined(row) and not (is_coarse and drop_sigma > MAX_DROP_SIGMA):
+            # Far from the solution, a variance lacks the information of the losses.
+            if is_determined(row) and not (is_coarse and drop_sigma > MAX_DROP_SIGMA and are_variances_new):
                 scores[offset] = _score_weakness(tables, index, offset % 2) if are_variances_new else 0.0
             elif is_coarse or _score_weakness(tables, index, offset % 2) > MIN_WEAKNESS:
                 tables.branches[index // 2].is_relaxed = is_found = True
