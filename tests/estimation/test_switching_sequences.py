@@ -1,0 +1,54 @@
+"""Random switching with correct telemetry of any timing, and failovers in between."""
+
+import numpy as np
+import pytest
+
+from gridtwin.model.frame import RejectionReason
+from tests.estimation.timeline import END_BUSES, LOADS, Timeline, create_ring_system, list_flow_sensors
+
+SETTING_POSITIONS = {"tap": range(-4, 5), "capacitor": range(4), "generator": range(2)}
+
+
+def create_random_timeline(random):
+    scanned_share = random.choice([0, 0.5, 1])
+    omitted = [f"v{bus}" for bus in LOADS if random.random() < 0.25]
+    omitted += list_flow_sensors(*(branch for branch in END_BUSES if random.random() < 0.2))
+    system = create_ring_system(
+        int(random.choice([1, 2, 4])),
+        scanned_buses=[bus for bus in LOADS if random.random() < scanned_share],
+        omitted=omitted,
+        charging_pu=random.choice([0.02, 0.1, 0.3]),
+    )
+    timeline, is_scanned = Timeline(system, int(random.integers(1 << 30))), system.sensors.scan_period_s > 0
+    timeline.advance(0.1)
+    timeline.due_times_s[is_scanned] = random.uniform(0, 10, len(LOADS))[system.sensors.gateway_index[is_scanned]]
+    timeline.advance(1)
+    return timeline
+
+
+def apply_random_change(timeline, random, open_branch_ids):
+    choice = random.random()
+    if open_branch_ids and choice < 0.35:
+        timeline.switch_branch(open_branch_ids.pop(random.integers(len(open_branch_ids))), True)
+    elif choice < 0.7:  # Branch 1 stays closed, so that the slack bus supplies the ring.
+        open_branch_ids.append(int(random.choice(np.setdiff1d(list(END_BUSES), [1, *open_branch_ids]))))
+        timeline.switch_branch(open_branch_ids[-1], False, [(0,), (1,), (0, 1)][random.integers(3)])
+    else:
+        name = random.choice(list(SETTING_POSITIONS))
+        timeline.change_setting(name, random.choice(SETTING_POSITIONS[name]))
+
+
+@pytest.mark.parametrize("seed", range(12, 24))
+def test_correct_telemetry_leaves_no_error_and_no_rejected_status(seed):
+    random, open_branch_ids = np.random.default_rng(seed), []
+    timeline = create_random_timeline(random)
+    for _ in range(3):
+        apply_random_change(timeline, random, open_branch_ids)
+        timeline.advance(random.uniform(0.5, 9))
+        if random.random() < 0.3:
+            timeline.move_areas()
+    state = timeline.advance(11)
+    # A false value differs from all true values of the last 5 s, and may last 1 s.
+    errors = [set(timeline.list_errors(sample.time_s, sample.state, 5.0)) for sample in timeline.samples]
+    assert not any(set.intersection(*errors[index : index + 11]) for index in range(len(errors) - 10))
+    assert RejectionReason.CONTRADICTED_BY_FLOWS not in state.rejections["reason"]
