@@ -56,6 +56,13 @@ class GetShardSummary(msgspec.Struct):
     """By default, the one that the node serves."""
 
 
+class FindTaggedBlob(msgspec.Struct):
+    """Answered with a list of the shard's stored blob with the highest tag from 1 to `max_tag`, if there is one."""
+
+    shard: int
+    max_tag: int
+
+
 class ShardSummary(msgspec.Struct):
     """From a replica that has everything that was acknowledged before the request."""
 
@@ -137,6 +144,21 @@ class BlobStore:
         return max(
             (summary.tagged_blob.tag for summary in await asyncio.gather(*calls) if summary.tagged_blob), default=0
         )
+
+    async def find_tagged_blob(self, max_tag: int) -> TaggedBlob | None:
+        """Return the stored blob with the highest tag from 1 to `max_tag`. Each shard must have a complete replica."""
+        calls = (
+            self._client.call(
+                shard,
+                FindTaggedBlob(shard, max_tag),
+                list[TaggedBlob],
+                SUMMARY_TIMEOUT_S,
+                hedge_delay_s=SUMMARY_HEDGE_DELAY_S,
+            )
+            for shard in self._shards
+        )
+        blobs = [blob for blobs in await asyncio.gather(*calls) for blob in blobs]
+        return max(blobs, key=lambda blob: blob.tag, default=None)
 
     def _stores_readings(self, shard: int) -> bool:
         return shard < self._client.shard_count

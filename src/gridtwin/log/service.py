@@ -11,7 +11,7 @@ import structlog
 from gridtwin.errors import UnavailableError
 from gridtwin.log.archive import Archive, open_archive_objects
 from gridtwin.log.archiver import Archiver
-from gridtwin.log.blobs import BlobRef, GetBlob, GetShardSummary, PutBlob, ShardSummary
+from gridtwin.log.blobs import BlobRef, FindTaggedBlob, GetBlob, GetShardSummary, PutBlob, ShardSummary, TaggedBlob
 from gridtwin.log.client import LogPing
 from gridtwin.log.coordinator import Coordinator
 from gridtwin.log.donation import donate_entries
@@ -29,7 +29,7 @@ from gridtwin.log.salvage import index_damaged_files, list_salvageable_indexes, 
 from gridtwin.log.state import ProtocolLimits
 from gridtwin.log.status import CompactLog, GetLogStatus, LogNodeStatus, describe_replica
 from gridtwin.log.store import SegmentCodec, SegmentStore
-from gridtwin.log.tagged_blobs import find_recent_tag, find_tagged_blobs
+from gridtwin.log.tagged_blobs import find_blob_up_to_tag, find_recent_tag, find_tagged_blobs
 from gridtwin.log.transfer import SegmentTransfer
 from gridtwin.versions.witness import read_restored_version
 
@@ -73,6 +73,7 @@ class LogService:
         context.server.register(PutBlob, self._put_blob)
         context.server.register(GetBlob, self._get_blob)
         context.server.register(GetShardSummary, self._get_summary)
+        context.server.register(FindTaggedBlob, self._find_tagged_blob)
         context.add_status("log", lambda: msgspec.to_builtins(self.get_status()))
         coordinator = Coordinator(context, self._identity)
         while True:
@@ -183,11 +184,22 @@ class LogService:
 
     async def _get_summary(self, request: GetShardSummary) -> ShardSummary:
         replica = self._get_replica(request.shard)
-        await replica.wait_until_complete(COMPLETENESS_TIMEOUT_S)
-        streams = replica.core.streams.values()
-        counts = {stream.stream_id: stream.visible_count for stream in streams if stream.kind == StreamKind.BLOB}
+        counts = await _count_acknowledged_blobs(replica)
         tagged_blobs = await asyncio.to_thread(find_tagged_blobs, replica.store, replica.shard, counts)
         return ShardSummary(replica.core.membership, *tagged_blobs)
 
+    async def _find_tagged_blob(self, request: FindTaggedBlob) -> list[TaggedBlob]:
+        replica = self._get_replica(request.shard)
+        counts = await _count_acknowledged_blobs(replica)
+        blob = await asyncio.to_thread(find_blob_up_to_tag, replica.store, replica.shard, counts, request.max_tag)
+        return [blob] if blob else []
+
     def _get_blob(self, request: GetBlob) -> bytes | asyncio.Future[bytes]:
         return self._get_replica(request.ref.shard).read_blob(EntryId(request.ref.stream_id, request.ref.index))
+
+
+async def _count_acknowledged_blobs(replica: Replica) -> dict[int, int]:
+    """Return entry counts of the blob streams that include everything that was acknowledged before the call."""
+    await replica.wait_until_complete(COMPLETENESS_TIMEOUT_S)
+    streams = replica.core.streams.values()
+    return {stream.stream_id: stream.visible_count for stream in streams if stream.kind == StreamKind.BLOB}

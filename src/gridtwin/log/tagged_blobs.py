@@ -41,14 +41,16 @@ def _get_series(tag: int) -> int | None:
     return None if tag > 0 else -tag % SERIES_COUNT
 
 
+def _list_entries(segment: Segment, end_index: int) -> tuple[tuple[int, int, int], ...]:
+    locations = zip(range(segment.first_index, end_index), segment.locations, strict=False)
+    return tuple((index, item.max_event_us, item.payload_bytes) for index, item in locations)
+
+
 def select_tagged_entries(segment: Segment, end_index: int | None = None) -> tuple[tuple[int, int, int], ...]:
     """Return (index, tag, payload bytes) of the highest positive tag and of the last of each series."""
     if segment.summary is not None or get_stream_kind(segment.stream_id) != StreamKind.BLOB:
         return segment.summary.tagged_entries if segment.summary else ()
-    indexes = range(segment.first_index, end_index or segment.end_index)
-    entries = [
-        (index, item.max_event_us, item.payload_bytes) for index, item in zip(indexes, segment.locations, strict=False)
-    ]
+    entries = _list_entries(segment, end_index or segment.end_index)
     return tuple(
         {_get_series(item[1]): item for item in sorted(entries, key=lambda item: abs(item[1])) if item[1]}.values()
     )
@@ -72,3 +74,29 @@ def find_tagged_blobs(
                     found[series] = TaggedBlob(tag, BlobRef(shard, stream_id, index, payload_bytes))
             end_index = segment.first_index
     return found.get(None), {series: blob for series, blob in found.items() if series is not None}
+
+
+def find_blob_up_to_tag(
+    store: "SegmentStore", shard: int, entry_counts: Mapping[int, int], max_tag: int
+) -> TaggedBlob | None:
+    """Return the stored blob with the highest tag from 1 to `max_tag`. It blocks.
+
+    A manifest is acknowledged before its successor is written. The search of a stream therefore ends with the first
+    segment that has a higher tag, and only that segment's index is read from the archive.
+    """
+    blobs = []
+    for stream_id, end_index in entry_counts.items():
+        index, highest_tag = 0, 0
+        entries = [(0, 0, 0)]
+        while index < end_index and highest_tag <= max_tag:
+            segment = store.find_stored_segment(stream_id, index)
+            tagged_entries = select_tagged_entries(segment, end_index)
+            highest_tag = max((tag for _, tag, _ in tagged_entries), default=0)
+            if highest_tag > max_tag:
+                tagged_entries = _list_entries(store.find_segment(stream_id, index), end_index)
+            entries += (item for item in tagged_entries if 0 < item[1] <= max_tag)
+            index = segment.end_index
+        index, tag, payload_bytes = max(entries, key=lambda item: item[1])
+        if tag:
+            blobs.append(TaggedBlob(tag, BlobRef(shard, stream_id, index, payload_bytes)))
+    return max(blobs, key=lambda blob: blob.tag, default=None)

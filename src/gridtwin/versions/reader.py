@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from gridtwin.errors import NotFoundError, UnavailableError
+from gridtwin.errors import DataDeletedError, NotFoundError, UnavailableError
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.model.state import State
 from gridtwin.model.system import System
@@ -23,6 +23,7 @@ from gridtwin.versions.witness import VersionWitness
 HEAD_POLL_INTERVAL_S = 0.2
 """`follow` reads the head after this long without a notification from the sequencer."""
 MAX_CACHE_BYTES = 32 << 20
+MAX_CACHED_SEARCH_COUNT = 256
 
 
 class GetNewestManifest(msgspec.Struct):
@@ -58,6 +59,7 @@ class VersionReader:
         self._newest: Manifest | None = None
         self._cache: OrderedDict[BlobRef, tuple[Any, int]] = OrderedDict()
         self._cache_bytes = 0
+        self._predecessor_searches: dict[int, asyncio.Task[Manifest | None]] = {}
         self._advanced = asyncio.Event()
 
     @cached_property
@@ -86,7 +88,7 @@ class VersionReader:
             newest = await self.get_head()
         if not 1 <= version <= newest.version:
             raise NotFoundError(f"version={version} is not published; expected 1 to {newest.version}")
-        manifest = await self._find_oldest(newest, lambda ancestor: ancestor.version >= version)
+        manifest = await self._find_oldest(newest, lambda item: item.version >= version)
         if manifest.version != version:
             raise NotFoundError(f"version={version} was skipped at a restore or a start of the whole cluster")
         return manifest
@@ -96,13 +98,13 @@ class VersionReader:
         head = await self.get_head()
         if head.committed_at_us <= time_us:
             return head
-        successor = await self._find_oldest(head, lambda ancestor: ancestor.committed_at_us > time_us)
+        successor = await self._find_oldest(head, lambda item: item.committed_at_us > time_us)
         if not successor.ancestors:
             raise NotFoundError(
                 f"no version was published at time={format_time(time_us)}; "
                 f"expected {format_time(successor.committed_at_us)} or later"
             )
-        return await self._read_record(successor.ancestors[0].blob, Manifest)
+        return await self._read_ancestor(successor.ancestors[0], head, lambda _: False)
 
     async def find_version_near(self, time_us: int, tolerance_us: int, head: Manifest) -> Manifest | None:
         """Return a version that was the newest at some time from `tolerance_us` before `time_us` up to it, if any.
@@ -116,21 +118,29 @@ class VersionReader:
             is_found = bool(earlier) and (not later or earlier[0].committed_at_us >= time_us - tolerance_us)
             if not is_found and not later:
                 return None
-            manifest = await self._read_record((earlier[0] if is_found else later[-1]).blob, Manifest)
+            manifest = await self._read_ancestor(
+                earlier[0] if is_found else later[-1], head, lambda item: item.committed_at_us >= time_us - tolerance_us
+            )
         return manifest
 
     async def find_version_as_of(self, time_us: int, head: Manifest) -> Manifest | None:
         """Return the newest version up to `head` whose as-of time is at most `time_us`, if any."""
+
+        async def read_if_later(ancestor: Ancestor) -> Manifest | None:
+            with contextlib.suppress(DataDeletedError):
+                item = await self._read_ancestor(ancestor, head, lambda _: True)
+                return item if item.as_of_us > time_us else None
+            return None
+
         manifest = head
         while manifest.as_of_us > time_us:
             if not manifest.ancestors:
                 return None
             # An as-of time precedes its commit, so the ancestors that were committed earlier need not be read.
             later = [ancestor for ancestor in manifest.ancestors[1:] if ancestor.committed_at_us > time_us]
-            found = await asyncio.gather(
-                *(self._read_record(a.blob, Manifest) for a in (manifest.ancestors[0], *later))
-            )
-            manifest = next((item for item in reversed(found) if item.as_of_us > time_us), found[0])
+            found = await asyncio.gather(*map(read_if_later, (manifest.ancestors[0], *later)))
+            oldest = next(filter(None, reversed(found)), None)
+            manifest = oldest or await self._read_ancestor(manifest.ancestors[0], head, lambda _: False)
         return manifest
 
     async def follow(self) -> AsyncIterator[Manifest]:
@@ -209,11 +219,49 @@ class VersionReader:
                 with contextlib.suppress(UnavailableError):
                     await self.get_head()
 
-    async def _find_oldest(self, manifest: Manifest, is_match: Callable[[Ancestor], bool]) -> Manifest:
-        """Return the oldest of `manifest` and its predecessors that matches; all newer ones must match too."""
+    async def _find_oldest(self, head: Manifest, is_match: Callable[[Ancestor | Manifest], bool]) -> Manifest:
+        """Return the oldest of `head` and its predecessors that matches; all newer ones must match too."""
+        manifest = head
         while matches := [ancestor for ancestor in manifest.ancestors if is_match(ancestor)]:
-            manifest = await self._read_record(matches[-1].blob, Manifest)
+            manifest = await self._read_ancestor(matches[-1], head, is_match)
         return manifest
+
+    async def _read_ancestor(
+        self, ancestor: Ancestor, head: Manifest, is_substitute: Callable[[Manifest], bool]
+    ) -> Manifest:
+        """If the ancestor's manifest is lost, return its newest stored predecessor, provided that `is_substitute`."""
+        try:
+            return await self._read_record(ancestor.blob, Manifest)
+        except DataDeletedError:
+            retention_s = self._context.config.log.retention_s
+            if retention_s is not None and ancestor.committed_at_us < head.committed_at_us - retention_s * 1e6:
+                raise
+            manifest = await asyncio.shield(self._start_predecessor_search(ancestor.version, head))
+            if manifest is None or not (manifest.version == ancestor.version or is_substitute(manifest)):
+                raise
+            return manifest
+
+    def _start_predecessor_search(self, version: int, head: Manifest) -> asyncio.Task[Manifest | None]:
+        """A search reads the catalog of every shard, so requests share it, and it outlasts their timeouts."""
+        searches = self._predecessor_searches
+        if (task := searches.pop(version, None)) is None or (task.done() and (task.cancelled() or task.exception())):
+            task = asyncio.create_task(self._find_stored_manifest(version, head))
+            task.add_done_callback(lambda task: task.cancelled() or task.exception())
+        searches[version] = task
+        if len(searches) > MAX_CACHED_SEARCH_COUNT:
+            del searches[next(iter(searches))]
+        return task
+
+    async def _find_stored_manifest(self, max_version: int, head: Manifest) -> Manifest | None:
+        """Return the newest stored predecessor of `head` up to `max_version`, by the tags in the log."""
+        while (blob := await self._blob_store.find_tagged_blob(max_version)) is not None:
+            max_version = blob.tag - 1
+            with contextlib.suppress(DataDeletedError):
+                manifest = await self._read_record(blob.ref, Manifest)
+                # A backup's log can extend beyond its head.
+                if not any(first <= manifest.version <= last for first, last in head.skipped_ranges):
+                    return manifest
+        return None
 
     async def _read_record(self, blob: BlobRef, record_type: type[Record]) -> Record:
         if blob not in self._cache:
