@@ -11,12 +11,10 @@ from gridtwin.model.sensors import Position
 from gridtwin.model.state import Label, create_unknown_state
 from gridtwin.protocol.what_if import Action, WhatIfJob
 from gridtwin.simulator.synthetic import create_synthetic_grid
-from gridtwin.whatif import variants
 from gridtwin.whatif.actions import ActionResolver
 from gridtwin.whatif.cascade import run_cascade, solve_base_case
 from gridtwin.whatif.case import build_case, get_published_flows
 from gridtwin.whatif.queue import MAX_JOBS_PER_OWNER, FairQueue
-from gridtwin.whatif.study import run_study
 from tests.whatif.cases import create_exact_state, create_system, hide_buses, load_unlimited_system, run_actions
 
 PARALLEL_LINES = """function mpc = parallel
@@ -187,47 +185,25 @@ def test_local_collapse_does_not_black_out_the_grid(synthetic_system):
     assert max(result.lost_bus_count for result in results) < 0.25 * len(system.grid.buses)
 
 
-def test_screened_variants_equal_fully_simulated_ones(synthetic_system, monkeypatch):
-    system, state, grid = synthetic_system, create_exact_state(synthetic_system), synthetic_system.grid
-    x_km = grid.substations.x_km[grid.buses.substation_index]
-    hide_buses(system, state, x_km < np.quantile(x_km, 0.03))
-    generator = np.random.default_rng(1)
-    jobs = [[("lose_branch", int(item)) for item in generator.choice(grid.branches.id, 20, False)] for _ in range(30)]
-
-    def run_variants():
-        """Return each variant's loss and trip count, and the number of steps that were simulated."""
-        steps, resolver = [], ActionResolver(system)
-        outages = [resolver.resolve_actions([Action(*action) for action in actions]) for actions in jobs]
-        ranges = [run_study(system, state, 1, 0, item, "ac", lambda: steps.append(1)).outcome_range for item in outages]
-        return [(item.lost_mw, item.trip_count) for entry in ranges if entry for item in entry.variants], len(steps)
-
-    actual, actual_step_count = run_variants()
-    monkeypatch.setattr(variants, "_run_screened_cascade", lambda *_: None)
-    expected, expected_step_count = run_variants()
-    np.testing.assert_allclose(actual, expected, atol=0.5)
-    assert actual_step_count < 0.9 * expected_step_count
-
-
-def test_variant_that_reaches_an_independent_cascade_is_simulated_again(synthetic_system, monkeypatch):
+@pytest.mark.parametrize("seed", [27, 37])
+def test_a_variant_has_the_outcome_of_a_cascade_on_its_inputs(synthetic_system, seed):
     system, state, grid = synthetic_system, create_exact_state(synthetic_system), synthetic_system.grid
     x_km = grid.substations.x_km[grid.buses.substation_index]
     hide_buses(system, state, x_km < np.quantile(x_km, 0.1))
-    branch_ids = [np.random.default_rng(seed).choice(grid.branches.id, 30, False) for seed in (24, 37, 50)]
-    screened, run_screened_cascade = [], variants._run_screened_cascade
+    actions = [
+        ("lose_branch", item) for item in np.random.default_rng(seed).choice(grid.branches.id, 30, False).tolist()
+    ]
+    result = run_actions(system, state, actions)
+    actual = result.outcome_range.variants[0]
+    assert actual.description == "unknown loads -25%"
 
-    def record_result(*arguments):
-        screened.append(result := run_screened_cascade(*arguments))
-        return result
-
-    def list_max_losses():
-        jobs = [[("lose_branch", item) for item in ids.tolist()] for ids in branch_ids]
-        return [run_actions(system, state, actions).outcome_range.max_lost_mw for actions in jobs]
-
-    monkeypatch.setattr(variants, "_run_screened_cascade", record_result)
-    actual_mw = list_max_losses()
-    assert None in screened
-    monkeypatch.setattr(variants, "_run_screened_cascade", lambda *_: None)
-    assert actual_mw == pytest.approx(list_max_losses(), abs=0.5)
+    base = solve_base_case(build_case(system, state, "ac")[0], get_published_flows(state))
+    lighter = base.case.copy()
+    relevant_ids = [item.bus_id for item in result.assumed_injections if item.is_relevant]
+    lighter.load_mva[np.isin(grid.buses.id, relevant_ids)] *= 0.75
+    outage = ActionResolver(system).resolve_actions([Action(*action) for action in actions])
+    *_, expected = run_cascade(solve_base_case(lighter, base.published_mva), outage)
+    assert (actual.lost_mw, actual.trip_count) == (pytest.approx(expected.lost_mw, abs=0.5), sum(expected.trip_counts))
 
 
 def create_pandapower_network(grid, state):

@@ -7,9 +7,18 @@ from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
+from gridtwin.model.sensors import Position
+from gridtwin.model.state import Label
 from gridtwin.protocol.what_if import Action, WhatIfRequest
 from gridtwin.whatif import node
-from gridtwin.whatif.messages import CancelWhatIf, GetWhatIfProgress, SubmitWhatIf, WaitForWhatIf, get_result_key
+from gridtwin.whatif.messages import (
+    CancelWhatIf,
+    GetWhatIfProgress,
+    ListSwitchedBreakers,
+    SubmitWhatIf,
+    WaitForWhatIf,
+    get_result_key,
+)
 from gridtwin.whatif.queue import MAX_JOBS_PER_OWNER
 from gridtwin.whatif.study import run_study
 from tests.whatif.cases import create_exact_state, load_unlimited_system
@@ -29,7 +38,7 @@ async def worker(monkeypatch):
     reader.load_model.return_value = system
     control = SimpleNamespace(is_held=threading.Event(), is_released=threading.Event(), holds_result=False)
     control.send, control.result_count = lambda message: handlers[type(message)](message), 0
-    control.answers = answers
+    control.answers, control.reader, control.system = answers, reader, system
     control.get_stored_keys = lambda: [call.args[0] for call in answers.put_answer.call_args_list]
 
     def hold_job():
@@ -112,3 +121,14 @@ async def test_cancellation_is_not_confirmed_while_the_result_is_stored(worker):
     worker.is_released.set()
     await wait_until_done(worker, job_id)
     assert statuses == ["running"]
+
+
+async def test_a_breaker_that_is_now_known_to_differ_from_its_assumption_is_listed(worker):
+    system = worker.system
+    states = {version: create_exact_state(system) for version in (1, 2)}
+    states[1].breakers["position"][:2], states[1].breakers["label"][:2] = 0, Label.UNKNOWN
+    states[2].breakers["position"][0] = Position.OPEN
+    worker.reader.get_head.return_value = SimpleNamespace(version=2)
+    worker.reader.read_states.side_effect = lambda manifest, _: [states[manifest.version]]
+    expected = [system.sensors.id[system.breakers.sensor_index[0]].decode()]
+    assert await worker.send(ListSwitchedBreakers(1)) == expected

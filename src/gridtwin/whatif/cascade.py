@@ -7,7 +7,7 @@ from functools import cached_property
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int64Array
+from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
 from gridtwin.jit import compile_leaf_kernel
 from gridtwin.model.grid import compute_rated_flows
 from gridtwin.protocol.what_if import Cause, Step
@@ -28,7 +28,6 @@ HORIZON_S = 600.0
 MAX_STEP_COUNT = 200
 VOLTAGE_STRESS_PU = 0.25
 """The voltage drop that counts as much as a flow of one pickup."""
-NEGLIGIBLE_STRESS = 0.005
 
 
 @dataclass(frozen=True)
@@ -63,12 +62,6 @@ class Outcome:
     """For each step: whether a part of the grid had no solution, be it importing or exporting."""
     is_affected: BoolArray
     """The buses at which a flow changed noticeably in any step, or whose supply changed."""
-    stress: FloatArray
-    """For the relays of all branches, then of all buses: 1 at the pickup, and higher beyond it."""
-    peak_stress: FloatArray
-    """Over all steps; at least 1 at a branch that was switched and at a bus whose supply changed."""
-    footprints: list[Int64Array]
-    """For each step: the relays whose stress it changed by over NEGLIGIBLE_STRESS, or whose element it changed."""
 
     @property
     def lost_mw(self) -> float:
@@ -126,11 +119,8 @@ def _measure_branches(
             is_affected[ends[0, branch]] = is_affected[ends[1, branch]] = True
 
 
-def run_cascade(base: BaseCase, outage: Outage, is_blocked: BoolArray | None = None) -> Iterator[Outcome]:
-    """Apply `outage` to a copy of `base`, and yield the outcome so far after each step.
-
-    A relay with `is_blocked` does not fire. The caller may change that array between steps.
-    """
+def run_cascade(base: BaseCase, outage: Outage) -> Iterator[Outcome]:
+    """Apply `outage` to a copy of `base`, and yield the outcome so far after each step."""
     case, solution, base_mva = base.case.copy(), base.solution, base.flow_mva
     grid, ends, branch_count = case.grid, get_branch_ends(case), len(case.grid.branches)
     rated_mva = compute_rated_flows(grid.branches, np.abs(base_mva), get_rating_voltages(base, solution)[ends])
@@ -140,11 +130,10 @@ def run_cascade(base: BaseCase, outage: Outage, is_blocked: BoolArray | None = N
     voltage_pickup = np.minimum(UNDER_VOLTAGE_PU, np.where(solution.is_energized, solution.magnitude_pu, 1) - 0.02)
     travel, low_voltage_s = np.zeros(branch_count), np.zeros(len(voltage_pickup))
     is_affected, was_shed = np.zeros((2, len(voltage_pickup)), np.bool_)
-    stress = peak_stress = np.zeros(branch_count + len(voltage_pickup))
-    is_blocked = np.zeros(len(stress), np.bool_) if is_blocked is None else is_blocked
+    # For the relays of all branches, then of all buses: 1 at the pickup, and higher beyond it.
+    stress = np.zeros(branch_count + len(voltage_pickup))
     supplied_mw = case.load_mva.real * solution.is_energized
     steps: list[Step] = []
-    footprints: list[Int64Array] = []
     trip_counts: list[int] = []
     has_collapsed: list[bool] = []
     time_s = 0.0
@@ -153,7 +142,7 @@ def run_cascade(base: BaseCase, outage: Outage, is_blocked: BoolArray | None = N
     _apply_outage(case, outage)
     closed_count = case.is_closed.all(axis=0).sum()
     while True:
-        previous, previous_stress, previous_supplied_mw = solution, stress, supplied_mw
+        previous, previous_supplied_mw = solution, supplied_mw
         if steps or outage != Outage():
             # Closing a breaker can join voltages that are far apart, so divergence then proves no collapse.
             is_closing = bool((case.is_closed & ~was_closed).any())
@@ -172,34 +161,19 @@ def run_cascade(base: BaseCase, outage: Outage, is_blocked: BoolArray | None = N
         is_carrying, supplied_mw = _find_carrying(case, solution), case.load_mva.real * solution.is_energized
         is_switched = (was_closed != case.is_closed).any(axis=0)
         is_supply_changed = (solution.is_energized != previous.is_energized) | (supplied_mw != previous_supplied_mw)
-        is_affected, stress = is_affected | is_supply_changed, np.empty_like(stress)
+        is_affected = is_affected | is_supply_changed
         is_affected[ends.take(np.flatnonzero(is_switched), axis=1)] = True
         limits = (pickup_mva, noticeable_mva, grid.branches.rating_voltage_pu, get_rating_voltages(base, solution))
         _measure_branches(solution.flow_mva, case.offset_mva, is_carrying, base_mva, *limits, ends, stress, is_affected)
         stress[branch_count:] = 1 + (voltage_pickup - solution.magnitude_pu) * (1 / VOLTAGE_STRESS_PU)
-        is_changed = np.concatenate([is_switched, is_supply_changed])
-        footprints.append(np.flatnonzero(is_changed | (np.abs(stress - previous_stress) > NEGLIGIBLE_STRESS)))
-        peak_stress = np.maximum(peak_stress, stress)
-        peak_stress[is_changed & (peak_stress < 1)] = 1
         trip_counts.append(int(closed_count - np.count_nonzero(case.network.is_conducting)) - sum(trip_counts))
         has_collapsed.append(relief.has_collapsed)
-        yield Outcome(
-            solution,
-            is_carrying,
-            supplied_mw,
-            [*steps],
-            [*trip_counts],
-            [*has_collapsed],
-            is_affected,
-            stress,
-            peak_stress,
-            [*footprints],
-        )
+        yield Outcome(solution, is_carrying, supplied_mw, [*steps], [*trip_counts], [*has_collapsed], is_affected)
 
         rate = (stress[:branch_count] - 1) * (1 / RELAY_CONSTANT_S)
-        overloaded = np.flatnonzero((rate > 0) & ~is_blocked[:branch_count])
+        overloaded = np.flatnonzero(rate > 0)
         trip_in_s = (1 - travel[overloaded]) / rate[overloaded]
-        is_low = solution.is_energized & (stress[branch_count:] > 1) & (supplied_mw > 0.01) & ~is_blocked[branch_count:]
+        is_low = solution.is_energized & (stress[branch_count:] > 1) & (supplied_mw > 0.01)
         first_trip_s = trip_in_s.min(initial=np.inf)
         first_shed_s = UNDER_VOLTAGE_DELAY_S - low_voltage_s[is_low].max(initial=-np.inf)
         delay_s = float(min(first_trip_s, first_shed_s))

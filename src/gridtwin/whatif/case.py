@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
-from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, RecordArray
+from gridtwin.arrays import BoolArray, ByteArray, ComplexArray, FloatArray, RecordArray
 from gridtwin.model.end_statuses import derive_end_statuses, get_model_end_statuses
 from gridtwin.model.generation import OUTPUT_SIGMAS, POWER_RESOLUTION_PU, estimate_generation, sum_scheduled_generation
 from gridtwin.model.graph import find_components
@@ -81,7 +81,7 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
     settings = fill_reported_values(complete_settings(system, state.settings))
     grid = apply_settings(system.grid, settings)
     buses, bus_count = grid.buses, len(grid.buses)
-    is_dead = (state.energized["label"] != Label.UNKNOWN) & (state.energized["value"] == 0)
+    is_dead = _find_dead_buses(state)
     is_closed, is_assumed, is_reported, is_isolating = _choose_positions(system, state, is_dead)
 
     is_idle = _find_idle_generators(grid, state)
@@ -140,6 +140,17 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         is_idle,
         settings[settings["label"] == Label.UNKNOWN],
     )
+
+
+def get_simulated_positions(system: System, state: State) -> ByteArray:
+    """Return each breaker's position in a what-if's base case, be it published or assumed."""
+    is_closed = _choose_positions(system, state, _find_dead_buses(state))[0]
+    is_closed = is_closed[system.breakers.side, system.breakers.branch_index]
+    return np.where(is_closed, Position.CLOSED, Position.OPEN).astype(np.uint8)
+
+
+def _find_dead_buses(state: State) -> BoolArray:
+    return np.asarray((state.energized["label"] != Label.UNKNOWN) & (state.energized["value"] == 0))
 
 
 def _choose_positions(

@@ -32,6 +32,7 @@ from gridtwin.versions.warmup import warm_up_kernels
 from gridtwin.whatif import warmup
 from gridtwin.whatif.actions import ActionResolver, Outage
 from gridtwin.whatif.cancellations import is_job_cancelled
+from gridtwin.whatif.case import get_simulated_positions
 from gridtwin.whatif.messages import (
     CancelWhatIf,
     ForgetWhatIf,
@@ -164,14 +165,17 @@ class WhatIfWorker:
 
     async def _read_state(self, manifest: Manifest) -> State:
         state = concatenate_states(await self._reader.read_states(manifest, range(self._area_count)))
-        self._positions[manifest.version] = state.breakers["position"].copy()
+        simulated = get_simulated_positions(await self._reader.load_model(manifest), state)
+        self._positions[manifest.version] = np.stack([state.breakers["position"], simulated])
         if len(self._positions) > MAX_REMEMBERED_VERSION_COUNT:
             self._positions.popitem(last=False)
         return state
 
     async def _read_positions(self, manifest: Manifest) -> ByteArray:
-        positions = self._positions.get(manifest.version)
-        return (await self._read_state(manifest)).breakers["position"] if positions is None else positions
+        """Return the published positions, and those that a what-if simulates, as two rows."""
+        if manifest.version not in self._positions:
+            await self._read_state(manifest)
+        return self._positions[manifest.version]
 
     async def _submit_job(self, message: SubmitWhatIf) -> WhatIfProgress:
         job_id = message.request.compute_id()
@@ -220,12 +224,12 @@ class WhatIfWorker:
 
     async def _list_switched_breakers(self, message: ListSwitchedBreakers) -> list[str]:
         manifests = await self._reader.get_manifest(message.version), await self._reader.get_head()
-        before, after = [await self._read_positions(manifest) for manifest in manifests]
+        (_, before), (after, _) = [await self._read_positions(manifest) for manifest in manifests]
         old, new = [await self._reader.load_model(manifest) for manifest in manifests]
         if old is not new:
             new_rows, is_kept = find_rows(list_element_keys(new, "breaker"), list_element_keys(old, "breaker"))
             after = np.append(after, 0)[np.where(is_kept, new_rows, -1)]
-        rows = np.flatnonzero((before != after) & (before != 0) & (after != 0))
+        rows = np.flatnonzero((before != after) & (after != 0))
         return [breaker_id.decode() for breaker_id in old.sensors.id[old.breakers.sensor_index[rows]]]
 
 

@@ -21,7 +21,7 @@ from gridtwin.whatif.actions import Outage
 from gridtwin.whatif.cascade import MAX_STEP_COUNT, BaseCase, Outcome, get_rating_voltages, run_cascade, solve_base_case
 from gridtwin.whatif.case import Assumptions, Case, build_case, get_published_flows
 from gridtwin.whatif.equilibrium import REACTIVE_TOLERANCE_MVAR, expand_neighbourhood, get_branch_ends
-from gridtwin.whatif.variants import plan_variants, run_variant
+from gridtwin.whatif.variants import is_outcome_different, plan_variants, run_variant
 
 MAX_FLOW_CHANGE_COUNT = 1000
 MIN_FLOW_CHANGE_MW = 0.05
@@ -82,16 +82,21 @@ def run_study(
     _describe_assumptions(result, system, assumed, is_supplied, is_load_relevant)
     _warn_of_sources(result, base, first, outcome)
     with ThreadPoolExecutor() as pool:
-        plans = plan_variants(system, base, outcome, is_load_relevant, is_end_relevant, output_changes_mw)
-        futures = [pool.submit(run_variant, plan, base, outage, (first, outcome), report_step) for plan in plans]
+        plans = plan_variants(system, state, base, outcome, is_load_relevant, is_end_relevant, output_changes_mw)
+        futures = [pool.submit(run_variant, plan, state, base, outage, report_step) for plan in plans]
         variants = [future.result() for future in futures]
-    if variants:
+    has_unknown_inputs = is_load_relevant.any() or is_end_relevant.any() or output_changes_mw.any()
+    if variants and (has_unknown_inputs or any(is_outcome_different(variant, outcome) for variant in variants)):
         losses_mw = [outcome.lost_mw, *(item.lost_mw for item in variants if item.lost_mw is not None)]
         result.outcome_range = wire.OutcomeRange(min(losses_mw), max(losses_mw), variants)
+        cause = (
+            f"{is_load_relevant.sum()} unknown injections, {is_end_relevant.sum()} unknown breakers and "
+            f"{output_changes_mw.any(axis=0).sum()} unknown generator outputs"
+            if has_unknown_inputs
+            else "errors within the version's sigmas"
+        )
         result.warnings.append(
-            f"The outcome depends on {is_load_relevant.sum()} unknown injections, {is_end_relevant.sum()} unknown "
-            f"breakers and {output_changes_mw.any(axis=0).sum()} unknown generator outputs. The range covers "
-            f"{len(variants)} variants of them, and is not a bound."
+            f"The outcome depends on {cause}. The range covers {len(variants)} variants of them, and is not a bound."
         )
         if len(losses_mw) <= len(variants):
             result.warnings.append("A variant has no base power flow, so the loss may lie well outside the range.")

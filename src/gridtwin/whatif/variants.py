@@ -1,27 +1,23 @@
-"""Variants of a what-if's unknown inputs.
+"""Variants of a what-if's uncertain inputs: those that are unknown, and the errors of the published values."""
 
-Actions in many areas start many separate cascades, and a variant changes few of them. It therefore blocks the relays
-of the others, and takes their losses from the main cascade.
-"""
-
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray
+from gridtwin.model.state import State
 from gridtwin.model.system import System
 from gridtwin.protocol.what_if import Variant
 from gridtwin.whatif.actions import Outage
-from gridtwin.whatif.cascade import NEGLIGIBLE_STRESS, BaseCase, Outcome, run_cascade, solve_base_case
+from gridtwin.whatif.cascade import BaseCase, Outcome, run_cascade, solve_base_case
 from gridtwin.whatif.units import LOAD_UNCERTAINTY
 
-CRITICAL_STRESS = 0.95
-"""Two steps interact if both change a relay that reaches this stress, alone or together."""
-MIN_INDEPENDENT_FRACTION = 0.4
-"""With fewer of the main cascade's steps independent, screening saves less than a restart would cost."""
-SCREENING_MARGIN = 2.0
-"""Later trips are assumed to amplify a variant's difference from the main cascade by at most this factor."""
+FLOW_ERROR_SIGMAS = 2.0
+LOSS_TOLERANCE_FRACTION = 0.05
+LOSS_TOLERANCE_MW = 0.1
+"""A variant with the main cascade's trip count, and its loss within either tolerance, has the same outcome."""
 
 
 @dataclass(frozen=True)
@@ -33,21 +29,25 @@ class VariantPlan:
     """Each (side, branch) whose assumed position is reversed."""
     output_change_mw: FloatArray
     """For each generator. The injection of its bus stays."""
+    error_sign: int
+    """The direction, -1 or 1, in which the published values move within their sigmas."""
 
 
 def plan_variants(
     system: System,
+    state: State,
     base: BaseCase,
     outcome: Outcome,
     is_load_relevant: BoolArray,
     is_end_relevant: BoolArray,
     output_changes_mw: FloatArray,
 ) -> list[VariantPlan]:
-    """Plan a lighter and a heavier case. Each changes the unknown loads, positions and outputs together.
+    """Plan a lighter and a heavier case. Each changes the unknown loads, positions, outputs and errors together.
 
     `output_changes_mw` has a row for each case.
     """
     has_relevant_load = bool(is_load_relevant.any())
+    has_errors = bool((state.branches["sigma"] > 0).any())
     pickup_mva = np.nan_to_num(np.abs(outcome.solution.flow_mva[0]) - np.abs(base.solution.flow_mva[0]))
     branches, sides = np.nonzero(is_end_relevant.T)
     is_closed, plans = base.case.is_closed[sides, branches], []
@@ -62,9 +62,12 @@ def plan_variants(
             changes.append(f"{_describe_end(system, branches[switched[0]], sides[switched[0]])} open")
         if output_change_mw.any():
             changes.append(f"output of the lost generators {output_change_mw.sum():+.1f} MW")
+        if has_errors:
+            changes.append(f"flows {sign * FLOW_ERROR_SIGMAS:+.0f} sigma and injections within their sigmas")
         if changes:
             ends = tuple(zip(sides[switched].tolist(), branches[switched].tolist(), strict=True))
-            plans.append(VariantPlan(", ".join(changes), 1 + load_change, is_load_relevant, ends, output_change_mw))
+            description = ", ".join(changes)
+            plans.append(VariantPlan(description, 1 + load_change, is_load_relevant, ends, output_change_mw, sign))
     return plans
 
 
@@ -77,85 +80,39 @@ def _describe_end(system: System, branch: int, side: int) -> str:
 
 
 def run_variant(
-    plan: VariantPlan, base: BaseCase, outage: Outage, main: tuple[Outcome, Outcome], report_step: Callable[[], None]
+    plan: VariantPlan, state: State, base: BaseCase, outage: Outage, report_step: Callable[[], None]
 ) -> Variant:
-    """Simulate `plan`. `main` is the main cascade after its first step and after its last."""
     case = base.case.copy()
     case.load_mva[plan.is_scaled] *= plan.load_scale
     case.generators.p_mw[:] += plan.output_change_mw
-    load_change_mw = np.bincount(case.generators.bus_index, plan.output_change_mw, len(case.load_mva))
-    case.load_mva += load_change_mw
+    case.load_mva += np.bincount(case.generators.bus_index, plan.output_change_mw, len(case.load_mva))
+    # The fixed seed makes the result repeatable, and gives the two variants opposite errors.
+    error = np.nan_to_num(state.buses["sigma"][:, 2:]) * np.random.default_rng(0).standard_normal(
+        (len(case.load_mva), 2)
+    )
+    case.load_mva += plan.error_sign * (error[:, 0] + 1j * error[:, 1])
     for end in plan.switched_ends:
         case.is_closed[end] = not case.is_closed[end]
-    variant_base = solve_base_case(case, base.published_mva)
+    variant_base = solve_base_case(case, base.published_mva * _compute_flow_scales(state, base, plan.error_sign))
     if (np.isnan(variant_base.solution.magnitude_pu) & ~np.isnan(base.solution.magnitude_pu)).any():
         return Variant(plan.description, None, 0)
-    is_varied = np.concatenate(
-        [(case.is_closed != base.case.is_closed).any(axis=0), plan.is_scaled | (load_change_mw != 0)]
-    )
-    result = _run_screened_cascade(variant_base, outage, _Screen(*main, is_varied), report_step)
-    if result is None:
-        for outcome in run_cascade(variant_base, outage):  # noqa: B007
-            report_step()
-        result = outcome.lost_mw, sum(outcome.trip_counts)
-    return Variant(plan.description, *result)
-
-
-def _run_screened_cascade(
-    base: BaseCase, outage: Outage, screen: "_Screen", report_step: Callable[[], None]
-) -> tuple[float, int] | None:
-    """Return the loss and the trip count, with the independent steps taken from the main cascade.
-
-    Return None if a step that should have happened by then turns out not to be independent.
-    """
-    main, is_blocked = screen.main, np.zeros(len(screen.main.stress), np.bool_)
-    for outcome in run_cascade(base, outage, is_blocked):
+    for outcome in run_cascade(variant_base, outage):  # noqa: B007
         report_step()
-        if any(main.steps[index].time_s < outcome.steps[-1].time_s for index in screen.add_step(outcome)):
-            return None
-        is_blocked[:] = screen.find_blocked_relays()
-    lost_mw = outcome.lost_mw + sum(main.steps[index].lost_mw for index in screen.independent_steps)
-    trip_count = sum(outcome.trip_counts) + sum(main.trip_counts[index] for index in screen.independent_steps)
-    return round(lost_mw, 3), trip_count
+    return Variant(plan.description, outcome.lost_mw, sum(outcome.trip_counts))
 
 
-class _Screen:
-    """Divides the main cascade's later steps into those that a variant may change, and independent ones."""
+def _compute_flow_scales(state: State, base: BaseCase, sign: int) -> FloatArray:
+    """Return the factor that moves each branch's published flows by FLOW_ERROR_SIGMAS, but not past 0."""
+    sigma = np.nan_to_num(state.branches["sigma"])
+    sigma_mva = np.maximum(np.hypot(sigma[:, 0], sigma[:, 1]), np.hypot(sigma[:, 2], sigma[:, 3]))
+    flow_mva = np.nan_to_num(np.abs(base.published_mva)).max(axis=0)
+    fraction = np.divide(sigma_mva, flow_mva, out=np.zeros_like(flow_mva), where=flow_mva > 0)
+    return np.asarray(np.maximum(1 + sign * FLOW_ERROR_SIGMAS * fraction, 0))
 
-    def __init__(self, first: Outcome, main: Outcome, is_varied: BoolArray) -> None:
-        self.main, self._first_stress, self._rise = main, first.stress, main.peak_stress - first.stress
-        self.independent_steps = list(range(1, len(main.steps)))
-        self._is_reached = is_varied.copy()
-        """The relays that the variant changes, directly or through steps that are not independent."""
-        self._is_critical = main.peak_stress >= CRITICAL_STRESS
-        # A switched branch may carry nothing at first, and matter in any step that changes its flow.
-        branch_count = len(main.is_carrying)
-        self._is_critical[:branch_count] |= is_varied[:branch_count]
 
-    def add_step(self, variant: Outcome) -> list[int]:
-        """Take the variant's newest step into account, and return the steps that are no longer independent."""
-        if not self.independent_steps:
-            return []
-        if len(variant.steps) == 1:
-            difference = np.abs(variant.stress - self._first_stress)
-            self._is_critical |= self.main.peak_stress + SCREENING_MARGIN * difference >= 1
-            self._is_reached |= difference > NEGLIGIBLE_STRESS
-        else:
-            self._is_reached[variant.footprints[-1]] = True
-        self._is_critical |= variant.peak_stress + self._rise >= CRITICAL_STRESS
-        removed: list[int] = []
-        while coupled := self._find_coupled_steps():
-            for index in coupled:
-                self.independent_steps.remove(index)
-                self._is_reached[self.main.footprints[index]] = True
-            removed += coupled
-        if len(variant.steps) == 1 and len(self.independent_steps) < MIN_INDEPENDENT_FRACTION * len(self.main.steps):
-            self.independent_steps = []
-        return removed
-
-    def find_blocked_relays(self) -> BoolArray:
-        return np.asarray((self.main.peak_stress >= 1) & ~self._is_reached & bool(self.independent_steps))
-
-    def _find_coupled_steps(self) -> list[int]:
-        is_shared = self._is_reached & self._is_critical
-        return [index for index in self.independent_steps if is_shared.take(self.main.footprints[index]).any()]
+def is_outcome_different(variant: Variant, main: Outcome) -> bool:
+    return (
+        variant.lost_mw is None
+        or variant.trip_count != sum(main.trip_counts)
+        or not math.isclose(variant.lost_mw, main.lost_mw, rel_tol=LOSS_TOLERANCE_FRACTION, abs_tol=LOSS_TOLERANCE_MW)
+    )

@@ -63,7 +63,10 @@ async def _list_warnings(call: Call, version: int) -> list[str]:
         return [*warnings, "Whether the topology has changed since the version could not be checked."]
     if breaker_ids:
         names = ", ".join(breaker_ids[:MAX_LISTED_BREAKER_COUNT])
-        warnings.append(f"The topology has changed since the version, at {len(breaker_ids)} breakers, such as {names}.")
+        warnings.append(
+            "The topology has changed since the version, or differs from what was assumed, "
+            f"at {len(breaker_ids)} breakers, such as {names}."
+        )
     return warnings
 
 
