@@ -15,6 +15,7 @@ from gridtwin.client.gateway_clock import ClockChange, ClockEpoch, ClockStatus, 
 from gridtwin.client.gateway_delivery import BacklogSource, Callbacks, Delivery
 from gridtwin.client.gateway_link import SslContextSource
 from gridtwin.client.gateway_readings import ReadingBuffer
+from gridtwin.client.gateway_translation import Translation
 from gridtwin.client.spool import Spool
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.model.sensors import MAX_READING_AGE_US, Quality
@@ -333,9 +334,12 @@ class GatewayClient:
             buffer.suspend_repetitions(clock.time_us)
         self._open_gap(clock.time_us)
         logger.warning("gateway_interrupted", gateway_id=self.gateway_id, cause=change.name, step_us=clock.step_us)
+        self._announce_gap()
+        return clock.time_us
+
+    def _announce_gap(self) -> None:
         if self._on_gap is not None and self._ticker is not None and not self._is_closed:
             asyncio.get_running_loop().call_soon(self._on_gap)
-        return clock.time_us
 
     def _open_gap(self, end_us: int) -> None:
         self._reported_until_us = end_us
@@ -380,13 +384,31 @@ class GatewayClient:
     def _create_hello(self, channel: wire.Channel) -> wire.Hello:
         needs_sensors = self._buffer is None and (self._flush_interval_s is not None or self._spool is not None)
         table_hash = None if self._buffer is None else self._buffer.sensor_table_hash
+        if (translation := self._delivery.translation) is not None:
+            table_hash = translation.cluster_table_hash
+        # Only the Welcome of the live channel sets the translation.
+        sensor_id = next(filter(None, self._buffer.sensors.ids), None) if self._buffer is not None else None
+        sensor_id = sensor_id if channel == "live" else None
         time_us = int(self._clock.read_time_us())
-        return wire.Hello(self.gateway_id, self._credential, channel, needs_sensors, table_hash, time_us)
+        return wire.Hello(self.gateway_id, self._credential, channel, needs_sensors, table_hash, time_us, sensor_id)
+
+    def _adopt_sensors(self, buffer: ReadingBuffer, sensors: wire.SensorTable, now_us: int) -> None:
+        previous = self._delivery.translation
+        if previous is not None and previous.cluster_table_hash == sensors.compute_hash():
+            return
+        translation = Translation(buffer.sensors, sensors, keeps_indices=self._flush_interval_s is None)
+        buffer.set_sensors(translation.sensors, now_us)
+        if not translation.is_identity and (unknown_ids := translation.unknown_ids):
+            logger.error("sensors_not_in_model", gateway_id=self.gateway_id, sensor_ids=unknown_ids[:10])
+        if self._delivery.set_translation(None if translation.is_identity else translation):
+            # The claims so far omit the held readings, so they must not confirm one that has a held successor.
+            self._open_gap(max(self._reported_until_us + 1, now_us))
+            self._announce_gap()
 
     def _handle_welcome(self, welcome: wire.Welcome) -> None:
         now_us = self._advance_time()
         if welcome.sensors is not None and self._buffer is not None:
-            self._buffer.set_sensors(welcome.sensors, now_us)
+            self._adopt_sensors(self._buffer, welcome.sensors, now_us)
         if self._buffer is None and welcome.sensors is not None:
             self._buffer = ReadingBuffer(welcome.sensors, now_us)
         elif self._buffer is not None and self._flush_interval_s is not None:

@@ -16,6 +16,7 @@ from gridtwin.client.gateway_addresses import AddressBook
 from gridtwin.client.gateway_clock import ClockEpoch, GatewayClock
 from gridtwin.client.gateway_congestion import ReplayWindow, read_queue_delay_s
 from gridtwin.client.gateway_link import Link, SslContextSource
+from gridtwin.client.gateway_translation import Translation
 from gridtwin.client.spool import Location, Spool
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.batch import HEADER_SIZE, MAX_READING_COUNT, READING_SIZE, Batch
@@ -74,6 +75,12 @@ class _Item(msgspec.Struct, gc=False, eq=False):
     location: Location | None = None
     is_done: bool = False
     is_waiting_for_credit: bool = False
+    translation: Translation | None = None
+    """The last one for which another item has taken over the readings that the cluster does not know."""
+    is_held: bool = False
+    """The cluster knows none of its sensors."""
+    source_location: Location | None = None
+    """Of the batch that this one was split from. It is retained until this one is spooled or done."""
 
     @property
     def message_size(self) -> int:
@@ -136,10 +143,11 @@ class _Channel:
         """Register `item` as in flight and return its message."""
         assert item.batch is not None
         self._batch_id = batch_id = (self._batch_id + 1) & 0xFFFFFFFF
-        message = self.delivery.callbacks.clock.encode_batch(item.batch, batch_id, item.epoch)
+        batch = item.batch if self.delivery.translation is None else self.delivery.translate_item(item)
+        message = self.delivery.callbacks.clock.encode_batch(batch, batch_id, item.epoch)
         item.sent_s = now_s
         self.in_flight[batch_id] = item
-        self.in_flight_bytes += len(message)
+        self.in_flight_bytes += item.message_size
         return message
 
     def write_message(self, message: bytes) -> None:
@@ -183,7 +191,8 @@ class _Channel:
         if item is not None and (batch := item.batch) is not None:
             self.delivery.finish_item(item)
             if self.delivery.callbacks.on_acknowledged is not None:
-                self.delivery.callbacks.on_acknowledged(batch)
+                stored = batch if item.translation is None else item.translation.split_batch(batch)[0]
+                self.delivery.callbacks.on_acknowledged(stored)
 
     def handle_control(self, message: wire.Refusal | wire.Rejection | wire.Credit) -> None:
         if isinstance(message, wire.Credit):
@@ -393,6 +402,8 @@ class Delivery:
         """Of the unacknowledged batches that are in memory."""
         self.unacknowledged_count = 0
         self.unacknowledged_reading_count = 0
+        self.translation: Translation | None = None
+        self._held_items: list[_Item] = []
         self._spool = spool
         self._unspooled: deque[_Item] = deque()
         self._spool_task: asyncio.Task[None] | None = None
@@ -412,6 +423,30 @@ class Delivery:
 
     def submit_replay(self, batch: Batch, epoch: ClockEpoch | None) -> None:
         self.replay.enqueue_item(self.create_item(batch, time.monotonic(), epoch))
+
+    def set_translation(self, translation: Translation | None) -> bool:
+        """Return whether readings were held back. They are replayed, as far as the cluster knows their sensors now."""
+        if translation is not None or self.translation is not None:
+            self.replay.link.close()  # Its Hello named another table.
+        items, self._held_items, self.translation = self._held_items, [], translation
+        for item in items:
+            item.is_held = False
+            self.replay.enqueue_item(item)
+        return bool(items)
+
+    def translate_item(self, item: _Item) -> Batch:
+        """Return what is to be sent of `item`, and hold back the other readings as an item of their own."""
+        assert self.translation is not None
+        assert item.batch is not None
+        known, unknown = self.translation.split_batch(item.batch)
+        if unknown.reading_count and item.translation is not self.translation:
+            item.translation = self.translation
+            held = self.create_item(unknown, item.submitted_s, item.epoch)
+            held.is_held, held.source_location = True, item.location or item.source_location
+            if held.source_location is not None and self._spool is not None:
+                self._spool.retain_batch(held.source_location)
+            self._held_items.append(held)
+        return self.translation.translate_batch(known)
 
     def handle_tick(self, now_s: float, lag_s: float) -> None:
         """`lag_s` is how late this process ran the tick; responses may have waited in its sockets meanwhile."""
@@ -466,6 +501,12 @@ class Delivery:
             item.batch = None
         if item.location is not None and self._spool is not None:
             self._spool.release_batch(item.location)
+        self._release_source(item)
+
+    def _release_source(self, item: _Item) -> None:
+        if item.source_location is not None and self._spool is not None:
+            self._spool.release_batch(item.source_location)
+            item.source_location = None
 
     def unload_item(self, item: _Item) -> None:
         """Free the memory of a batch that is in the spool."""
@@ -513,7 +554,8 @@ class Delivery:
             raise
         for item, location in zip(items, locations, strict=True):
             item.location = location
+            self._release_source(item)
             if item.is_done:
                 self._spool.release_batch(location)
-            elif item.is_waiting_for_credit:
+            elif item.is_waiting_for_credit or item.is_held:
                 self.unload_item(item)

@@ -145,6 +145,11 @@ class Spool:
         self._corrupt_segments.add(location.segment_number)
         return None
 
+    def retain_batch(self, location: Location) -> None:
+        """Keep the unreleased batch until one more call of `release_batch`."""
+        with self._mutex:
+            self._unreleased_counts[location.segment_number] += 1
+
     def release_batch(self, location: Location) -> None:
         """Record that the batch needs no further transmission."""
         with self._mutex:

@@ -126,7 +126,9 @@ class IngestServer:
             return None
         cached_hash = hello.sensor_table_hash
         is_outdated = cached_hash is not None and cached_hash != points.get_table_hash(gateway)
-        if is_outdated and not points.is_earlier_table(hello.gateway_id, str(cached_hash)):
+        sensors = create_sensor_table(points.catalog, gateway) if hello.needs_sensors or is_outdated else None
+        is_unknown = is_outdated and not points.is_earlier_table(hello.gateway_id, str(cached_hash))
+        if is_unknown and (sensors is None or hello.cached_sensor_id not in sensors.ids or self._may_be_behind()):
             self._refuse_unknown(
                 InvalidInputError(
                     f"the sensors of gateway_id={hello.gateway_id!r} differ from those that it has cached, "
@@ -140,7 +142,6 @@ class IngestServer:
         connections.append(connection)
         if len(connections) > MAX_CONNECTIONS_PER_GATEWAY:
             connections.pop(0).abort()
-        sensors = create_sensor_table(points.catalog, gateway) if hello.needs_sensors or is_outdated else None
         if hello.channel == "live" and (hello.needs_sensors or cached_hash is not None):
             self._table_hashes[connection] = points.get_table_hash(gateway)
         connection.start_time_us = connection.welcome_time_us = now_us = self._context.clock.get_time_us()

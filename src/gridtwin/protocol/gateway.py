@@ -62,6 +62,9 @@ class Hello(msgspec.Struct, frozen=True, omit_defaults=True):
     """From an earlier Welcome. The log node refuses the connection if the wire indices have changed since."""
     time_us: int | None = None
     """The gateway's clock. With it, the Welcome has the cluster's."""
+    cached_sensor_id: str | None = None
+    """Any ID of the cached table, from a gateway that translates its wire indices to the table of the Welcome. If the
+    log node's table has that ID too, an unknown `sensor_table_hash` is no reason for a refusal."""
 
     def __repr__(self) -> str:
         return f"Hello(gateway_id={self.gateway_id!r}, channel={self.channel!r})"

@@ -1,0 +1,84 @@
+"""A gateway whose sensor table is later than the cluster's, as after the restore of a backup."""
+
+import numpy as np
+import pytest
+
+from gridtwin.client.gateway_translation import Translation
+from gridtwin.client.spool import Spool
+from gridtwin.model.catalog import PointCatalog
+from gridtwin.model.times import get_system_time_us
+from gridtwin.protocol.batch import READING_DTYPE, create_batches
+from gridtwin.protocol.gateway import SensorTable
+from gridtwin.protocol.sensor_table import create_sensor_table
+from tests.ingest.harness import wait_until
+from tests.telemetry.support import create_system, get_gateway, get_wire_index
+
+
+def get_cluster_table():
+    return create_sensor_table(PointCatalog(create_system()), get_gateway("gw-a"))
+
+
+def write_spool(directory, sensors, values):
+    """Spool one batch with a reading for each item of `values`, by sensor ID."""
+    spool = Spool(directory, "gw-a")
+    spool.save_sensors(sensors)
+    indices = [sensors.ids.index(sensor_id) for sensor_id in values]
+    spool.write_batches(create_batches(indices, get_system_time_us() - 60_000_000, list(values.values())))
+    spool.close()
+
+
+def read_spooled_values(directory, sensor_id):
+    spool = Spool(directory, "gw-a")
+    spool.close()
+    readings = np.frombuffer(b"".join(spool.read_batch(item).body for item in spool.recovered), READING_DTYPE)
+    return set(readings["value"][readings["wire_index"] == spool.sensors.ids.index(sensor_id)].tolist())
+
+
+async def test_the_known_sensors_are_delivered_and_the_others_stay_in_the_spool(shard):
+    table, acknowledged = get_cluster_table(), []
+    later = SensorTable([*table.ids, "added"], table.breakers, table.on_change_breakers)
+    write_spool(shard.spool_directory, later, {"p1": 1.0, "added": 2.0})
+    for value in (3.0, 5.0):
+        client = shard.create_client(spool_directory=shard.spool_directory, on_acknowledged=acknowledged.append)
+        async with client:
+            client.report("p1", value)
+            client.report("added", value + 1)
+            await wait_until(lambda client=client: client.is_connected or client.connection_error)
+            assert client.connection_error is None
+            await wait_until(lambda value=value: {1.0, value} <= set(shard.read_values("p1")))
+    assert read_spooled_values(shard.spool_directory, "added") == {2.0, 4.0, 6.0}
+    readings = np.frombuffer(b"".join(batch.body for batch in acknowledged), READING_DTYPE)
+    assert set(readings["wire_index"].tolist()) == {get_wire_index("p1")}
+
+
+async def test_sensors_that_were_added_in_another_order_keep_their_readings(shard):
+    table = get_cluster_table()
+    first, second = get_wire_index("p2"), get_wire_index("p3")
+    ids = list(table.ids)
+    ids[first], ids[second] = "p3", "p2"
+    write_spool(shard.spool_directory, SensorTable(ids, table.breakers, table.on_change_breakers), {"p2": 2, "p3": 3})
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        client.report("p2", 4.0)
+        await wait_until(lambda: client.connection_error or len(set(shard.read_values("p2"))) == 2)
+        assert (set(shard.read_values("p2")), set(shard.read_values("p3"))) == ({2.0, 4.0}, {3.0})
+
+
+@pytest.mark.parametrize(
+    ("own", "cluster", "keeps_indices", "expected_ids", "expected_targets"),
+    [
+        (["a", "b"], ["a"], False, ["a", "b"], [0, None]),
+        (["a", "b"], ["a", "c"], False, ["a", "b", "c"], [0, None, 1]),
+        (["a", "b", "c"], ["a", "c", "b"], False, ["a", "b", "c"], [0, 2, 1]),
+        (["a", "b", "c"], ["a", "c", "b"], True, ["a", "b", "c"], [0, None, None]),
+        (["a", "", "b"], ["a", "b"], False, ["a", "", "b"], [0, 1, None]),  # "b" has got another meaning.
+        (["a", "b", "c"], ["a", "", "b"], False, ["a", "", "c", "b"], [0, 1, None, 2]),
+        (["a", "b"], ["a", "", "c"], False, ["a", "b", "c"], [0, None, 2]),
+    ],
+)
+def test_no_reading_is_sent_as_another_sensor(own, cluster, keeps_indices, expected_ids, expected_targets):
+    translation = Translation(SensorTable(own, [], []), SensorTable(cluster, [], []), keeps_indices)
+    assert (translation.is_identity, translation.sensors.ids) == (False, expected_ids)
+    for index, target in enumerate(expected_targets):
+        known, unknown = translation.split_batch(create_batches(index, 1, 0.0)[0])
+        sent = np.frombuffer(translation.translate_batch(known).body, READING_DTYPE)["wire_index"].tolist()
+        assert (sent, unknown.reading_count) == (([], 1) if target is None else ([target], 0))
