@@ -28,10 +28,13 @@ if (!gatewayId || !credential) {
 }
 
 const portStart = address.lastIndexOf(":");
-let replicas = [[address.slice(0, portStart), Number(address.slice(portStart + 1))]];
+const givenAddress = [address.slice(0, portStart), Number(address.slice(portStart + 1))];
+let replicas = [givenAddress];
+let isBehindProxy = false;
 let connectionCount = 0;
 let socket = null; // Set from the Welcome until the connection closes.
 let wireIndices = null;
+let sensorTableHash = null;
 let readings = [];
 let isInputOpen = true;
 let nextBatchId = 1;
@@ -104,7 +107,7 @@ function createMessage(type, size) {
 
 function encodeHello() {
   const hello = { gateway_id: gatewayId, credential, needs_sensors: !wireIndices, time_us: Date.now() * 1000 };
-  const content = Buffer.from(JSON.stringify(hello));
+  const content = Buffer.from(JSON.stringify({ ...hello, sensor_table_hash: sensorTableHash }));
   const message = createMessage(HELLO, PREFIX_SIZE + content.length);
   content.copy(message, PREFIX_SIZE);
   return message;
@@ -162,14 +165,19 @@ function handleTick() {
   }
 }
 
-function handleMessage(connection, helloTimeUs, message) {
+function handleMessage(connection, dialled, helloTimeUs, message) {
   const type = message.readUInt8(4);
   if (type === ACKNOWLEDGEMENT) {
     unacknowledged.delete(message.readUInt32LE(8));
     return;
   }
   const content = JSON.parse(message.subarray(PREFIX_SIZE));
-  if (type === WELCOME || type === REDIRECT) replicas = content.replicas;
+  if (type === WELCOME || type === REDIRECT) {
+    isBehindProxy ||= Boolean(content.address) && String(content.address) !== String(dialled);
+    // Behind a proxy the nodes' own addresses may be unreachable, so the given one is tried before each of them.
+    replicas = isBehindProxy ? content.replicas.flatMap((replica) => [givenAddress, replica]) : content.replicas;
+    if (isBehindProxy && type === WELCOME) connectionCount = 0;
+  }
   if (type === WELCOME) {
     const timeUs = advanceTime();
     if (content.time_us) {
@@ -178,7 +186,11 @@ function handleMessage(connection, helloTimeUs, message) {
     }
     socket = connection;
     connection.setTimeout(0);
-    if (!wireIndices) startReading(content.sensors.ids);
+    if (!wireIndices) startReading();
+    if (content.sensors) {
+      wireIndices = new Map(content.sensors.ids.map((sensorId, index) => [sensorId, index]).filter(([id]) => id));
+      sensorTableHash = content.sensor_table_hash;
+    }
   } else if (type === FAILURE && content.code !== "unavailable") {
     exitWithError(content.message);
   } else if (type === REFUSAL && unacknowledged.has(content.batch_id)) {
@@ -191,9 +203,8 @@ function handleMessage(connection, helloTimeUs, message) {
   }
 }
 
-function startReading(sensorIds) {
+function startReading() {
   reportedUntilUs = lastTimeUs;
-  wireIndices = new Map(sensorIds.map((sensorId, index) => [sensorId, index]));
   createInterface({ input: process.stdin }).on("line", addReading).on("close", () => (isInputOpen = false));
   setInterval(handleTick, FLUSH_INTERVAL_MS);
 }
@@ -209,7 +220,7 @@ function connectToNextReplica() {
     received = Buffer.concat([received, data]);
     while (received.length >= PREFIX_SIZE && received.length >= received.readUInt32LE(0)) {
       const size = received.readUInt32LE(0);
-      handleMessage(connection, helloTimeUs, received.subarray(0, size));
+      handleMessage(connection, [host, port], helloTimeUs, received.subarray(0, size));
       received = received.subarray(size);
     }
   });

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import os
 import shutil
 import signal
@@ -8,8 +9,10 @@ import pytest
 
 from gridtwin.model.sensors import Quality
 from gridtwin.model.times import get_system_time_us
+from gridtwin.protocol import gateway as wire
 from gridtwin.runtime.files import write_file_atomically
-from tests.ingest.harness import TIMEOUT_S, start_shard, wait_until, wait_until_reported
+from tests.ingest.harness import TIMEOUT_S, RawConnection, start_shard, wait_until, wait_until_reported
+from tests.proxy import TcpProxy
 from tests.telemetry.support import CLOSED
 
 SAMPLE_PATH = Path(__file__).parents[2] / "examples" / "gateway.mjs"
@@ -75,3 +78,51 @@ async def test_the_javascript_gateway_follows_steps_of_its_clock_and_claims_no_p
     finally:
         process.kill()
         await process.wait()
+
+
+@contextlib.asynccontextmanager
+async def run_gateway(address, credential):
+    process = await asyncio.create_subprocess_exec(
+        *("node", SAMPLE_PATH, address, "gw-a"),
+        env={**os.environ, "GRIDTWIN_CREDENTIAL": credential},
+        stdin=asyncio.subprocess.PIPE,
+        stderr=asyncio.subprocess.PIPE,
+    )
+    try:
+        yield process
+    finally:
+        process.kill()
+        await process.wait()
+
+
+@pytest.mark.skipif(shutil.which("node") is None, reason="the sample gateway needs Node.js")
+async def test_the_javascript_gateway_stays_behind_a_proxy(shard):
+    async with (
+        TcpProxy(shard.addresses[0]) as proxy,
+        run_gateway(str(proxy.address), shard.get_credential("gw-a")) as process,
+    ):
+        for value in (1, 2):
+            connection_count = proxy.connection_count
+            await proxy.close_connections()
+            process.stdin.write(f"v {value}\n".encode())
+            await wait_until(lambda value=value: value in shard.read_values("v"))
+            assert proxy.connection_count > connection_count
+
+
+@pytest.mark.skipif(shutil.which("node") is None, reason="the sample gateway needs Node.js")
+async def test_the_javascript_gateway_follows_a_change_of_its_sensor_table():
+    connections = asyncio.Queue()
+    server = await asyncio.start_server(lambda *ends: connections.put_nowait(RawConnection(*ends)), "127.0.0.1", 0)
+    host, port = server.sockets[0].getsockname()
+    async with server, run_gateway(f"{host}:{port}", "credential") as process, asyncio.timeout(TIMEOUT_S):
+        previous_hash = None
+        for ids in (["a"], ["", "b"]):
+            connection = await connections.get()
+            with contextlib.closing(connection.writer):
+                assert (await connection.receive()).sensor_table_hash == previous_hash
+                table = wire.SensorTable(ids, [], [])
+                previous_hash = table.compute_hash()
+                connection.writer.write(wire.encode_control(wire.Welcome([(host, port)], table, previous_hash)))
+                await connection.reader.readexactly(1)
+        process.stdin.write(b"b 1\na 1\n")
+        assert b"sensor_id=a is not" in await process.stderr.readuntil(b"sensors\n")
