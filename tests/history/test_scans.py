@@ -27,7 +27,6 @@ from gridtwin.log.entries import Entry
 from gridtwin.log.segment import SegmentFormat
 from gridtwin.log.store import SegmentStore
 from gridtwin.protocol.packing import unpack_payload
-from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
 from gridtwin.telemetry.overrides import Override, encode_override
 from gridtwin.telemetry.scan import rebuild_table
 from tests.telemetry.support import (
@@ -69,17 +68,17 @@ class Log:
             compact_payloads(create_system(), segment.first_index, payloads, path)
             self.store.install_segment(replace(segment, format=SegmentFormat.COMPACTED, file_checksum=0), path)
 
-    def append_entry(self, stream_id, payload, times_s, readings=(), starts_segment=False):
+    def append_entry(self, stream_id, payload, times_s, content=(), starts_segment=False):
         bounds_us = get_time_us(min(times_s)), get_time_us(max(times_s))
         index = len(self.streams[stream_id])
         self.store.write_entries([Entry(stream_id, index, *bounds_us, payload, starts_segment or index == 0)])
-        self.streams[stream_id].append(readings)
+        self.streams[stream_id].append(content)
         if starts_segment:
             self.store.seal_segments()
         self.view.set_open_segments(self.store.list_open_segments())
 
     def append_readings(self, gateway_id, readings, stream_id=STREAM_IDS[0]):
-        self.append_entry(stream_id, create_payload(gateway_id, readings), [item[1] for item in readings], readings)
+        self.append_entry(stream_id, create_payload(gateway_id, readings), [item[1] for item in readings])
 
     def get_cuts(self):
         return dict.fromkeys((0, 1), encode_cut(None, {key: len(entries) for key, entries in self.streams.items()}))
@@ -113,9 +112,9 @@ def fill_log(log, generator, span_s):
             )
         clock_lead_s = 5.0 if generator.random() < 0.05 else 0.0
         payload = create_payload(gateway_id, readings, (start_s, start_s + 4), clock_lead_s=clock_lead_s)
-        good_readings = [] if clock_lead_s else [reading for reading in readings if not reading[3]]
         times_s = (start_s, start_s + 4)
-        log.append_entry(generator.choice(STREAM_IDS), payload, times_s, good_readings, generator.random() < 0.15)
+        content = gateway_id, [(*item[:3], item[3] or clock_lead_s) for item in readings], not clock_lead_s and times_s
+        log.append_entry(generator.choice(STREAM_IDS), payload, times_s, content, generator.random() < 0.15)
     for name in ("p1", "v-far"):
         override = Override("suppression", get_sensor(name), "a", "b", get_time_us(-2), get_time_us(60))
         log.append_entry(generator.choice(STREAM_IDS), encode_override(override), (-2, 60))
@@ -131,27 +130,54 @@ def choose_counts(log, generator):
     ]
 
 
+def list_sensor_events(reports, claims):
+    """The reference for one sensor. Return (earliest_s, time_s, position, previous_position)."""
+    copies, events, previous, is_interrupted = defaultdict(set), [], None, False
+    for time_s, position, quality in reports:
+        copies[time_s].add(None if quality else position)
+    for time_s, (position, *others) in sorted(copies.items()):
+        if position is None or others:
+            is_interrupted = True
+            continue
+        if previous is not None and position != previous[1]:
+            earliest_s = previous[0]
+            for from_s, until_s in [] if is_interrupted else sorted(claims):
+                if from_s <= earliest_s:
+                    earliest_s = max(earliest_s, until_s)
+            events.append((min(earliest_s, time_s), time_s, position, previous[1]))
+        previous, is_interrupted = (time_s, position), False
+    return events
+
+
 def list_expected_changes(log, area_counts, start_us, end_us):
-    positions = defaultdict(set)
-    for stream_id, entries in log.streams.items():
-        for index, readings in enumerate(entries):
-            for name, time_s, value, _ in readings:
-                is_in_range = start_us - STATUS_LOOKBACK_US <= get_time_us(time_s) <= end_us
-                if "cb" in name and is_in_range and index < area_counts[get_area(name)][stream_id]:
-                    positions[get_sensor(name), get_time_us(time_s)].add(int(value))
-    sensor_changes, previous = [], {}
-    for (sensor, time_us), values in sorted(positions.items()):
-        if len(values) == 1:
-            (position,) = values
-            if previous.setdefault(sensor, position) != position:
-                breaker = int(create_system().sensor_target_index[sensor])
-                sensor_changes.append((breaker, time_us, sensor, position, previous[sensor]))
-            previous[sensor] = position
-    changes = []
-    for breaker, time_us, _, position, previous_position in sorted(sensor_changes):
-        if not changes or changes[-1][1:3] != (breaker, position):
-            changes.append((time_us, breaker, position, previous_position))
-    return [change for change in changes if change[0] >= start_us]
+    """Return the rows of POSITION_CHANGE_DTYPE, from all reports inside the cuts."""
+    sensor_changes = []
+    for name, gateway_id in (("cb-change", "gw-a"), ("cb-second", "gw-b"), ("cb-periodic", "gw-far")):
+        reports, claims = [], []
+        for stream_id, entries in log.streams.items():
+            for entry_gateway_id, readings, claim in filter(None, entries[: area_counts[get_area(name)][stream_id]]):
+                reports += [reading[1:] for reading in readings if reading[0] == name]
+                claims += [claim] if claim and entry_gateway_id == gateway_id == "gw-a" else []
+        breaker = int(create_system().sensor_target_index[get_sensor(name)])
+        for earliest_s, time_s, *positions in list_sensor_events(reports, claims):
+            sensor_changes.append((breaker, time_s, get_sensor(name), earliest_s, *map(int, positions)))
+    listed, next_rows = [], defaultdict(int)
+    for change in sorted(sensor_changes):
+        breaker, time_s, sensor, earliest_s, position, previous = change
+        for row, other in enumerate(listed):
+            is_superseded = any(later[1] < time_s - 1 for later in listed[row + 1 :])
+            is_candidate = other[0] == breaker and other[2] != sensor and row >= next_rows[sensor]
+            is_same = other[4] == position or (position == 0 and other[5] == previous)
+            if is_candidate and is_same and other[1] >= earliest_s - 1 and not is_superseded:
+                next_rows[sensor] = row + (other[4] == position)
+                break
+        else:
+            listed.append(change)
+    return [
+        (get_time_us(time_s), breaker, position, previous, get_time_us(earliest_s))
+        for breaker, time_s, _, earliest_s, position, previous in listed
+        if start_us <= get_time_us(time_s) <= end_us
+    ]
 
 
 @pytest.fixture
@@ -222,7 +248,7 @@ def test_cached_runs_give_the_changes_of_all_reports(log, seed, monkeypatch):
         start_us, end_us = sorted(get_time_us(generator.randrange(-80, 40) / 4) for _ in range(2))
         cuts = {area: encode_cut(None, counts) for area, counts in enumerate(area_counts)}
         changes = index.find_changes(cuts, start_us, end_us, None, math.inf).tolist()
-        assert [change[:4] for change in changes] == list_expected_changes(log, area_counts, start_us, end_us)
+        assert changes == list_expected_changes(log, area_counts, start_us, end_us)
         change_count += len(changes)
     assert change_count
 

@@ -3,27 +3,29 @@
 Each block of entries is summarized once, as runs: a sensor's first and last report of one position, with no other
 position between them in that block. Blocks are immutable, so a summary is valid for every cut that contains the block.
 A run that a report in another block interrupts is expanded into its readings, so the result is exact.
+The search goes back from the range until it has the previous report of every sensor that matters.
 """
 
 import math
+import operator
 import time
 from collections import OrderedDict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
+from functools import lru_cache
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, ByteArray, IndexArray, RecordArray
+from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array, RecordArray
 from gridtwin.compaction.reader import RowSelection
 from gridtwin.errors import InvalidInputError, UnavailableError
-from gridtwin.history.claims import extract_claims, find_confirmed_times, merge_claims
+from gridtwin.history.claims import extract_claims, merge_claims
 from gridtwin.history.log_view import LogView, StreamCounts
-from gridtwin.history.messages import POSITION_CHANGE_DTYPE
 from gridtwin.history.point_layout import PointLayout
+from gridtwin.history.position_changes import UNUSABLE_POSITION, StatusSensors, list_changes
 from gridtwin.history.summary_kernels import CLAIM_DTYPE
 from gridtwin.jit import compile_kernel, compile_leaf_kernel
 from gridtwin.log.segment import Segment
-from gridtwin.model.catalog import get_sensor_keys
 from gridtwin.protocol.batch import (
     HEADER_DTYPE,
     HEADER_SIZE,
@@ -42,9 +44,19 @@ BLOCK_OVERHEAD_BYTES = 512
 OPEN_BLOCK_ENTRY_COUNT = 32
 """A sealed segment is one block. A growing one is divided, so that a repeated query reads only its new entries."""
 MAX_CHANGE_COUNT = 1_000_000
+WHOLE_BLOCK_LOOKBACK_US = 128_000_000
+"""Further before a range, only the sensors whose previous report is still sought are summarized."""
+MIN_SEARCH_US = 24 * 3600 * 10**6
+MAX_OLDER_SEGMENT_COUNT = 2_000
+"""A sensor may never have reported before. The search covers MIN_SEARCH_US, and at most this many older segments."""
+ALL_SENSORS = -1
+NO_REPORT_US = np.iinfo(np.int64).max
 
 BlockKey = tuple[int, int, int]
 """The stream, the first index, and the end index or 0 for a whole sealed segment."""
+
+_join_masks = lru_cache(16)(operator.or_)
+"""Cached, so that the blocks of one search share the result."""
 
 
 @dataclass
@@ -57,6 +69,8 @@ class _Block:
     claims: RecordArray
     is_partial: bool
     """Some of its points were of a model that this process had not seen."""
+    sensor_mask: int
+    """Bit k is set if the block covers the sensor with key k, and its gateway's claims."""
 
     @property
     def size_bytes(self) -> int:
@@ -73,82 +87,187 @@ class BreakerIndex:
         self._cache_bytes = 0
         self._deadline_s = 0.0
         self._points = PointLayout(layout.catalog)
+        self._sensors: StatusSensors | None = None
 
     def set_model(self, layout: TableLayout, points: PointLayout) -> None:
         """Select the model of later queries. `points` only grows."""
         if points is not self._points:
             for key in [key for key, block in self._blocks.items() if block.is_partial]:
                 self._cache_bytes -= self._blocks.pop(key).size_bytes
+        if layout is not self._layout:
+            self._sensors = None
         self._layout, self._points = layout, points
 
     def index_segment(self, stream_id: int, first_index: int) -> None:
         self._deadline_s = math.inf
-        self._get_block((stream_id, first_index, 0))
+        self._get_block((stream_id, first_index, 0), ALL_SENSORS)
 
     def find_changes(
         self, cuts: Mapping[int, bytes], start_us: int, end_us: int, breaker_index: int | None, deadline_s: float
     ) -> RecordArray:
         """Return POSITION_CHANGE_DTYPE for the inclusive range, sorted by breaker and time."""
-        layout, system = self._layout, self._layout.system
-        self._deadline_s = deadline_s
+        system, self._deadline_s = self._layout.system, deadline_s
+        sensors = self._sensors = self._sensors or StatusSensors(self._layout.catalog)
         counts = self._view.resolve_cuts(cuts, system.partition.area_count)
-        first_us = start_us - STATUS_LOOKBACK_US
-        blocks, size_bytes = [], 0
-        for block in self._find_blocks(first_us, end_us + MAX_CLAIM_US, counts):
-            blocks.append(block)
-            if (size_bytes := size_bytes + block.size_bytes) > MAX_CACHE_BYTES * 3 // 4:
-                raise InvalidInputError("start and end span too many breaker reports; expected a shorter range")
+        is_pending = np.full(len(system.breakers), breaker_index is None)
+        if breaker_index is not None:
+            is_pending[breaker_index] = True
+        first_us, parts = start_us - STATUS_LOOKBACK_US, []
         while True:
-            runs, block_numbers = self._select_runs(blocks, counts, first_us, end_us, breaker_index)
-            is_interrupted = _find_overlaps(runs)
-            is_expandable = is_interrupted & (runs["first_us"] < runs["last_us"])
-            if not is_expandable.any():
+            is_selected = sensors.select_keys(is_pending)
+            blocks = self._load_blocks(counts, is_selected, first_us, start_us, end_us)
+            changes, is_pending = self._list_changes(sensors, blocks, counts, is_selected, first_us, start_us, end_us)
+            earlier_us = self._extend_search(first_us, start_us) if is_pending.any() else first_us
+            if earlier_us == first_us:
                 break
-            for number in np.unique(block_numbers[is_expandable]).tolist():
-                sensors = runs["sensor_index"][is_expandable & (block_numbers == number)]
-                self._expand_runs(blocks[number], get_sensor_keys(system, sensors))
-        # What still overlaps is one identity with two positions, of which neither is trusted.
-        runs = runs[~is_interrupted]
-        changes = _list_changes(layout, runs, self._select_claims(blocks, counts, runs["sensor_index"]))
-        changes = changes[(changes["event_time_us"] >= start_us) & (changes["event_time_us"] <= end_us)]
+            parts.append(changes[~is_pending[changes["breaker_index"]]])
+            first_us = earlier_us
+        changes = np.concatenate([*parts, changes])
         if len(changes) > MAX_CHANGE_COUNT:
             raise InvalidInputError(f"start and end span over {MAX_CHANGE_COUNT} changes; expected a shorter range")
-        return changes
+        return changes[np.argsort(changes["breaker_index"], kind="stable")]
 
-    def _find_blocks(self, start_us: int, end_us: int, counts: StreamCounts) -> Iterator[_Block]:
+    def _extend_search(self, first_us: int, start_us: int) -> int:
+        """Return the next start of the search for reports before `start_us`, or `first_us` if the search has ended."""
+        find_segments, limit_us = self._view.catalog.find_overlapping_segments, start_us - MIN_SEARCH_US
+        earlier_us = first_us
+        while earlier_us > 0:
+            earlier_us = max(2 * earlier_us - start_us, limit_us if earlier_us > limit_us else 0)
+            if earlier_us < limit_us and len(find_segments(earlier_us, limit_us)) > MAX_OLDER_SEGMENT_COUNT:
+                return min(first_us, limit_us)
+            if find_segments(earlier_us, first_us):
+                break
+        return earlier_us
+
+    def _load_blocks(
+        self, counts: StreamCounts, is_selected: BoolArray, first_us: int, start_us: int, end_us: int
+    ) -> list[_Block]:
+        """Return blocks with all reports of the selected sensor keys from `first_us` to `end_us`."""
+        blocks: dict[BlockKey, _Block] = {}
+        size_bytes, needed_us = 0, start_us - STATUS_LOOKBACK_US
+        for key in self._find_block_keys(needed_us, end_us + MAX_CLAIM_US, counts, skips_deleted=False):
+            blocks[key] = self._get_block(key, ALL_SENSORS)
+            if (size_bytes := size_bytes + blocks[key].size_bytes) > MAX_CACHE_BYTES * 3 // 4:
+                raise InvalidInputError("start and end span too many breaker reports; expected a shorter range")
+        if first_us < needed_us:
+            sensor_mask = ALL_SENSORS
+            if start_us - first_us > WHOLE_BLOCK_LOOKBACK_US:
+                sensor_mask = int.from_bytes(np.packbits(is_selected, bitorder="little").tobytes(), "little")
+            for key in self._find_block_keys(first_us, needed_us, counts, skips_deleted=True):
+                if key not in blocks:
+                    blocks[key] = self._get_block(key, sensor_mask)
+        return list(blocks.values())
+
+    def _list_changes(
+        self,
+        sensors: StatusSensors,
+        blocks: list[_Block],
+        counts: StreamCounts,
+        is_selected: BoolArray,
+        first_us: int,
+        start_us: int,
+        end_us: int,
+    ) -> tuple[RecordArray, BoolArray]:
+        """Return the changes from `start_us` on, and the breakers that need the reports before `first_us`."""
+        seen, first_report_us = np.zeros(len(is_selected), np.uint8), np.full(len(is_selected), NO_REPORT_US)
+
+        def mark_runs(runs: RecordArray, is_area_known: BoolArray) -> None:
+            columns = is_selected, sensors.identity, sensors.area
+            mark_positions(runs, *columns, is_area_known, first_us, end_us, seen, first_report_us)
+
+        for block in blocks:
+            mark_runs(block.runs, counts[block.stream_id] >= block.end_index)
+        is_mixed = is_selected & ((seen & (seen - 1)) != 0)[sensors.identity]
+        runs = self._resolve_runs(sensors, blocks, counts, is_mixed, first_us, end_us)
+        # A conflict may have voided the first report.
+        first_report_us[is_mixed] = NO_REPORT_US
+        mark_runs(runs, np.ones(self._layout.system.partition.area_count, np.bool_))
+        claims = self._select_claims(blocks, counts, sensors.gateway_key[runs["sensor_index"]])
+        changes, context_start_us = list_changes(sensors, runs, claims, start_us)
+        needed_us = np.full(len(self._layout.system.breakers), start_us)
+        needed_us[list(context_start_us)] = list(context_start_us.values())
+        is_pending, keys = needed_us < first_us, np.flatnonzero(first_report_us != NO_REPORT_US)
+        breakers = sensors.breaker_index[keys]
+        is_pending[breakers[first_report_us[keys] >= needed_us[breakers]]] = True
+        return changes, is_pending
+
+    def _resolve_runs(
+        self,
+        sensors: StatusSensors,
+        blocks: list[_Block],
+        counts: StreamCounts,
+        is_selected: BoolArray,
+        start_us: int,
+        end_us: int,
+    ) -> RecordArray:
+        """Return the selected keys' runs by identity and time, such that only those of one position overlap."""
+        # Blocks can have the points of later models.
+        is_selected = np.append(is_selected, np.zeros(len(self._points.catalog) - len(is_selected), np.bool_))
+        while True:
+            parts = [np.zeros(0, RUN_DTYPE)]
+            for block in blocks:
+                runs = block.runs[is_selected[block.runs["sensor_index"]]]
+                is_known = counts[block.stream_id][sensors.area[runs["sensor_index"]]] >= block.end_index
+                parts.append(runs[is_known & (runs["last_us"] >= start_us) & (runs["first_us"] <= end_us)])
+            runs = np.concatenate(parts)
+            block_numbers = np.repeat(np.arange(len(blocks), dtype=np.int32), [len(part) for part in parts[1:]])
+            order = np.lexsort((runs["sensor_index"], runs["first_us"], sensors.identity[runs["sensor_index"]]))
+            runs, block_numbers = runs[order], block_numbers[order]
+            is_interrupted = _find_overlaps(runs, sensors.identity)
+            is_expandable = is_interrupted & (runs["first_us"] < runs["last_us"])
+            if not is_expandable.any():
+                runs["position"][is_interrupted] = UNUSABLE_POSITION
+                return runs
+            for number in np.unique(block_numbers[is_expandable]).tolist():
+                self._expand_runs(blocks[number], runs["sensor_index"][is_expandable & (block_numbers == number)])
+
+    def _find_block_keys(
+        self, start_us: int, end_us: int, counts: StreamCounts, *, skips_deleted: bool
+    ) -> Iterator[BlockKey]:
         """Yield blocks that cover the range, each of which is wholly inside or outside each area's cut."""
         for stream_id, first_index, is_open in self._view.find_segment_keys(start_us, end_us, counts):
             cut_ends = [count for count in np.unique(counts[stream_id]).tolist() if count > first_index]
             whole_key = (stream_id, first_index, 0)
+            if skips_deleted and self._view.find_stored_segment(stream_id, first_index).deletion is not None:
+                continue
             if whole_key in self._blocks and self._blocks[whole_key].end_index <= cut_ends[0]:
-                yield self._get_block(whole_key)
+                yield whole_key
                 continue
             if not self._view.find_stored_segment(stream_id, first_index).may_have_readings(start_us, end_us):
                 continue
             segment = self._view.find_segment(stream_id, first_index)
             if not is_open and segment.end_index <= cut_ends[0]:
-                yield self._get_block(whole_key)
+                yield whole_key
                 continue
             end_index = min(segment.end_index, cut_ends[-1])
             starts = range(first_index, end_index, OPEN_BLOCK_ENTRY_COUNT) if is_open else [first_index]
             bounds = sorted({*starts, *(count for count in cut_ends if count < end_index), end_index})
             overlapping = np.array(segment.find_overlapping_indexes(start_us, end_us, end_index), np.int64)
             for number in np.flatnonzero(np.diff(np.searchsorted(overlapping, bounds))).tolist():
-                yield self._get_block((stream_id, bounds[number], bounds[number + 1]))
+                yield stream_id, bounds[number], bounds[number + 1]
 
-    def _get_block(self, key: BlockKey) -> _Block:
-        if key not in self._blocks:
-            segment = self._view.find_segment(*key[:2])
-            end_index = key[2] or segment.end_index
-            reports, claims, is_partial = self._read_reports(segment, key[1], end_index, self._points.is_breaker)
-            block = self._blocks[key] = _Block(
-                key[0], key[1], end_index, summarize_reports(reports), merge_claims(claims), is_partial
-            )
-            self._cache_bytes += block.size_bytes
+    def _get_block(self, key: BlockKey, sensor_mask: int) -> _Block:
+        cached = self._blocks.get(key)
+        if cached is None or sensor_mask & ~cached.sensor_mask:
+            block = self._read_block(key, _join_masks(sensor_mask, cached.sensor_mask if cached else 0))
+            self._blocks[key] = block
+            self._cache_bytes += block.size_bytes - (cached.size_bytes if cached else 0)
         self._blocks.move_to_end(key)
         while self._cache_bytes > MAX_CACHE_BYTES and len(self._blocks) > 1:
             self._cache_bytes -= self._blocks.popitem(last=False)[1].size_bytes
         return self._blocks[key]
+
+    def _read_block(self, key: BlockKey, sensor_mask: int) -> _Block:
+        segment, catalog, is_selected = self._view.find_segment(*key[:2]), self._points.catalog, self._points.is_breaker
+        if sensor_mask != ALL_SENSORS:
+            mask_bytes = np.frombuffer(sensor_mask.to_bytes(len(catalog) // 8 + 1, "little"), np.uint8)
+            is_selected = np.unpackbits(mask_bytes, bitorder="little").view(np.bool_)[catalog.sensor_key]
+        end_index = key[2] or segment.end_index
+        reports, claims, is_partial = self._read_reports(segment, key[1], end_index, is_selected)
+        if sensor_mask != ALL_SENSORS:
+            claims = claims[np.isin(claims["gateway_index"], catalog.get_gateway_keys(np.flatnonzero(is_selected)))]
+        runs = summarize_reports(reports)
+        return _Block(key[0], key[1], end_index, runs, merge_claims(claims), is_partial, sensor_mask)
 
     def _expand_runs(self, block: _Block, sensor_keys: IndexArray) -> None:
         is_selected = np.zeros(len(self._points.catalog), np.bool_)
@@ -161,7 +280,7 @@ class BreakerIndex:
     def _read_reports(
         self, segment: Segment, first_index: int, end_index: int, is_selected: BoolArray
     ) -> tuple[RecordArray, RecordArray, bool]:
-        """Return the selected points' good readings, each as a run of its own, the claims, and `_Block.is_partial`."""
+        """Return the selected points' readings, each as a run of its own, the claims, and `_Block.is_partial`."""
         if time.monotonic() >= self._deadline_s:
             raise UnavailableError("the breaker reports of this range are being indexed; a retry continues", 0.05)
         selection = RowSelection(lambda group: group.has_breakers)
@@ -176,45 +295,15 @@ class BreakerIndex:
         runs["sensor_index"] = catalog.sensor_key[runs["sensor_index"]]
         return runs, np.frombuffer(claims, CLAIM_DTYPE), is_partial
 
-    def _select_claims(self, blocks: list[_Block], counts: StreamCounts, sensors: IndexArray) -> RecordArray:
-        """Return the merged claims of the gateways of `sensors`."""
-        catalog, gateway_area = self._layout.catalog, self._points.catalog.gateways.area
+    def _select_claims(self, blocks: list[_Block], counts: StreamCounts, gateway_keys: IndexArray) -> RecordArray:
+        gateway_area = self._points.catalog.gateways.area
         is_selected = np.zeros(len(gateway_area), np.bool_)
-        is_selected[catalog.gateway_key[self._layout.sensor_gateway[sensors]]] = True
+        is_selected[gateway_keys] = True
         parts = [np.zeros(0, CLAIM_DTYPE)]
         for block in blocks:
             claims = block.claims[is_selected[block.claims["gateway_index"]]]
             parts.append(claims[counts[block.stream_id][gateway_area[claims["gateway_index"]]] >= block.end_index])
-        claims = np.concatenate(parts)
-        claims["gateway_index"] = catalog.gateway_index[claims["gateway_index"]]
-        return merge_claims(claims)
-
-    def _select_runs(
-        self, blocks: list[_Block], counts: StreamCounts, start_us: int, end_us: int, breaker_index: int | None
-    ) -> tuple[RecordArray, IndexArray]:
-        """Return the runs of the breakers that have several positions, by sensor and time, and each one's block."""
-        layout, catalog = self._layout, self._layout.catalog
-        seen = np.zeros(len(self._points.catalog), np.uint8)
-        for block in blocks:
-            mark_positions(block.runs, start_us, end_us, seen)
-        keys = np.flatnonzero((seen & (seen - 1))[: len(catalog)])
-        rows = catalog.sensor_index[catalog.point_index[keys]]
-        is_requested = rows >= 0
-        if breaker_index is not None:
-            is_requested &= layout.system.sensor_target_index[np.maximum(rows, 0)] == breaker_index
-        is_selected = np.zeros(len(seen), np.bool_)
-        is_selected[keys[is_requested]] = True
-        parts = [np.zeros(0, RUN_DTYPE)]
-        for block in blocks:
-            runs = block.runs[is_selected[block.runs["sensor_index"]]]
-            runs["sensor_index"] = rows[np.searchsorted(keys, runs["sensor_index"])]
-            areas = layout.gateway_area[layout.sensor_gateway[runs["sensor_index"]]]
-            is_known = counts[block.stream_id][areas] >= block.end_index
-            parts.append(runs[is_known & (runs["last_us"] >= start_us) & (runs["first_us"] <= end_us)])
-        runs = np.concatenate(parts)
-        block_numbers = np.repeat(np.arange(len(blocks), dtype=np.int32), [len(part) for part in parts[1:]])
-        order = np.lexsort((runs["first_us"], runs["sensor_index"]))
-        return runs[order], block_numbers[order]
+        return merge_claims(np.concatenate(parts))
 
 
 def summarize_reports(reports: RecordArray) -> RecordArray:
@@ -234,24 +323,6 @@ def _find_run_starts(key: IndexArray, position: ByteArray) -> BoolArray:
     return is_start
 
 
-def _list_changes(layout: TableLayout, runs: RecordArray, claims: RecordArray) -> RecordArray:
-    """Take runs that are sorted by sensor and time. A change that redundant sensors repeat is listed once."""
-    sensor, position = runs["sensor_index"], runs["position"]
-    rows = np.flatnonzero((sensor[1:] == sensor[:-1]) & (position[1:] != position[:-1])) + 1
-    changes = np.zeros(len(rows), POSITION_CHANGE_DTYPE)
-    changes["event_time_us"] = runs["first_us"][rows]
-    changes["breaker_index"] = layout.system.sensor_target_index[sensor[rows]]
-    changes["position"], changes["previous_position"] = position[rows], position[rows - 1]
-    previous_us = runs["last_us"][rows - 1]
-    confirmed_us = find_confirmed_times(claims, layout.sensor_gateway[sensor[rows]], previous_us)
-    is_on_change = layout.system.sensors.is_on_change[sensor[rows]]
-    changes["earliest_time_us"] = np.minimum(
-        np.where(is_on_change, confirmed_us, previous_us), changes["event_time_us"]
-    )
-    changes = changes[np.lexsort((changes["event_time_us"], changes["breaker_index"]))]
-    return changes[_find_run_starts(changes["breaker_index"], changes["position"])]
-
-
 @compile_kernel
 def extract_reports(payload: ByteArray, gateway_sensor_start: IndexArray, is_selected: BoolArray) -> RecordArray:
     reports = np.empty(count_readings(payload), RUN_DTYPE)
@@ -264,11 +335,11 @@ def extract_reports(payload: ByteArray, gateway_sensor_start: IndexArray, is_sel
         reading_count = decode_newest_readings(payload, start, MAX_OFFSET_US, is_selected[first_sensor:], scratch)
         for reading in scratch[:reading_count]:
             sensor = np.uint64(first_sensor + reading["wire_index"])
-            if is_selected[sensor] and reading["stamp"] & 0xFF == 0:
+            if is_selected[sensor]:
                 report = reports[count]
                 report["first_us"] = report["last_us"] = header["base_time_us"] + (reading["stamp"] >> 8)
                 report["sensor_index"] = sensor
-                report["position"] = int(reading["value"])
+                report["position"] = UNUSABLE_POSITION if reading["stamp"] & 0xFF else int(reading["value"])
                 count += 1
     return reports[:count].copy()
 
@@ -299,20 +370,38 @@ def _merge_sensor_reports(reports: RecordArray) -> tuple[RecordArray, BoolArray]
 
 
 @compile_leaf_kernel
-def mark_positions(runs: RecordArray, start_us: int, end_us: int, seen: ByteArray) -> None:
+def mark_positions(
+    runs: RecordArray,
+    is_selected: BoolArray,
+    identity: IndexArray,
+    area: IndexArray,
+    is_area_known: BoolArray,
+    start_us: int,
+    end_us: int,
+    seen: ByteArray,
+    first_report_us: Int64Array,
+) -> None:
+    """Record each identity's positions as bits, and its first usable report that is known to be in the range."""
     for run in runs:
+        key = run["sensor_index"]
+        if key >= len(is_selected) or not is_selected[key] or not is_area_known[area[key]]:
+            continue
         if run["last_us"] >= start_us and run["first_us"] <= end_us:
-            seen[run["sensor_index"]] |= 1 << run["position"]
+            seen[identity[key]] |= 1 << run["position"]
+            if run["position"] != UNUSABLE_POSITION:
+                time_us = run["first_us"] if run["first_us"] >= start_us else run["last_us"]
+                first_report_us[identity[key]] = min(first_report_us[identity[key]], time_us)
 
 
 @compile_kernel
-def _find_overlaps(runs: RecordArray) -> BoolArray:
-    """Mark the runs, sorted by sensor and first time, that overlap one of the same sensor with another position."""
+def _find_overlaps(runs: RecordArray, identity: IndexArray) -> BoolArray:
+    """Mark the runs, sorted by identity and first time, that overlap one of the same identity with another position."""
     is_overlapping = np.zeros(len(runs), np.bool_)
     for index in range(len(runs)):
         run = runs[index]
         for later in range(index + 1, len(runs)):
-            if runs[later]["sensor_index"] != run["sensor_index"] or runs[later]["first_us"] > run["last_us"]:
+            is_same_sensor = identity[runs[later]["sensor_index"]] == identity[run["sensor_index"]]
+            if not is_same_sensor or runs[later]["first_us"] > run["last_us"]:
                 break
             if runs[later]["position"] != run["position"]:
                 is_overlapping[index] = is_overlapping[later] = True
@@ -322,6 +411,7 @@ def _find_overlaps(runs: RecordArray) -> BoolArray:
 def warm_up_kernels() -> None:
     reports = extract_reports(np.frombuffer(b"", np.uint8), np.zeros(1, np.int32), np.zeros(0, np.bool_))
     runs = summarize_reports(reports)
-    mark_positions(runs, 0, 0, np.zeros(0, np.uint8))
-    _find_overlaps(runs)
+    mask, rows = np.zeros(0, np.bool_), np.zeros(0, np.int32)
+    mark_positions(runs, mask, rows, rows, mask, 0, 0, np.zeros(0, np.uint8), np.zeros(0, np.int64))
+    _find_overlaps(runs, rows)
     merge_claims(extract_claims(np.frombuffer(b"", np.uint8)))

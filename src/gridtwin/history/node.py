@@ -6,20 +6,23 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 import msgspec
+import numpy as np
 
 from gridtwin.errors import UnavailableError
 from gridtwin.estimation import warmup as estimation_warmup
 from gridtwin.history import messages
 from gridtwin.history.changes import describe_late_readings, list_value_changes
 from gridtwin.history.events import create_event_report
+from gridtwin.history.position_changes import StatusSensors
 from gridtwin.history.provenance import ProvenanceSources
 from gridtwin.history.series import SeriesReader
 from gridtwin.history.shard_client import ScanClient
 from gridtwin.history.states import PastStates
-from gridtwin.history.values import locate_element
 from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
+from gridtwin.model.catalog import PointCatalog
 from gridtwin.model.state import concatenate_states
+from gridtwin.model.system import list_area_rows
 from gridtwin.model.times import format_time
 from gridtwin.protocol.history import ChangeReport
 from gridtwin.runtime.context import NodeContext
@@ -119,12 +122,19 @@ class HistoryWorker:
         return msgspec.json.encode(report)
 
     async def _list_breaker_events(self, query: messages.ListBreakerEvents, manifest: Manifest) -> bytes:
-        areas, system = query.areas, await self._reader.load_model(manifest, query.time_us)
-        if query.breaker_index is not None:
-            areas = [locate_element(system, messages.Element("breaker", query.breaker_index))[0]]
+        system = await self._reader.load_model(manifest, query.time_us)
+        is_requested = np.zeros(len(system.breakers), np.bool_)
+        breaker_start = system.partition.breaker_start
+        is_requested[
+            list_area_rows(breaker_start, query.areas) if query.breaker_index is None else query.breaker_index
+        ] = True
+        # The reports from before a model change stay in the area that their gateway had then.
+        sensors = await asyncio.to_thread(lambda: StatusSensors(PointCatalog(system)))
+        areas = np.unique(sensors.area[sensors.select_keys(is_requested)]).tolist()
         changes = await self._scans.fetch_breaker_changes(
             system.content_hash, manifest, query.start_us, query.time_us, areas, query.breaker_index
         )
+        changes = changes[is_requested[changes["breaker_index"]]]
         return msgspec.json.encode(create_event_report(system, query.version, query.time_us, changes, query.limit))
 
 

@@ -89,7 +89,13 @@ class ScanClient:
             lambda cuts: messages.ScanBreakerChanges(cuts, start_us, end_us, breaker_index, model_hash=model_hash),
             bytes,
         )
-        return np.frombuffer(b"".join(data for _, data in results), messages.POSITION_CHANGE_DTYPE)
+        changes = np.frombuffer(b"".join(data for _, data in results), messages.POSITION_CHANGE_DTYPE)
+        if len(results) == 1:
+            return changes
+        # A gateway that has moved to another shard may have sent the same reports to both.
+        changes = changes[np.lexsort((changes["event_time_us"], changes["breaker_index"]))]
+        columns = changes[["breaker_index", "event_time_us", "position"]]
+        return np.delete(changes, np.flatnonzero(columns[1:] == columns[:-1]) + 1)
 
     async def request_indexing(self, shard: int, now_us: int) -> None:
         with contextlib.suppress(UnavailableError):
