@@ -91,12 +91,12 @@ class Conclusion:
     """With `voltages`, the region's estimate: a start where the area's own solve has diverged."""
 
 
-def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
-    """`own` is the evidence of the region's area, and only supplies the shapes."""
+def conclude_search(search: Search, own: Evidence, frozen: Explanation) -> Steps[Conclusion]:
+    """`own` is the evidence of the region's area, and only supplies the shapes. `frozen` is granted at any cost."""
     hypotheses, region = search.hypotheses, search.scorer.region
     plausible, layout, source = search.list_plausible(), region.layout, region.own
     suspected, rivals = frozenset[Hypothesis]().union(*plausible), divide_rivals(search, plausible)
-    hidden = _find_hidden_faults(search, suspected)
+    hidden = _find_hidden_faults(search, suspected) | frozen
     transformations = yield from check_transformations(search, rivals.granted | hidden)
     shared = rivals.granted | hidden | transformations.unconfirmed
     suspected |= shared
@@ -119,7 +119,7 @@ def conclude_search(search: Search, own: Evidence) -> Steps[Conclusion]:
     analysis, positions = search.get_analysis(shared), np.zeros(region.branch_count, np.uint8)
     if analysis is None or not analysis.fit.is_converged or len(plausible) > 1 or not reports.all() or is_reversed:
         analysis, positions = yield from _resolve_positions(search, assumptions, reports)
-    positions[_find_overruled_branches(search, positions)] |= BOTH_CLOSED
+    positions[_find_overruled_branches(search, frozen, positions)] |= BOTH_CLOSED
     is_unexplained = _find_unexplained_buses(search, analysis)
     connections = yield from find_connection_doubts(search)
     if connections.is_misconnected.any():  # Parameters must not be fitted to what wrong connections would explain.
@@ -233,7 +233,7 @@ def _select_reports(
     return reports
 
 
-def _find_overruled_branches(search: Search, positions: ByteArray) -> BoolArray:
+def _find_overruled_branches(search: Search, frozen: Explanation, positions: ByteArray) -> BoolArray:
     """Return the branches that are open only if a gateway without any sign of failure reports wrongly."""
     hypotheses, ends = search.hypotheses, search.hypotheses.branch_ends
     gateways = [
@@ -241,6 +241,7 @@ def _find_overruled_branches(search: Search, positions: ByteArray) -> BoolArray:
         for item in search.best
         if item.kind == Kind.FAILED_GATEWAY and hypotheses.get_prior_cost(item) > parameters.LATE_GATEWAY_COST
     ]
+    gateways += [item.subject for item in frozen]
     is_blamed = np.isin(ends["gateway"], gateways).any(axis=1) & (ends["report"] == CLOSED).all(axis=1)
     return np.asarray(is_blamed & (positions > 0))
 

@@ -14,6 +14,7 @@ from gridtwin.estimation.explanations.challenges import ChallengeLog
 from gridtwin.estimation.explanations.conclusion import FINDING_DTYPE, Conclusion, conclude_search
 from gridtwin.estimation.explanations.conflicts import find_unsearched_rows, find_unsearched_zeros
 from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
+from gridtwin.estimation.explanations.freezes import FreezeDetector
 from gridtwin.estimation.explanations.hypotheses import STATUS_KINDS, Explanation, Kind
 from gridtwin.estimation.explanations.model_errors import LEVEL_COUNT, merge_model_costs
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
@@ -123,7 +124,7 @@ class Explainer:
         """An index into HALO_BUS_COUNTS."""
         self.woken_areas: frozenset[int] = frozenset()
         """The areas that a new conclusion concerns, and that have not been told."""
-        self._announcer = Announcer(self._area)
+        self._announcer, self._freezes = Announcer(self._area), FreezeDetector()
         self._waking_ends = np.zeros(len(self._tables.ends), np.bool_)
         """The ties to the areas that have woken this one, until a search of later readings has ended."""
         self._woken_at_us = 0
@@ -220,6 +221,7 @@ class Explainer:
         interval_us, self._as_of_us = max(as_of_us - self._as_of_us, 0), as_of_us
         self.interval_us = min(interval_us, parameters.MAX_CONFLICT_US)
         self._idle_at_us = self._idle_at_us if self._request > Urgency.ROUTINE and self._idle_at_us else as_of_us
+        self._freezes.first_attempt_at_us = self._freezes.first_attempt_at_us or as_of_us
         self._attempts_since_conclusion += 1
         self._attempts_since_conflict += 1
         is_concluded = self.advance_search(Budget(0))
@@ -365,8 +367,10 @@ class Explainer:
             self._running.align_first(steps, create_search)
 
     def _run_search(self, search: Search, carried: Explanation, own: Evidence) -> Steps[Conclusion]:
-        yield from search.run(carried, self._log, self._as_of_us)
-        return (yield from conclude_search(search, own))
+        as_of_us = self._as_of_us
+        yield from search.run(carried, self._log, as_of_us)
+        frozen = yield from self._freezes.find_frozen_gateways(search, as_of_us)
+        return (yield from conclude_search(search, own, frozen))
 
     def advance_search(self, budget: Budget) -> bool:
         """Continue the search while the budget lasts. Return whether it has put a new conclusion into the tables."""

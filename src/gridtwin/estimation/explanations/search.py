@@ -159,6 +159,11 @@ class Search:
     def get_analysis(self, explanation: Explanation) -> Analysis | None:
         return self._analyses[explanation][0] if explanation in self._analyses else None
 
+    def analyze_explanation(self, explanation: Explanation) -> Analysis:
+        """Solve `explanation` from the best one's point, without letting it compete."""
+        assumptions = self.hypotheses.create_assumptions(explanation)
+        return self.scorer.analyze(assumptions, self.scorer.solve(assumptions, self._fits[self.best].point))
+
     def get_cost(self, hypothesis: Hypothesis, explanation: Explanation) -> float:
         """Return what `hypothesis` adds to the cost of `explanation`, apart from its effect on the squares."""
         return self.hypotheses.get_prior_cost(hypothesis) + self._get_occam_cost(hypothesis, explanation)

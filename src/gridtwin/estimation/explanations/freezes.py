@@ -1,0 +1,130 @@
+"""The rival of a fault that begins with a change of the grid: a gateway nearby is frozen, but keeps its noise.
+
+The cost of a failed gateway grows with its readings, so one wrong impedance, load or meter is cheaper. But that
+parameter fitted until the change, and that meter has not stepped. Only the order of events shows this.
+"""
+
+import math
+from itertools import compress
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, ByteArray, RecordArray
+from gridtwin.estimation import parameters
+from gridtwin.estimation.explanations.hypotheses import Explanation, Hypotheses, Hypothesis, Kind
+from gridtwin.estimation.explanations.search import Search, Steps
+from gridtwin.model.frame import NO_AGE_US
+
+MIN_SUDDEN_SIGMAS = 1.5 * parameters.SEARCH_SIGMAS
+"""Noise does not lift a constant misfit from below the threshold of a search to this significance."""
+
+
+class FreezeDetector:
+    """Remembers when an area's best explanations began to have a fault at each bus."""
+
+    def __init__(self) -> None:
+        self.first_attempt_at_us = 0
+        self._periods_us: dict[int, tuple[int, int]] = {}
+        """By the bus's index in the system: the as-of times of the first and of the latest search with such a fault."""
+        self._suspected_at_us: dict[Hypothesis, int] = {}
+
+    def find_frozen_gateways(self, search: Search, as_of_us: int) -> Steps[Explanation]:
+        """Return the failures of unresponsive gateways that would replace faults of the best explanation."""
+        hypotheses, region = search.hypotheses, search.scorer.region
+        self._record_faults(search, as_of_us)
+        faults = [item for item in sorted(search.best) if _may_be_symptom(hypotheses, item)]
+        if not faults:
+            return frozenset()
+        hop_counts = np.array([region.hop_counts[hypotheses.find_buses(item)].min(axis=0) for item in faults])
+        is_near = hop_counts.min(axis=0)[region.element_bus, None] <= parameters.CLUSTER_HOP_COUNT
+        found, best = set[Hypothesis](), search.get_analysis(search.best)
+        for gateway in np.unique(hypotheses.gateways[is_near & hypotheses.has_reading]).tolist():
+            failure = Hypothesis(Kind.FAILED_GATEWAY, gateway)
+            is_replaced = hop_counts[:, hypotheses.find_buses(failure)].min(axis=1) <= parameters.CLUSTER_HOP_COUNT
+            replaced, distances = frozenset(compress(faults, is_replaced)), hop_counts[is_replaced].min(axis=0)
+            onset_age_us = self._get_onset_age(search, distances <= parameters.CLUSTER_HOP_COUNT, as_of_us)
+            has_fitted = as_of_us - onset_age_us - self.first_attempt_at_us > parameters.MAX_CONFIRMATION_DELAY_US
+            if failure in search.best or not has_fitted:
+                continue
+            causes = _list_causes(hypotheses, gateway, distances <= parameters.HIDDEN_HOP_COUNT, onset_age_us)
+            if _has_responded(hypotheses, gateway, causes, onset_age_us):
+                continue
+            is_known = as_of_us - self._suspected_at_us.get(failure, 0) < parameters.MAX_CONFIRMATION_DELAY_US
+            if not (is_known or _needs_rival(search, replaced, distances, len(causes) > 0, onset_age_us)):
+                continue
+            best = best or search.analyze_explanation(search.best)
+            rival = search.analyze_explanation(search.best - replaced | {failure})
+            yield
+            # Under the best explanation, the rows that the rival discards have a chi-square distribution.
+            freedom = max(best.freedom - rival.freedom, 0.0)
+            limit = parameters.MARGIN + is_known * parameters.RIVAL_SIGMAS * math.sqrt(2 * freedom)
+            if rival.fit.squares + freedom < best.fit.squares + limit:
+                found.add(failure)
+                self._suspected_at_us[failure] = as_of_us
+        return frozenset(found)
+
+    def _record_faults(self, search: Search, as_of_us: int) -> None:
+        periods_us = {
+            bus: period_us
+            for bus, period_us in self._periods_us.items()
+            if 0 <= as_of_us - period_us[1] <= parameters.STEP_MEMORY_US
+        }
+        for fault in (item for item in search.best if item.kind <= Kind.FAILED_GATEWAY):
+            for bus in search.scorer.region.buses[search.hypotheses.find_buses(fault)].tolist():
+                periods_us[bus] = periods_us.get(bus, (as_of_us, 0))[0], as_of_us
+        self._periods_us = periods_us
+
+    def _get_onset_age(self, search: Search, is_selected: BoolArray, as_of_us: int) -> int:
+        buses = search.scorer.region.buses[is_selected].tolist()
+        return as_of_us - min(self._periods_us[bus][0] for bus in buses if bus in self._periods_us)
+
+
+def _may_be_symptom(hypotheses: Hypotheses, hypothesis: Hypothesis) -> bool:
+    """The fault of a sensor begins with a step of its reading, which a frozen gateway does not cause."""
+    if hypothesis.kind in (Kind.SENSOR, Kind.METER):
+        readings = hypotheses.evidence.readings.ravel()[hypotheses.get_effect(hypothesis)[0]]
+        return not (readings["step_size"].any() or readings["is_transformed"].any())
+    if hypothesis.kind == Kind.FAILED_GATEWAY:
+        return not hypotheses.has_failure_signature(hypothesis.subject)
+    return hypothesis.kind in (Kind.LOAD, Kind.IMPEDANCE, Kind.POSITION)
+
+
+def _needs_rival(
+    search: Search, replaced: Explanation, distances: ByteArray, has_cause: bool, onset_age_us: int
+) -> bool:
+    """Return whether the faults `replaced` are significant, and no ordinary event, such as a tap step, explains them."""
+    hypotheses, records = search.hypotheses, search.log.records
+    significance = max((records[item].significance for item in replaced if item in records), default=0.0)
+    is_sudden = significance > MIN_SUDDEN_SIGMAS and onset_age_us < parameters.MAX_CONFIRMATION_DELAY_US
+    if not (is_sudden or (has_cause and significance > parameters.SEARCH_SIGMAS)):
+        return False
+    return all(
+        any(
+            _may_be_symptom(hypotheses, item)
+            and distances[hypotheses.find_buses(item)].min() <= parameters.CLUSTER_HOP_COUNT
+            for item in explanation
+        )
+        for explanation in search.list_plausible()
+    )
+
+
+def _list_causes(hypotheses: Hypotheses, gateway: int, is_near: BoolArray, onset_age_us: int) -> RecordArray:
+    """Return the other gateways' readings at the buses with `is_near` whose steps precede the onset."""
+    readings = hypotheses.evidence.readings
+    is_cause = (readings["step_size"] > 0) & hypotheses.has_reading & (hypotheses.gateways != gateway)
+    is_cause &= is_near[hypotheses.region.element_bus, None]
+    return readings[is_cause & (readings["step_age_us"] >= onset_age_us - parameters.EVENT_SPREAD_US)]
+
+
+def _has_responded(hypotheses: Hypotheses, gateway: int, causes: RecordArray, onset_age_us: int) -> bool:
+    """Return whether `gateway` has shown a change since the largest of the `causes` shortly before the onset."""
+    readings, ends = hypotheses.evidence.readings, hypotheses.evidence.ends
+    max_age_us = min(onset_age_us + parameters.MAX_CONFIRMATION_DELAY_US, NO_AGE_US)
+    if len(causes := causes[causes["step_age_us"] < max_age_us]):
+        cause = causes[(causes["step_size"] / causes["sensor_sigma"]).argmax()]
+        is_scanned = cause["confirmed_age_us"] == cause["age_us"] > 0
+        max_age_us = int(cause["step_window_us" if is_scanned else "step_age_us"]) + 2 * parameters.EVENT_SPREAD_US
+    has_stepped = (hypotheses.gateways == gateway) & hypotheses.has_reading & (readings["step_size"] > 0)
+    step_count = np.count_nonzero(readings["step_age_us"][has_stepped] < max_age_us)
+    # A single step may be noise.
+    return bool(step_count > 1 or (ends["change_age_us"][ends["gateway"] == gateway] < max_age_us).any())
