@@ -206,6 +206,7 @@ def parse_arguments():
         parser.add_argument(f"--{name}", type=split_names, help="separated by commas")
     for name in ("fault-counts", "sensor-densities", "area-counts"):
         parser.add_argument(f"--{name}", type=split_counts, help="separated by commas")
+    parser.add_argument("--observation-s", type=float, help="from the last fault to the end; 30 shows lasting errors")
     parser.add_argument("--interval-ms", type=float, default=100.0, help="between versions")
     parser.add_argument("--worker-count", type=int, default=1)
     parser.add_argument("--list", action="store_true", help="describe each instance that fails")

@@ -20,6 +20,7 @@ from gridtwin.estimation.measurements.bursts import BurstFilter
 from gridtwin.estimation.measurements.expiry import discount_expired_gateways, expire_silent_gateways
 from gridtwin.estimation.measurements.failures import FailureDetector
 from gridtwin.estimation.measurements.frames import normalize_frame
+from gridtwin.estimation.measurements.inferred_flows import record_inferred_flows
 from gridtwin.estimation.measurements.setting_changes import SettingChanges
 from gridtwin.estimation.measurements.settings import ReportedSettings
 from gridtwin.estimation.network import breakers, cuts, islands, layout, physics, reports, ties
@@ -659,6 +660,7 @@ class Area:
             tables.buses["is_unsettled"] = True
         else:
             reports.check_doubted_reports(tables, self._structure, as_of_us)
+            record_inferred_flows(tables, as_of_us)
         breaker_states = self._states.describe_sensors(frame, tie_table, as_of_us)
         if self._has_failed:
             state = self._states.create_failed_state(frame, breaker_states, is_live)

@@ -124,6 +124,7 @@ class InstanceSpace:
     sensor_densities: Sequence[int] = SENSOR_DENSITIES
     timings: Sequence[str] = ("prompt", "spread", "spread", "scan", "slow_flush", "deadband", "mixed", "mixed")
     area_counts: Sequence[int] = AREA_COUNTS
+    observation_s: float = OBSERVATION_S
 
     def __post_init__(self) -> None:
         for name, values, known in (("faults", self.faults, FAULTS), ("timings", self.timings, TIMINGS)):
@@ -165,7 +166,7 @@ def create_instance(seed: int, start_time_us: int, space: InstanceSpace) -> Inst
         )
         grid = _load_network(network, run_seed % 8)
         tables = _create_tables(grid, network, density, choose(space.area_counts), random)
-        tables |= {"timing": TIMINGS[timing], "duration_s": float(starts_s[-1]) + OBSERVATION_S}
+        tables |= {"timing": TIMINGS[timing], "duration_s": float(starts_s[-1]) + space.observation_s}
         for fault, start_s in zip(faults, starts_s.tolist(), strict=True):
             _merge_fault(tables, FAULTS[fault](start_s), is_nearby and len(faults) > 1)
         scenario = msgspec.convert(tables, Scenario)

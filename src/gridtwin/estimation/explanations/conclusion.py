@@ -34,6 +34,7 @@ from gridtwin.estimation.network.layout import (
     TO_CLOSED,
     UNREPORTED,
 )
+from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import SettingKind
 
 MAX_RESOLUTION_COUNT = 3
@@ -67,6 +68,8 @@ class Conclusion:
     """Of the error that a further fault, which no residual would show, may cause in each estimate."""
     positions: ByteArray
     """For each end, the plausible hypotheses about its branch; 0 where the reports stand."""
+    hidden_openings: Int64Array
+    """The system's branches that may have tripped without any report or residual."""
     is_bounded: BoolArray
     """For each end, whether its branch keeps its equations although `positions` includes open ones."""
     opening_variances: FloatArray
@@ -91,7 +94,9 @@ class Conclusion:
     """With `voltages`, the region's estimate: a start where the area's own solve has diverged."""
 
 
-def conclude_search(search: Search, own: Evidence, frozen: Explanation) -> Steps[Conclusion]:
+def conclude_search(
+    search: Search, own: Evidence, frozen: Explanation, previous: Conclusion | None
+) -> Steps[Conclusion]:
     """`own` is the evidence of the region's area, and only supplies the shapes. `frozen` is granted at any cost."""
     hypotheses, region = search.hypotheses, search.scorer.region
     plausible, layout, source = search.list_plausible(), region.layout, region.own
@@ -116,6 +121,8 @@ def conclude_search(search: Search, own: Evidence, frozen: Explanation) -> Steps
         assumptions.added_variances.flat[rows] = np.maximum(assumptions.added_variances.flat[rows], shunt_variance)
     is_near = _count_hops(search, (h for h in disturbances if h.kind != Kind.MODEL)) <= parameters.HIDDEN_HOP_COUNT
     reports = _select_reports(search, shared, disturbances, obsolete, is_near)
+    openings = find_hidden_openings(search, is_near, previous.hidden_openings if previous else np.zeros(0, np.int64))
+    reports[openings] = UNREPORTED
     analysis, positions = search.get_analysis(shared), np.zeros(region.branch_count, np.uint8)
     if analysis is None or not analysis.fit.is_converged or len(plausible) > 1 or not reports.all() or is_reversed:
         analysis, positions = yield from _resolve_positions(search, assumptions, reports)
@@ -185,6 +192,7 @@ def conclude_search(search: Search, own: Evidence, frozen: Explanation) -> Steps
         parameter_variances=select(variances, *published),
         protection_variances=select(protection_variances, *published),
         positions=select(positions, *branches),
+        hidden_openings=region.ends[2 * openings] // 2,
         is_bounded=select(is_bounded, *branches),
         opening_variances=select(opening_variances, *published),
         reports=select(hypotheses.branch_ends["report"], *branches),
@@ -216,7 +224,11 @@ def _select_reports(
     hypotheses, region, layout = search.hypotheses, search.scorer.region, search.scorer.region.layout
     reports = hypotheses.get_trusted_reports(shared).copy()
     reports[[item.subject for item in shared if item.kind == Kind.POSITION]] = UNREPORTED
-    reports[find_hidden_openings(search, is_near)] = UNREPORTED
+    # An opening that flows have shown outlasts their readings: only they, an operation or a crew can end it.
+    ends = hypotheses.branch_ends
+    is_crew_report = region.has_breaker & (ends["gateway"] < 0)
+    is_unchanged = (ends["change_age_us"] > MAX_READING_AGE_US) & ~is_crew_report
+    reports[(reports == CLOSED) & ~ends["is_presumed_closed"] & is_unchanged.all(axis=1)[:, None]] = UNREPORTED
     reports[hypotheses.branch_ends["may_have_opened"] & (reports == CLOSED)] = UNREPORTED
     if any(item.kind == Kind.CHANGE for item in disturbances):
         # A false operation makes the readings that contradict it look obsolete.

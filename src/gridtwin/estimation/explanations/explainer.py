@@ -370,7 +370,7 @@ class Explainer:
         as_of_us = self._as_of_us
         yield from search.run(carried, self._log, as_of_us)
         frozen = yield from self._freezes.find_frozen_gateways(search, as_of_us)
-        return (yield from conclude_search(search, own, frozen))
+        return (yield from conclude_search(search, own, frozen, self.conclusion))
 
     def advance_search(self, budget: Budget) -> bool:
         """Continue the search while the budget lasts. Return whether it has put a new conclusion into the tables."""

@@ -60,16 +60,18 @@ def measure_protection_variances(
     return variances
 
 
-def find_hidden_openings(search: Search, is_near: BoolArray) -> Int64Array:
+def find_hidden_openings(search: Search, is_near: BoolArray, previous: Int64Array) -> Int64Array:
     """Return the branches that may have tripped unreported, since only their own equations determine their flows.
 
     Such a flow is invented, and so are the injections that feed it. They then depart from their schedules by as much.
     At the buses with `is_near`, it suffices that the flow is too uncertain to confirm its breakers.
+    A doubt begins only near a step. `previous` are the system's branches whose doubts have begun.
     """
     region, analysis = search.scorer.region, search.get_analysis(search.best)
     has_stepped = search.scorer.evidence.readings["step_size"].any(axis=1)
-    if analysis is None or not has_stepped.any():
-        return np.zeros(0, np.int64)
+    was_doubted = np.isin(region.ends[: 2 * region.branch_count : 2] // 2, previous)
+    if analysis is None or not (has_stepped.any() or was_doubted.any()):
+        return np.flatnonzero(was_doubted)
     links, count = slice(region.layout.link_start, region.layout.balance_start), region.branch_count
     weights, flows = analysis.weights[links], analysis.fit.point[region.bus_count :][: 2 * count : 2, 0]
     bounds = _bound_errors(weights, weights * analysis.residuals[links], analysis.variances[links])
@@ -85,7 +87,9 @@ def find_hidden_openings(search: Search, is_near: BoolArray) -> Int64Array:
     is_evident = (is_matching & (departures * np.sign(excess) > np.maximum(limits, np.abs(excess) / 2))).any(
         axis=(1, 2)
     )
-    step_hop_counts = hop_counts[:, :, region.element_bus[has_stepped]].min(axis=(1, 2))
+    step_hop_counts = (
+        hop_counts[:, :, region.element_bus[has_stepped]].min(axis=(1, 2), initial=99) * ~was_doubted[branches]
+    )
     is_invented = is_matching.any(axis=2).all(axis=1) & is_evident & (step_hop_counts <= parameters.HIDDEN_HOP_COUNT)
     flow_variances = analysis.variances[2 * (region.bus_count + branches), 0]
     noise_variances = (search.scorer.tolerances[branches] / parameters.EQUATION_TOLERANCE_RATIO) ** 2

@@ -106,6 +106,7 @@ class Region:
         self.has_shunt: BoolArray = builder.has_shunt[buses]
         self.is_transformer: BoolArray = builder.is_transformer[branches]
         self.is_phase_shifter: BoolArray = builder.is_phase_shifter[branches]
+        self.has_breaker: BoolArray = builder.has_breaker[branches]
         self.tap_sigmas, self.shunt_sigmas = builder.tap_sigmas[branches], builder.shunt_sigmas[buses]
         current_ends = np.flatnonzero(builder.has_current[ends]).astype(np.int32)
         far_bus = np.concatenate([end_bus[np.arange(2 * len(branches)) ^ 1], end_bus[2 * len(branches) :]])
@@ -215,6 +216,8 @@ class RegionBuilder:
         _, first_rows, shunts = np.unique(steps.shunt_id, return_index=True, return_inverse=True)
         shunt_sigmas = _compute_sigmas(steps.susceptance_pu, shunts.astype(np.int32), len(first_rows))
         self.shunt_sigmas = np.bincount(steps.bus_index[first_rows], shunt_sigmas, len(self.bus_area))
+        self.has_breaker = np.zeros((len(branches), 2), np.bool_)
+        self.has_breaker[system.breakers.branch_index, system.breakers.side] = True
         # An area's own branches precede the ties that it shares with their from ends' areas.
         local_branch = np.arange(len(branches)) - partition.branch_start[self.bus_area[self.end_bus[:, 0]]]
         local_end = 2 * local_branch[:, None] + np.arange(2)
