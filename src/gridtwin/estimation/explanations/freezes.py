@@ -17,6 +17,8 @@ from gridtwin.model.frame import NO_AGE_US
 
 MIN_SUDDEN_SIGMAS = 1.5 * parameters.SEARCH_SIGMAS
 """Noise does not lift a constant misfit from below the threshold of a search to this significance."""
+MIN_SUSPICION_US = parameters.MAX_CONFLICT_US
+"""Most small misfits end sooner, with the next readings. A routine refresh comes just later."""
 
 
 class FreezeDetector:
@@ -26,7 +28,8 @@ class FreezeDetector:
         self.first_attempt_at_us = 0
         self._periods_us: dict[int, tuple[int, int]] = {}
         """By the bus's index in the system: the as-of times of the first and of the latest search with such a fault."""
-        self._suspected_at_us: dict[Hypothesis, int] = {}
+        self._suspicions_us: dict[Hypothesis, tuple[int, int]] = {}
+        """The same for the searches in which a gateway's failure was a rival."""
 
     def find_frozen_gateways(self, search: Search, as_of_us: int) -> Steps[Explanation]:
         """Return the failures of unresponsive gateways that would replace faults of the best explanation."""
@@ -49,7 +52,10 @@ class FreezeDetector:
             causes = _list_causes(hypotheses, gateway, distances <= parameters.HIDDEN_HOP_COUNT, onset_age_us)
             if _has_responded(hypotheses, gateway, causes, onset_age_us):
                 continue
-            is_known = as_of_us - self._suspected_at_us.get(failure, 0) < parameters.MAX_CONFIRMATION_DELAY_US
+            first_us, last_us = self._suspicions_us.get(failure, (0, 0))
+            if not 0 <= as_of_us - last_us < parameters.MAX_CONFIRMATION_DELAY_US:
+                first_us = last_us = as_of_us
+            is_known = last_us - first_us >= MIN_SUSPICION_US
             if not (is_known or _needs_rival(search, replaced, distances, len(causes) > 0, onset_age_us)):
                 continue
             best = best or search.analyze_explanation(search.best)
@@ -59,8 +65,10 @@ class FreezeDetector:
             freedom = max(best.freedom - rival.freedom, 0.0)
             limit = parameters.MARGIN + is_known * parameters.RIVAL_SIGMAS * math.sqrt(2 * freedom)
             if rival.fit.squares + freedom < best.fit.squares + limit:
-                found.add(failure)
-                self._suspected_at_us[failure] = as_of_us
+                if _get_significance(search, replaced) > parameters.URGENT_SIGMAS:
+                    first_us = min(first_us, as_of_us - MIN_SUSPICION_US)
+                self._suspicions_us[failure] = first_us, as_of_us
+                found |= {failure} if as_of_us - first_us >= MIN_SUSPICION_US else set()
         return frozenset(found)
 
     def _record_faults(self, search: Search, as_of_us: int) -> None:
@@ -80,21 +88,27 @@ class FreezeDetector:
 
 
 def _may_be_symptom(hypotheses: Hypotheses, hypothesis: Hypothesis) -> bool:
-    """The fault of a sensor begins with a step of its reading, which a frozen gateway does not cause."""
+    """A frozen gateway causes neither the step of a reading nor the operation of a breaker."""
     if hypothesis.kind in (Kind.SENSOR, Kind.METER):
         readings = hypotheses.evidence.readings.ravel()[hypotheses.get_effect(hypothesis)[0]]
         return not (readings["step_size"].any() or readings["is_transformed"].any())
     if hypothesis.kind == Kind.FAILED_GATEWAY:
         return not hypotheses.has_failure_signature(hypothesis.subject)
-    return hypothesis.kind in (Kind.LOAD, Kind.IMPEDANCE, Kind.POSITION)
+    if hypothesis.kind == Kind.POSITION:
+        return bool((hypotheses.branch_ends["change_age_us"][hypothesis.subject] == NO_AGE_US).all())
+    return hypothesis.kind in (Kind.LOAD, Kind.IMPEDANCE)
+
+
+def _get_significance(search: Search, faults: Explanation) -> float:
+    records = search.log.records
+    return max((records[item].significance for item in faults if item in records), default=0.0)
 
 
 def _needs_rival(
     search: Search, replaced: Explanation, distances: ByteArray, has_cause: bool, onset_age_us: int
 ) -> bool:
-    """Return whether the faults `replaced` are significant, and no ordinary event, such as a tap step, explains them."""
-    hypotheses, records = search.hypotheses, search.log.records
-    significance = max((records[item].significance for item in replaced if item in records), default=0.0)
+    """Return whether the faults `replaced` are significant, and nothing as ordinary as a tap step explains them."""
+    hypotheses, significance = search.hypotheses, _get_significance(search, replaced)
     is_sudden = significance > MIN_SUDDEN_SIGMAS and onset_age_us < parameters.MAX_CONFIRMATION_DELAY_US
     if not (is_sudden or (has_cause and significance > parameters.SEARCH_SIGMAS)):
         return False

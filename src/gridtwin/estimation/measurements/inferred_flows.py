@@ -25,7 +25,7 @@ def record_inferred_flows(tables: Tables, as_of_us: int) -> None:
         fact.variance = row.variance + tables.doubts[row_index].parameter_variance
         if fact.value**2 > MIN_DROP_SIGMAS**2 * fact.variance:
             fact.step_size, fact.time_us, fact.step_time_us = abs(fact.value), as_of_us, 0
-        elif fact.step_time_us == 0 and fact.value**2 < RIVAL_SIGMAS**2 * fact.variance:
-            if as_of_us - fact.time_us < STEP_MEMORY_US:
-                # The estimate may have rested on readings of any age, so any opening since them explains the drop.
-                fact.step_time_us, fact.step_start_us = as_of_us, as_of_us - STEP_MEMORY_US
+        was_loaded = fact.step_time_us == 0 and as_of_us - fact.time_us < STEP_MEMORY_US
+        if was_loaded and fact.value**2 < RIVAL_SIGMAS**2 * fact.variance:
+            # The estimate may have rested on readings of any age, so any opening since them explains the drop.
+            fact.step_time_us, fact.step_start_us = as_of_us, as_of_us - STEP_MEMORY_US
