@@ -228,7 +228,7 @@ def _select_reports(
     ends = hypotheses.branch_ends
     is_crew_report = region.has_breaker & (ends["gateway"] < 0)
     is_unchanged = (ends["change_age_us"] > MAX_READING_AGE_US) & ~is_crew_report
-    reports[(reports == CLOSED) & ~ends["is_presumed_closed"] & is_unchanged.all(axis=1)[:, None]] = UNREPORTED
+    reports[(reports == CLOSED) & ~ends["is_presumed_closed"] & is_unchanged.all(axis=1, keepdims=True)] = UNREPORTED
     reports[hypotheses.branch_ends["may_have_opened"] & (reports == CLOSED)] = UNREPORTED
     if any(item.kind == Kind.CHANGE for item in disturbances):
         # A false operation makes the readings that contradict it look obsolete.

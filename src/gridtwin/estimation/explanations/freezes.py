@@ -127,7 +127,7 @@ def _list_causes(hypotheses: Hypotheses, gateway: int, is_near: BoolArray, onset
     readings = hypotheses.evidence.readings
     is_cause = (readings["step_size"] > 0) & hypotheses.has_reading & (hypotheses.gateways != gateway)
     is_cause &= is_near[hypotheses.region.element_bus, None]
-    return readings[is_cause & (readings["step_age_us"] >= onset_age_us - parameters.EVENT_SPREAD_US)]
+    return np.asarray(readings[is_cause & (readings["step_age_us"] >= onset_age_us - parameters.EVENT_SPREAD_US)])
 
 
 def _has_responded(hypotheses: Hypotheses, gateway: int, causes: RecordArray, onset_age_us: int) -> bool:
