@@ -17,6 +17,13 @@ from benchmarks.outside.cases import create_field, judge_states, replay_field
         pytest.param("busbar_split", 2, id="a split busbar that fits as a failed gateway"),
         pytest.param("capacitor_bypass", 0, id="an impedance far outside its prior"),
         pytest.param("p_q_swapped", 115, id="a bad meter that fits as a load at a zero injection"),
+        pytest.param("crossed_bays", 8, id="crossed meters that fit as an unresponsive gateway"),
+        pytest.param("vt_ratio", 2, id="a voltage ratio error that fits as a tap and a load"),
+        pytest.param("vt_ratio", 8, id="a voltage ratio error that fits as an unresponsive gateway"),
+        pytest.param("wrong_connection", 102, id="a line whose modelled and real ends are at one gateway"),
+        pytest.param("wrong_connection", 204, id="a line whose real end is next to the blamed gateway"),
+        pytest.param("capacitor_bypass", 102, id="a gross impedance error that fits as a load"),
+        pytest.param("capacitor_bypass", 209, id="a gross impedance error that fits as another in series"),
     ],
 )
 async def test_an_ambiguous_fault_gives_no_false_value(fault, seed):
@@ -30,3 +37,9 @@ async def test_a_gateway_that_is_blamed_for_a_wrong_connection_has_no_breaker_sh
     field = create_field("wrong_connection", 14)
     result, _ = judge_states("wrong_connection", 14, field, *await replay_field(field))
     assert "wrong_breaker" not in result.list_failures(), result.examples
+
+
+async def test_crossed_meters_are_rejected_and_not_a_good_gateway():
+    field = create_field("crossed_bays", 8)
+    result, _ = judge_states("crossed_bays", 8, field, *await replay_field(field))
+    assert result.rejected_good_count == 0

@@ -24,6 +24,8 @@ SIGNATURE_COST = 16.0
 """Derived: for an exact zero or reversal, SENSOR_COST without the 9 that a wrong value pays for its range."""
 SWAP_COST = 26.0
 """Fitted: for two readings that have exchanged their values, which is one fault."""
+VOLTAGE_RATIO_COST = 3.0
+"""Fitted: for a wrong voltage's cause being its transformer, which feeds the bus's power meters too."""
 MIN_SWAP_SIGMAS = 15.0
 """Derived: smaller steps match the difference of two readings by chance too often."""
 STATUS_COST = 16.0

@@ -11,6 +11,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, ComplexArray, FloatArray, Int64Array, RecordArray
 from gridtwin.estimation import parameters
+from gridtwin.estimation.explanations.alternatives import score_alternatives
 from gridtwin.estimation.explanations.connections import find_connection_doubts, free_connections
 from gridtwin.estimation.explanations.energization import find_idle_buses, find_live_readings
 from gridtwin.estimation.explanations.equations import ANY_POSITION, CLOSED_BRANCH
@@ -98,6 +99,7 @@ def conclude_search(
     search: Search, own: Evidence, frozen: Explanation, previous: Conclusion | None
 ) -> Steps[Conclusion]:
     """`own` is the evidence of the region's area, and only supplies the shapes. `frozen` is granted at any cost."""
+    yield from score_alternatives(search)
     hypotheses, region = search.hypotheses, search.scorer.region
     plausible, layout, source = search.list_plausible(), region.layout, region.own
     suspected, rivals = frozenset[Hypothesis]().union(*plausible), divide_rivals(search, plausible)
@@ -436,7 +438,7 @@ def _estimate_corrections(
             ):
                 voltage = max(point[hypothesis.subject, 1], 0.5)
                 shunt_corrections[hypothesis.subject] = 1j * analysis.residuals.flat[row] / voltage**2
-    return np.asarray(is_soft & ~is_in_range & (assumptions.impedance_sigmas == parameters.IMPEDANCE_SIGMA))
+    return np.asarray(is_soft & ~is_in_range & (assumptions.impedance_sigmas >= parameters.IMPEDANCE_SIGMA))
 
 
 def _measure_parameter_variances(

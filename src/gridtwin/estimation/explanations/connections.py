@@ -6,7 +6,7 @@ nearby whose balance nothing checks.
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import compress
 from typing import NamedTuple
 
@@ -22,6 +22,8 @@ from gridtwin.estimation.explanations.search import Search, Steps
 
 MAX_TESTED_BUS_COUNT = 8
 """Bounds the solves of one conclusion. The buses nearest to the costliest hypotheses are tested."""
+MAX_FAR_BUS_COUNT = 2
+"""Bounds the solves for each tested bus."""
 
 
 @dataclass(frozen=True)
@@ -55,7 +57,7 @@ def find_connection_doubts(search: Search) -> Steps[ConnectionDoubts]:
     faults = [item for item in sorted(likeliest) if _may_be_symptom(search, item)]
     if not faults:
         return doubts
-    best = search.get_analysis(search.best) or _analyze_explanation(search, search.best)
+    best = search.get_analysis(search.best) or analyze_explanation(search, search.best)
     costs = np.array([search.get_cost(fault, search.best) for fault in faults])
     distances = np.array([region.hop_counts[search.hypotheses.find_buses(fault)].min(axis=0) for fault in faults])
     imbalances = _find_imbalances(search, best)
@@ -67,9 +69,12 @@ def find_connection_doubts(search: Search) -> Steps[ConnectionDoubts]:
     far_hop_counts = region.hop_counts[imbalances.buses]
     far_costs = ((costs * is_local) @ (distances[:, imbalances.buses] == 0))[:, None] * (far_hop_counts > 0)
     far_costs *= far_hop_counts <= parameters.CONNECTION_HOP_COUNT
-    for bus, is_replaced in _list_rivals(costs, distances, far_costs):
-        analysis = _analyze_explanation(search, search.best - set(compress(faults, is_replaced)), [bus])
+    rivals = _list_rivals(costs, distances, far_costs) + (yield from _list_gateway_rivals(search, faults, distances))
+    for bus, is_replaced in {(bus, mask.tobytes()): (bus, mask) for bus, mask in rivals}.values():
+        others = search.best - set(compress(faults, is_replaced))
+        analysis = analyze_explanation(search, others, [bus])
         yield
+        analysis, far_buses = yield from _free_far_bus(search, analysis, bus)
         # A refuted balance nearby is a symptom too, if it lacks the power of one of the bus's branches.
         flows, variances = _get_branch_flows(search, analysis, bus)
         is_matching = _are_opposite(imbalances.powers[:, :1], imbalances.variances[:, None], flows[:, 0], variances)
@@ -83,6 +88,7 @@ def find_connection_doubts(search: Search) -> Steps[ConnectionDoubts]:
             power = np.hypot(*np.concatenate([flows, imbalances.powers[is_symptom]]).T).max(initial=0.0)
             is_exposed = _get_balance_information(search, analysis) * power**2 < parameters.SENSOR_COST
             is_exposed &= region.hop_counts[bus] <= parameters.CONNECTION_HOP_COUNT
+            is_exposed[far_buses] = True
             doubts.is_balance_free[is_exposed] = True
             powers[is_exposed] = np.maximum(powers[is_exposed], power)
     doubts.injection_variances[:] = (powers / parameters.RIVAL_SIGMAS) ** 2
@@ -98,7 +104,7 @@ def free_connections(search: Search, assumptions: Assumptions, buses: Int64Array
     assumptions.models[np.flatnonzero(is_incident) // 2] = ANY_POSITION
 
 
-def _analyze_explanation(search: Search, explanation: Explanation, free_buses: Sequence[int] = ()) -> Analysis:
+def analyze_explanation(search: Search, explanation: Explanation, free_buses: Sequence[int] = ()) -> Analysis:
     assumptions = search.hypotheses.create_assumptions(explanation)
     free_connections(search, assumptions, np.array(free_buses, np.int64))
     return search.scorer.analyze(assumptions, search.scorer.solve(assumptions, search.get_fit(search.best).point))
@@ -117,6 +123,48 @@ def _list_rivals(costs: FloatArray, distances: ByteArray, far_costs: FloatArray)
         if (is_near[:, bus] != is_own[:, bus]).any() and costs @ is_near[:, bus] > limit:
             rivals.append((bus, is_near[:, bus]))
     return rivals
+
+
+def _list_gateway_rivals(
+    search: Search, faults: list[Hypothesis], distances: ByteArray
+) -> Steps[list[tuple[int, BoolArray]]]:
+    """Like `_list_rivals`, for the buses whose equations conflict most with the readings of each blamed gateway.
+
+    Discarding a gateway opens every loop that it measures, so the cause may be far from its buses.
+    """
+    region, rivals = search.scorer.region, []
+    layout = region.layout
+    for index in (index for index, fault in enumerate(faults) if fault.kind == Kind.FAILED_GATEWAY):
+        is_replaced = distances[:, distances[index] == 0].min(axis=1) <= parameters.CLUSTER_HOP_COUNT
+        others = search.best - set(compress(faults, is_replaced))
+        gains = (search.get_analysis(others) or analyze_explanation(search, others)).gains.sum(axis=1)
+        yield
+        bus_gains = gains[_get_balance_elements(search)]
+        link_gains = gains[layout.link_start : layout.balance_start].repeat(2)
+        np.maximum.at(bus_gains, layout.end_bus[: len(link_gains)], link_gains)
+        buses = np.argsort(-bus_gains, kind="stable")[:MAX_TESTED_BUS_COUNT]
+        rivals += [(bus, is_replaced) for bus in buses[bus_gains[buses] > bus_gains.max() / 4].tolist()]
+    return rivals
+
+
+def _free_far_bus(search: Search, analysis: Analysis, bus: int) -> Steps[tuple[Analysis, list[int]]]:
+    """Also remove the balance of a bus at which a branch of `bus` may really end, if that balance misfits."""
+    scorer, elements = search.scorer, _get_balance_elements(search)
+    gains = analysis.gains[elements].sum(axis=1) * (scorer.region.hop_counts[bus] <= parameters.CONNECTION_HOP_COUNT)
+    for far_bus in np.argsort(-gains, kind="stable")[:MAX_FAR_BUS_COUNT].tolist():
+        if gains[far_bus] < max(parameters.MARGIN, analysis.gains.max() / 2):
+            break
+        added = analysis.assumptions.added_variances.copy()
+        added[[scorer.region.bus_count + far_bus, elements[far_bus]]] = np.inf
+        assumptions = replace(analysis.assumptions, added_variances=added)
+        freed = scorer.analyze(assumptions, scorer.solve(assumptions, analysis.fit.point))
+        yield
+        flows, variances = _get_branch_flows(search, freed, bus)
+        row = elements[far_bus], 0
+        variance = freed.variances[row] + scorer.variances[row]
+        if freed.is_consistent and _are_opposite(freed.residuals[row], variance, flows[:, 0], variances).any():
+            return freed, [far_bus]
+    return analysis, []
 
 
 def _may_be_symptom(search: Search, hypothesis: Hypothesis) -> bool:

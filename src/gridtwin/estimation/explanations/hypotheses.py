@@ -31,7 +31,7 @@ class Kind(IntEnum):
     LOAD = 3  # A zero injection, in the order of the region's constraints.
     TAP = 4  # A branch.
     SHIFT = 5  # A branch.
-    IMPEDANCE = 6  # A branch.
+    IMPEDANCE = 6  # A branch, and an index into IMPEDANCE_SIGMAS.
     POSITION = 7  # A branch, and its model.
     FAILED_GATEWAY = 8  # A gateway: its readings and statuses are wrong.
     REVERSED_GATEWAY = 9  # A gateway: its powers have the opposite sign.
@@ -41,9 +41,13 @@ class Kind(IntEnum):
     MODEL = 13  # 0, and an index into MODEL_SIGMAS.
 
 
+IMPEDANCE_SIGMAS = (parameters.IMPEDANCE_SIGMA, 1.5)
+"""The second is for a gross error, such as a bypassed series capacitor."""
+IMPEDANCE_COSTS = (parameters.FIXED_COSTS["IMPEDANCE"], 30.0)
+"""The second adds 3 for the width of its prior, and 5 for being 12 times rarer."""
 BRANCH_KINDS = frozenset({Kind.TAP, Kind.SHIFT, Kind.IMPEDANCE, Kind.POSITION})
 GATEWAY_KINDS = frozenset({Kind.FAILED_GATEWAY, Kind.REVERSED_GATEWAY, Kind.WRONG_STATUSES, Kind.NOISY_GATEWAY})
-GRADED_KINDS = frozenset({Kind.NOISY_GATEWAY, Kind.CHANGE, Kind.MODEL})
+GRADED_KINDS = frozenset({Kind.IMPEDANCE, Kind.NOISY_GATEWAY, Kind.CHANGE, Kind.MODEL})
 """A higher level of these allows everything that a lower one does."""
 STATUS_KINDS = frozenset({Kind.FAILED_GATEWAY, Kind.WRONG_STATUSES})
 
@@ -277,6 +281,8 @@ class Hypotheses:
                 return float(self.shunt_costs[subject])
             case Kind.LOAD:
                 return float(self.load_costs[subject])
+            case Kind.IMPEDANCE:
+                return IMPEDANCE_COSTS[level]
             case Kind.POSITION:
                 return self._compute_position_cost(subject, level)
             case Kind.FAILED_GATEWAY if self.has_failure_signature(subject):
@@ -378,7 +384,7 @@ class Hypotheses:
             rows, variances = self.get_effect(hypothesis, explanation)
             added[rows] = np.maximum(added[rows], variances)
             if kind == Kind.IMPEDANCE:
-                impedance_sigmas[subject] = parameters.IMPEDANCE_SIGMA
+                impedance_sigmas[subject] = max(impedance_sigmas[subject], IMPEDANCE_SIGMAS[level])
             elif kind == Kind.MODEL:
                 np.maximum(impedance_sigmas, parameters.MODEL_SIGMAS[level], out=impedance_sigmas)
             elif kind == Kind.REVERSED_GATEWAY:

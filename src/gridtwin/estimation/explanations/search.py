@@ -171,6 +171,14 @@ class Search:
     def get_fit(self, explanation: Explanation) -> Fit:
         return self._fits[explanation]
 
+    def add_explanation(self, explanation: Explanation, cost: float, fit: Fit) -> None:
+        """Record an explanation whose hypotheses have a common cause, and so a lower `cost` than their sum."""
+        if cost < self.costs.get(explanation, np.inf):
+            self.costs[explanation] = cost
+            self._fits.setdefault(explanation, fit)
+            if cost < self.costs[self.best]:
+                self.best = explanation
+
     def list_plausible(self) -> list[Explanation]:
         """Return the explanations within the margin, best first, without those that only widen a better one."""
         limit = self.costs[self.best] + parameters.MARGIN
