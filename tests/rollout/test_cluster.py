@@ -150,14 +150,10 @@ async def test_the_present_and_the_past_stay_right_across_changes(cluster, small
     for gateway_values in field.values.values():
         await client.suppress_sensor(min(gateway_values), reason="stuck", duration_s=3600)
     overrides = await client.list_overrides()
-    path = save_model(model, cluster.tmp_path / "next")
-    status, output = await run_command("model", "apply", cluster.config_path, "--model", path)
-    assert (status, await client.list_overrides()) == (1, overrides)
-    assert "area " in await cluster.apply_model(model, "--end-overrides")
-    ended_ids = {item.sensor.sensor_id for item in overrides} - {
-        item.sensor.sensor_id for item in await client.list_overrides()
-    }
-    assert set(re.findall(r"suppression of (\S+) by operator", output)) == ended_ids != set()
+    assert "area " in await cluster.apply_model(model)
+    assert [(item.sensor.sensor_id, item.created_at) for item in await client.list_overrides()] == [
+        (item.sensor.sensor_id, item.created_at) for item in overrides
+    ]
     after = await wait_for_known_state(cluster)
     assert (await client.list_gateways()).counts["reporting"] == len(field.values)
     for name, values in field.values.items():

@@ -5,6 +5,7 @@ import random
 import sys
 from functools import partial
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -16,6 +17,7 @@ from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.times import format_time, get_system_time_us, parse_time
+from gridtwin.rollout.apply import ModelRollout
 from gridtwin.runtime import clock
 from gridtwin.runtime.credentials import Principal
 from gridtwin.runtime.profile import load_profile
@@ -178,3 +180,11 @@ async def test_random_writes_and_model_changes_agree_with_a_reference_model(clus
             expected.pop(target, None)
             if duration_s:
                 expected[target] = sensor_id, reason
+
+
+async def test_a_fence_that_is_renewed_after_the_activation_does_not_fail_the_change():
+    context = SimpleNamespace(config=SimpleNamespace(nodes=(), get_nodes=lambda _: ()))
+    rollout, activation = ModelRollout(context, TIMEOUT_S, print), object()
+    rollout._find_activation = AsyncMock(side_effect=[None, None, activation])
+    overrides = SimpleNamespace(prepare_activation=AsyncMock(side_effect=[None, InvalidInputError("retired")]))
+    assert await rollout._activate_change(None, [], overrides) is activation

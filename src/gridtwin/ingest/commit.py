@@ -15,6 +15,7 @@ from gridtwin.ingest import metrics
 from gridtwin.ingest.admission import MIN_LARGE_BATCH_BYTES, Admission
 from gridtwin.ingest.clocks import ClockMonitor
 from gridtwin.ingest.connection import GatewayConnection
+from gridtwin.ingest.moved_gateways import BatchCopier
 from gridtwin.ingest.points import GatewayPoints
 from gridtwin.ingest.shares import MAX_BATCHES_PER_S, GatewayShares
 from gridtwin.ingest.validation import RESULT_DTYPE, Verdict, create_rejection, validate_batches
@@ -108,6 +109,7 @@ class Committer:
         admission: Admission[GatewayConnection],
         shares: GatewayShares,
         clock: ClusterClock,
+        copier: BatchCopier,
     ) -> None:
         self.replayed_reading_count = self.written_reading_count = self.written_bytes = 0
         self.points = points
@@ -116,6 +118,8 @@ class Committer:
         self._shares = shares
         self._clock = clock
         self._deferred_bytes: dict[asyncio.Task[None], int] = {}
+        self._copier = copier
+        self._copy_tasks: set[asyncio.Task[EntryId]] = set()
         self._packer = BatchPacker()
         self._retry_time_s = self._commit_time_s = 0.0
         self._acknowledged_readings = {
@@ -169,7 +173,10 @@ class Committer:
         flawless_count, reading_count, min_time_us, max_time_us = self._admission.admit_batches(
             results, self._log.get_pending_bytes(StreamKind.LIVE), self._log.get_pending_bytes(StreamKind.REPLAY)
         )
-        if flawless_count == len(connections):
+        needs_copy = None
+        if self.points.has_moved_gateways:
+            needs_copy = self._copier.select_batches(self.points, payload, results)
+        if flawless_count == len(connections) and (needs_copy is None or not needs_copy.any()):
             responses = _Responses(connections, acknowledgements.tobytes(), reading_count, scheduled_s)
             self._append_entry(StreamKind.LIVE, payload, results, min_time_us, max_time_us, responses)
             return
@@ -177,7 +184,15 @@ class Committer:
         self._answer_exceptions(connections, messages, results)
         if deferred := np.flatnonzero(results["verdict"] == Verdict.LEAD_UNVERIFIED).tolist():
             self._defer_batches([connections[row] for row in deferred], [messages[row] for row in deferred], clocks)
-        for kind, rows in _divide_entries(results):
+        # A failure of another shard must not refuse the batches that need no copy.
+        entries = [(kind, rows, False) for kind, rows in _divide_entries(results)]
+        if needs_copy is not None:
+            entries = [
+                (kind, rows[needs_copy[rows] == is_copied], is_copied)
+                for kind, rows, _ in entries
+                for is_copied in np.unique(needs_copy[rows]).tolist()
+            ]
+        for kind, rows, is_copied in entries:
             selected = results[rows]
             responses = _Responses(
                 [connections[row] for row in rows.tolist()],
@@ -186,7 +201,7 @@ class Committer:
                 scheduled_s,
             )
             min_time_us, max_time_us = int(selected["min_time_us"].min()), int(selected["max_time_us"].max())
-            self._append_entry(kind, payload, selected, min_time_us, max_time_us, responses)
+            self._append_entry(kind, payload, selected, min_time_us, max_time_us, responses, is_copied)
 
     def _defer_batches(self, connections: list[GatewayConnection], messages: list[bytes], clocks: ClockMonitor) -> None:
         """Store the batches once the clock is verified, because a flag also voids every good copy of a reading."""
@@ -273,6 +288,7 @@ class Committer:
         min_time_us: int,
         max_time_us: int,
         responses: _Responses,
+        needs_copy: bool = False,
     ) -> None:
         if self._log.stored_record_version >= RECORD_VERSION:
             entry = self._packer.pack_batches(payload, batches["offset"].copy())
@@ -280,7 +296,19 @@ class Committer:
             entry = copy_batches(payload, batches["offset"])
         self.written_reading_count += responses.reading_count
         self.written_bytes += get_record_bytes(len(entry))
-        future = self._log.append(kind, entry, min_time_us, max_time_us, responses.reading_count * READING_SIZE)
+        plain_bytes = responses.reading_count * READING_SIZE
+        if needs_copy:
+
+            async def copy_and_append(points: GatewayPoints) -> EntryId:
+                await self._copier.copy_batches(points, payload, batches)
+                return await self._log.append(kind, entry, min_time_us, max_time_us, plain_bytes)
+
+            task = asyncio.create_task(copy_and_append(self.points))
+            self._copy_tasks.add(task)
+            task.add_done_callback(self._copy_tasks.discard)
+            future: asyncio.Future[EntryId] = task
+        else:
+            future = self._log.append(kind, entry, min_time_us, max_time_us, plain_bytes)
         future.add_done_callback(functools.partial(self._answer_entry, kind, responses))
 
     def _answer_entry(self, kind: StreamKind, responses: _Responses, future: asyncio.Future[EntryId]) -> None:

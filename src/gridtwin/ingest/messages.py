@@ -31,3 +31,11 @@ class OverrideRequest(msgspec.Struct, frozen=True):
 
     override: Override
     """Its `sensor_index` is the sensor's permanent key, as in the log."""
+
+
+class EarlierBatches(msgspec.Struct, frozen=True):
+    """Validated batches of gateways that have left the receiver's shard. Answered with None once they are durable."""
+
+    payload: bytes
+    min_event_us: int
+    max_event_us: int

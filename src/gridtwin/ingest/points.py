@@ -23,8 +23,13 @@ class GatewayPoints:
         self.is_on_change = np.array(catalog.get_column("is_on_change"))
         self._earlier_tables = frozenset(system.keys.earlier_tables.tolist() if system.keys else ())
         self._table_hashes: dict[int, str] = {}
-        self._flags = encode_added_counts(catalog.added_point_count)
-        self._has_added_points = bool(self._flags.any())
+        self.flags = encode_added_counts(catalog.added_point_count)
+        """For each gateway key, the header flags that count its added points."""
+        self.is_moved = np.ones(len(catalog.gateways), np.bool_)
+        """For each gateway key, whether its gateway has had an earlier one."""
+        self.is_moved[np.unique(catalog.gateways.id, return_index=True)[1]] = False
+        self.has_moved_gateways = bool(self.is_moved.any())
+        self._has_added_points = bool(self.flags.any())
 
     def get_table_hash(self, gateway_key: int) -> str:
         if gateway_key not in self._table_hashes:
@@ -37,6 +42,6 @@ class GatewayPoints:
     def mark_batches(self, payload: ByteArray, results: RecordArray) -> None:
         """Write the count of added points to the flags of the validated batches in `payload`."""
         if self._has_added_points:
-            flags, offsets = self._flags[results["gateway_index"]], results["offset"] + _FLAGS_OFFSET
+            flags, offsets = self.flags[results["gateway_index"]], results["offset"] + _FLAGS_OFFSET
             payload[offsets] |= flags.astype(np.uint8)
             payload[offsets + 1] |= (flags >> 8).astype(np.uint8)

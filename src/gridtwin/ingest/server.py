@@ -22,7 +22,8 @@ from gridtwin.ingest import metrics
 from gridtwin.ingest.admission import GATEWAY_DTYPE, Admission
 from gridtwin.ingest.commit import Committer, GroupCollector
 from gridtwin.ingest.connection import MAX_CONNECTIONS_PER_GATEWAY, BatchHandler, GatewayConnection
-from gridtwin.ingest.messages import ConnectedGateway, ConnectionsRequest, OverrideRequest, UsageNotice
+from gridtwin.ingest.messages import ConnectedGateway, ConnectionsRequest, EarlierBatches, OverrideRequest, UsageNotice
+from gridtwin.ingest.moved_gateways import BatchCopier
 from gridtwin.ingest.points import GatewayPoints
 from gridtwin.ingest.polling import SocketPoller
 from gridtwin.ingest.shares import GatewayShares
@@ -38,7 +39,7 @@ from gridtwin.rollout.per_model import PerModel
 from gridtwin.runtime.config import Address, ClusterConfig
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.rate_limits import RateLimit, RateLimiter
-from gridtwin.telemetry.override_keys import convert_from_stored, get_gateway_key
+from gridtwin.telemetry.override_keys import convert_from_stored, get_override_area
 from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, encode_override, validate_override
 
 HELLO_LIMIT = RateLimit("gateway_connections", 10, 500, "connections")
@@ -75,7 +76,8 @@ class IngestServer:
         self._shares = GatewayShares(sensor_counts, context.config.ingest.max_gateway_bytes_per_s)
         self._fallbacks = list_fallback_addresses(context.config, replica.shard)
         self._announced_replicas = [member.public_address for member in replica.get_members()]
-        self._committer = Committer(self._points, replica, self._admission, self._shares, context.clock)
+        copier = BatchCopier(self._shard_client, lambda: context.models.active_since_us or context.clock.get_time_us())
+        self._committer = Committer(self._points, replica, self._admission, self._shares, context.clock, copier)
         self._collectors = {
             channel: GroupCollector(self._committer, len(self._points.catalog.gateways))
             for channel in ("live", "replay")
@@ -91,6 +93,7 @@ class IngestServer:
         context.security.credentials.add_revocation_listener(self._close_revoked_connections)
         context.server.register(ConnectionsRequest, self._list_connections)
         context.server.register(OverrideRequest, self._append_override)
+        context.server.register(EarlierBatches, self._append_earlier_batches)
         context.server.register(UsageNotice, self._shares.apply_notice)
         context.add_status("ingest", self._get_status)
 
@@ -300,6 +303,9 @@ class IngestServer:
             for (gateway, group), backlog, reading_count, row in zip(groups.items(), backlogs, work, rows, strict=True)
         ]
 
+    async def _append_earlier_batches(self, request: EarlierBatches) -> None:
+        await self._replica.append(StreamKind.REPLAY, request.payload, request.min_event_us, request.max_event_us)
+
     async def _append_override(self, request: OverrideRequest) -> None:
         catalog, override = self._points.catalog, request.override
         is_withdrawal = override.expires_at_us == override.created_at_us
@@ -307,7 +313,7 @@ class IngestServer:
             validate_override(catalog.system, local)
         elif not (is_withdrawal and 0 <= override.sensor_index < len(catalog)):  # A retired sensor may return.
             self._refuse_unknown(InvalidInputError(f"sensor_index={override.sensor_index} is not in the model"))
-        shard = self._get_shard(get_gateway_key(catalog, override.sensor_index))
+        shard = get_override_area(catalog, override) % self._context.config.shard_count
         if shard != self._replica.shard:
             raise InvalidInputError(f"sensor_index={override.sensor_index} is on {shard=}, not {self._replica.shard}")
         # The time range lets every scan find the override for as long as it can replace an earlier one.

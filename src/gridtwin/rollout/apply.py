@@ -129,6 +129,9 @@ class ModelRollout:
             except InvalidInputError:
                 if not is_requested:
                     await overrides.remove_fence()
+                # After the activation, a log node refuses the overrides of the sensors that it has retired.
+                elif (activation := await self.retry_request(lambda: self._find_activation(change))) is not None:
+                    return activation
                 raise
             for request in requests:
                 if request.done():

@@ -55,6 +55,7 @@ class _Pointer(msgspec.Struct, frozen=True):
     record: BlobRef | None = None
     history_id: str = ""
     first_version: int = 0
+    first_as_of_us: int = 0
 
     def is_after(self, manifest: Manifest) -> bool:
         """Whether the metadata store has gone back in time. An earlier model would reject the added sensors."""
@@ -104,6 +105,11 @@ class ModelFollower:
             path = Path(self._context.config.model_path)
             self._system = self._remember_model(load_system(path), path)
         return self._system
+
+    @property
+    def active_since_us(self) -> int:
+        """The event time from which the active model is in force, or 0 if this node does not know it."""
+        return self._pointer.first_as_of_us
 
     @property
     def may_be_behind(self) -> bool:
@@ -340,4 +346,6 @@ class ModelFollower:
 def _get_pointer(manifest: Manifest) -> _Pointer:
     if (activation := manifest.activation) is None:
         return _Pointer(manifest.model_hash)
-    return _Pointer(manifest.model_hash, activation.record, manifest.history_id, activation.first_version)
+    return _Pointer(
+        manifest.model_hash, activation.record, manifest.history_id, activation.first_version, activation.first_as_of_us
+    )

@@ -6,15 +6,16 @@ import time
 from collections.abc import Callable
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridtwin.errors import UnavailableError
 from gridtwin.log.client import ShardClient
 from gridtwin.model.catalog import PointCatalog, get_keys
 from gridtwin.model.system import System
 from gridtwin.runtime.context import NodeContext
-from gridtwin.telemetry.override_keys import convert_to_stored
+from gridtwin.telemetry.override_keys import convert_to_stored, get_gateway_key, list_later_keys
 from gridtwin.telemetry.override_writer import MAX_REQUEST_LEAD_US, OverrideWriter
-from gridtwin.telemetry.overrides import create_withdrawal, get_target_sensor
+from gridtwin.telemetry.overrides import Override, create_withdrawal, get_target_sensor
 from gridtwin.telemetry.queries import TelemetryQueries
 from gridtwin.versions.manifest import Manifest
 
@@ -43,14 +44,18 @@ class OverrideGuard:
         self._review_ended = review_ended
         self._reviewed_lines: set[tuple[int, str]] = set()
         self._fenced_at_s = -math.inf
+        old_keys, new_keys = self._old.catalog.newest_gateway_keys, self._new.catalog.newest_gateway_keys
+        self._moved_gateway_keys = {new_keys[name]: key for name, key in old_keys.items() if new_keys[name] != key}
+        """The old key of each gateway that moves, by its new key."""
 
     async def review_overrides(self) -> None:
-        """An override ends if its sensor loses its key. A removed sensor needs no suppression."""
+        """An override ends if its sensor loses its key, other than by a move. A removed sensor needs no suppression."""
         await self._synchronize_clock()
         previous, lines = self._previous, []
         for override in await self._old.list_overrides(self._get_listing_time_us()):
             sensor_id = previous.sensors.id[get_target_sensor(previous, override)]
-            is_ended = _is_retired(self._new.catalog, convert_to_stored(previous, override).sensor_index)
+            sensor_key = convert_to_stored(previous, override).sensor_index
+            is_ended = _is_retired(self._new.catalog, sensor_key) and self._find_moved_row(sensor_key) is None
             if is_ended and (override.kind != "suppression" or sensor_id in self._system.sensors.id):
                 line = f"  {override.kind} of {sensor_id.decode()} by {override.author}: {override.reason!r}"
                 lines.append((override.created_at_us, line))
@@ -72,6 +77,8 @@ class OverrideGuard:
         if is_newly_retired.any():
             await self._writer.set_fence(np.unique(retired.gateway_key[is_newly_retired]).tolist())
             await self.review_overrides()
+        if self._moved_gateway_keys:
+            await self._copy_moved_overrides()
         self._fenced_at_s = now_s
 
     async def remove_fence(self) -> None:
@@ -82,11 +89,46 @@ class OverrideGuard:
         """They do not apply in the active model, so a withdrawal dated at its start changes no past state."""
         for override in await self._new.list_overrides(self._get_listing_time_us(), self._system.content_hash):
             stored = convert_to_stored(self._system, override)
-            if _is_retired(self._old.catalog, stored.sensor_index):
+            if stored.sensor_index < len(self._old.catalog) and _is_retired(self._old.catalog, stored.sensor_index):
                 time_us = max(self._active_since_us, stored.created_at_us + 1)
                 await self._old.append_stored_override(
                     create_withdrawal(stored, WITHDRAWAL_AUTHOR, WITHDRAWAL_REASON, time_us)
                 )
+
+    def _find_moved_row(self, sensor_key: int) -> int | None:
+        """Return the row in the new model of a sensor of the active model whose gateway moves."""
+        keys = list_later_keys(self._new.catalog, sensor_key)
+        return self._new.catalog.find_sensor_row(keys[0]) if keys else None
+
+    async def _copy_moved_overrides(self) -> None:
+        """Give each moving sensor its overrides, and end the outdated copies that an abandoned change has left."""
+        system, time_us = self._system, self._get_listing_time_us()
+        expected = []
+        for override in await self._old.list_overrides(time_us):
+            if (row := self._find_moved_row(convert_to_stored(self._previous, override).sensor_index)) is not None:
+                expected.append(replace(override, sensor_index=row))
+        targets = {(item.kind, get_target_sensor(system, item)) for item in expected}
+        copies = await self._new.list_overrides(time_us, system.content_hash)
+        head = await self._context.models.read_head()
+        if head is None or head.model_hash != self._previous.content_hash:
+            return  # An earlier request has activated a model, so the two lists are not comparable.
+        withdrawals = [
+            create_withdrawal(item, WITHDRAWAL_AUTHOR, WITHDRAWAL_REASON, item.created_at_us + 1)
+            for item in copies
+            if (item.kind, get_target_sensor(system, item)) not in targets
+        ]
+        for override in (*set(expected).difference(copies), *withdrawals):
+            if (copy := self._create_stored_copy(override)) is not None:
+                await self._old.append_stored_override(copy)
+
+    def _create_stored_copy(self, override: Override) -> Override | None:
+        """It has the sensor's present key, because an abandoned change leaves the new key to another sensor."""
+        catalog, sensor_key = self._new.catalog, convert_to_stored(self._system, override).sensor_index
+        if (gateway_key := get_gateway_key(catalog, sensor_key)) not in self._moved_gateway_keys:
+            return None
+        wire_index = catalog.point_index[sensor_key] - catalog.point_start[gateway_key]
+        old_key = catalog.sensor_key[catalog.point_start[self._moved_gateway_keys[gateway_key]] + wire_index]
+        return replace(override, sensor_index=int(old_key), moved_to_area=int(catalog.gateways.area[gateway_key]))
 
     async def _synchronize_clock(self) -> None:
         """Overrides and fences have cluster times, from which the clock of the administrator's machine may differ."""

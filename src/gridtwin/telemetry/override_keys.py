@@ -22,6 +22,11 @@ def convert_from_stored(catalog: PointCatalog, override: Override) -> Override |
 
 def translate_override(catalog: PointCatalog, stored: Override) -> Override | None:
     """Like `convert_from_stored`, but a crew report on a retired sensor still ends its breaker's earlier reports."""
+    if stored.moved_to_area is not msgspec.UNSET:
+        keys = list_later_keys(catalog, stored.sensor_index)
+        if not keys or catalog.gateways.area[get_gateway_key(catalog, keys[0])] != stored.moved_to_area:
+            return None
+        stored = msgspec.structs.replace(stored, sensor_index=keys[0], moved_to_area=msgspec.UNSET)
     if (override := convert_from_stored(catalog, stored)) is not None:
         return override
     if stored.kind == "suppression" or not 0 <= stored.sensor_index < len(catalog):
@@ -32,7 +37,27 @@ def translate_override(catalog: PointCatalog, stored: Override) -> Override | No
     if not len(breakers):
         return None
     withdrawal = create_withdrawal(stored, stored.author, stored.reason, stored.created_at_us)
-    return msgspec.structs.replace(withdrawal, sensor_index=int(system.breakers.sensor_index[breakers[0]]))
+    # A copy for the moved sensor has the same time. With the same row, its later expiry makes it the newer one.
+    rows = [catalog.find_sensor_row(key) for key in list_later_keys(catalog, stored.sensor_index)]
+    sensor = next((row for row in rows if row is not None), int(system.breakers.sensor_index[breakers[0]]))
+    return msgspec.structs.replace(withdrawal, sensor_index=sensor)
+
+
+def list_later_keys(catalog: PointCatalog, sensor_key: int) -> list[int]:
+    """Return the keys that the sensor has got by the later moves of its gateway, oldest first."""
+    if not 0 <= sensor_key < len(catalog):
+        return []
+    gateway_key, ids = get_gateway_key(catalog, sensor_key), catalog.gateways.id
+    gateway_keys = gateway_key + 1 + np.flatnonzero(ids[gateway_key + 1 :] == ids[gateway_key])
+    wire_index = catalog.point_index[sensor_key] - catalog.point_start[gateway_key]
+    return list(catalog.sensor_key[catalog.point_start[gateway_keys] + wire_index].tolist())
+
+
+def get_override_area(catalog: PointCatalog, stored: Override) -> int:
+    """Return the area whose shard stores the override."""
+    if stored.moved_to_area is not msgspec.UNSET:
+        return stored.moved_to_area
+    return int(catalog.gateways.area[get_gateway_key(catalog, stored.sensor_index)])
 
 
 def get_gateway_key(catalog: PointCatalog, sensor_key: int) -> int:

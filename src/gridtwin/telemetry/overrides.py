@@ -56,6 +56,9 @@ class Override(msgspec.Struct, frozen=True):
     """Set in a copy of a crew report that newer readings have contradicted: it applies only before this time."""
     disputed_at_us: int = 0
     """Set in a copy of a crew report with which a newer status reading disagrees, though the sensor may be stuck."""
+    moved_to_area: int | msgspec.UnsetType = msgspec.UNSET
+    """Set in a stored copy that precedes the move of its sensor's gateway. It is for the key that the sensor gets next,
+    and applies only in a model in which that key is of this area."""
 
 
 def validate_override(system: System, override: Override) -> None:

@@ -20,7 +20,7 @@ from gridtwin.model.system import System
 from gridtwin.model.tables import find_rows
 from gridtwin.protocol.batch import MAX_EVENT_TIME_US
 from gridtwin.telemetry import messages
-from gridtwin.telemetry.override_keys import convert_from_stored, convert_to_stored, get_gateway_key
+from gridtwin.telemetry.override_keys import convert_from_stored, convert_to_stored, get_override_area
 from gridtwin.telemetry.overrides import Override, get_target_sensor, validate_override
 from gridtwin.telemetry.pages import PageCursor, create_cursor, is_after_cursor, select_after_cursor, truncate_page
 from gridtwin.telemetry.resent import compute_checksum, find_resent_readings, has_moved_gateway
@@ -199,7 +199,7 @@ class TelemetryQueries:
 
     async def append_stored_override(self, stored: Override) -> None:
         """`stored` has a sensor key. That of a withdrawal may be retired."""
-        shard = int(self._key_shard[get_gateway_key(self.catalog, stored.sensor_index)])
+        shard = get_override_area(self.catalog, stored) % self._shards.shard_count
         await self._shards.call(shard, OverrideRequest(stored), types.NoneType, OVERRIDE_TIMEOUT_S)
 
     async def list_sensor_overrides(self, sensor_index: int, as_of_us: int) -> list[Override]:
