@@ -70,6 +70,7 @@ async def test_a_machine_with_another_model_cannot_join_before_the_first_version
                 metadata=metadata,
                 data_directory=tmp_path / name,
                 server=server,
+                is_command=False,
                 add_status=lambda *_: None,
             )
         )

@@ -14,13 +14,14 @@ from gridtwin.api.model_services import ModelServices
 from gridtwin.api.render_jobs import EncodedVersion
 from gridtwin.api.renderer import Renderer
 from gridtwin.api.sessions import Sessions
-from gridtwin.errors import InvalidInputError
+from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
 from gridtwin.model.system import System
 from gridtwin.rollout.per_model import PerModel
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.credentials import Principal
+from gridtwin.runtime.status import fetch_node_status
 from gridtwin.telemetry.client import FrameClient
 from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.manifest import Manifest
@@ -68,6 +69,22 @@ class Services:
         if not is_confirmed and (witness.version or not witness.is_informed):
             newest = await self.heads.get_head()
         return self.models.active if newest is None else await self.models.prepare(await models.load_model(newest))
+
+    async def find_model_of_readings(self) -> ModelServices:
+        """Return a model that has the sensor of every acknowledged reading.
+
+        If the latest version cannot be confirmed, this node's model is one, provided that every log node has it too.
+        """
+        try:
+            return await self.find_model()
+        except UnavailableError:
+            config, model = self.context.config, self.models.active
+            members = (node for shard in range(config.shard_count) for node in self.shards.get_members(shard))
+            nodes = {node.name: node for node in (*members, *config.get_nodes("log"))}.values()
+            for status in await asyncio.gather(*(fetch_node_status(node, self.context.peers) for node in nodes)):
+                if status.process is None or status.process.details.get("model_hash") != model.system.content_hash:
+                    raise
+            return model
 
     async def _prepare_model(self, system: System) -> ModelServices:
         model = ModelServices(self.context, system, self.shards, self.renderer)

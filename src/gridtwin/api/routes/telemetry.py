@@ -99,7 +99,7 @@ async def list_readings(call: Call, parameters: ReadingParameters) -> web.Stream
     Copies of a reading appear once, and conflicting values all appear. The page includes everything that was
     acknowledged before the request. With `format=npy` the next page's `after` is in `Gridtwin-Next-After`.
     """
-    model = await call.services.find_model()
+    model = await call.services.find_model_of_readings()
     catalog = model.telemetry.catalog
     if parameters.gateway_id is not None and parameters.sensor_id is None:
         gateway_keys = catalog.find_gateway_keys(parameters.gateway_id)
@@ -122,7 +122,7 @@ async def list_readings(call: Call, parameters: ReadingParameters) -> web.Stream
 @routes.add("GET", "/v1/checksums", rate_limit=BULK, media_types=MEDIA_TYPES, response_type=list[wire.GatewayChecksums])
 async def list_checksums(call: Call, parameters: ChecksumParameters) -> web.StreamResponse:
     """Return the count and checksum of the distinct readings in each interval, for some gateways or all."""
-    model = await call.services.find_model()
+    model = await call.services.find_model_of_readings()
     catalog = model.telemetry.catalog
     gateway_ids, gateways = catalog.gateways.id, catalog.gateway_key.astype(np.int64)
     if parameters.gateway_indices:
