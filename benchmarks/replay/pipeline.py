@@ -9,7 +9,6 @@ import numpy as np
 
 from benchmarks.replay.fleet import GatewayFleet
 from benchmarks.replay.workers import WorkerGroup
-from gridtwin.estimation.parameters import EARLIER_FRAME_AGE_US
 from gridtwin.history.estimator import VERSION_OFFSETS_US, PastEstimate, Version, encode_areas
 from gridtwin.model.state import concatenate_states
 from gridtwin.telemetry.layout import TableLayout
@@ -48,6 +47,8 @@ class Pipeline:
         self.table = TelemetryTable(self._layout, self._areas, 1)
         self.workers = WorkerGroup(self._system, min(options.worker_count, len(self._areas)), self._random)
         self._entries, self._versions = [], []
+        self._cuts = {}
+        """The number of entries that each version had, by its as-of time."""
         self.attempt_cpu_s = self.deferred_cpu_s = 0.0
 
     async def generate_versions(self, start_us, end_us):
@@ -86,11 +87,12 @@ class Pipeline:
                 self._versions += [
                     Version(as_of_us, state, [*self.workers.checkpoints.values()])
                 ] * options.keeps_entries
+                self._cuts[as_of_us] = len(self._entries)
                 yield sample, frames
 
-    def _build_past_frames(self, time_us):
+    def _build_past_frames(self, time_us, entry_count=None):
         table = TelemetryTable(self._layout, self._areas, time_us)
-        for entry in self._entries:
+        for entry in self._entries[:entry_count]:
             table.add_entry(entry)
         return dict(enumerate(table.build_frames(self._areas, time_us)))
 
@@ -103,9 +105,12 @@ class Pipeline:
         versions = [self._find_version_as_of(time_us + offset_us) for offset_us in VERSION_OFFSETS_US]
         estimate = PastEstimate(self._system, time_us, self._build_past_frames(time_us), versions)
         latest = self._find_version_as_of(math.inf) if estimate.needs_lag_variances else None
-        earlier_frames = (
-            self._build_past_frames(time_us - EARLIER_FRAME_AGE_US) if estimate.needs_earlier_frames else {}
-        )
+        if estimate.compared_areas:
+            frames = self._build_past_frames(time_us, self._cuts[versions[0].as_of_us])
+            estimate.add_base_frames({area: frames[area] for area in estimate.compared_areas})
+        earlier_frames = {}
+        while times_us := estimate.list_missing_times(earlier_frames):
+            earlier_frames |= {item: self._build_past_frames(item) for item in times_us}
         state = estimate.compute_state(earlier_frames, latest)
         answer = encode_areas(self._system, state)
         pairs = zip(answer.keyframes, answer.deltas, strict=True)

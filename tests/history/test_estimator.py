@@ -9,10 +9,11 @@ import pytest
 from gridtwin.errors import InvalidInputError
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.history.estimator import VERSION_OFFSETS_US, EstimatorCache, PastEstimate, Version, encode_areas
+from gridtwin.history.hindsight import withhold_rows
 from gridtwin.history.lag_variance import add_lag_variances
 from gridtwin.model.grid import get_end_buses
 from gridtwin.model.sensors import Position, SensorKind
-from gridtwin.model.state import Label, Reason, create_unknown_state
+from gridtwin.model.state import REJECTION_DTYPE, Label, Reason, ValueFlag, create_unknown_state
 from gridtwin.verification.check_state import Observable, StateChecker
 from gridtwin.verification.summary import Findings
 from tests.estimation.support import create_case
@@ -68,7 +69,7 @@ def test_an_earlier_query_and_a_failed_one_leave_no_trace(small_system):
     frames = dict(enumerate(other.get_frames()))
     frames[3] = replace(frames[3], quantities=frames[3].quantities[1:])
     with pytest.raises(InvalidInputError, match="area=3"):
-        create_estimate(case, cache=cache).compute_state(frames)
+        create_estimate(case, cache=cache).compute_state({case.as_of_us - 1: frames})
     assert encode_case(case) == first
 
 
@@ -247,3 +248,19 @@ def test_late_readings_beyond_the_budget_withhold_the_values_that_they_contradic
     state = create_estimate(case, create_versions(case, base)).compute_state({})
     assert state.buses["label"][bus, 2] == Label.UNKNOWN
     check_state(case, state)
+
+
+def test_a_status_that_the_base_only_doubts_is_not_rejected_without_a_new_reading(small_system, monkeypatch):
+    """An estimate of one frame can blame a status for old scans, which the series of live frames has explained."""
+    case = create_case(small_system)
+    base, blaming = case.estimate(), case.estimate()
+    withhold_rows(base.breakers, slice(1))
+    withhold_rows(blaming.breakers, slice(1))
+    blaming.breakers["flags"][0] = ValueFlag.CONFLICT
+    rejections = np.zeros(1, REJECTION_DTYPE)
+    rejections["sensor_index"] = small_system.breakers.sensor_index[0]
+    monkeypatch.setattr(
+        "gridtwin.history.estimator.estimate_frames", lambda *_: replace(blaming, rejections=rejections)
+    )
+    state = create_estimate(case, create_versions(case, base)).compute_state({})
+    assert state.rejections["sensor_index"].tolist() == []

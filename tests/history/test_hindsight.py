@@ -5,7 +5,7 @@ import copy
 import numpy as np
 import pytest
 
-from gridtwin.history.hindsight import UNKNOWN_CELL, Surroundings, widen_unconfirmed_values
+from gridtwin.history.hindsight import UNKNOWN_CELL, Surroundings, widen_unconfirmed_values, withhold_rows
 from gridtwin.model.sensors import Position
 from gridtwin.model.state import Label, Reason
 from tests.estimation.support import create_case
@@ -13,7 +13,7 @@ from tests.estimation.support import create_case
 
 def check_state(system, past, versions, is_exempt=False, is_obsolete=False, is_later_settled=True):
     """The first two of `versions` are earlier than `past`, and the others later."""
-    masks = (np.full(len(past.buses), value) for value in (is_exempt, is_obsolete))
+    masks = (np.full(len(past.buses), value) for value in (is_exempt, is_obsolete, False))
     widen_unconfirmed_values(system, past, Surroundings(versions[:2], versions[2:], is_later_settled), *masks)
 
 
@@ -101,3 +101,18 @@ def test_a_report_without_a_flow_reading_needs_later_versions_that_have_settled(
         state.breakers["position"][0] = state.breakers["last_report_position"][0] = Position.OPEN
     check_state(small_system, past, versions, is_later_settled=is_later_settled)
     assert past.breakers["position"][0] == (Position.OPEN if is_later_settled else 0)
+
+
+@pytest.mark.parametrize(
+    ("refuting_count", "flow_label", "is_kept"),
+    [(2, Label.OBSERVED, False), (1, Label.INFERRED, False), (1, Label.OBSERVED, True), (0, Label.INFERRED, True)],
+)
+def test_an_old_position_is_withheld_if_later_versions_refute_its_report(
+    small_system, states, refuting_count, flow_label, is_kept
+):
+    past, versions, _ = states
+    past.branches["label"][small_system.breakers.branch_index[0]] = flow_label
+    for version in versions[4 - refuting_count :]:
+        withhold_rows(version.breakers, slice(1))
+    check_state(small_system, past, versions)
+    assert past.breakers["position"][0] == (Position.CLOSED if is_kept else 0)

@@ -1,14 +1,17 @@
 """The queue of new past states is bounded."""
 
 import asyncio
+import contextlib
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from gridtwin.errors import UnavailableError
+from gridtwin.history.messages import Element, GetSeries
+from gridtwin.history.series import SeriesReader
 from gridtwin.history.states import MAX_OPEN_STATE_COUNT, MAX_OPEN_STATES_PER_OWNER, PastStates
-from gridtwin.runtime.rate_limits import RateLimit
+from gridtwin.runtime.rate_limits import RateLimit, RateLimitedError
 from tests.estimation.support import create_case
 
 
@@ -91,3 +94,44 @@ async def test_one_person_stores_a_limited_number_of_new_states(small_system, mo
         await read_state("eve", 3)
     assert await read_state("ada", 3) == await read_state("eve", 3)
     assert len(answers) == 3
+
+
+async def test_retries_during_a_shard_outage_do_not_use_the_quota_of_new_states(small_system, monkeypatch):
+    monkeypatch.setattr("gridtwin.history.states.NEW_STATES", RateLimit("new_past_states", 1e-9, 3))
+    case, answers, is_shard_down = create_case(small_system), StoredAnswers(), True
+
+    async def fetch_frames(model_hash, manifest, time_us, areas):
+        if is_shard_down:
+            raise UnavailableError("shard=0 cannot be read")
+        return dict(enumerate(case.get_frames())), None
+
+    states = PastStates(small_system, EmptyReader(small_system), answers, SimpleNamespace(fetch_frames=fetch_frames))
+    manifest = SimpleNamespace(version=1, as_of_us=10**6, model_hash="")
+    for _ in range(10):
+        with contextlib.suppress(UnavailableError):
+            await states.read_encoded_areas("person", manifest, 1, [0])
+    is_shard_down = False
+    for time_us in (1, 2, 3, 4):
+        with contextlib.suppress(UnavailableError):
+            await states.read_encoded_areas("person", manifest, time_us, [0])
+    assert len(answers) == 3
+
+
+async def test_a_series_beyond_the_quota_uses_none_and_stored_points_are_free(small_system, monkeypatch):
+    monkeypatch.setattr("gridtwin.history.states.NEW_STATES", RateLimit("new_past_states", 1e-9, 3))
+    case, answers, reader = create_case(small_system), StoredAnswers(), EmptyReader(small_system)
+
+    async def fetch_frames(model_hash, manifest, time_us, areas):
+        return dict(enumerate(case.get_frames())), None
+
+    states = PastStates(small_system, reader, answers, SimpleNamespace(fetch_frames=fetch_frames))
+
+    def read_series(point_count):
+        query = GetSeries("person", 1, 13, 1, Element("bus", 0), "voltage_pu", point_count, True)
+        manifest = SimpleNamespace(version=1, as_of_us=10**6, model_hash="")
+        return SeriesReader(reader, reader, states).read_series(query, manifest)
+
+    with pytest.raises(RateLimitedError):
+        await read_series(4)
+    assert not answers
+    assert await read_series(3) == await read_series(3)

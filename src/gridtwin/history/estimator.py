@@ -1,8 +1,10 @@
 """Computes a past state from the frames of its time and the versions around it. See journal/past-states.md."""
 
 import gc
+import itertools
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, fields, replace
+from functools import cached_property
 
 import numpy as np
 
@@ -16,13 +18,14 @@ from gridtwin.history.innovations import Innovations, dilate_maxima
 from gridtwin.history.lag_variance import add_lag_variances
 from gridtwin.history.messages import EncodedAreas
 from gridtwin.history.revision import align_angles, merge_states
-from gridtwin.model.frame import Frame
+from gridtwin.model.frame import Evidence, Frame
 from gridtwin.model.grid import get_end_buses
-from gridtwin.model.sensors import MAX_READING_AGE_US
+from gridtwin.model.sensors import MAX_READING_AGE_US, SETTING_KINDS, compute_max_reading_age_us
 from gridtwin.model.settings import find_setting_starts
-from gridtwin.model.state import Reason, State, create_unknown_state
+from gridtwin.model.state import Label, Reason, State, create_unknown_state
 from gridtwin.model.system import System
 from gridtwin.runtime.process import release_freed_memory
+from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
 from gridtwin.versions.codec import encode_delta, encode_keyframe
 
 VERSION_OFFSETS_US = (0, -1_200_000, -3_600_000, 1_200_000, 3_600_000)
@@ -37,10 +40,17 @@ INFLUENCE_HOP_COUNT = 3
 """Fitted: a reading determines no value that is further away."""
 MIN_OUTAGE_BUS_COUNT = 50
 """Fitted: fewer buses with unseen readings are those of a few slow gateways."""
+SETTING_RESOLUTION_US = 150_000
+"""Derived: half of the time over which the reports of one event spread."""
+MAX_EARLIER_FRAME_COUNT = 40
+"""Each takes a scan of the log. That dates five changes of settings under scans of 60 s."""
 SOLVE_COUNT = 800
 SOLVES_PER_REQUIRED_BUS = 0.15
 """Fitted: the solves, of about 0.3 ms, of one past state's searches. An area whose search has not ended by then has no
 estimate."""
+
+EarlierFrames = Mapping[int, Mapping[int, Frame]]
+"""By time and area."""
 
 
 @dataclass(frozen=True)
@@ -88,7 +98,7 @@ class PastEstimate:
         cache: EstimatorCache | None = None,
     ) -> None:
         """`frames` are those of all areas, and `versions` those of the same model at VERSION_OFFSETS_US."""
-        self._system, self._time_us, self._frames = system, time_us, frames
+        self._system, self._time_us = system, time_us
         self._cache = cache or EstimatorCache()
         states = {item.as_of_us - time_us: item.state for item in versions[1:] if item is not None}
         self._surroundings = surroundings = Surroundings(
@@ -99,57 +109,111 @@ class PastEstimate:
         base, max_age_us = versions[0], MAX_READING_AGE_US if surroundings.later else MAX_RECENT_BASE_AGE_US
         self._has_base = base is not None and time_us - base.as_of_us <= max_age_us
         self._base = base if base is not None and self._has_base else Version(time_us, _create_empty_state(system))
+        self._frames = frames = _restore_old_reports(system, frames, self._base, time_us)
         self._checkpoints = base.checkpoints if base is not None else ()
         self._innovations = innovations = Innovations(system, frames, self._base.state)
-        self._is_unseen = innovations.find_unseen_buses(surroundings)
         self._is_changed = innovations.find_changed_buses(surroundings.later)
+        self.compared_areas = _find_areas(system, innovations.find_candidate_buses()) if self._has_base else []
+        """The areas for `add_base_frames`."""
+        self._is_unseen = innovations.find_unseen_buses(surroundings)
         is_required = self._is_unseen if self._has_base else innovations.find_reporting_buses()
-        self._is_required = is_required = is_required | (self._base.state.energized["reason"] == Reason.NO_FRAME)
-        self._excerpt = excerpt = Excerpt(system, innovations.select_buses(is_required, self._is_changed))
-        self._solve_count = SOLVE_COUNT + SOLVES_PER_REQUIRED_BUS * int(is_required.sum())
-        self.areas = excerpt.areas
+        self._is_required = is_required | (self._base.state.energized["reason"] == Reason.NO_FRAME)
+
+    def add_base_frames(self, base_frames: Mapping[int, Frame]) -> None:
+        """Call this before any other method, with the frames of `compared_areas` at `time_us` as the base knew them.
+
+        They tell a late reading from one that the base had, and has discounted for a reason that one frame lacks.
+        """
+        self._innovations.add_base_frames(base_frames, self._time_us - self._base.as_of_us)
+        self._is_unseen = self._is_unseen | self._innovations.is_overdue
+        self._is_required |= self._innovations.find_late_buses(self._surroundings.later)
+
+    @cached_property
+    def _excerpt(self) -> Excerpt:
+        return Excerpt(self._system, self._innovations.select_buses(self._is_required, self._is_changed))
+
+    @property
+    def areas(self) -> list[int]:
         """The areas of which a part is estimated."""
-        self.needs_earlier_frames = excerpt.is_whole or bool(is_required.sum() >= MIN_OUTAGE_BUS_COUNT)
-        """Elsewhere they gain too little for a second scan of the log, because the base has seen the earlier steps."""
+        return self._excerpt.areas
+
+    def list_missing_times(self, earlier_frames: EarlierFrames) -> list[int]:
+        """Return the earlier times at which the frames of `areas` are needed. Call it again until there are none.
+
+        The frames show the steps that the readings in use may precede. A bisection dates the changes of settings.
+        """
+        if not self._excerpt.is_whole and self._is_required.sum() < MIN_OUTAGE_BUS_COUNT and not self._late_areas:
+            return []  # They gain too little for more scans of the log, because the base has seen the earlier steps.
+        if not earlier_frames:
+            count = -(-self._max_age_us // EARLIER_FRAME_AGE_US) if self._max_age_us > MAX_READING_AGE_US else 1
+            return [self._time_us - number * EARLIER_FRAME_AGE_US for number in range(count, 0, -1)]
+        frames, times_us = {**earlier_frames, self._time_us: self._frames}, []
+        for start_us, end_us in itertools.pairwise(sorted(frames)):
+            if end_us - start_us > SETTING_RESOLUTION_US and self._has_setting_change(frames[start_us], frames[end_us]):
+                times_us.append((start_us + end_us) // 2)
+        return times_us[::-1][: max(MAX_EARLIER_FRAME_COUNT - len(earlier_frames), 0)]
+
+    def _has_setting_change(self, before: Mapping[int, Frame], after: Mapping[int, Frame]) -> bool:
+        kind, starts = self._system.quantities.kind, self._system.partition.quantity_start
+        for area in self._late_areas & set(before):
+            changes = after[area].quantities["value"] - before[area].quantities["value"]
+            if (np.abs(changes[kind[starts[area] : starts[area + 1]] >= min(SETTING_KINDS)]) > 0.5).any():
+                return True
+        return False
+
+    @cached_property
+    def _max_age_us(self) -> int:
+        return int(compute_max_reading_age_us(self._excerpt.system.sensors).max(initial=0))
+
+    @cached_property
+    def _late_areas(self) -> set[int]:
+        """The estimated areas whose checkpoint may lack an operation or a change of a setting that a scan precedes."""
+        if not self.areas or self._max_age_us <= MAX_READING_AGE_US:
+            return set()
+        return set(self.areas) & set(_find_areas(self._system, self._is_unseen | (not self._has_base)))
 
     @property
     def needs_lag_variances(self) -> bool:
         """Whether the base knew too little of the grid to supply them, as during an outage."""
         return bool(np.isfinite(self._base.state.buses["sigma"][:, 0]).mean() < 0.5)
 
-    def compute_state(self, earlier_frames: Mapping[int, Frame], latest: Version | None = None) -> State:
+    def compute_state(self, earlier_frames: EarlierFrames, latest: Version | None = None) -> State:
         """Return the whole grid's state.
 
         Args:
-            earlier_frames: From EARLIER_FRAME_AGE_US before, if `needs_earlier_frames`. They show steps and repeats.
+            earlier_frames: Those of `areas` at each of `list_missing_times`. They show steps and repeats.
             latest: Another version, if `needs_lag_variances`.
         """
         state, is_revised, is_examined = self._revise_base(earlier_frames, latest)
-        is_exempt, is_obsolete = (
-            dilate_maxima(get_end_buses(self._system.grid), mask, INFLUENCE_HOP_COUNT)
-            for mask in (self._is_unseen, self._is_changed & ~is_revised)
-        )
+        is_obsolete = self._dilate_buses(self._is_changed & ~is_revised)
         is_obsolete |= self._time_us - self._base.as_of_us > MAX_RECENT_BASE_AGE_US
-        widen_unconfirmed_values(
-            self._system, state, self._surroundings, is_exempt & is_revised, is_obsolete & ~is_revised
-        )
+        is_obsolete &= ~is_revised
+        is_unconfirmed = self._innovations.find_unconfirmed_buses(state) | is_obsolete
+        is_exempt, is_consistent = is_revised & self._is_near_unseen, is_revised & ~self._dilate_buses(is_unconfirmed)
+        widen_unconfirmed_values(self._system, state, self._surroundings, is_exempt, is_obsolete, is_consistent)
         self._withhold_contradicted_values(state, is_examined, is_revised)
         return state
+
+    def _dilate_buses(self, is_selected: BoolArray) -> BoolArray:
+        return dilate_maxima(get_end_buses(self._system.grid), is_selected, INFLUENCE_HOP_COUNT)
+
+    @cached_property
+    def _is_near_unseen(self) -> BoolArray:
+        """The buses at which the versions may be wrong because they lacked readings."""
+        return self._dilate_buses(self._is_unseen)
 
     def _withhold_contradicted_values(self, state: State, is_examined: BoolArray, is_revised: BoolArray) -> None:
         """Only an estimate can tell whether a reading that contradicts the base is an outlier or an unseen change."""
         end_buses = get_end_buses(self._system.grid)
-        is_contradicted = self._innovations.find_contradicted_buses(state) & ~is_examined
-        is_near = dilate_maxima(end_buses, is_contradicted, INFLUENCE_HOP_COUNT) & ~is_revised
+        is_contradicted = self._innovations.find_contradicted_buses(state, self._surroundings.later) & ~is_examined
+        is_near = self._dilate_buses(is_contradicted) & ~is_revised
         for table, mask in (
             (state.buses, is_near),
             (state.branches, is_near[end_buses[:, 0]] | is_near[end_buses[:, 1]]),
         ):
             table[mask[:, None] & (table["sigma"] > 0)] = UNKNOWN_CELL
 
-    def _revise_base(
-        self, earlier_frames: Mapping[int, Frame], latest: Version | None
-    ) -> tuple[State, BoolArray, BoolArray]:
+    def _revise_base(self, earlier_frames: EarlierFrames, latest: Version | None) -> tuple[State, BoolArray, BoolArray]:
         """Return the whole state, the buses that have a new estimate in it, and all those that were estimated."""
         excerpt, state = self._excerpt, self._innovations.advance_base(self._time_us - self._base.as_of_us)
         is_revised, is_examined = np.zeros((2, len(state.buses)), np.bool_)
@@ -159,24 +223,31 @@ class PastEstimate:
         estimate, has_failed = self._estimate_excerpt(earlier_frames, base, latest)
         state.buses[excerpt.buses], state.branches[excerpt.branches] = estimate.buses, estimate.branches
         is_newer = self._innovations.find_revised_buses(state)[excerpt.buses]
-        is_refuted = self._innovations.find_refuted_buses(state)
-        is_obsolete = (self._is_changed | self._is_required | is_refuted | (not self._has_base))[excerpt.buses]
-        masks = merge_states(excerpt.system, estimate, base, is_obsolete, is_newer, excerpt.is_edge | has_failed)
-        is_revised[excerpt.buses], is_examined[excerpt.buses] = masks[0], ~(excerpt.is_edge | has_failed)
+        is_obsolete = self._innovations.find_refuted_buses(state, self._surroundings.later) | self._is_required
+        is_obsolete |= self._innovations.is_certain | self._is_near_unseen | (not self._has_base)
+        is_obsolete, is_changed = is_obsolete[excerpt.buses], self._is_changed[excerpt.buses]
+        is_fixed = excerpt.is_edge | has_failed
+        masks = merge_states(excerpt.system, estimate, base, is_obsolete, is_changed, is_newer, is_fixed)
+        is_revised[excerpt.buses], is_examined[excerpt.buses] = masks[0], ~is_fixed
         return excerpt.insert_state(state, estimate, *masks), is_revised, is_examined
 
     def _estimate_excerpt(
-        self, earlier_frames: Mapping[int, Frame], base: State, latest: Version | None
+        self, earlier_frames: EarlierFrames, base: State, latest: Version | None
     ) -> tuple[State, BoolArray]:
         """Return the estimate, and the buses that it leaves unknown because their search has not ended."""
         excerpt, system = self._excerpt, self._excerpt.system
         estimator = self._cache.get_estimator(system) if excerpt.is_whole else Estimator(system, is_exact=False)
-        estimator.max_offline_solve_count = self._solve_count
+        estimator.max_offline_solve_count = SOLVE_COUNT + SOLVES_PER_REQUIRED_BUS * int(self._is_required.sum())
         for area, state in enumerate(split_state(system, base)):
             estimator.get_area(area).load_start(state)
-        estimator.record_earlier_frames(self._time_us - EARLIER_FRAME_AGE_US, excerpt.select_frames(earlier_frames))
+        earlier_frames = {time_us: excerpt.select_frames(item) for time_us, item in sorted(earlier_frames.items())}
+        for time_us, frames in earlier_frames.items():
+            estimator.record_earlier_frames(time_us, frames)
         for index, area in enumerate(excerpt.areas if self._checkpoints else ()):
             estimator.get_area(index).load_checkpoint(self._checkpoints[area], excerpt.select_checkpoint_keys(index))
+        for time_us, frames in earlier_frames.items():
+            late_frames = {index: frames[index] for index in frames if excerpt.areas[index] in self._late_areas}
+            estimator.record_earlier_reports(time_us, late_frames)
         frames = excerpt.select_frames(self._frames)
         estimate = estimate_frames(system, [frames[area] for area in sorted(frames)], self._time_us, estimator)
         has_failed = np.isin(np.arange(len(frames)), estimator.unexplained_areas).repeat(
@@ -192,6 +263,30 @@ class PastEstimate:
         if not excerpt.is_whole:
             align_angles(system, estimate, base)
         return estimate, has_failed
+
+
+def _restore_old_reports(
+    system: System, frames: Mapping[int, Frame], base: Version, time_us: int
+) -> Mapping[int, Frame]:
+    """Return `frames` with the breaker reports that precede a scan's lookback, and that `base` has still confirmed."""
+    old, starts, restored = base.state.breakers, system.partition.breaker_start, dict(frames)
+    ages_us = old["evidence_age_us"].astype(np.int64) + (time_us - base.as_of_us)
+    is_old = (old["label"] == Label.OBSERVED) & (old["evidence"] == Evidence.FRESH) & (ages_us <= MAX_READING_AGE_US)
+    is_old &= old["last_report_time_us"] < time_us - STATUS_LOOKBACK_US
+    for area in np.unique(np.searchsorted(starts, np.flatnonzero(is_old), side="right") - 1).tolist():
+        breakers = frames[area].breakers.copy()
+        rows = np.flatnonzero(is_old[starts[area] : starts[area + 1]] & (breakers["evidence"] == Evidence.NONE))
+        reports = old[starts[area] + rows]
+        breakers["evidence"][rows], breakers["evidence_age_us"][rows] = Evidence.FRESH, ages_us[starts[area] + rows]
+        breakers["position"][rows] = breakers["sensor_position"][rows] = reports["position"]
+        breakers["last_report_time_us"][rows] = reports["last_report_time_us"]
+        restored[area] = replace(frames[area], breakers=breakers)
+    return restored
+
+
+def _find_areas(system: System, is_bus_selected: BoolArray) -> list[int]:
+    counts = np.diff(np.searchsorted(np.flatnonzero(is_bus_selected), system.partition.bus_start))
+    return list(np.flatnonzero(counts).tolist())
 
 
 def _create_empty_state(system: System) -> State:

@@ -14,7 +14,7 @@ from gridtwin.arrays import BoolArray, FloatArray, RecordArray
 from gridtwin.estimation.parameters import MARGIN
 from gridtwin.model.grid import get_end_buses
 from gridtwin.model.sensors import Position
-from gridtwin.model.state import BUS_COLUMNS, Label, Reason, State
+from gridtwin.model.state import BUS_COLUMNS, Label, Reason, State, ValueFlag
 from gridtwin.model.system import System
 
 FLOW_SIGMAS = 6.0
@@ -41,13 +41,19 @@ def withhold_rows(table: RecordArray, rows: BoolArray | slice, reason: Reason = 
 
 
 def widen_unconfirmed_values(
-    system: System, past: State, versions: Surroundings, is_exempt: BoolArray, is_obsolete: BoolArray
+    system: System,
+    past: State,
+    versions: Surroundings,
+    is_exempt: BoolArray,
+    is_obsolete: BoolArray,
+    is_consistent: BoolArray,
 ) -> None:
     """Change `past` in place.
 
     Args:
         is_exempt: The buses whose values rest on readings that the versions lacked. They are not tested.
         is_obsolete: The buses whose values precede a change. They must cover the versions on both sides.
+        is_consistent: The buses around which `past` fits every reading. Values that several check are not tested.
     """
     if not versions.earlier and not versions.later:
         return
@@ -58,17 +64,37 @@ def widen_unconfirmed_values(
     _withhold_positions(system, past, versions, is_branch_exempt)
     _withhold_energization(end_buses, past, versions, is_exempt)
     is_bus_cell = ~is_exempt[:, None] & (np.arange(len(BUS_COLUMNS)) != ANGLE_COLUMN)
+    is_bus_cell &= ~(_is_checked(past.buses) & is_consistent[:, None])
+    is_checked = _is_checked(past.branches)
+    is_checked[:, 4:] = is_checked[:, :4].all(axis=1, keepdims=True)  # The loading follows from the flows.
+    is_branch_cell = ~is_branch_exempt[:, None] & ~(is_checked & is_consistent[end_buses].all(axis=1, keepdims=True))
     _widen_sigmas(past, versions, "buses", is_bus_cell, is_obsolete)
-    _widen_sigmas(past, versions, "branches", ~is_branch_exempt[:, None], is_branch_obsolete)
+    _widen_sigmas(past, versions, "branches", is_branch_cell, is_branch_obsolete)
+
+
+def _is_checked(cells: RecordArray) -> BoolArray:
+    return np.asarray((cells["label"] == Label.OBSERVED) & (cells["flags"] & ValueFlag.CRITICAL.value == 0))
+
+
+def _find_refuted_reports(past: RecordArray, later: RecordArray) -> BoolArray:
+    """Return the breakers whose position in `past` is that of a report which `later` has too, and finds in conflict."""
+    is_same_report = later["last_report_position"] == past["position"]
+    is_refuted = (later["reason"] == Reason.CONTRADICTED) | (later["flags"] & ValueFlag.CONFLICT.value != 0)
+    return np.asarray(is_same_report & is_refuted & (later["position"] != past["position"]))
 
 
 def _withhold_positions(system: System, past: State, versions: Surroundings, is_exempt: BoolArray) -> None:
-    """A new position needs a measured flow or the next version for it, and no later one that doubts its report."""
+    """A new position needs a measured flow or the next version for it, and no later one that doubts its report.
+
+    An older position is withheld if all later versions refute its report, or if one does and no flow supports it.
+    """
     breakers, branch_index = past.breakers, system.breakers.branch_index
-    is_new = (breakers["label"] != Label.UNKNOWN) & ~is_exempt[branch_index]
+    is_tested = (breakers["label"] != Label.UNKNOWN) & ~is_exempt[branch_index]
+    is_new = is_tested.copy()
     if versions.earlier:
         is_new &= np.any([item.breakers["position"] != breakers["position"] for item in versions.earlier], axis=0)
-    rows = np.flatnonzero(is_new)
+    refutation_counts = sum(_find_refuted_reports(breakers, item.breakers) & is_tested for item in versions.later)
+    rows = np.flatnonzero(is_new | (refutation_counts > 0))
     new, flows = breakers[rows], past.branches[branch_index[rows], :4]
     is_supporting = np.where(
         new["position"][:, None] == Position.OPEN,
@@ -76,6 +102,8 @@ def _withhold_positions(system: System, past: State, versions: Surroundings, is_
         np.abs(flows["value"]) > FLOW_SIGMAS * flows["sigma"],
     )
     is_confirmed = (is_supporting & (flows["label"] == Label.OBSERVED)).any(axis=1) & (new["label"] == Label.OBSERVED)
+    is_withheld = is_new | (refutation_counts > 0)
+    is_withheld[rows[is_confirmed]] = (is_new | (refutation_counts > 1))[rows[is_confirmed]]
     for index, version in enumerate(versions.later):
         other = version.breakers[rows]
         is_same = other["position"] == new["position"]
@@ -85,9 +113,9 @@ def _withhold_positions(system: System, past: State, versions: Surroundings, is_
             | (other["reason"] == Reason.NO_EVIDENCE)
             | (other["last_report_position"] != new["last_report_position"])
         )
-    is_new[rows[is_confirmed]] = False
-    withhold_rows(breakers, is_new)
-    branches = np.setdiff1d(branch_index[is_new], branch_index[breakers["position"] == Position.OPEN])
+    is_withheld[rows[is_confirmed & is_new[rows]]] = False
+    withhold_rows(breakers, is_withheld)
+    branches = np.setdiff1d(branch_index[is_withheld], branch_index[breakers["position"] == Position.OPEN])
     past.branches[branches[(past.branches["reason"][branches] == Reason.BREAKER_OPEN).any(axis=1)]] = UNKNOWN_CELL
 
 

@@ -1,20 +1,19 @@
 """Finds the readings of a past time that a published version does not reflect, and the buses to estimate again."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, FloatArray, IndexArray, RecordArray
+from gridtwin.arrays import BoolArray, IndexArray, RecordArray
 from gridtwin.estimation.parameters import STEP_SIGMAS
+from gridtwin.history import comparison
 from gridtwin.history.hindsight import UNKNOWN_CELL, Surroundings, withhold_rows
-from gridtwin.model.frame import NO_AGE_US, Evidence, Frame, QuantityFlag
+from gridtwin.model.frame import NO_AGE_US, Evidence, Frame, QuantityFlag, RejectionReason
 from gridtwin.model.gateways import DELIVERY_ALLOWANCE_US
 from gridtwin.model.grid import get_end_buses
-from gridtwin.model.sensors import ELEMENT_TYPES, FIRST_BRANCH_KIND, SETTING_KINDS, SensorKind
+from gridtwin.model.sensors import ELEMENT_TYPES, MAX_READING_AGE_US, SETTING_KINDS, SensorKind
 from gridtwin.model.state import (
     BRANCH_COLUMNS,
-    BUS_COLUMNS,
     Label,
     Reason,
     SettingKind,
@@ -22,9 +21,9 @@ from gridtwin.model.state import (
     concatenate_records,
     concatenate_states,
 )
-from gridtwin.model.system import System, list_area_rows
+from gridtwin.model.system import System
 from gridtwin.model.tables import find_rows, select_rows
-from gridtwin.model.validation import find_element_buses, find_home_buses
+from gridtwin.model.validation import find_element_buses
 
 HALO_HOP_COUNT = 5
 """Fitted: an estimate of the buses within this many branches agrees with the whole grid's well inside its edge."""
@@ -41,8 +40,8 @@ RANK_STEP = 1e9
 """Exceeds every score, so that operations rank before changes, and changes before possible outliers."""
 
 _LACKS_READING = np.isin(np.arange(256), (Reason.NO_FRAME, Reason.UNOBSERVABLE, Reason.NO_EVIDENCE))
+_ESTIMATOR_REJECTIONS = RejectionReason.RESIDUAL, RejectionReason.REVERSED, RejectionReason.MISSCALED
 _IS_USABLE = np.isin(np.arange(256), (Evidence.FRESH, Evidence.OVERRIDE))
-_IS_COMPARED_KIND = np.isin(np.arange(256), np.setdiff1d(range(SensorKind.CURRENT_KA), SensorKind.ANGLE_DEG))
 
 
 def dilate_maxima(end_buses: IndexArray, values: RecordArray, hop_count: int) -> RecordArray:
@@ -53,26 +52,6 @@ def dilate_maxima(end_buses: IndexArray, values: RecordArray, hop_count: int) ->
     return values
 
 
-@dataclass(frozen=True)
-class _Readings:
-    """Fused readings of voltages and powers."""
-
-    cell: IndexArray
-    """An index into a state's bus values, followed by its branch values."""
-    bus: IndexArray
-    value: FloatArray
-    variance: FloatArray
-
-    def get_cells(self, state: State) -> RecordArray:
-        cells, is_on_branch = state.buses.take(self.cell, mode="clip"), self.cell >= state.buses.size
-        cells[is_on_branch] = state.branches.take(self.cell[is_on_branch] - state.buses.size)
-        return cells
-
-    def compute_scores(self, cells: RecordArray) -> FloatArray:
-        """Return each reading's distance from its cell in sigmas, or NaN where that is unknown."""
-        return np.asarray(np.abs(self.value - cells["value"]) / np.sqrt(self.variance + cells["sigma"] ** 2))
-
-
 class Innovations:
     """Compares the frames of all areas with `base`, the last version before their time."""
 
@@ -80,14 +59,25 @@ class Innovations:
         self._system, self._base, self._end_buses = system, base, get_end_buses(system.grid)
         self._breaker_bus = self._end_buses[system.breakers.branch_index, system.breakers.side]
         ordered = [frames[area] for area in range(system.partition.area_count)]
-        quantities = concatenate_records([frame.quantities for frame in ordered])
+        self._frames = frames
+        self._quantities = quantities = concatenate_records([frame.quantities for frame in ordered])
         self._reports = new = concatenate_records([frame.breakers for frame in ordered])
         self._is_behind = self._find_lagging_buses(np.concatenate([frame.gateway_age_us for frame in ordered]))
         # The version withheld these buses although it had the same readings.
         is_silent = self._is_behind & (base.energized["reason"] == Reason.NO_EVIDENCE)
-        readings = self._list_unfitted_readings(quantities)
-        has_value = np.isfinite(readings.value)
+        readings = comparison.list_unfitted_readings(system, quantities, base)
+        cells, has_value = readings.get_cells(base), np.isfinite(readings.value)
+        is_listed = np.where(has_value, cells["reason"] != Reason.SENSOR_REJECTED, cells["label"] == Label.OBSERVED)
+        sensors = base.rejections["sensor_index"][np.isin(base.rejections["reason"], _ESTIMATOR_REJECTIONS)]
+        rejected = system.sensor_target_index[sensors[system.sensors.kind[sensors] != SensorKind.BREAKER]]
+        is_listed = np.where(readings.mva_per_ka > 0, ~np.isin(readings.quantity, rejected), is_listed)
+        readings, has_value = select_rows(readings, is_listed), has_value[is_listed]
         self._readings = select_rows(readings, has_value & ~is_silent[readings.bus])
+        """The readings that `base` has neither fitted nor rejected."""
+        self._is_seen, self._is_unseen = np.zeros((2, len(self._readings.bus)), np.bool_)
+        """Whether `base` had each of them, or lacked it. Neither holds until its area is compared."""
+        self.is_overdue = np.zeros(len(base.buses), np.bool_)
+        """The compared buses whose evidence differs, and of which `base` lacked a source as in an outage."""
         self._lost = select_rows(readings, ~has_value)
         """The readings that `base` has observed, and that have expired or are no longer trusted."""
 
@@ -99,39 +89,24 @@ class Innovations:
         self._is_report_new = (
             _IS_USABLE[new["evidence"]] & _LACKS_READING[old["reason"]] & ~is_silent[self._breaker_bus]
         )
-        self._is_certain = self._mark_buses(self._breaker_bus[self._is_operated])
+        self.is_certain = self._mark_buses(self._breaker_bus[self._is_operated])
         """The buses whose evidence has changed in a way that noise cannot cause."""
-        self._is_certain[self._find_moved_settings(quantities)] = True
-        self._is_certain[self._lost.bus[~self._is_behind[self._lost.bus]]] = True
+        self.is_certain[self._find_moved_settings(quantities)] = True
+        self.is_certain[self._lost.bus[~self._is_behind[self._lost.bus]]] = True
 
     def _mark_buses(self, buses: RecordArray) -> BoolArray:
         return np.bincount(buses, minlength=len(self._base.buses)) > 0
 
     def _find_lagging_buses(self, gateway_age_us: RecordArray) -> BoolArray:
         """Return the buses whose gateway has still not reported up to the frames' time."""
-        system, gateways = self._system, np.flatnonzero(gateway_age_us > DELIVERY_ALLOWANCE_US).tolist()
-        if not gateways:
-            return np.zeros(len(system.grid.buses), np.bool_)
-        rows, sensors = list_area_rows(system.gateway_sensor_start, gateways), system.sensors
-        buses = find_home_buses(system.grid, sensors.kind[rows], sensors.element_index[rows], sensors.side[rows])
-        return self._mark_buses(buses)
+        gateways = np.flatnonzero(gateway_age_us > DELIVERY_ALLOWANCE_US).astype(np.int32)
+        return self._mark_buses(comparison.find_gateway_buses(self._system, gateways))
 
-    def _list_unfitted_readings(self, quantities: RecordArray) -> _Readings:
-        """A reading that `base` has rejected is left out, and so is one that redundant sensors now dispute."""
-        table, base = self._system.quantities, self._base
-        kind, element = table.kind, table.element_index
-        cell = np.where(
-            kind >= FIRST_BRANCH_KIND,
-            base.buses.size + len(BRANCH_COLUMNS) * element + 2 * table.side + (kind & 1),
-            len(BUS_COLUMNS) * element + kind,  # BUS_COLUMNS has the order of the sensor kinds.
-        )
-        cells = concatenate_records([base.buses.ravel(), base.branches.ravel()]).take(cell, mode="clip")
-        readings = _Readings(cell, element, quantities["value"], quantities["variance"])
-        is_lost = (cells["label"] == Label.OBSERVED) & (quantities["flags"] & QuantityFlag.DISPUTED.value == 0)
-        is_unfitted = np.where(np.isnan(readings.value), is_lost, ~(readings.compute_scores(cells) <= STEP_SIGMAS))
-        rows = np.flatnonzero(is_unfitted & _IS_COMPARED_KIND[kind] & (cells["reason"] != Reason.SENSOR_REJECTED))
-        buses = find_home_buses(self._system.grid, kind[rows], element[rows], table.side[rows])
-        return select_rows(readings, rows, bus=buses)
+    def add_base_frames(self, base_frames: Mapping[int, Frame], elapsed_us: int) -> None:
+        """`base_frames` are those of some areas at the frames' time, from the entries inside the cuts of `base`."""
+        is_seen, is_unseen, buses = comparison.compare_frames(self._system, self._frames, base_frames, elapsed_us)
+        self._is_seen, self._is_unseen = is_seen[self._readings.quantity], is_unseen[self._readings.quantity]
+        self.is_overdue = self._mark_buses(buses) & (self._compute_priorities() > 0)
 
     def _find_moved_settings(self, quantities: RecordArray) -> IndexArray:
         """Return the buses of the taps, shunts and generators whose reported position is not that of `base`."""
@@ -165,7 +140,7 @@ class Innovations:
 
     def find_reporting_buses(self) -> BoolArray:
         """Return the buses with a reading or a report that `base` does not reflect."""
-        return self._is_certain | self._mark_buses(np.r_[self._readings.bus, self._breaker_bus[self._is_report_new]])
+        return self.is_certain | self._mark_buses(np.r_[self._readings.bus, self._breaker_bus[self._is_report_new]])
 
     def find_unseen_buses(self, versions: Surroundings) -> BoolArray:
         """Return the buses whose gateway `base` and an adjacent version lacked, or with a position that none had."""
@@ -187,15 +162,26 @@ class Innovations:
 
     def find_changed_buses(self, later_versions: Sequence[State]) -> BoolArray:
         """Return the buses at which `base` is obsolete. `later_versions` tell a change from an outlier."""
-        readings = self._readings
-        scores = [readings.compute_scores(readings.get_cells(version)) for version in later_versions]
-        is_changed = readings.compute_scores(readings.get_cells(self._base)) > CHANGE_SIGMAS
-        is_changed &= np.fmin.reduce(scores, initial=np.inf) < CONFIRMATION_SIGMAS
-        return self._is_certain | self._mark_buses(readings.bus[is_changed])
+        return self.is_certain | self._mark_buses(self._readings.bus[self._find_changed_readings(later_versions)])
+
+    def _find_changed_readings(self, later_versions: Sequence[State]) -> BoolArray:
+        scores = [self._readings.compute_scores(version) for version in later_versions]
+        is_confirmed = np.fmin.reduce(scores, initial=np.inf) < CONFIRMATION_SIGMAS
+        return np.asarray((self._readings.compute_scores(self._base) > CHANGE_SIGMAS) & is_confirmed)
+
+    def _find_contradicting_readings(self, state: State, later_versions: Sequence[State]) -> BoolArray:
+        """Return those that contradict `state`, and that no version has accounted for."""
+        is_contradicting = (self._readings.compute_scores(state) > CHANGE_SIGMAS) & ~self._is_seen
+        return np.asarray(is_contradicting & ~self._find_changed_readings(later_versions))
+
+    def find_late_buses(self, later_versions: Sequence[State]) -> BoolArray:
+        """Return the buses at which `base` lacked evidence that matters, and that no later version shows."""
+        is_late = self._find_contradicting_readings(self._base, later_versions) & self._is_unseen
+        return self._mark_buses(self._readings.bus[is_late]) | self.is_overdue
 
     def _find_adopted_readings(self, estimate: State) -> BoolArray:
-        cells = self._readings.get_cells(estimate)
-        return np.asarray((cells["label"] == Label.OBSERVED) & (self._readings.compute_scores(cells) <= STEP_SIGMAS))
+        is_used = (self._readings.get_cells(estimate)["label"] == Label.OBSERVED) | (self._readings.mva_per_ka > 0)
+        return np.asarray(is_used & (self._readings.compute_scores(estimate) <= STEP_SIGMAS))
 
     def find_revised_buses(self, estimate: State) -> BoolArray:
         """Return the buses at which `estimate` rests on other evidence than `base`."""
@@ -203,26 +189,46 @@ class Innovations:
         breaker_buses = self._breaker_bus[self._is_report_new | self._is_report_lost]
         return self._mark_buses(np.r_[adopted_buses, self._lost.bus, breaker_buses])
 
-    def find_refuted_buses(self, estimate: State) -> BoolArray:
-        """Return the buses at which `estimate` fits a reading that contradicts `base`, even if no version shows it."""
-        is_contradicting = self._readings.compute_scores(self._readings.get_cells(self._base)) > CHANGE_SIGMAS
+    def find_refuted_buses(self, estimate: State, later_versions: Sequence[State]) -> BoolArray:
+        """Return the buses at which `estimate` fits a reading that contradicts `base`, though no version shows it."""
+        is_contradicting = self._find_contradicting_readings(self._base, later_versions)
         return self._mark_buses(self._readings.bus[is_contradicting & self._find_adopted_readings(estimate)])
 
-    def find_contradicted_buses(self, state: State) -> BoolArray:
-        return self._mark_buses(
-            self._readings.bus[self._readings.compute_scores(self._readings.get_cells(state)) > CHANGE_SIGMAS]
-        )
+    def find_contradicted_buses(self, state: State, later_versions: Sequence[State]) -> BoolArray:
+        is_disputed = comparison.has_flag(self._quantities[self._lost.quantity], QuantityFlag.DISPUTED)
+        is_contradicting = self._find_contradicting_readings(state, later_versions)
+        return self._mark_buses(np.r_[self._readings.bus[is_contradicting], self._lost.bus[is_disputed]])
+
+    def find_unconfirmed_buses(self, state: State) -> BoolArray:
+        """Return the buses with a reading that `state` does not fit, or that is too old to confirm a recent value."""
+        quantities = self._quantities
+        unfitted = comparison.list_unfitted_readings(self._system, quantities, state)
+        is_old = np.isfinite(quantities["value"]) & (quantities["oldest_age_us"] > MAX_READING_AGE_US)
+        old_buses = comparison.find_quantity_buses(self._system, np.flatnonzero(is_old).astype(np.int32))
+        is_rejected = state.breakers["flags"] != 0
+        return self._is_behind | self._mark_buses(np.r_[unfitted.bus, old_buses, self._breaker_bus[is_rejected]])
+
+    @property
+    def is_grid_small(self) -> bool:
+        return len(self._base.buses) + AREA_COST * self._system.partition.area_count <= MAX_OPTIONAL_COST
+
+    def find_candidate_buses(self) -> BoolArray:
+        """Return the buses whose evidence may differ from that of `base` by more than noise."""
+        return (self._compute_priorities() > 0) | self.is_grid_small
+
+    def _compute_priorities(self) -> RecordArray:
+        readings, priorities = self._readings, np.zeros(len(self._base.buses))
+        scores = np.nan_to_num(readings.compute_scores(self._base)) * ~self._is_seen
+        scores += _LACKS_READING[readings.get_cells(self._base)["reason"]] * CHANGE_SIGMAS
+        priorities[np.r_[self._lost.bus, self._breaker_bus[self._is_report_new | self._is_report_lost]]] = CHANGE_SIGMAS
+        np.maximum.at(priorities, readings.bus, np.minimum(scores, RANK_STEP / 2) * (scores >= CHANGE_SIGMAS))
+        return np.asarray(priorities + RANK_STEP * self.is_certain)
 
     def select_buses(self, is_required: BoolArray, is_changed: BoolArray) -> BoolArray:
         """Return the surroundings of `is_required` and, within MAX_OPTIONAL_COST, of the largest other innovations."""
-        partition, priorities = self._system.partition, np.zeros(len(is_required))
-        if len(is_required) + AREA_COST * partition.area_count <= MAX_OPTIONAL_COST:
+        if self.is_grid_small:
             return np.ones(len(is_required), np.bool_)
-        cells = self._readings.get_cells(self._base)
-        scores = np.nan_to_num(self._readings.compute_scores(cells)) + _LACKS_READING[cells["reason"]] * CHANGE_SIGMAS
-        priorities[np.r_[self._lost.bus, self._breaker_bus[self._is_report_new | self._is_report_lost]]] = CHANGE_SIGMAS
-        np.maximum.at(priorities, self._readings.bus, np.minimum(scores, RANK_STEP / 2) * (scores >= CHANGE_SIGMAS))
-        priorities += RANK_STEP * is_changed + RANK_STEP * self._is_certain
+        partition, priorities = self._system.partition, self._compute_priorities() + RANK_STEP * is_changed
         ranks, candidates = np.zeros(len(priorities), np.int32), np.flatnonzero(priorities)
         ranks[candidates[np.argsort(priorities[candidates], kind="stable")]] = 1 + np.arange(len(candidates))
         ranks[is_required] = top_rank = len(candidates) + 1

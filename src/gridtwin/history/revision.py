@@ -11,7 +11,7 @@ from scipy.sparse.csgraph import connected_components
 from gridtwin.arrays import BoolArray, IndexArray, RecordArray
 from gridtwin.history.hindsight import ANGLE_COLUMN, UNKNOWN_CELL
 from gridtwin.model.grid import get_end_buses
-from gridtwin.model.state import Label, Reason, State
+from gridtwin.model.state import Label, Reason, State, ValueFlag
 from gridtwin.model.system import System
 
 DIFFERENCE_SIGMAS = 3.0
@@ -60,13 +60,24 @@ def _compare_cells(new: RecordArray, old: RecordArray) -> tuple[BoolArray, Recor
     return np.asarray(is_different.any(axis=1)), is_better.sum(axis=1) - is_worse.sum(axis=1)
 
 
+def _find_lost_rows(new: RecordArray, old: RecordArray) -> BoolArray:
+    return np.asarray(((new["label"] == Label.UNKNOWN) & (old["label"] != Label.UNKNOWN)).any(axis=1))
+
+
 def merge_states(
-    system: System, estimate: State, base: State, is_obsolete: BoolArray, is_newer: BoolArray, is_fixed: BoolArray
+    system: System,
+    estimate: State,
+    base: State,
+    is_obsolete: BoolArray,
+    is_changed: BoolArray,
+    is_newer: BoolArray,
+    is_fixed: BoolArray,
 ) -> tuple[BoolArray, BoolArray]:
     """Put the rows of `base` into `estimate` where it prevails. Return the buses and branches that keep their estimate.
 
     Args:
         is_obsolete: The buses around which `base` is known to be out of date.
+        is_changed: The buses with a change that later versions show. The estimate prevails unless it loses a value.
         is_newer: The buses at which the estimate uses a reading that `base` did not. It prevails unless it knows less.
         is_fixed: The buses at which `base` prevails in any case.
     """
@@ -74,6 +85,10 @@ def merge_states(
     is_different, branch_gains = _compare_cells(estimate.branches[:, :4], base.branches[:, :4])
     is_different[system.breakers.branch_index[estimate.breakers["position"] != base.breakers["position"]]] = True
     breaker_gains = np.sign(estimate.breakers["position"]).astype(np.int8) - np.sign(base.breakers["position"])
+    is_doubted = (base.breakers["label"] == Label.OBSERVED) & (estimate.breakers["label"] != Label.OBSERVED)
+    is_doubted |= estimate.breakers["flags"] & ~base.breakers["flags"] & ValueFlag.CONFLICT.value != 0
+    doubted_branches = system.breakers.branch_index[is_doubted]
+    breaker_gains[is_doubted], is_different[doubted_branches] = -1, True
     branch_gains = branch_gains + np.bincount(system.breakers.branch_index, breaker_gains, len(branch_gains))
     is_bus_different, gains = _compare_cells(*(np.delete(s.buses, ANGLE_COLUMN, axis=1) for s in (estimate, base)))
     is_bus_different |= estimate.energized["value"] != base.energized["value"]
@@ -90,6 +105,10 @@ def merge_states(
     )
     gains = gains + np.bincount(end_buses.ravel(), branch_gains.repeat(2) / 2, len(gains))
     is_kept = (np.bincount(components, is_newer) > 0) & (np.bincount(components, gains) >= 0)
+    is_lossy = _find_lost_rows(estimate.buses, base.buses)
+    is_lossy[end_buses[_find_lost_rows(estimate.branches, base.branches)]] = True
+    is_lossy[end_buses[doubted_branches]] = True
+    is_kept |= (np.bincount(components, is_changed) > 0) & (np.bincount(components, is_lossy) == 0)
     is_kept |= (np.bincount(components, is_obsolete) > 0) | (np.bincount(components, is_bus_different) == 0)
     is_bus_kept = is_kept[components] & ~is_fixed
     is_end_kept = is_bus_kept[end_buses]

@@ -70,6 +70,7 @@ class SeriesReader:
         self, query: GetSeries, locator: _Locator, manifest: Manifest, times_us: list[int]
     ) -> list[SeriesPoint]:
         """One point is computed at a time, so that other queries take turns with a long series."""
+        await self._states.require_quota(query.owner, manifest, times_us)
         points = []
         for time_us in times_us:
             if location := locator.locate_element(await self._models.load_model(manifest, time_us)):
@@ -80,14 +81,13 @@ class SeriesReader:
     async def _read_published_points(
         self, query: GetSeries, locator: _Locator, manifest: Manifest, times_us: list[int]
     ) -> list[SeriesPoint]:
-        head = await self._reader.get_head()
         tolerance_us = (times_us[-1] - times_us[0]) // (2 * len(times_us))
         points: dict[int, SeriesPoint] = {}
 
         async def read_range(range_times_us: list[int]) -> None:
             for time_us in range_times_us:
                 is_end = time_us in (times_us[0], times_us[-1])
-                source = await self._reader.find_version_near(time_us, 0 if is_end else tolerance_us, head)
+                source = await self._reader.find_version_near(time_us, 0 if is_end else tolerance_us, manifest)
                 if source is None:
                     continue
                 if source.model_hash not in locator.locations:

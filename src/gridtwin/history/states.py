@@ -1,6 +1,7 @@
 """State at time T as known at version K: stored parts, a stored answer, or a new estimate that is stored first."""
 
 import asyncio
+import contextlib
 import gc
 import time
 from collections import Counter
@@ -14,14 +15,20 @@ import structlog
 from prometheus_client import Histogram
 
 from gridtwin.errors import UnavailableError
-from gridtwin.estimation.parameters import EARLIER_FRAME_AGE_US
-from gridtwin.history.estimator import VERSION_OFFSETS_US, EstimatorCache, PastEstimate, Version, encode_areas
+from gridtwin.history.estimator import (
+    VERSION_OFFSETS_US,
+    EarlierFrames,
+    EstimatorCache,
+    PastEstimate,
+    Version,
+    encode_areas,
+)
 from gridtwin.history.messages import EncodedAreas
 from gridtwin.history.shard_client import ScanClient
 from gridtwin.model.frame import Frame
 from gridtwin.model.state import State, concatenate_states
 from gridtwin.model.system import System
-from gridtwin.runtime.rate_limits import RateLimit, RateLimiter
+from gridtwin.runtime.rate_limits import RateLimit, RateLimitedError, RateLimiter
 from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.codec import Keyframe, decode_keyframe, decode_state
 from gridtwin.versions.manifest import Manifest, decode_record, encode_record
@@ -70,6 +77,17 @@ class PastStates:
     def is_computing(self, version: int, time_us: int) -> bool:
         return _get_key(version, time_us) in self._tasks
 
+    async def require_quota(self, owner: str, manifest: Manifest, times_us: Sequence[int]) -> None:
+        """Raise RateLimitedError unless `owner` may compute all of the states that are not stored. It uses no quota.
+
+        The retry of a query without `known_at` names a later version, so the states of a partial attempt are wasted.
+        """
+        bucket = self._limiter.get_bucket(owner, NEW_STATES)
+        keys = [_get_key(manifest.version, time_us) for time_us in times_us if time_us != manifest.as_of_us]
+        with contextlib.suppress(RateLimitedError):
+            return bucket.require_tokens(len(keys))
+        bucket.require_tokens(sum([key not in self._tasks and not await self._answers.get_answer(key) for key in keys]))
+
     async def read_encoded_areas(self, owner: str, manifest: Manifest, time_us: int, areas: list[int]) -> EncodedAreas:
         if time_us == manifest.as_of_us:
             records = await self._reader.read_areas(manifest, areas)
@@ -99,7 +117,9 @@ class PastStates:
         self._tasks[key] = asyncio.create_task(self._compute_answer(key, manifest, time_us))
         self._tasks[key].add_done_callback(partial(self._remove_task, owner, key))
 
-    def _remove_task(self, owner: str, key: str, _: object) -> None:
+    def _remove_task(self, owner: str, key: str, task: asyncio.Task[bytes]) -> None:
+        if task.cancelled() or task.exception() is not None:  # No answer was stored.
+            self._limiter.get_bucket(owner, NEW_STATES).return_tokens(1)
         del self._tasks[key]
         self._owner_counts -= Counter([owner])
 
@@ -112,16 +132,19 @@ class PastStates:
                 raise UnavailableError(message, RETRY_DELAY_S)
             system = await self._reader.load_model(manifest, time_us)
             # The estimator's thread decodes the versions while the shards scan.
-            frames, versions = await asyncio.gather(
+            frames, (base, versions) = await asyncio.gather(
                 self._fetch_frames(system, manifest, time_us, range(self._area_count)),
                 self._read_versions(system, manifest, time_us),
             )
             estimate = await self._run_in_thread(PastEstimate, system, time_us, frames, versions, self._estimators)
-            earlier_areas = estimate.areas if estimate.needs_earlier_frames else []
-            earlier_frames, latest = await asyncio.gather(
-                self._fetch_frames(system, manifest, time_us - EARLIER_FRAME_AGE_US, earlier_areas),
-                self._read_version(manifest, system) if estimate.needs_lag_variances else asyncio.sleep(0),
-            )
+            if base is not None and estimate.compared_areas:
+                base_frames = await self._fetch_frames(system, base, time_us, estimate.compared_areas)
+                await self._run_in_thread(estimate.add_base_frames, base_frames)
+            earlier_frames: dict[int, dict[int, Frame]] = {}
+            while missing_times_us := await self._run_in_thread(estimate.list_missing_times, earlier_frames):
+                for earlier_us in missing_times_us:
+                    earlier_frames[earlier_us] = await self._fetch_frames(system, manifest, earlier_us, estimate.areas)
+            latest = await self._read_version(manifest, system) if estimate.needs_lag_variances else None
             times_s.append(time.monotonic())
             answer = await self._run_in_thread(_encode_estimate, system, estimate, earlier_frames, latest)
             times_s.append(time.monotonic())
@@ -162,8 +185,10 @@ class PastStates:
         checkpoints = [record.checkpoint if isinstance(record.checkpoint, bytes) else b"" for record in records]
         return Version(manifest.as_of_us, state, checkpoints)
 
-    async def _read_versions(self, system: System, head: Manifest, time_us: int) -> list[Version | None]:
-        """Return the versions up to `head` at VERSION_OFFSETS_US from `time_us`, or None for those of another model."""
+    async def _read_versions(
+        self, system: System, head: Manifest, time_us: int
+    ) -> tuple[Manifest | None, list[Version | None]]:
+        """Return the base, and the versions up to `head` at VERSION_OFFSETS_US; None for those of another model."""
         reads: dict[int, asyncio.Task[Version | None]] = {}
         found, get_keyframe = list[Manifest | None](), cache(decode_keyframe)
         try:
@@ -173,13 +198,13 @@ class PastStates:
                 if manifest is not None and manifest.version not in reads:
                     reads[manifest.version] = asyncio.create_task(self._read_version(manifest, system, get_keyframe))
                     await next(iter(reads.values()))
-            return [None if manifest is None else await reads[manifest.version] for manifest in found]
+            return found[0], [None if manifest is None else await reads[manifest.version] for manifest in found]
         finally:
             await asyncio.gather(*reads.values(), return_exceptions=True)
 
 
 def _encode_estimate(
-    system: System, estimate: PastEstimate, earlier_frames: dict[int, Frame], latest: Version | None
+    system: System, estimate: PastEstimate, earlier_frames: EarlierFrames, latest: Version | None
 ) -> EncodedAreas:
     answer = encode_areas(system, estimate.compute_state(earlier_frames, latest))
     gc.collect()  # An estimator's areas refer to themselves.

@@ -38,6 +38,14 @@ class TokenBucket:
             rate = f"{limit.requests_per_s:g} {limit.unit}/s"
             raise RateLimitedError(f"rate limit {limit.name!r} of {rate} (burst {limit.burst}) is exceeded", wait_s)
 
+    def require_tokens(self, count: int) -> None:
+        """Raise RateLimitedError unless `count` tokens are available. None is taken."""
+        self.take_token(count)
+        self.return_tokens(count)
+
+    def return_tokens(self, count: int) -> None:
+        self._tokens = min(self._limit.burst, self._tokens + count)
+
     def reserve_tokens(self, count: float) -> float:
         """Take `count` tokens, also if that leaves a debt, and return the seconds until the debt is repaid."""
         limit, now_s = self._limit, self._read_clock_s()

@@ -72,7 +72,8 @@ class SettingChanges:
             new["old_position"], new["new_position"] = self.positions[changed], reported[changed]
             new["injection"] = [self._get_injection(setting) for setting in changed.tolist()]
             changes = np.concatenate([self.changes, new])
-            self.changes = changes[np.abs(as_of_us - changes["end_us"]) <= self._max_age_us]
+            ages_us = as_of_us - changes["end_us"]  # Negative if earlier frames follow a checkpoint; they repeat it.
+            self.changes = changes[(ages_us >= 0) & (ages_us <= self._max_age_us)]
         np.copyto(self.positions, reported, where=settings.is_fresh)
         np.copyto(self.confirmed_at_us, times_us, where=settings.is_fresh)
         return len(changed) > 0
