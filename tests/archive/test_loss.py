@@ -16,6 +16,7 @@ from gridtwin.log import loss
 from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.log.cuts import encode_cut
 from gridtwin.log.entries import LOSS_MARKER_STREAM_ID, EntryId, StreamKind, create_stream_id
+from gridtwin.log.segment import BLOCK_BYTES
 from gridtwin.model.times import get_system_time_us
 from gridtwin.runtime.config import LogConfig
 from gridtwin.telemetry.overrides import (
@@ -27,7 +28,7 @@ from gridtwin.telemetry.overrides import (
     is_override,
 )
 from tests.alarms.test_cluster import wait_for_alarm
-from tests.archive.support import NAMES, append_segments, create_client_context
+from tests.archive.support import NAMES, append_segments, archive_all, create_client_context
 from tests.console.cluster import run_cluster
 from tests.console.field import MARKUP_NAME, Field, create_system
 from tests.log.harness import TIMEOUT_S, LogCluster, flip_byte, retry_call, wait_until
@@ -110,12 +111,12 @@ async def test_a_segment_is_given_up_only_if_no_replica_can_repair_it(tmp_path, 
         for name in NAMES:
             await cluster.services[name].maintenance.scrub_segments()
         (line,) = await accept_loss(cluster, peers)
-        assert "entries 0 to 3" in line
+        assert "entries 0 to 0" in line
         await wait_until(lambda: not any(cluster[name].store.damaged_segments for name in NAMES))
         for name in NAMES:
             with pytest.raises(DataDeletedError, match="lost"):
                 await cluster.read_payloads(name)
-            assert await cluster.read_payloads(name, None, 5) == written.payloads[4:]
+            assert await cluster.read_payloads(name, None, 2) == written.payloads[1:]
             assert len(list(cluster.get_shard_directory(name).glob("lost/*"))) == 1
 
 
@@ -175,7 +176,9 @@ async def end_segment(cluster):
 
 async def damage_segment(cluster, position):
     for name in NAMES:
-        flip_byte(sorted(cluster.get_shard_directory(name).glob("sealed/live/*/*"))[position], 60)
+        path = sorted(cluster.get_shard_directory(name).glob("sealed/live/*/*"))[position]
+        for offset in range(0, path.stat().st_size, BLOCK_BYTES):
+            flip_byte(path, offset + 60)
     for name in NAMES:
         await cluster.services[name].maintenance.scrub_segments()
 
@@ -303,3 +306,87 @@ async def test_a_restore_gives_up_only_the_damaged_entries_of_a_segment(tmp_path
         else:
             with pytest.raises(DataDeletedError, match="lost"):
                 await cluster.read_payloads("a0", None, 2, 2)
+
+
+async def check_lost_payload(cluster, payloads, lost_index):
+    """Payload i has the event time i + 1. The replicas restart first, so that they read their disks."""
+    await cluster.stop(*NAMES)
+    await cluster.start(*NAMES)
+    await cluster.wait_until_serving(*NAMES)
+    for name in NAMES:
+        assert await retry_call(cluster.read_payloads, name, None, 0, lost_index) == payloads[:lost_index]
+        assert await retry_call(cluster.read_payloads, name, None, lost_index + 2) == payloads[lost_index + 1 :]
+        with pytest.raises(DataDeletedError, match="lost"):
+            await cluster.read_payloads(name)
+        await cluster.services[name].maintenance.scrub_segments()
+        assert not cluster[name].store.damaged_segments
+
+
+async def test_only_the_entries_that_no_replica_can_read_are_given_up(tmp_path, peers):
+    async with LogCluster(tmp_path) as cluster:
+        payloads = (await append_segments(cluster, 2)).payloads
+        for name, indexes in zip(NAMES, ((0, 1), (1, 2), (1, 2, 3)), strict=True):
+            for index in indexes:
+                flip_byte(min(cluster.get_shard_directory(name).glob("sealed/live/*/*")), index * BLOCK_BYTES + 60)
+        for name in NAMES:
+            await cluster.services[name].maintenance.scrub_segments()
+        (line,) = await accept_loss(cluster, peers)
+        assert "entries 1 to 1" in line
+        await check_lost_payload(cluster, payloads, 1)
+        await cluster.stop("c0")
+        cluster.wipe("c0")
+        await cluster.start("c0")
+        await cluster.wait_until_replicated(*NAMES)
+        await check_lost_payload(cluster, payloads, 1)
+
+
+@pytest.mark.parametrize("is_index_damaged", [False, True])
+async def test_only_the_damaged_entries_of_an_archived_segment_are_given_up(tmp_path, peers, is_index_damaged):
+    archive = tmp_path / "archive"
+    async with LogCluster(tmp_path, archive=str(archive), archive_is_redundant=True, archive_after_s=0.0) as cluster:
+        payloads = (await append_segments(cluster, 1)).payloads
+        await archive_all(cluster)
+        for path in archive.glob("shard-0/live/*.index" if is_index_damaged else "shard-0/live/*.seg"):
+            flip_byte(path, 10 if is_index_damaged else 2 * BLOCK_BYTES + 60)
+        await cluster.stop(*NAMES)  # A replica caches the indexes.
+        await cluster.start(*NAMES)
+        await cluster.wait_until_serving(*NAMES)
+        for name in NAMES:
+            with pytest.raises(UnavailableError):
+                await cluster.read_payloads(name)
+        lines = await accept_loss(cluster, peers)
+        if is_index_damaged:
+            assert not lines
+            assert [await retry_call(cluster.read_payloads, name) for name in NAMES] == [payloads] * 3
+        else:
+            assert ["entries 2 to 2" in line for line in lines] == [True]
+            await check_lost_payload(cluster, payloads, 2)
+
+
+async def test_a_crew_report_beside_its_lost_withdrawal_is_withdrawn(tmp_path, peers):
+    async with LogCluster(tmp_path) as cluster:
+        start_us = get_system_time_us() - 10**8
+        for sensor_index, offset_us, duration_us in ((1, 0, 10**10), (1, 10**6, 0), (3, 10**7, 10**10)):
+            await append_override(cluster, "breaker_position", sensor_index, start_us + offset_us, duration_us)
+        await end_segment(cluster)
+        for name in NAMES:
+            flip_byte(next(cluster.get_shard_directory(name).glob("sealed/live/*/*")), BLOCK_BYTES + 60)
+        for name in NAMES:
+            await cluster.services[name].maintenance.scrub_segments()
+        await accept_loss(cluster, peers)
+        for name in NAMES:
+            assert await list_active_overrides(cluster, name) == [("breaker_position", 3)]
+
+
+async def test_a_scan_that_overlaps_the_split_of_a_segment_is_refused(tmp_path, peers):
+    async with LogCluster(tmp_path) as cluster:
+        await append_segments(cluster, 2)
+        scan = cluster["a0"].scan_entries(0, 8, await cluster["a0"].wait_until_complete(TIMEOUT_S), None)
+        next(scan)
+        for name in NAMES:
+            flip_byte(max(cluster.get_shard_directory(name).glob("sealed/live/*/*")), BLOCK_BYTES + 60)
+        for name in NAMES:
+            await cluster.services[name].maintenance.scrub_segments()
+        await accept_loss(cluster, peers)
+        with pytest.raises(UnavailableError, match="loss was accepted"):
+            list(scan)

@@ -4,7 +4,6 @@ The configuration gets its name last, so an interrupted restore cannot be starte
 """
 
 import contextlib
-import itertools
 import os
 import secrets
 import shutil
@@ -30,13 +29,13 @@ from gridtwin.log.catalog import is_compactable
 from gridtwin.log.entries import READING_KINDS, Entry, StreamKind, create_stream_id, get_stream_kind
 from gridtwin.log.loss import describe_loss
 from gridtwin.log.lost_overrides import (
-    create_lost_tombstone,
     create_withdrawals,
     describe_doubtful_overrides,
     find_doubtful_overrides,
 )
 from gridtwin.log.object_stores import is_same_location
-from gridtwin.log.segment import CorruptSegmentError, Segment, SegmentWriter, require_file_checksum, verify_records
+from gridtwin.log.segment import CorruptSegmentError, Segment, require_file_checksum
+from gridtwin.log.segment_split import split_segment, write_segment_file
 from gridtwin.log.store import SegmentStore
 from gridtwin.model.storage import load_system
 from gridtwin.model.times import get_system_time_us
@@ -270,24 +269,17 @@ class _ShardWriter:
         entries = self._source.read_intact_entries(segment)
         with contextlib.suppress(CorruptSegmentError):
             segment = self._source.load_index(segment)
-        for is_intact, group in itertools.groupby(range(segment.first_index, segment.end_index), entries.__contains__):
-            indexes = list(group)
-            if is_intact:
-                self._install_entries([entries[index] for index in indexes], segment.sealed_us)
+        for piece in split_segment(segment, entries, self._as_of_us):
+            if isinstance(piece, list):
+                self._install_entries(piece, segment.sealed_us)
                 continue
-            locations = segment.locations[indexes[0] - segment.first_index :][: len(indexes)]
-            summary = None if locations else replace(segment.summarize(), entry_count=len(indexes))
-            lost = Segment(segment.stream_id, indexes[0], locations, sealed_us=segment.sealed_us, summary=summary)
-            self._tombstones.append(tombstone := create_lost_tombstone(lost, self._as_of_us))
-            report_loss(f"Lost from shard {self._shard}: {describe_loss({'': [tombstone]})[0]}")
-            self._copy_segment(tombstone)
+            self._tombstones.append(piece)
+            report_loss(f"Lost from shard {self._shard}: {describe_loss({'': [piece]})[0]}")
+            self._copy_segment(piece)
 
     def _install_entries(self, entries: list[Entry], sealed_us: int) -> None:
         for store in self._stores:
-            segment = Segment(entries[0].stream_id, entries[0].index, [], sealed_us=sealed_us)
-            with contextlib.closing(SegmentWriter(path := store.temporary_directory / "segment", segment)) as writer:
-                writer.write_entries(entries)
-            verify_records(path, segment)
+            segment = write_segment_file(path := store.temporary_directory / "segment", entries, sealed_us)
             store.install_segment(segment, path)
             store.catalog.store_committed_counts({segment.stream_id: segment.end_index})
 

@@ -30,6 +30,7 @@ class ShardHistory:
         self._context = context
         self._replica = replica
         self._process: ScannerProcess | None = None
+        self._lost_segment_count = replica.store.lost_segment_count
         self._lock = asyncio.Lock()
         self._open_scan_count = 0
         self._used_at_s = time.monotonic()
@@ -65,6 +66,7 @@ class ShardHistory:
             async with self._lock:
                 with SCAN_SECONDS.labels(type(scan).__name__).time():
                     result = await self._run_job(scan, models.locate_model(system))
+                self._replica.store.require_no_loss_since(self._lost_segment_count)
                 self._replica.store.budget.charge_bytes(result.disk_bytes)
                 if result.damaged_segments:
                     await asyncio.to_thread(self._check_segments, result.damaged_segments)
@@ -77,6 +79,10 @@ class ShardHistory:
 
     async def _run_job(self, scan: messages.AnyScan, model: ModelLocation) -> ScanResult:
         config, store = self._context.config, self._replica.store
+        if self._lost_segment_count != store.lost_segment_count:
+            # The scanner's caches rely on the range of each sealed segment, which an accepted loss can split.
+            self._stop_process()
+            self._lost_segment_count = store.lost_segment_count
         if self._process is None:
             settings = ScannerSettings(str(store.directory), self._replica.shard, config.shard_count, config.log)
             self._process = ScannerProcess(settings)

@@ -159,6 +159,21 @@ def _get_event_times(segment: Segment) -> tuple[int | None, int, int]:
     return span_bits, summary.min_event_us, summary.max_event_us
 
 
+def _insert_segment(connection: sqlite3.Connection, segment: Segment) -> None:
+    if segment.summary is not None and segment.locations:
+        segment = replace(segment, locations=[]) if segment.is_archived else replace(segment, summary=None)
+    key, times = (segment.stream_id, segment.first_index), _get_event_times(segment)
+    retention_start_us = _get_retention_start_us(segment, segment.summarize())
+    state = (is_compactable(segment), segment.local_bytes, segment.sealed_us, retention_start_us)
+    body = msgspec.msgpack.encode(segment)
+    connection.execute(
+        "INSERT OR REPLACE INTO segments VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+        (*key, *times, *state, segment.summary is not None, xxh3_64_digest(body), body),
+    )
+    if times[0] is not None:
+        connection.execute("INSERT OR IGNORE INTO event_times VALUES (?, ?, ?, ?, ?)", (*times, *key))
+
+
 class Catalog:
     """Thread-safe. A failure of the disk is raised as UnavailableError. Other processes may only find segments."""
 
@@ -216,29 +231,33 @@ class Catalog:
                     for index in (segment.first_index - 1, segment.end_index)
                 )
                 segment, replaced = _merge_tombstones([*before, segment, *after]), [*replaced, *before, *after]
-            self._write_segment(segment, growth_bytes, replaced)
+            self._write_segments([segment], growth_bytes, replaced)
+        return growth_bytes
+
+    def split_segment(self, segment: Segment, pieces: list[Segment]) -> int:
+        """Atomically replace `segment` with `pieces`, which cover its entries, and return the growth in local bytes."""
+        growth_bytes = sum(piece.local_bytes for piece in pieces) - segment.local_bytes
+        self._write_segments(pieces, growth_bytes, [segment])
         return growth_bytes
 
     def import_segments(self, segments: Iterable[tuple[Segment, int]]) -> None:
         """Insert new segments in any order, each with the time at which it was sealed."""
         for segment, sealed_us in segments:
-            self._write_segment(replace(segment, sealed_us=segment.sealed_us or sealed_us), segment.local_bytes, [])
+            self._write_segments([replace(segment, sealed_us=segment.sealed_us or sealed_us)], segment.local_bytes, [])
 
-    def _write_segment(self, segment: Segment, growth_bytes: int, replaced: list[Segment]) -> None:
-        if segment.summary is not None and segment.locations:
-            segment = replace(segment, locations=[]) if segment.is_archived else replace(segment, summary=None)
-        key, times = (segment.stream_id, segment.first_index), _get_event_times(segment)
-        retention_start_us = _get_retention_start_us(segment, segment.summarize())
-        state = (is_compactable(segment), segment.local_bytes, segment.sealed_us, retention_start_us)
-        body = msgspec.msgpack.encode(segment)
+    def _write_segments(self, segments: list[Segment], growth_bytes: int, replaced: list[Segment]) -> None:
+        """`segments` are consecutive."""
+        last = segments[-1]
         # Only committed entries are compacted, archived or deleted.
-        is_committed = segment.file_checksum is not None or segment.deletion is not None
+        committed_counts = [
+            item.end_index for item in segments if item.file_checksum is not None or item.deletion is not None
+        ]
         with self._lock:
-            row = self._streams.get(segment.stream_id, StreamRow(segment.stream_id))
+            row = self._streams.get(last.stream_id, StreamRow(last.stream_id))
             row = StreamRow(
-                segment.stream_id,
-                max(row.sealed_count, segment.end_index),
-                max(row.committed_count, segment.end_index if is_committed else 0),
+                last.stream_id,
+                max(row.sealed_count, last.end_index),
+                max([row.committed_count, *committed_counts]),
                 row.local_bytes + growth_bytes,
             )
             with self._begin() as connection:
@@ -250,12 +269,8 @@ class Catalog:
                         " = (?, ?, ?, ?, ?)",
                         (*_get_event_times(item), *item_key),
                     )
-                connection.execute(
-                    "INSERT OR REPLACE INTO segments VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
-                    (*key, *times, *state, segment.summary is not None, xxh3_64_digest(body), body),
-                )
-                if times[0] is not None:
-                    connection.execute("INSERT OR IGNORE INTO event_times VALUES (?, ?, ?, ?, ?)", (*times, *key))
+                for segment in segments:
+                    _insert_segment(connection, segment)
                 self._write_streams([row])
             self._streams[row.stream_id] = row
 

@@ -3,23 +3,32 @@
 import asyncio
 import contextlib
 import time
+from pathlib import Path
 
 import msgspec
 from xxhash import xxh3_64_hexdigest
 
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.archive import require_safe_archive
-from gridtwin.log.entries import LOSS_MARKER_STREAM_ID, READING_KINDS, StreamKind, create_stream_id, get_stream_kind
-from gridtwin.log.lost_overrides import create_lost_tombstone, create_withdrawals, find_doubtful_overrides
+from gridtwin.log.entries import (
+    LOSS_MARKER_STREAM_ID,
+    READING_KINDS,
+    Entry,
+    StreamKind,
+    create_stream_id,
+    get_stream_kind,
+)
+from gridtwin.log.lost_overrides import create_withdrawals, find_doubtful_overrides
 from gridtwin.log.membership import Membership
 from gridtwin.log.replica import Replica
 from gridtwin.log.segment import CorruptSegmentError, Deletion, Segment, SegmentSummary
-from gridtwin.log.transfer import SegmentTransfer
+from gridtwin.log.segment_split import split_segment, write_segment_file
+from gridtwin.log.transfer import CHANNEL, REPAIR_BYTES, SegmentTransfer
 from gridtwin.model.times import format_time
 from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US
 from gridtwin.protocol.rpc import RpcPool, RpcServer
 from gridtwin.runtime.config import LogConfig
-from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, Override, encode_override
+from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, Override, encode_override, is_override
 
 LIVE_LATENESS_US = 60_000_000
 """More than a live reading can precede those of the entry before it: the live window and the span of a batch."""
@@ -28,7 +37,6 @@ ACCEPTANCE_DELAY_US = 10_000_000
 REQUEST_TIMEOUT_S = 300.0
 INSTALL_TIMEOUT_S = 60.0
 POLL_INTERVAL_S = 0.02
-LOST_DIRECTORY_NAME = "lost"
 
 
 class FindLoss(msgspec.Struct):
@@ -45,6 +53,14 @@ class AcceptLoss(msgspec.Struct):
     tombstones: list[Segment]
 
 
+class ReadIntactEntries(msgspec.Struct):
+    """Answered with the first of these entries that the replica can read, also from a damaged file, or with none."""
+
+    stream_id: int
+    indexes: list[int]
+    """Increasing."""
+
+
 class LossService:
     def __init__(self, replica: Replica, transfer: SegmentTransfer, config: LogConfig) -> None:
         self._replica = replica
@@ -55,6 +71,7 @@ class LossService:
     def register_handlers(self, server: RpcServer) -> None:
         server.register(FindLoss, self._find_loss)
         server.register(AcceptLoss, self._accept_loss)
+        server.register(ReadIntactEntries, lambda request: asyncio.to_thread(self._read_intact_entries, request))
 
     def _require_all_members(self) -> None:
         core = self._replica.core
@@ -78,11 +95,43 @@ class LossService:
         for key in list(self._store.damaged_segments):
             segment = await asyncio.to_thread(self._store.catalog.find_segment, *key)
             if segment is not None and await self._is_beyond_repair(segment):
+                entries = await self._collect_intact_entries(segment)
+                if len(entries) == segment.end_index - segment.first_index:
+                    await asyncio.to_thread(self._replace_damaged_segment, segment, entries, [])
+                    continue
                 with contextlib.suppress(CorruptSegmentError):
                     segment = await asyncio.to_thread(self._store.find_segment, *key)
-                tombstones.append(create_lost_tombstone(segment, self._store.get_time_us() + ACCEPTANCE_DELAY_US))
+                pieces = split_segment(segment, entries, self._store.get_time_us() + ACCEPTANCE_DELAY_US)
+                tombstones += (piece for piece in pieces if isinstance(piece, Segment))
         self._require_all_members()
         return tombstones
+
+    async def _collect_intact_entries(self, segment: Segment) -> dict[int, Entry]:
+        """Return the entries of the stored `segment` of which any member has an intact record."""
+        indexes = range(segment.first_index, segment.end_index)
+        own_entries = await asyncio.to_thread(self._store.read_intact_entries, segment)
+        entries = {index: entry for index, entry in own_entries.items() if index in indexes}
+        for name in self._replica.core.peers:
+            client = self._replica.get_peer_client(name, CHANNEL)
+            while missing := [index for index in indexes if index not in entries]:
+                request = ReadIntactEntries(segment.stream_id, missing)
+                if not (found := await client.call(request, list[Entry], REQUEST_TIMEOUT_S)):
+                    break
+                entries |= {entry.index: entry for entry in found}
+        return entries
+
+    def _read_intact_entries(self, request: ReadIntactEntries) -> list[Entry]:
+        found, intact, end_index, size = [], {}, 0, 0
+        for index in request.indexes:
+            if index >= end_index:
+                if (segment := self._store.search_stored_segment(request.stream_id, index)) is None:
+                    break
+                intact, end_index = self._store.read_intact_entries(segment), segment.end_index
+            if index in intact:
+                found.append(intact[index])
+                if (size := size + len(intact[index].payload)) >= REPAIR_BYTES:
+                    break
+        return found
 
     def _describe_missing_entries(self, stream_id: int, indexes: range, start_us: int) -> list[Segment]:
         kind, now_us = get_stream_kind(stream_id), self._store.get_time_us()
@@ -118,9 +167,22 @@ class LossService:
         return False
 
     async def _accept_loss(self, request: AcceptLoss) -> list[Override] | None:
+        damaged: dict[tuple[int, int], Segment] = {}
+        missing_tombstones = []
+        for item in request.tombstones:
+            segment = await asyncio.to_thread(self._store.catalog.find_segment, item.stream_id, item.first_index)
+            if segment is not None and (key := (item.stream_id, segment.first_index)) in self._store.damaged_segments:
+                damaged[key] = segment
+            else:
+                missing_tombstones.append(item)
+        # Only the overrides are kept for now, because all of the intact entries may not fit into memory.
+        intact_overrides = {}
+        for key, segment in damaged.items():
+            entries = await self._collect_intact_entries(segment)
+            intact_overrides[key] = {index: entry for index, entry in entries.items() if is_override(entry.payload)}
         # The withdrawals come first, so that an interruption cannot leave a tombstone without them.
         overrides = await asyncio.to_thread(
-            find_doubtful_overrides, self._store, request.tombstones, self._store.get_time_us()
+            find_doubtful_overrides, self._store, request.tombstones, self._store.get_time_us(), intact_overrides
         )
         for withdrawal in create_withdrawals(overrides, request.tombstones):
             start_us = withdrawal.created_at_us
@@ -128,11 +190,9 @@ class LossService:
                 StreamKind.LIVE, encode_override(withdrawal), start_us, start_us + MAX_OVERRIDE_DURATION_US
             )
         marker = Segment(LOSS_MARKER_STREAM_ID, 0, [], summary=SegmentSummary(1, 0, 0, deletion=Deletion.LOST))
-        for tombstone in (marker, *request.tombstones):
-            stream_id, first_index = key = tombstone.stream_id, tombstone.first_index
-            if key in self._store.damaged_segments:
-                await asyncio.to_thread(self._replace_damaged_segment, tombstone)
-            elif await self._begin_install(stream_id, first_index):
+        for tombstone in (marker, *missing_tombstones):
+            stream_id, first_index = tombstone.stream_id, tombstone.first_index
+            if await self._begin_install(stream_id, first_index):
                 installed_count = first_index
                 try:
                     self._replica.writer.close_segment(stream_id)
@@ -141,6 +201,9 @@ class LossService:
                     installed_count = tombstone.end_index
                 finally:
                     self._replica.handle_installed(stream_id, installed_count)
+        for segment in damaged.values():
+            entries = await self._collect_intact_entries(segment)
+            await asyncio.to_thread(self._replace_damaged_segment, segment, entries, request.tombstones)
         return overrides or None
 
     async def _begin_install(self, stream_id: int, first_index: int) -> bool:
@@ -154,14 +217,20 @@ class LossService:
             await asyncio.sleep(POLL_INTERVAL_S)
         return True
 
-    def _replace_damaged_segment(self, tombstone: Segment) -> None:
-        """The file stays in `lost/`, because most of its records may be intact."""
-        segment = self._store.find_stored_segment(tombstone.stream_id, tombstone.first_index)
-        path, directory = self._store.get_sealed_path(segment), self._store.directory / LOST_DIRECTORY_NAME
-        if path.exists():
-            directory.mkdir(exist_ok=True)
-            path.replace(directory / path.name)
-        self._store.install_segment(tombstone, None)
+    def _replace_damaged_segment(self, segment: Segment, entries: dict[int, Entry], tombstones: list[Segment]) -> None:
+        """Keep the intact `entries`. `tombstones` must stand for exactly the others."""
+        accepted = {(item.stream_id, item.first_index, item.end_index): item for item in tombstones}
+        pieces: list[tuple[Segment, Path | None]] = []
+        with contextlib.ExitStack() as stack:
+            for piece in split_segment(segment, entries, 0):
+                if isinstance(piece, list):
+                    path = stack.enter_context(self._transfer.create_temporary_path())
+                    pieces.append((write_segment_file(path, piece, segment.sealed_us), path))
+                elif (tombstone := accepted.get((piece.stream_id, piece.first_index, piece.end_index))) is not None:
+                    pieces.append((tombstone, None))
+                else:
+                    raise UnavailableError(f"the damage of segment {segment} has changed; repeat the command")
+            self._store.install_pieces(segment, pieces)
 
 
 async def find_loss(membership: Membership, peers: RpcPool, start_us: int) -> dict[str, list[Segment]]:

@@ -4,12 +4,12 @@ A lost override matters to past states until the loss is accepted. It may have e
 the earlier crew reports are withdrawn. Suppressions stay, because they only withhold readings.
 """
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 
 from msgspec.structs import replace
 
 from gridtwin.log.catalog import MAX_TIME_US
-from gridtwin.log.entries import READING_KINDS, StreamKind, get_stream_kind
+from gridtwin.log.entries import READING_KINDS, Entry, StreamKind, get_stream_kind
 from gridtwin.log.segment import Deletion, Segment
 from gridtwin.log.store import SegmentStore
 from gridtwin.model.catalog import PointCatalog
@@ -64,12 +64,20 @@ def get_newest_override_us(tombstones: Collection[Segment]) -> int:
     return max((tombstone.summarize().newest_override_us for tombstone in tombstones), default=0)
 
 
-def find_doubtful_overrides(store: SegmentStore, tombstones: Collection[Segment], now_us: int) -> list[Override]:
-    """Return the overrides in force that one in `tombstones` may have replaced. It blocks."""
+def find_doubtful_overrides(
+    store: SegmentStore,
+    tombstones: Collection[Segment],
+    now_us: int,
+    intact_entries: Mapping[tuple[int, int], Mapping[int, Entry]] = {},
+) -> list[Override]:
+    """Return the overrides in force that one in `tombstones` may have replaced. It blocks.
+
+    `intact_entries` stand for the damaged segments that are still stored, by (stream_id, first_index).
+    """
     if not (newest_us := get_newest_override_us(tombstones)):
         return []
     index = OverrideIndex(as_of_us := max(now_us, newest_us))
-    for override in _read_overrides(store, {(item.stream_id, item.first_index) for item in tombstones}, as_of_us):
+    for override in _read_overrides(store, intact_entries, as_of_us):
         index.add_override(override)
     overrides = [item for item in index.select_active(as_of_us) if item.created_at_us <= newest_us]
     return sorted(
@@ -77,15 +85,22 @@ def find_doubtful_overrides(store: SegmentStore, tombstones: Collection[Segment]
     )
 
 
-def _read_overrides(store: SegmentStore, skipped_keys: set[tuple[int, int]], start_us: int) -> Iterator[Override]:
+def _read_overrides(
+    store: SegmentStore, intact_entries: Mapping[tuple[int, int], Mapping[int, Entry]], start_us: int
+) -> Iterator[Override]:
     keys = {(item.stream_id, item.first_index) for item in store.list_open_segments()}
     keys.update(store.catalog.find_overlapping_segments(start_us, MAX_TIME_US))
-    for key in keys - skipped_keys:
-        if get_stream_kind(key[0]) == StreamKind.LIVE and store.find_stored_segment(*key).deletion is None:
+    for key in keys:
+        if get_stream_kind(key[0]) != StreamKind.LIVE or store.find_stored_segment(*key).deletion is not None:
+            continue
+        entries: Iterable[Entry]
+        if key in intact_entries:
+            entries = intact_entries[key].values()
+        else:
             segment = store.find_segment(*key)
-            if indexes := segment.find_overlapping_indexes(start_us, MAX_TIME_US, segment.end_index):
-                payloads = (entry.payload for entry in store.read_segment(segment, indexes))
-                yield from map(decode_override, filter(is_override, payloads))
+            indexes = segment.find_overlapping_indexes(start_us, MAX_TIME_US, segment.end_index)
+            entries = store.read_segment(segment, indexes) if indexes else ()
+        yield from (decode_override(entry.payload) for entry in entries if is_override(entry.payload))
 
 
 def create_withdrawals(overrides: list[Override], tombstones: Collection[Segment]) -> list[Override]:

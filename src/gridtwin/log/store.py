@@ -4,10 +4,12 @@ open/<stream>-<first index>.seg           being written, or not yet in the catal
 sealed/<kind>/<stream>/<segment>.seg      immutable and indexed by the catalog
 sealed/<kind>/<stream>/<segment>.parquet  the same after compaction
 live-blobs/                               copies of the archived blobs that the cluster needs to run
+lost/                                     the damaged files of an accepted loss
 damaged/                                  copies of files that recovery could not use completely
 """
 
 import contextlib
+import errno
 import os
 import shutil
 import threading
@@ -43,13 +45,14 @@ from gridtwin.runtime.files import sync_directory
 
 CATALOG_NAME = "catalog.sqlite"
 DAMAGED_DIRECTORY_NAME = "damaged"
+LOST_DIRECTORY_NAME = "lost"
 
 logger = structlog.get_logger()
 
 
-def set_file_aside(directory: Path, path: Path) -> None:
-    """Link the segment file at `path` into `damaged/` of the replica's `directory`."""
-    damaged_directory = directory / DAMAGED_DIRECTORY_NAME
+def set_file_aside(directory: Path, path: Path, directory_name: str = DAMAGED_DIRECTORY_NAME) -> None:
+    """Link the segment file at `path` into `directory_name` of the replica's `directory`."""
+    damaged_directory = directory / directory_name
     damaged_directory.mkdir(exist_ok=True)
     os.link(path, damaged_directory / f"{path.stem}-{time.time_ns()}{path.suffix}")
     for parent in (damaged_directory, directory):
@@ -90,6 +93,9 @@ class SegmentCodec(Protocol):
 class SegmentStore:
     """Blocking and thread-safe, provided that the writes of one stream do not overlap."""
 
+    lost_segment_count = 0
+    """It grows when an accepted loss replaces a stored segment. What was built from segments is then out of date."""
+
     def __init__(self, directory: Path, codec: SegmentCodec | None = None, archive: Archive | None = None) -> None:
         self.directory = directory
         self.codec = codec
@@ -100,8 +106,6 @@ class SegmentStore:
         self.temporary_directory = directory / "temporary"
         self.damaged_segments: set[tuple[int, int]] = set()
         """(stream_id, first_index) of the segments that failed a read and await repair."""
-        self.lost_segment_count = 0
-        """How many stored segments an accepted loss has replaced. Whatever was built from them is out of date."""
         shutil.rmtree(self.temporary_directory, ignore_errors=True)
         for path in (directory / "open", self.temporary_directory):
             path.mkdir(parents=True, exist_ok=True)
@@ -215,11 +219,13 @@ class SegmentStore:
             previous = self.catalog.find_segment(segment.stream_id, segment.first_index)
             if previous is not None and previous.deletion == Deletion.EXPIRED:
                 return  # It expired during a repair or a copy.
+            if previous is not None and (previous.first_index, previous.end_index) != (
+                segment.first_index,
+                segment.end_index,
+            ):
+                raise UnavailableError(f"segment {segment} does not have the entries of the stored segment {previous}")
             if source_path is not None:
-                path.parent.mkdir(parents=True, exist_ok=True)
-                source_path.replace(path)
-                for directory in path.parents[:4]:
-                    sync_directory(directory)
+                self._move_file(segment, source_path)
             growth_bytes = self.catalog.store_segment(segment, self.get_time_us())
             with self._lock:
                 self._sealed_bytes += growth_bytes
@@ -229,6 +235,39 @@ class SegmentStore:
                 self.get_sealed_path(previous).unlink(missing_ok=True)
                 with contextlib.suppress(OSError):
                     path.parent.rmdir()
+
+    def install_pieces(self, segment: Segment, pieces: list[tuple[Segment, Path | None]]) -> None:
+        """Replace the damaged `segment` with tombstones and raw segments, each of the latter with its synced file."""
+        path = self.get_sealed_path(segment)
+        with self._replacement_lock:
+            if not self._is_current(segment):
+                raise UnavailableError(f"segment {segment} has been replaced meanwhile")
+            if path.exists():
+                set_file_aside(self.directory, path, LOST_DIRECTORY_NAME)
+            # The first piece can have the damaged file's name. That file has the same records at the same offsets.
+            first_path = pieces[0][1] if path.exists() and self.get_sealed_path(pieces[0][0]) == path else None
+            for piece, source_path in pieces:
+                if source_path not in (None, first_path):
+                    assert source_path is not None
+                    self._move_file(piece, source_path)
+            self.lost_segment_count += 1  # Also before the change, so that every scan that overlaps it notices.
+            stored = self.find_stored_segment(segment.stream_id, segment.first_index)
+            growth_bytes = self.catalog.split_segment(stored, [piece for piece, _ in pieces])
+            self.lost_segment_count += 1
+            with self._lock:
+                self._sealed_bytes += growth_bytes
+            self.damaged_segments.discard((segment.stream_id, segment.first_index))
+            if first_path is not None:
+                self._move_file(pieces[0][0], first_path)
+            elif pieces[0][1] is None or self.get_sealed_path(pieces[0][0]) != path:
+                path.unlink(missing_ok=True)
+
+    def _move_file(self, segment: Segment, source_path: Path) -> None:
+        path = self.get_sealed_path(segment)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        source_path.replace(path)
+        for directory in path.parents[:4]:
+            sync_directory(directory)
 
     def remove_replaced_files(self) -> None:
         """Delete the files that a crash has left behind after the catalog had stored another form of their segment."""
@@ -298,6 +337,7 @@ class SegmentStore:
         skips_deleted: bool = False,
     ) -> Iterator[Entry]:
         """Yield the entries below `counts` whose event time bounds overlap [start_us, end_us]."""
+        lost_segment_count = self.lost_segment_count
         # Open segments are listed first, so that one that is sealed meanwhile is still found.
         keys = {(item.stream_id, item.first_index) for item in self.list_open_segments()}
         keys.update(self.catalog.find_overlapping_segments(start_us, end_us))
@@ -310,6 +350,40 @@ class SegmentStore:
                 if indexes := segment.find_overlapping_indexes(start_us, end_us, counts[stream_id]):
                     entries = self.read_segment(segment, indexes, areas)
                     yield from (entry for entry in entries if entry.payload or areas is None)
+        self.require_no_loss_since(lost_segment_count)
+
+    def require_no_loss_since(self, lost_segment_count: int) -> None:
+        """A scan that has listed a segment before its split would miss the later pieces."""
+        if self.lost_segment_count != lost_segment_count:
+            raise UnavailableError("a loss was accepted during the scan")
+
+    def read_intact_entries(self, segment: Segment) -> dict[int, Entry]:
+        """Return what this replica can read of the stored `segment`, by index. A damaged compacted file has nothing."""
+        indexes, entries = range(segment.first_index, segment.end_index), {}
+        if segment.deletion is not None:
+            return {}
+        if segment.format == SegmentFormat.COMPACTED:
+            with contextlib.suppress(CorruptSegmentError):
+                return {entry.index: entry for entry in self.read_segment(self._load_locations(segment), indexes)}
+            return {}
+        if segment.is_archived:
+            copies = BlobCopies(self.directory)
+            for entry_id in copies.list_entry_ids():
+                is_inside = entry_id.stream_id == segment.stream_id and entry_id.index in indexes
+                if is_inside and (entry := copies.read_entry(entry_id)):
+                    entries[entry.index] = entry
+            return self._get_archive(segment).read_intact_entries(segment) | entries
+        for index in indexes:
+            try:
+                (entries[index],) = self._read_file(segment, [index], None)
+            except CorruptSegmentError:
+                continue
+            except OSError as error:
+                if error.errno not in (errno.ENOENT, errno.EIO):
+                    raise UnavailableError(f"segment {segment} cannot be read: {error}") from error
+        if not self._is_current(segment):
+            raise UnavailableError(f"segment {segment} was replaced during the read")
+        return entries
 
     def read_segment(
         self, segment: Segment, indexes: Sequence[int], areas: Sequence[int] | None = None
@@ -332,6 +406,8 @@ class SegmentStore:
                     raise CorruptSegmentError(f"segment {segment} is unreadable: {error}") from error
                 # The segment was compacted, archived or repaired during the read.
                 segment = self.find_segment(segment.stream_id, segment.first_index)
+                if indexes[-1] >= segment.end_index:
+                    raise UnavailableError(f"segment {segment} was split during the read") from error
 
     def _is_current(self, segment: Segment) -> bool:
         stored = self.find_stored_segment(segment.stream_id, segment.first_index)
