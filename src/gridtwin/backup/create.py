@@ -26,7 +26,7 @@ from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
 from gridtwin.log.entries import Entry
 from gridtwin.log.export import DescribeEntries, EntryRange, GetEntryCounts
-from gridtwin.log.membership import fetch_membership
+from gridtwin.log.membership import fetch_changed_memberships, fetch_membership
 from gridtwin.log.mounts import require_mounted_location
 from gridtwin.log.object_stores import is_same_location
 from gridtwin.log.segment import CorruptSegmentError, Segment, encode_records, get_record_bytes
@@ -77,6 +77,7 @@ class BackupRun:
             raise InvalidInputError(f"{backup.location} is the cluster's archive; expected a location of its own")
         await self._store_alarm_list()
         seed, manifest = await self._read_metadata()
+        member_names = {item.shard: item.names for item in await fetch_changed_memberships(context.metadata)}
         entry_counts = await self._fetch_entry_counts()
         logged_version = decode_record((await self._read_head())[0], Head).get_newest_version()
         previous_state = await asyncio.to_thread(self._open_backup, manifest)
@@ -100,6 +101,7 @@ class BackupRun:
             files,
             audit_files,
             has_file_copies=True,
+            member_names=member_names,
         )
         await self._save_snapshot(state)
         return BackupResult(self._number, state, self._copied_bytes)

@@ -81,13 +81,15 @@ def restore_cluster(
             f"log.retention_s={config.log.retention_s:g} is not restored, because it could delete the history at once"
         )
         config = replace(config, log=replace(config.log, retention_s=None))
+    config = _complete_shards(config, state.member_names, report)
     validate_config(config)
     nodes = _select_nodes(config, options.host)
     if not nodes:
         report(
             f"This is the administrator's directory. On each machine, repeat it with --snapshot {number} --host HOST"
         )
-    node_directories = {node.name: directory / config.data_directory / node.name for node in nodes}
+    directory = directory.resolve()
+    node_directories = {node.name: (directory / config.data_directory / node.name).resolve() for node in nodes}
     _claim_directories(directory, list(node_directories.values()))
     for name, checksum in state.files.items():
         if PurePosixPath(name).is_absolute() or ".." in PurePosixPath(name).parts:
@@ -153,6 +155,23 @@ def _choose_archive(config: LogConfig, options: RestoreOptions, backup_location:
     )
 
 
+def _complete_shards(
+    config: ClusterConfig, member_names: dict[int, list[str]], report: Callable[[str], None]
+) -> ClusterConfig:
+    """Give a shard whose initial replicas were removed from the file as many as it had members, from the spares."""
+    nodes, is_single_domain = list(config.nodes), len({node.domain for node in config.nodes}) == 1
+    former_shards = {name: shard for shard, names in member_names.items() for name in names}
+    for shard in range(config.total_shard_count):
+        replica_count = max(2, len(member_names.get(shard, ())))
+        for index in sorted(range(len(nodes)), key=lambda index: nodes[index].name not in former_shards):
+            node, domains = nodes[index], [item.domain for item in nodes if item.shard == shard]
+            is_spare = node.role == "log" and node.shard is None and former_shards.get(node.name, shard) == shard
+            if is_spare and len(domains) < replica_count and (is_single_domain or node.domain not in domains):
+                nodes[index] = replace(node, shard=shard)
+                report(f"{node.name} is now an initial replica of shard {shard}")
+    return replace(config, nodes=tuple(nodes))
+
+
 def _select_nodes(config: ClusterConfig, host: str | None) -> list[NodeConfig]:
     """Without a host, a cluster on several machines gets only the administrator's directory."""
     hosts = sorted({node.host for node in config.nodes})
@@ -173,19 +192,22 @@ def _claim_directories(directory: Path, node_directories: Sequence[Path]) -> Non
     token_path, paths = directory / TOKEN_NAME, (directory, *node_directories)
     is_repetition = token_path.exists() and not (directory / CONFIG_FILE_NAME).exists()
     token = token_path.read_bytes() if is_repetition else secrets.token_hex(16).encode()
+    claimed_paths = [
+        path
+        for path in paths
+        if is_repetition and (path / TOKEN_NAME).exists() and (path / TOKEN_NAME).read_bytes() == token
+    ]
     for path in paths:
-        if not (is_repetition and (path / TOKEN_NAME).exists() and (path / TOKEN_NAME).read_bytes() == token):
+        if path not in claimed_paths:
             require_empty_directory(path)
     for path in paths:
         path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        if not (path / TOKEN_NAME).exists():
+        if path not in claimed_paths:
             (path / TOKEN_NAME).write_bytes(token)
-    for path in node_directories:
+    for path in claimed_paths:
         for child in path.iterdir():
-            if child.name != TOKEN_NAME:
+            if child.name in ("model", "secrets", "clients") if path == directory else child.name != TOKEN_NAME:
                 shutil.rmtree(child) if child.is_dir() else child.unlink()
-    for name in ("model", "secrets", "clients"):
-        shutil.rmtree(directory / name, ignore_errors=True)
 
 
 def _restore_node_files(

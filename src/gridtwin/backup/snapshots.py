@@ -43,6 +43,8 @@ class ClusterState(msgspec.Struct):
     """By trail and file number. For a node of release 0.3.0, the node's name stands for its trail."""
     has_file_copies: bool = False
     """Release 0.3.0 wrote no `file-copies/`."""
+    member_names: dict[int, list[str]] = {}
+    """Of each shard that no longer has its initial members."""
 
 
 class Snapshot(msgspec.Struct):

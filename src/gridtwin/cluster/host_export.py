@@ -15,7 +15,7 @@ from gridtwin.runtime.security import SecretPaths
 
 def export_host_directory(config_path: Path, host: str, output_directory: Path) -> None:
     """Fill `output_directory`, which is empty, absent or an earlier export for the same cluster and `host`."""
-    config = load_config(config_path)
+    config, output_directory = load_config(config_path), output_directory.resolve()
     hosts = sorted({node.host for node in config.nodes})
     if host not in hosts:
         raise NotFoundError(f"host={host!r} has no node; expected one of {', '.join(hosts[:10])}")

@@ -71,6 +71,8 @@ def initialize_cluster(
 
 
 def require_empty_directory(directory: Path) -> None:
+    # Unresolved, `absent/../data` does not exist until `absent` has been created.
+    directory = directory.resolve()
     if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
         raise InvalidInputError(f"directory={str(directory)!r} is not empty; an existing cluster is never overwritten")
 
