@@ -13,6 +13,7 @@ from gridtwin.estimation.alignment.observations import ROW_DTYPE, STEP_DTYPE, ap
 from gridtwin.estimation.alignment.sensitivities import Sensitivities, Surroundings
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.explanations.changes import Changes
+from gridtwin.estimation.explanations.verdicts import list_steps
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.assembly import build_system
 from gridtwin.model.sensors import SensorKind
@@ -181,3 +182,12 @@ def test_a_step_discounts_older_readings_only_if_their_gateway_is_behind(gateway
     changes = Changes(region, evidence, has_reading, np.ones(len(evidence.ends), np.bool_))
     assert changes.get_variances(0).any() == is_discounted
     assert changes.get_variances(1).any()
+
+
+def test_the_interval_of_a_step_does_not_shrink_as_it_ages():
+    """A fitted event whose time left the interval would no longer explain the step, and be fitted again."""
+    tables = Estimator(create_scanned_system(1)).get_area(0).tables
+    tables.steps["start_us"][0], tables.steps["end_us"][0] = 100_000_000, 110_000_000
+    for as_of_us in (111_000_000, 122_000_000):
+        (step,) = list_steps(tables, as_of_us)
+        assert (as_of_us - step["start_age_us"], as_of_us - step["end_age_us"]) == (100_000_000, 110_000_000)

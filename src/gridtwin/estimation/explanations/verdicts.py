@@ -124,8 +124,9 @@ def list_steps(tables: Tables, as_of_us: int) -> RecordArray:
     steps, rows = np.zeros(len(recent), STEP_DTYPE), recent["row"]
     for name in ("change", "variance", "is_suspect"):
         steps[name] = recent[name]
-    for name in ("start", "end"):
-        steps[f"{name}_age_us"] = np.clip(as_of_us - recent[f"{name}_us"], 0, STEP_MEMORY_US)
+    # The interval must not shrink as it ages: it would lose its event, and a second one would be fitted to the step.
+    steps["start_age_us"] = np.maximum(as_of_us - np.maximum(recent["start_us"], recent["end_us"] - STEP_MEMORY_US), 0)
+    steps["end_age_us"] = np.maximum(as_of_us - recent["end_us"], 0)
     rows = np.where(rows < 2 * tables.current_start, rows, 2 * (tables.current_start + tables.history["end"][rows]))
     steps["row"] = rows - 2 * (tables.injection_start - tables.own_count) * (rows >= 2 * tables.injection_start)
     return steps
