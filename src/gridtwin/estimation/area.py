@@ -31,6 +31,7 @@ from gridtwin.estimation.network.tables import TableBuilder, set_branch_paramete
 from gridtwin.estimation.parameters import (
     DIFFERENCE_TOLERANCE,
     DISTORTION_SIGMAS,
+    EVENT_SPREAD_US,
     EXACT_TOLERANCE_SIGMAS,
     GROSS_ERROR_SIGMAS,
     LATE_GATEWAY_AGE_US,
@@ -62,6 +63,7 @@ from gridtwin.estimation.solver.structure_cache import RETAINED_STRUCTURE_COUNT,
 from gridtwin.estimation.solver.variances import Variances
 from gridtwin.model.frame import NO_AGE_US, Frame
 from gridtwin.model.gateways import MAX_LATENESS_US
+from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import Label, State, create_unknown_state
 from gridtwin.model.system import System
 
@@ -124,6 +126,7 @@ class Area:
         self._is_cold = self._is_flat = self._needs_screening = True
         self.explainer.clear()
         self._is_late = np.ones(self._gateway_count, np.bool_)
+        self._has_missed_change = np.zeros(self._gateway_count, np.bool_)
         self._failures = FailureDetector(self.tables, self._quantity_map, self._gateway_sensor_start)
         self._is_live = False
         self._previous_error, self._step_fraction, self._failure_count = np.inf, 1.0, 0
@@ -254,7 +257,9 @@ class Area:
             self._is_flat = False
         has_returned |= self._has_frame and self._failures.update_failures(frame.excluded, as_of_us)
         is_needed |= is_surprising
-        if (is_unpredicted or has_new_change) and self.explainer.has_slow_sensors and self._rejects_bad_data:
+        is_changed = is_unpredicted or has_new_change
+        is_missed = self._detect_missed_change(frame.gateway_age_us, times_us[1], is_changed)
+        if (is_missed or (is_changed and self.explainer.has_slow_sensors)) and self._rejects_bad_data:
             # Without redundancy, an old reading beside a new one leaves no residual.
             self.explainer.request_search(Urgency.DEFERRABLE)
         if self.explainer.has_open_positions:
@@ -275,6 +280,17 @@ class Area:
             self._withhold_unexplained()
         # Screening is repeated unless the attempt completes.
         self._needs_screening = True
+
+    def _detect_missed_change(self, gateway_age_us: IndexArray, change_age_us: int, is_new: bool) -> bool:
+        """Return whether a late gateway's readings precede the latest change, and no earlier attempt has said so."""
+        had_missed = self._has_missed_change
+        self._has_missed_change = (gateway_age_us > EVENT_SPREAD_US) & (gateway_age_us <= MAX_READING_AGE_US)
+        if not self._has_missed_change.any():
+            return False
+        ends = self.tables.ends[self.tables.tie_ends]
+        change_age_us = ends["step_age_us"][ends["step_size"] > 0].min(initial=change_age_us)
+        self._has_missed_change &= gateway_age_us + EVENT_SPREAD_US > change_age_us
+        return bool((self._has_missed_change & (is_new | ~had_missed)).any())
 
     def spread_restorations(self, frame: Frame | None, as_of_us: int, tie_table: RecordArray) -> bool:
         """Tell the neighbours of the closings in the next attempt's `frame`. Return whether any is new to them."""
