@@ -54,9 +54,10 @@ def measure_protection_variances(
     # An injection is the sum of the flows and the shunt, so only its own reading can tell it from the shunt.
     injections = slice(bus_count, 2 * bus_count)
     shunt_errors[scorer.region.layout.constrained_buses] = 0.0
-    variances[injections, 1] += (shunt_errors / parameters.PROTECTION_SIGMAS) ** 2 * (
-        analysis.weights[injections, 1] == 0
-    )
+    # As far as a change has discounted that reading, the flows decide the estimate, and it takes up the shunt's error.
+    shares = analysis.redundancies[injections, 1] * (assumptions.added_variances[injections, 1] > 0)
+    shares[analysis.weights[injections, 1] == 0] = 1.0
+    variances[injections, 1] += (shares * shunt_errors / parameters.PROTECTION_SIGMAS) ** 2
     return variances
 
 
