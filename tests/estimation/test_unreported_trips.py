@@ -1,4 +1,4 @@
-"""Trips that no status reports, because it is stuck or its gateway is frozen with noise."""
+"""Changes that no status reports, because it is stuck or its gateway is frozen with noise or late."""
 
 from dataclasses import replace
 
@@ -30,6 +30,38 @@ def assert_no_wrong_answers(result):
 )
 async def test_a_frozen_gateway_rivals_a_fault_that_begins_with_another_gateways_step(seed):
     assert_no_wrong_answers(await replay_seed(seed, FROZEN_GATEWAY))
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(201368, id="old readings hide the fit at first"),
+        pytest.param(200918, id="its readings would keep a cut-off feeder live"),
+        pytest.param(200735, id="the far end has reported the opening"),
+        pytest.param(200114, id="a restoration makes its readings fit again"),
+    ],
+)
+async def test_a_gateway_that_has_not_shown_a_change_is_distrusted_until_it_shows_one(seed):
+    assert_no_wrong_answers(await replay_seed(seed, ANY_FAULTS))
+
+
+async def test_the_false_openings_of_a_restarted_gateway_discredit_no_neighbour():
+    assert (await replay_seed(330085, ANY_FAULTS)).list_failures() == []
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(201188, id="a step arrives before the gateway is late"),
+        pytest.param(201865, id="a conclusion exists"),
+    ],
+)
+async def test_a_step_that_a_late_gateway_has_not_reported_discounts_its_readings(seed):
+    assert_no_wrong_answers(await replay_seed(seed, ANY_FAULTS))
+
+
+async def test_the_sigma_of_a_discounted_injection_covers_an_unreported_shunt_step():
+    assert_no_wrong_answers(await replay_seed(200535, ANY_FAULTS))
 
 
 @pytest.mark.parametrize("seed", [pytest.param(310115, id="capacitor"), pytest.param(310240, id="tap")])

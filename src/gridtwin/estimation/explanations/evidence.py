@@ -69,7 +69,7 @@ END_DTYPE = np.dtype(
             "?",
         ),  # It was closed in the model or by a report, and nothing else has been believed since.
         ("is_late", "?"),
-        ("may_have_opened", "?"),  # An event of `alignment` says so, and no status does.
+        ("may_have_opened", "?"),  # The area's doubt or an event of `alignment` says so, and no status does.
         ("is_aligned", "?"),  # `alignment` has accounted for what its operation did to the energized buses.
         ("has_unknown_tap", "?"),
     ],

@@ -1,4 +1,4 @@
-"""The rival of a fault that begins with a change of the grid: a gateway nearby is frozen, but keeps its noise.
+"""Finds the gateways that may be frozen although they keep their noise: they have not shown a change nearby.
 
 The cost of a failed gateway grows with its readings, so one wrong impedance, load or meter is cheaper. But that
 parameter fitted until the change, and that meter has not stepped. Only the order of events shows this.
@@ -6,19 +6,29 @@ parameter fitted until the change, and that meter has not stepped. Only the orde
 
 import math
 from itertools import compress
+from typing import NamedTuple
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, ByteArray, RecordArray
+from gridtwin.arrays import BoolArray, ByteArray, Int64Array, RecordArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.hypotheses import Explanation, Hypotheses, Hypothesis, Kind
 from gridtwin.estimation.explanations.search import Search, Steps
+from gridtwin.estimation.network.layout import OPEN, UNREPORTED
 from gridtwin.model.frame import NO_AGE_US
 
 MIN_SUDDEN_SIGMAS = 1.5 * parameters.SEARCH_SIGMAS
 """Noise does not lift a constant misfit from below the threshold of a search to this significance."""
 MIN_SUSPICION_US = parameters.MAX_CONFLICT_US
 """Most small misfits end sooner, with the next readings. A routine refresh comes just later."""
+
+
+class _Snapshot(NamedTuple):
+    time_us: int
+    values: dict[tuple[int, ...], tuple[float, float]]
+    """The first value and variance of each of a gateway's readings since `time_us`."""
+    needs_opening: bool
+    """Whether the suspicion ends with the doubt about one of the gateway's statuses."""
 
 
 class FreezeDetector:
@@ -30,8 +40,55 @@ class FreezeDetector:
         """By the bus's index in the system: the as-of times of the first and of the latest search with such a fault."""
         self._suspicions_us: dict[Hypothesis, tuple[int, int]] = {}
         """The same for the searches in which a gateway's failure was a rival."""
+        self._snapshots: dict[int, _Snapshot] = {}
+        """By gateway: those that have reported past a change without showing it."""
 
     def find_frozen_gateways(self, search: Search, as_of_us: int) -> Steps[Explanation]:
+        """Return the failures of gateways that the conclusion must grant, whatever their cost."""
+        rivals = yield from self._find_rivals(search, as_of_us)
+        self._add_snapshots(search, as_of_us)
+        self._drop_snapshots(search, as_of_us)
+        gateways = (gateway for gateway in self._snapshots if (search.hypotheses.gateways == gateway).any())
+        return rivals | {Hypothesis(Kind.FAILED_GATEWAY, gateway) for gateway in gateways} - search.best
+
+    def _add_snapshots(self, search: Search, as_of_us: int) -> None:
+        hypotheses, ends = search.hypotheses, search.hypotheses.branch_ends.ravel()
+        for failure, record in search.log.records.items():
+            kind, gateway, _ = failure
+            if kind != Kind.FAILED_GATEWAY or hypotheses.has_failure_signature(gateway):
+                continue
+            is_own = np.isin(np.arange(hypotheses.region.bus_count), hypotheses.find_buses(failure))
+            is_established = self._get_onset_age(search, is_own, as_of_us) >= MIN_SUSPICION_US
+            is_established &= record.significance > parameters.URGENT_SIGMAS
+            is_established &= all(failure in explanation for explanation in search.list_plausible())
+            if is_established and hypotheses.has_missed_change(gateway):
+                self._snapshots.setdefault(gateway, _Snapshot(as_of_us, {}, needs_opening=False))
+        for end in _list_doubted_ends(search).tolist():
+            if _has_missed_opening(search, end):
+                self._snapshots.setdefault(int(ends["gateway"][end]), _Snapshot(as_of_us, {}, needs_opening=True))
+
+    def _drop_snapshots(self, search: Search, as_of_us: int) -> None:
+        """Only a change of its own clears a gateway: frozen readings fit again if the grid returns to their state."""
+        hypotheses, readings, ends = (
+            search.hypotheses,
+            search.hypotheses.evidence.readings,
+            search.hypotheses.evidence.ends,
+        )
+        doubted = ends["gateway"][_list_doubted_ends(search)].tolist() if self._snapshots else []
+        for gateway, snapshot in [*self._snapshots.items()]:
+            elements, parts = np.nonzero((hypotheses.gateways == gateway) & hypotheses.has_reading)
+            own, change_count = readings[elements, parts], 0
+            for key, reading in zip(_identify_readings(search, elements, parts), own, strict=True):
+                if reading["shift_variance"] == 0:
+                    value, variance = snapshot.values.setdefault(key, (reading["value"], reading["variance"]))
+                    limit = parameters.STEP_SIGMAS**2 * (variance + reading["variance"])
+                    change_count += (reading["value"] - value) ** 2 > limit
+            age_us, own_ends = min(as_of_us - snapshot.time_us, NO_AGE_US), ends[ends["gateway"] == gateway]
+            has_changed = change_count > 1 or (own_ends["change_age_us"] < age_us).any()
+            if has_changed or age_us < 0 or (snapshot.needs_opening and gateway not in doubted):
+                del self._snapshots[gateway]
+
+    def _find_rivals(self, search: Search, as_of_us: int) -> Steps[Explanation]:
         """Return the failures of unresponsive gateways that would replace faults of the best explanation."""
         hypotheses, region = search.hypotheses, search.scorer.region
         self._record_faults(search, as_of_us)
@@ -64,11 +121,12 @@ class FreezeDetector:
             # Under the best explanation, the rows that the rival discards have a chi-square distribution.
             freedom = max(best.freedom - rival.freedom, 0.0)
             limit = parameters.MARGIN + is_known * parameters.RIVAL_SIGMAS * math.sqrt(2 * freedom)
-            if rival.fit.squares + freedom < best.fit.squares + limit:
-                if _get_significance(search, replaced) > parameters.URGENT_SIGMAS:
-                    first_us = min(first_us, as_of_us - MIN_SUSPICION_US)
-                self._suspicions_us[failure] = first_us, as_of_us
-                found |= {failure} if as_of_us - first_us >= MIN_SUSPICION_US else set()
+            if _get_significance(search, replaced) > parameters.URGENT_SIGMAS:
+                first_us = min(first_us, as_of_us - MIN_SUSPICION_US)
+            # Readings from before a small change can hide the fit at first, so the suspicion does not depend on it.
+            self._suspicions_us[failure] = first_us, as_of_us
+            if rival.fit.squares + freedom < best.fit.squares + limit and as_of_us - first_us >= MIN_SUSPICION_US:
+                found.add(failure)
         return frozenset(found)
 
     def _record_faults(self, search: Search, as_of_us: int) -> None:
@@ -84,7 +142,53 @@ class FreezeDetector:
 
     def _get_onset_age(self, search: Search, is_selected: BoolArray, as_of_us: int) -> int:
         buses = search.scorer.region.buses[is_selected].tolist()
-        return as_of_us - min(self._periods_us[bus][0] for bus in buses if bus in self._periods_us)
+        return as_of_us - min((self._periods_us[bus][0] for bus in buses if bus in self._periods_us), default=as_of_us)
+
+
+def _identify_readings(search: Search, elements: Int64Array, parts: Int64Array) -> list[tuple[int, ...]]:
+    """Return keys that are the same in every region: the kind of the element, its bus or end, and the part."""
+    region = search.scorer.region
+    subjects = np.concatenate([region.buses, region.buses, region.ends, region.ends[region.layout.current_ends]])
+    kinds = np.searchsorted([region.bus_count, 2 * region.bus_count, region.layout.current_start], elements, "right")
+    return [*map(tuple, np.column_stack([kinds, subjects[elements], parts]).tolist())]
+
+
+def _list_doubted_ends(search: Search) -> Int64Array:
+    """Return the ends whose reports the area has removed for an opening that no plausible explanation disputes.
+
+    An opening that only `alignment` suggests leaves the report, and is too often wrong to discredit a gateway.
+    """
+    ends, suspected = search.hypotheses.branch_ends, frozenset[Hypothesis]().union(*search.list_plausible())
+    is_doubted = ends["may_have_opened"] & (ends["report"] == UNREPORTED) & (ends["gateway"] >= 0)
+    is_doubted &= (search.hypotheses.get_trusted_reports(suspected) == ends["report"])[:, ::-1]
+    is_doubted[[item.subject for item in suspected if item.kind == Kind.POSITION]] = False
+    return np.flatnonzero(is_doubted)
+
+
+def _has_missed_opening(search: Search, end: int) -> bool:
+    """Return whether the gateway of `end`, whose branch may have tripped, has reported since without any change.
+
+    A freeze explains that as well as a stuck status does, so the gateway's readings cannot confirm its status.
+    """
+    hypotheses, region = search.hypotheses, search.scorer.region
+    readings, (near, far) = hypotheses.evidence.readings, hypotheses.evidence.ends[[end, end ^ 1]]
+    gateway, distances = int(near["gateway"]), region.hop_counts[region.layout.end_bus[end]]
+    causes = _list_causes(hypotheses, gateway, distances <= parameters.HIDDEN_HOP_COUNT, 0)
+    is_witness = (hypotheses.gateways == gateway) & hypotheses.has_reading & (distances[region.element_bus, None] <= 1)
+    if far["gateway"] != gateway:  # A small flow may end without a step.
+        is_witness[: region.bus_count] = False
+        is_witness &= parameters.MIN_DROP_SIGMAS * readings["sensor_sigma"] < far["switched_flow"]
+        is_witness &= (far["report"] == OPEN) & (far["change_age_us"] < NO_AGE_US)
+        is_comparable = causes["step_size"] > parameters.COMPARABLE_RATIO * far["switched_flow"]
+        is_witness &= (is_comparable & ~causes["is_zero"]).any()  # The report alone may be false.
+        age_us = far["change_age_us"]
+    elif len(causes) and far["report"] != OPEN:
+        age_us = causes["step_age_us"][(causes["step_size"] / causes["sensor_sigma"]).argmax()]
+    else:
+        return False
+    is_witness &= readings["confirmed_age_us"] + parameters.EVENT_SPREAD_US < age_us
+    is_remembered = age_us < parameters.STEP_MEMORY_US - parameters.MAX_CONFIRMATION_DELAY_US
+    return bool(is_remembered and is_witness.any() and not _has_responded(hypotheses, gateway, causes, int(age_us)))
 
 
 def _may_be_symptom(hypotheses: Hypotheses, hypothesis: Hypothesis) -> bool:
