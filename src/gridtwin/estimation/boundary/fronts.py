@@ -3,9 +3,12 @@
 import math
 from typing import NamedTuple
 
+import numpy as np
+
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray
 from gridtwin.estimation.compilation import (
     compile_allocating,
+    compile_allocating_helper,
     compile_helper,
     compile_inline,
     make_unsigned,
@@ -18,6 +21,8 @@ from gridtwin.estimation.solver.blas import LEFT, NORMAL, RIGHT, TRANSPOSED, Mat
 from gridtwin.estimation.solver.sparse import compute_probe
 
 BLOCK_SIZE = 16
+COVARIANCE_ROUNDING_RATIO = 2 * float(np.finfo(np.float64).eps)
+"""Of the sum of the magnitudes of a product's terms, for each of the two products that give a variance."""
 
 
 class Front(NamedTuple):
@@ -169,6 +174,23 @@ def _extract_child(
     return is_updated
 
 
+@compile_allocating_helper
+def _add_rounding_errors(unit: FloatArray, covariance: FloatArray) -> None:
+    """Add a bound of its rounding error to the variance of each eliminated unknown, so that no sigma is too small.
+
+    Large multipliers in `unit` cancel, and the fronts below amplify what rounding leaves of them.
+    """
+    count, size = unit.shape
+    sigmas = np.empty(size)
+    for column in range(count, size):
+        sigmas[column] = math.sqrt(abs(covariance[column, column]))
+    for row in range(count):
+        magnitude = 0.0
+        for column in range(count, size):
+            magnitude += abs(unit[row, column]) * sigmas[column]
+        covariance[row, row] += COVARIANCE_ROUNDING_RATIO * magnitude**2
+
+
 @compile_allocating
 def solve_front(
     front: Front,
@@ -217,6 +239,7 @@ def solve_front(
         if retained > 0:
             blas.multiply_symmetric_negated((retained, count), _locate(covariance, count, count), multipliers, cross)
             blas.multiply_general((TRANSPOSED, NORMAL), (count, count, retained), -1, multipliers, cross, 1, corner)
+            _add_rounding_errors(unit, covariance)
     return (
         _extract_child(solution, covariance, front.left_positions, int(flags[0]) + int(flags[1]), left),
         _extract_child(solution, covariance, front.right_positions, int(flags[0]) + int(flags[2]), right),

@@ -76,6 +76,12 @@ def _rests_on_losses(tables: Tables, response: FloatArray, variance: float, flow
     for index in range(2 * tables.current_start):
         share = rows[index].weight * response[index] ** 2 / variance
         own_share, direct_share = own_share + share, direct_share + share * (index % 2 == flow_part)
+    # A current fits both solutions as the losses do, so the shares are those of the information without currents.
+    remainder = 1.0
+    for index in range(2 * tables.current_start, 2 * tables.link_start):
+        remainder -= rows[index].weight * response[index] ** 2 / variance
+    remainder = max(remainder, CRITICAL_REDUNDANCY)
+    loss_share, direct_share, own_share = loss_share / remainder, direct_share / remainder, own_share / remainder
     required_share = SHARE_TOLERANCE + (ROOT_SIGMAS * bias) ** 2
     # Readings in other areas are not visible here, and may be direct ones.
     limit = MAX_LOSS_SHARE if own_share > 1 - SHARE_TOLERANCE else MAX_VISIBLE_LOSS_SHARE
