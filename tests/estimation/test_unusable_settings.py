@@ -172,3 +172,10 @@ def test_a_loaded_bus_that_exports_puts_an_offline_report_in_doubt():
     timeline = create_loaded_generator_timeline(20, 20)
     timeline.filters["generator"] = lambda _: 0
     assert get_setting(timeline.advance(1), "generator")["label"] == Label.UNKNOWN
+
+
+@pytest.mark.parametrize(("omitted", "is_critical"), [(FEEDER_VOLTAGES, True), ((), False)])
+def test_a_tap_is_critical_if_no_reading_would_show_that_it_is_stuck(omitted, is_critical):
+    tap = get_setting(start_timeline(omitted=omitted).advance(1.5), "tap")
+    assert tap["label"] == Label.OBSERVED
+    assert bool(tap["flags"] & ValueFlag.CRITICAL) == is_critical

@@ -693,5 +693,6 @@ class Area:
         self._operations.withhold_unconfirmed_restorations(state)
         if is_distorted:
             tables.estimate_point[:] = tables.point
+        self._setting_labeller.test_taps(tables, self._structure, as_of_us, is_live)
         parameters = self._states.list_parameters(self.explainer.findings)
         return self._setting_labeller.add_settings(state, as_of_us, parameters)

@@ -3,12 +3,9 @@
 import math
 from typing import NamedTuple
 
-import numpy as np
-
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray
 from gridtwin.estimation.compilation import (
     compile_allocating,
-    compile_allocating_helper,
     compile_helper,
     compile_inline,
     make_unsigned,
@@ -21,8 +18,7 @@ from gridtwin.estimation.solver.blas import LEFT, NORMAL, RIGHT, TRANSPOSED, Mat
 from gridtwin.estimation.solver.sparse import compute_probe
 
 BLOCK_SIZE = 16
-COVARIANCE_ROUNDING_RATIO = 2 * float(np.finfo(np.float64).eps)
-"""Of the sum of the magnitudes of a product's terms, for each of the two products that give a variance."""
+UNIT_ROUNDOFF = 2.0**-53
 
 
 class Front(NamedTuple):
@@ -174,21 +170,18 @@ def _extract_child(
     return is_updated
 
 
-@compile_allocating_helper
+@compile_helper
 def _add_rounding_errors(unit: FloatArray, covariance: FloatArray) -> None:
-    """Add a bound of its rounding error to the variance of each eliminated unknown, so that no sigma is too small.
+    """Add the size of its rounding error to the variance of each eliminated unknown, so that no sigma is too small.
 
     Large multipliers in `unit` cancel, and the fronts below amplify what rounding leaves of them.
     """
     count, size = unit.shape
-    sigmas = np.empty(size)
-    for column in range(count, size):
-        sigmas[column] = math.sqrt(abs(covariance[column, column]))
     for row in range(count):
         magnitude = 0.0
         for column in range(count, size):
-            magnitude += abs(unit[row, column]) * sigmas[column]
-        covariance[row, row] += COVARIANCE_ROUNDING_RATIO * magnitude**2
+            magnitude += unit[row, column] ** 2 * abs(covariance[column, column])
+        covariance[row, row] += UNIT_ROUNDOFF * magnitude
 
 
 @compile_allocating

@@ -6,6 +6,8 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, RecordArray
 from gridtwin.estimation.measurements.settings import ReportedSettings
+from gridtwin.estimation.network.layout import Structure, Tables
+from gridtwin.estimation.solver.taps import is_tap_critical
 from gridtwin.model.frame import RejectionReason
 from gridtwin.model.generation import OUTPUT_SIGMAS, POWER_RESOLUTION_PU, estimate_generation, sum_scheduled_generation
 from gridtwin.model.sensors import ElementType
@@ -24,6 +26,8 @@ from gridtwin.model.system import System
 
 POSITION_SIGMAS = 4.0
 """A position is possible if its parameter is within this many sigmas of the estimated one."""
+TAP_TEST_INTERVAL_US = 1_000_000
+"""Between tests of whether an area's taps are critical, each of which takes a solve."""
 NO_PARAMETERS = np.zeros(0, SETTING_DTYPE)
 
 
@@ -34,6 +38,9 @@ class SettingLabeller:
         self._first_bus = int(system.partition.bus_start[area])
         rows = reports.rows
         self._conflict_since_us = np.zeros(len(rows), np.int64)
+        self._taps = np.flatnonzero(rows["kind"] == SettingKind.TAP_POSITION.value)
+        self._tap_branches = (rows["element_index"][self._taps] - system.partition.branch_start[area]).tolist()
+        self._is_tap_critical, self._tap_test_period = np.zeros(len(self._taps), np.bool_), -1
         if len(rows) == 0:
             return
         self._bus_index, self._sensors, self._sensor_setting = (
@@ -56,6 +63,13 @@ class SettingLabeller:
         has_other = np.isin(self._generator_buses, np.delete(generators.bus_index, monitored))
         self._has_unmonitored_source = has_other[self._status_bus]
 
+    def test_taps(self, tables: Tables, structure: Structure, as_of_us: int, is_live: bool) -> None:
+        """Call this after a solve. A live attempt keeps the results of the same TAP_TEST_INTERVAL_US."""
+        period = as_of_us // TAP_TEST_INTERVAL_US if is_live else -1
+        if not is_live or period != self._tap_test_period:
+            self._is_tap_critical[:] = [is_tap_critical(tables, structure, branch) for branch in self._tap_branches]
+        self._tap_test_period = period
+
     def add_settings(self, state: State, as_of_us: int, parameters: RecordArray = NO_PARAMETERS) -> State:
         """Return `state` with its settings, and with the sensors whose position the flows contradict as rejected.
 
@@ -68,6 +82,7 @@ class SettingLabeller:
         rows = concatenate_records([reports.rows])
         rows["reason"] = Reason.NO_EVIDENCE.value
         _set_values(rows, reports.is_fresh, rows["reported_value"], Label.OBSERVED, Reason.MEASURED)
+        rows["flags"][self._taps] = ValueFlag.CRITICAL.value * (self._is_tap_critical & reports.is_fresh[self._taps])
         if len(self._loaded_shunts):
             # At a bus with an injection, only a Q sensor can tell that injection from a shunt.
             is_unchecked = (

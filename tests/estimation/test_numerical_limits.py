@@ -1,0 +1,28 @@
+"""Estimates that rounding or a second solution would falsify."""
+
+import pytest
+
+from gridtwin.model.state import Label
+from tests.estimation.sensor_plans import create_plan_case
+from tests.estimation.support import get_errors
+from tests.estimation.timeline import Timeline, create_chain_system
+
+
+@pytest.mark.parametrize("seed", [1, 7])
+def test_sigmas_stay_calibrated_with_injections_only_in_many_small_areas(seed):
+    case = create_plan_case("case2869pegase", "injections", 179, seed)
+    errors = get_errors(case, case.estimate())
+    assert errors.max() < 6
+    assert (errors < 1).mean() < 0.8
+
+
+def test_a_current_and_losses_do_not_determine_the_direction_of_a_flow():
+    points = [("voltage_pu", 1, "", 0.002), ("p_flow_mw", 1, "to", 4), ("current_ka", 1, "from", 0.02)]
+    points += [("q_flow_mvar", 1, side, 2) for side in ("from", "to")]
+    timeline = Timeline(create_chain_system([(0, 0), (440, 40)], (0.0, 0.015, 0), points))
+    assert timeline.advance(2).branches["label"][0, 0] == Label.INFERRED
+    timeline.filters["s1"] = lambda _: 1e9
+    timeline.change_load(2, -880)
+    timeline.advance(1)
+    labels = [timeline.advance(0.1).branches["label"][0, 0] for _ in range(20)]
+    assert labels == [Label.UNKNOWN] * 20
