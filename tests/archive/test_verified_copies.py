@@ -1,12 +1,16 @@
 """A copy is deleted only after its replacement has been verified, and a damaged copy is repaired."""
 
 import asyncio
+import os
 import shutil
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from gridtwin.api import audit_files
+from gridtwin.api.audit import AuditLog
 from gridtwin.backup.create import _fetch_segment
 from gridtwin.backup.restore import RestoreOptions, _choose_archive
 from gridtwin.errors import UnavailableError
@@ -195,3 +199,21 @@ def test_an_audit_file_is_repaired_from_the_mirror(tmp_path):
     for number in list(files.damaged_numbers):
         files.repair_file(number, objects)
     assert [path.read_bytes() for path in tmp_path.glob("archive/audit/*/*")] == [b"records"]
+
+
+def test_scrubbing_repairs_an_audit_file_that_nobody_reads(tmp_path):
+    archive, mirror, directory = (tmp_path / name for name in ("archive", "mirror", "api-0"))
+    log_config = LogConfig(
+        archive=str(archive), archive_mirror=str(mirror), archive_is_redundant=True, scrub_interval_s=1e-9
+    )
+    directory.mkdir()
+    for number in (1, 2):
+        (path := audit_files.AuditFiles(directory).get_path(number)).write_bytes(b"records %d" % number)
+        os.utime(path, (0, 0))
+    config = SimpleNamespace(log=log_config, get_nodes=lambda _: ())
+    audit_log = AuditLog(SimpleNamespace(data_directory=directory, config=config, peers=None, server=Mock()))
+    audit_log._archive_files()
+    for path in (min(archive.glob("audit/*/*")), *mirror.glob("audit/*/*")):
+        flip_byte(path, 0)
+    audit_log._archive_files()
+    assert max(mirror.glob("audit/*/*")).read_bytes() == b"records 2"

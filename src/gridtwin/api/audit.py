@@ -5,6 +5,7 @@ Each node also keeps copying the files of the others, which covers its downtime 
 
 import asyncio
 import functools
+import random
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -16,8 +17,9 @@ import structlog
 from gridtwin.api.audit_files import AuditQuery, merge_records
 from gridtwin.api.audit_trails import AuditTrails
 from gridtwin.errors import GridtwinError, UnavailableError
-from gridtwin.log.archive import open_archive_objects, require_safe_archive
+from gridtwin.log.archive import SCRUB_INTERVAL_FACTOR, open_archive_objects, require_safe_archive
 from gridtwin.log.object_stores import VerifiedObjects
+from gridtwin.log.segment import CorruptSegmentError
 from gridtwin.protocol.operator import AuditRecord
 from gridtwin.protocol.rpc import RpcClient
 from gridtwin.runtime.config import Address
@@ -81,6 +83,8 @@ class AuditLog:
         self._directory, self._config = Path(context.data_directory), context.config.log
         self._open_archive = functools.cache(functools.partial(open_archive_objects, self._config))
         self._trails = AuditTrails(self._directory, self._open_archive)
+        self._scrub_interval_s = SCRUB_INTERVAL_FACTOR * self._config.scrub_interval_s
+        self._scrub_due_s = time.monotonic() + random.uniform(0.01, 0.1) * self._scrub_interval_s
         self._pool = context.peers
         self._peers = [node.rpc_address for node in context.config.get_nodes("api") if node.name != context.node.name]
         self._copy_tasks: set[asyncio.Task[None]] = set()
@@ -133,8 +137,16 @@ class AuditLog:
         for files in self._trails.list_files():
             for number in files.list_local_numbers(time.time() - self._config.archive_after_s):
                 files.archive_file(number, self._open_safe_archive())
+        if time.monotonic() >= self._scrub_due_s:
+            for files in self._trails.list_files():
+                files.scrub_files(self._open_safe_archive())
+            self._scrub_due_s = time.monotonic() + self._scrub_interval_s
+        for files in self._trails.list_files():
             for number in list(files.damaged_numbers):
-                files.repair_file(number, self._open_safe_archive())
+                try:
+                    files.repair_file(number, self._open_safe_archive())
+                except CorruptSegmentError as error:  # It must not hold up the repair of the others.
+                    logger.error("audit_file_not_repaired", number=number, error=str(error))
 
     def _open_safe_archive(self) -> VerifiedObjects:
         objects = self._open_archive()

@@ -15,7 +15,7 @@ from xxhash import xxh3_64_intdigest
 
 from gridtwin.errors import UnavailableError
 from gridtwin.log.object_stores import VerifiedObjects
-from gridtwin.log.segment import require_file_checksum
+from gridtwin.log.segment import CorruptSegmentError, require_file_checksum
 from gridtwin.protocol.operator import AuditRecord
 from gridtwin.runtime.files import sync_directory, write_file_atomically
 
@@ -179,6 +179,14 @@ class AuditFiles:
         require_file_checksum(self.get_path(number), checksum)
         write_file_atomically(self._path.with_suffix(f".{number:06d}.{checksum:016x}.archived"))
         self.get_path(number).unlink()
+
+    def scrub_files(self, objects: VerifiedObjects) -> None:
+        """Read every copy of the archived files, and add the damaged ones to `damaged_numbers`."""
+        for number, checksum in self._list_archived_checksums().items():
+            try:
+                objects.verify_object(self._get_key(number, checksum), checksum)
+            except CorruptSegmentError:
+                self.damaged_numbers.add(number)
 
     def repair_file(self, number: int, objects: VerifiedObjects) -> None:
         data = self.read_file(number)

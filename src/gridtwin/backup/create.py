@@ -198,8 +198,10 @@ class BackupRun:
             return files
         try:
             pieces = await context.models.store.read_files(activation.model_hash, activation.record)
-        except DataDeletedError:
-            return files
+        except DataDeletedError as error:
+            raise UnavailableError(
+                f"the log has lost the active model {activation.model_hash}, and no node supplies it; start an API node"
+            ) from error
         return {
             prefix + name: await asyncio.to_thread(self._backup.write_file, b"".join(pieces[name])) for name in pieces
         }

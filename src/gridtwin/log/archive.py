@@ -37,6 +37,8 @@ from gridtwin.runtime.files import write_file_atomically
 
 CACHE_BYTES = 512 * 2**20
 CACHED_INDEX_COUNT = 32
+SCRUB_INTERVAL_FACTOR = 24
+"""The pause between two passes over the archive, as a multiple of `scrub_interval_s`."""
 USED_LOCATIONS_NAME = "archive.used"
 REPAIR_DIRECTORY_NAME = "archive-repairs"
 

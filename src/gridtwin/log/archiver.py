@@ -12,7 +12,7 @@ import structlog
 
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log import metrics
-from gridtwin.log.archive import Archive, require_safe_archive
+from gridtwin.log.archive import SCRUB_INTERVAL_FACTOR, Archive, require_safe_archive
 from gridtwin.log.budget import Arguments, Result
 from gridtwin.log.catalog import MAX_TIME_US, is_compactable
 from gridtwin.log.clock_history import ClockRecorder, GetClockHistory
@@ -34,8 +34,6 @@ IDLE_CHECK_INTERVAL_S = 60.0
 """How often an archive is checked while there is nothing to move, so that a problem shows before it matters."""
 LIVE_LOOKBACK_US = 75_000_000
 """A restart rebuilds the frames from newer readings and overrides. They stay local, so that it needs no archive."""
-SCRUB_INTERVAL_FACTOR = 24
-"""The pause between two passes over the archive, as a multiple of `scrub_interval_s`."""
 PAGE_SEGMENT_COUNT = 64
 DELETION_RETRY_DELAY_S = 60.0
 """The passes until then reach the segments behind the one that failed."""

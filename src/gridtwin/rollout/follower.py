@@ -23,6 +23,7 @@ from gridtwin.metadata.polling import get_poll_factor
 from gridtwin.model.storage import ModelLocation, load_system, read_content_hash
 from gridtwin.model.system import System
 from gridtwin.protocol.rpc import call_hedged
+from gridtwin.rollout.node_copies import ReadModelFile, fetch_model_files, read_model_file
 from gridtwin.rollout.per_model import SPARE_LIFETIME_S, PerModel
 from gridtwin.rollout.records import FollowHead, ModelChange, PrepareModel, Progress
 from gridtwin.rollout.store import ModelStore, record_use
@@ -94,7 +95,10 @@ class ModelFollower:
     def store(self) -> ModelStore:
         if self._store is None:
             self._store = ModelStore(
-                self._context.config, BlobStore(ShardClient(self._context)), self._context.is_command
+                self._context.config,
+                BlobStore(ShardClient(self._context)),
+                self._context.is_command,
+                partial(fetch_model_files, self._context),
             )
         return self._store
 
@@ -180,6 +184,9 @@ class ModelFollower:
         await self._start()
         self._context.server.register(PrepareModel, self._prepare_candidate)
         self._context.server.register(FollowHead, lambda _: self.request_poll())
+        self._context.server.register(
+            ReadModelFile, lambda request: asyncio.to_thread(read_model_file, self.locate_active_model(), request)
+        )
         self._context.add_status("model_hash", lambda: self.system.content_hash)
         self.is_started.set()
         while True:

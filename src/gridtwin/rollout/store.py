@@ -8,7 +8,7 @@ import shutil
 import tempfile
 import time
 import weakref
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 
 import zstandard
@@ -39,8 +39,18 @@ LOST_MODEL_HASH = "lost"
 
 
 class ModelStore:
-    def __init__(self, config: ClusterConfig, blobs: BlobStore, uses_temporary_copies: bool = False) -> None:
-        """With `uses_temporary_copies`, a model that the machine lacks is kept only as long as this object."""
+    def __init__(
+        self,
+        config: ClusterConfig,
+        blobs: BlobStore,
+        uses_temporary_copies: bool = False,
+        fetch_lost_files: Callable[[str], Awaitable[dict[str, bytes] | None]] | None = None,
+    ) -> None:
+        """With `uses_temporary_copies`, a model that the machine lacks is kept only as long as this object.
+
+        `fetch_lost_files` is the source, by model hash, of a model that the log has lost.
+        """
+        self._fetch_lost_files = fetch_lost_files
         self.directory = Path(config.data_directory) / COPIES_DIRECTORY_NAME
         """Shared by the nodes of a machine, which then also share the pages of each model."""
         self._initial_path = Path(config.model_path)
@@ -126,7 +136,15 @@ class ModelStore:
                     shutil.rmtree(path)
 
     async def read_files(self, model_hash: str, reference: BlobRef) -> dict[str, Iterable[bytes]]:
-        """Return the pieces of each file of the model's directory, from the log."""
+        """Return the pieces of each file of the model's directory."""
+        try:
+            return await self._read_logged_files(model_hash, reference)
+        except DataDeletedError:
+            if self._fetch_lost_files is None or (files := await self._fetch_lost_files(model_hash)) is None:
+                raise
+            return {name: [data] for name, data in files.items()}
+
+    async def _read_logged_files(self, model_hash: str, reference: BlobRef) -> dict[str, Iterable[bytes]]:
         record = decode_record(await self._blobs.get(reference), ModelRecord)
         semaphore = asyncio.Semaphore(CONCURRENT_CHUNK_COUNT)
 

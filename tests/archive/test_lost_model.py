@@ -1,0 +1,55 @@
+"""The log has lost the active model, and only the running nodes have it."""
+
+import re
+import shutil
+import subprocess
+
+from msgspec.structs import replace
+
+from gridtwin.backup.restore import RestoreOptions, restore_cluster
+from gridtwin.backup.snapshots import Backup
+from gridtwin.cluster.initialization import initialize_cluster
+from gridtwin.cluster.layout import Layout
+from gridtwin.cluster.supervisor import Supervisor
+from gridtwin.model.storage import load_system
+from gridtwin.runtime.config import ClusterConfig
+from gridtwin.runtime.config_file import save_config
+from gridtwin.runtime.files import read_toml
+from gridtwin.verification.model_edits import EditedModel
+from tests.cluster.test_commands import GRIDTWIN, run_command
+from tests.polling import TIMEOUT_S, wait_until
+from tests.rollout.support import save_model
+
+
+def try_command(*arguments):
+    return subprocess.run([*GRIDTWIN, *map(str, arguments)], capture_output=True, text=True, timeout=TIMEOUT_S)
+
+
+def accept_loss(config_path):
+    match = re.search(r"--confirm (\w+)", try_command("log", "accept-loss", config_path, 0).stderr)
+    return match and try_command("log", "accept-loss", config_path, 0, "--confirm", match[1]).returncode == 0
+
+
+def test_a_machine_without_a_copy_backs_up_and_changes_the_model(small_system, tmp_path):
+    layout = Layout(1, 0, 1, sequencer_count=1, api_count=1, history_count=0, whatif_count=0)
+    config_path, location = initialize_cluster(tmp_path / "grid", small_system, layout), str(tmp_path / "backup")
+    remote_path = shutil.copytree(config_path.parent, tmp_path / "administrator") / config_path.name
+    save_config(replace(read_toml(config_path, ClusterConfig), data_directory="absent"), remote_path)
+    grid = small_system.grid
+    model = EditedModel(grid, small_system.sensors).add_open_line(9000, *grid.buses.id[:2].tolist())
+    with Supervisor(config_path) as supervisor:
+        supervisor.wait_until_ready()
+        output = run_command("model", "apply", config_path, "--model", save_model(model, tmp_path / "next"))
+        model_hash = re.search(r"Model (\w+) is active", output)[1]
+        log_names = [node.name for node in supervisor.config.get_nodes("log")]
+        for name in log_names:
+            supervisor.wipe_node(name, restart=False)
+        for name in log_names:
+            supervisor.start_node(name)
+        wait_until(lambda: accept_loss(config_path))
+        wait_until(lambda: try_command("cluster", "status", config_path).returncode == 0)
+        run_command("backup", remote_path, location, "--verify")
+        restore_cluster(Backup(location, None), tmp_path / "restored", RestoreOptions(), print)
+        paths = tmp_path.glob("restored/model/restored/*")
+        assert [load_system(path).content_hash for path in paths] == [model_hash]
+        assert "is active" in run_command("model", "apply", remote_path, "--model", config_path.parent / "model")
