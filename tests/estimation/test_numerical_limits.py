@@ -16,13 +16,14 @@ def test_sigmas_stay_calibrated_with_injections_only_in_many_small_areas(seed):
     assert (errors < 1).mean() < 0.8
 
 
-def test_a_current_and_losses_do_not_determine_the_direction_of_a_flow():
-    points = [("voltage_pu", 1, "", 0.002), ("p_flow_mw", 1, "to", 4), ("current_ka", 1, "from", 0.02)]
-    points += [("q_flow_mvar", 1, side, 2) for side in ("from", "to")]
+@pytest.mark.parametrize("current_sigma_ka", [None, 0.02, 0.04])
+def test_losses_and_a_current_do_not_confirm_a_reversed_reading(current_sigma_ka):
+    points = [("voltage_pu", 1, "", 0.002), ("p_flow_mw", 1, "to", 4)]
+    points += [("q_flow_mvar", 1, side, 3) for side in ("from", "to")]
+    points += [("current_ka", 1, "from", current_sigma_ka)] * bool(current_sigma_ka)
     timeline = Timeline(create_chain_system([(0, 0), (440, 40)], (0.0, 0.015, 0), points))
     assert timeline.advance(2).branches["label"][0, 0] == Label.INFERRED
-    timeline.filters["s1"] = lambda _: 1e9
-    timeline.change_load(2, -880)
-    timeline.advance(1)
-    labels = [timeline.advance(0.1).branches["label"][0, 0] for _ in range(20)]
-    assert labels == [Label.UNKNOWN] * 20
+    timeline.filters["s1"] = lambda value: -value
+    timeline.scan_sensors()
+    labels = [timeline.advance(0.1).branches["label"][0, 0] for _ in range(30)]
+    assert labels == [Label.UNKNOWN] * 30

@@ -4,6 +4,7 @@ A fault causes such a step far more often than the grid does, and may leave no r
 until readings that cannot share its fault determine the same value.
 """
 
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -11,6 +12,7 @@ import numpy as np
 from gridtwin.arrays import BoolArray, Int64Array
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.hypotheses import Explanation, Hypotheses, Hypothesis, Kind
+from gridtwin.estimation.explanations.score import Fit
 from gridtwin.estimation.explanations.search import Search, Steps
 
 MIN_ERROR_RATIO = 0.9
@@ -44,8 +46,24 @@ def check_transformations(search: Search, explanation: Explanation) -> Steps[Tra
         is_recent = hypotheses.evidence.readings["step_size"].flat[rows] > 0
         is_fault_refuted |= is_recent & (is_recent & is_agreeing & is_fault_refuted).any()
         is_confirmed.flat[rows] = is_agreeing & is_fault_refuted & analysis.fit.is_converged
+        if is_confirmed.flat[rows].any() and (yield from _fits_reversal(search, explanation, rows, analysis.fit)):
+            is_confirmed.flat[rows] = False
     rows = np.flatnonzero(is_transformed & ~is_confirmed)
     return Transformations(frozenset(Hypothesis(Kind.SENSOR, row) for row in rows.tolist()), is_confirmed)
+
+
+def _fits_reversal(search: Search, explanation: Explanation, rows: Int64Array, fit: Fit) -> Steps[bool]:
+    """Return whether the negatives of `rows` fit about as well as `fit`, which lacks them.
+
+    Losses and currents agree with both directions of a flow, and a solve stays at the one at which it starts.
+    """
+    scorer, assumptions = search.scorer, search.hypotheses.create_assumptions(explanation)
+    measured, added = assumptions.measured.copy(), assumptions.added_variances.copy()
+    measured.flat[rows], added.flat[rows] = -scorer.measured.flat[rows], 0.0
+    negated = replace(assumptions, measured=measured, added_variances=added)
+    squares = scorer.solve(negated, scorer.create_start(negated)).squares
+    yield
+    return bool(squares < fit.squares + parameters.SENSOR_COST + parameters.NOISE_GAIN * len(rows))
 
 
 def _find_transformed_readings(hypotheses: Hypotheses) -> BoolArray:
