@@ -144,9 +144,8 @@ def run_cascade(base: BaseCase, outage: Outage) -> Iterator[Outcome]:
     while True:
         previous, previous_supplied_mw = solution, supplied_mw
         if steps or outage != Outage():
-            # Closing a breaker can join voltages that are far apart, so divergence then proves no collapse.
-            is_closing = bool((case.is_closed & ~was_closed).any())
-            solution = find_equilibrium(case, previous, relief, base.case.voltage_pu, is_closing)
+            # Switching can move voltages far, so divergence after the actions proves no collapse.
+            solution = find_equilibrium(case, previous, relief, base.case.voltage_pu, allow_cold_start=not steps)
         is_lost = previous.is_energized & ~solution.is_energized
         lost_mw = round(float(np.maximum(case.load_mva.real[is_lost], 0).sum() + sum(relief.shed_mw.values())), 3)
         opened_ids = grid.branches.id[(was_closed & ~case.is_closed).any(axis=0)].tolist()

@@ -45,6 +45,8 @@ class Case:
     """For each generator: the angle that it holds, if it is an external grid, and otherwise NaN."""
     offset_mva: ComplexArray
     """Shape (2, branch_count): what the base case adds to a solved flow while the branch carries power."""
+    loss_mw: FloatArray
+    """For each bus, in DC mode: its share of the version's losses, which a DC power flow lacks."""
 
     def copy(self) -> "Case":
         shared = {id(self.grid): self.grid, id(self.network): self.network.copy(), id(self.offset_mva): self.offset_mva}
@@ -129,6 +131,7 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         can_supply_island=_find_suppliers(generators, buses.is_slack, network),
         held_angle_rad=np.where(is_external & ~np.isnan(setpoint), np.deg2rad(angle_deg[bus]), np.nan),
         offset_mva=np.zeros(is_closed.shape, np.complex128),
+        loss_mw=np.zeros(bus_count),
     )
     return case, Assumptions(
         is_assumed,

@@ -92,6 +92,7 @@ def solve_case(case: Case) -> Solution:
     # The injections set the angles between an island's external grids, which then hold those angles.
     case.held_angle_rad = np.full(len(bus), np.nan)
     if network.mode == "dc":
+        case.loss_mw -= _compute_dc_balancing(case)[1]
         solution, angle_rad = _solve_dc(case)
     else:
         solution = _complete_solution(case, _solve_with_cold_start(case))
@@ -113,11 +114,11 @@ def _find_held_generators(case: Case) -> IndexArray:
 
 
 def _compute_withdrawals(case: Case) -> ComplexArray:
-    """Return the loads, less the offsets of open branches, which the other branches have to carry instead."""
+    """Return the loads and `loss_mw`, less the offsets of open branches, which the other branches carry instead."""
     network = case.network
     rows = np.flatnonzero(~network.is_conducting)
     offset_mva = sum_by_index(network.ends[:, rows].ravel(), case.offset_mva[:, rows].ravel(), len(case.load_mva))
-    return np.asarray(case.load_mva - offset_mva)
+    return np.asarray(case.load_mva + case.loss_mw - offset_mva)
 
 
 def _solve_with_cold_start(case: Case) -> _Voltages:
@@ -433,18 +434,25 @@ def _relieve_collapse(
     generators.min_p_mw[rows] = np.minimum(generators.min_p_mw[rows], generators.p_mw[rows])
 
 
-def _solve_dc(case: Case) -> tuple[Solution, FloatArray]:
-    """Return the solution and the buses' angles in radians."""
+def _compute_dc_balancing(case: Case) -> tuple[FloatArray, FloatArray]:
+    """Return each bus's injection, and the change by which its generators balance the island."""
     generators, bus_count = case.generators, len(case.load_mva)
-    is_energized = _find_islands(case).take(case.network.bus_island)
     island = case.network.bus_island
     bus = generators.bus_index
     generation_mw = np.bincount(bus, generators.p_mw * generators.is_in_service, bus_count)
     injection_mw = generation_mw - _compute_withdrawals(case).real
+    injection_mw -= case.grid.buses.shunt_conductance_pu * case.grid.base_mva
     weight = np.maximum(_get_balancing_capacities(case), 1e-3) * _find_sources(case)
     island_weight = np.maximum(np.bincount(island[bus], weight, case.network.island_count), 1e-12)
     change_mw = -weight * (np.bincount(island, injection_mw) / island_weight)[island[bus]]
-    injection_mw = (injection_mw + np.bincount(bus, change_mw, bus_count)) * is_energized
+    return injection_mw, np.bincount(bus, change_mw, bus_count).astype(np.float64, copy=False)
+
+
+def _solve_dc(case: Case) -> tuple[Solution, FloatArray]:
+    """Return the solution and the buses' angles in radians."""
+    is_energized = _find_islands(case).take(case.network.bus_island)
+    generators, island, bus = case.generators, case.network.bus_island, case.generators.bus_index
+    injection_mw = np.add(*_compute_dc_balancing(case)) * is_energized
     held = _find_held_generators(case)
     flows, angle_rad = case.network.solve_linear_flows(injection_mw, is_energized, bus[held], case.held_angle_rad[held])
     return Solution(is_energized.astype(np.complex128), flows, island, generators.q_mvar), angle_rad

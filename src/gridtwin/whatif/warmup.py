@@ -19,5 +19,6 @@ def warm_up_kernels() -> None:
     # The two modes use factors of different precision.
     for network in (Network(grid, is_closed, "ac"), Network(grid, is_closed, "dc")):
         unit_columns = (np.zeros(1, np.int8), np.zeros(1, np.int8), np.ones(1, np.bool_), np.full(1, np.nan))
-        case = Case(grid, is_closed, load_mva, generators, start, network, *unit_columns, np.zeros((2, 1), complex))
+        offsets = np.zeros((2, 1), np.complex128), np.zeros(2)
+        case = Case(grid, is_closed, load_mva, generators, start, network, *unit_columns, *offsets)
         next(run_cascade(solve_base_case(case, np.zeros((2, 1), np.complex128)), Outage(end_positions={(0, 0): False})))

@@ -304,6 +304,8 @@ TIE_RELAXED = 64
 TIE_UNCONFIRMED = 128
 TIE_BOUNDED = 256
 TIE_DEAD = 512  # The bus at this end is de-energized.
+TIE_P_BALANCED = 1024  # The bus at this end balances with this flow, even if its variance is infinite.
+TIE_Q_BALANCED = 2048
 
 COMPONENT_DTYPE = np.dtype(
     [

@@ -36,6 +36,7 @@ from gridtwin.estimation.network.layout import (
     NEEDS_SEARCH,
     TIE_BOUNDED,
     TIE_DEAD,
+    TIE_P_BALANCED,
     TIE_P_OBSERVED,
     TIE_P_REJECTED,
     TIE_RELAXED,
@@ -84,6 +85,10 @@ def describe_tie_ends(tables: Tables, is_estimated: bool, is_global: bool, tie_t
             record.flags |= (
                 TIE_P_OBSERVED * (is_observed(row) and is_current) + TIE_P_REJECTED * is_rejected(row)
             ) << part
+            if is_global and tables.buses[end.bus].is_solved and (is_observed(row) or is_determined(row)):
+                value = tables.estimates[2 * (tables.flow_start + index) + part]
+                record.p, record.q = (record.p, np.float32(value)) if part else (np.float32(value), record.q)
+                record.flags |= TIE_P_BALANCED << part
 
 
 @compile_helper

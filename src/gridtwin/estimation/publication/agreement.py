@@ -5,7 +5,7 @@ import math
 
 from gridtwin.arrays import RecordArray
 from gridtwin.estimation.compilation import compile_entry, compile_helper, widen_integer
-from gridtwin.estimation.network.layout import FROM_CLOSED, TO_CLOSED, Tables
+from gridtwin.estimation.network.layout import FROM_CLOSED, TIE_P_BALANCED, TIE_Q_BALANCED, TO_CLOSED, Tables
 from gridtwin.estimation.parameters import MAX_IMBALANCE_PU
 from gridtwin.model.state import Label, Reason
 
@@ -17,9 +17,11 @@ _UNKNOWN, _NOT_CONVERGED = int(Label.UNKNOWN), int(Reason.NOT_CONVERGED)
 @compile_helper
 def _do_ends_disagree(tables: Tables, index: int, record: RecordArray, sent: complex, received: complex) -> bool:
     """`index` is a tie's from end, and `record` the neighbour's description of the to end. NaN agrees with anything."""
-    if record["p_variance"] < math.inf and abs(received.real - record["p"]) > MAX_IMBALANCE_PU:
+    has_p = record["p_variance"] < math.inf or record["flags"] & TIE_P_BALANCED != 0
+    has_q = record["q_variance"] < math.inf or record["flags"] & TIE_Q_BALANCED != 0
+    if has_p and abs(received.real - record["p"]) > MAX_IMBALANCE_PU:
         return True
-    if record["q_variance"] < math.inf and abs(received.imag - record["q"]) > MAX_IMBALANCE_PU:
+    if has_q and abs(received.imag - record["q"]) > MAX_IMBALANCE_PU:
         return True
     near, far, published = tables.ends[index], tables.ends[index + 1], tables.branches[index // 2].accepted
     for flow, closed_here in ((sent, FROM_CLOSED), (received, TO_CLOSED)):

@@ -2,6 +2,8 @@
 
 import math
 
+import numpy as np
+
 from gridtwin.arrays import RecordArray
 from gridtwin.estimation.compilation import (
     compile_entry,
@@ -38,6 +40,7 @@ from gridtwin.estimation.network.layout import (
 from gridtwin.estimation.network.physics import wrap_angle
 from gridtwin.estimation.parameters import (
     EVENT_SPREAD_US,
+    MAX_IMBALANCE_PU,
     PROTECTION_NOISE_SIGMAS,
     PROTECTION_SIGMAS,
     REFUTATION_SIGMAS,
@@ -202,6 +205,14 @@ def _write_far_flow(target: RecordArray, record: RecordArray, part: int, base_mv
 
 
 @compile_helper
+def _adopt_far_flow(value: float, record: RecordArray, part: int) -> float:
+    """Return the neighbour's flow if `value` agrees with it: differences would add up at a bus with several ties."""
+    far_value = np.float64(record["q"] if part else record["p"])
+    is_balanced = widen_integer(record["flags"]) >> part & layout.TIE_P_BALANCED != 0
+    return far_value if is_balanced and abs(far_value - value) <= MAX_IMBALANCE_PU else value
+
+
+@compile_helper
 def _is_relaxed_tie(tables: Tables, tie_table: RecordArray, index: int) -> bool:
     branch = tables.branches[index]
     if not branch.is_tie or branch.modelled != layout.BOTH_CLOSED:
@@ -262,7 +273,10 @@ def label_branches(tables: Tables, tie_table: RecordArray, base_mva: float, valu
                     )
                 else:
                     reason = free_reason if end.mode in (MODE_FREE, MODE_REMOTE) else _UNOBSERVABLE
-                    _write_row(target, tables, row_index, tables.estimates[row_index], base_mva, reason)
+                    value = tables.estimates[row_index]
+                    if not end.is_own:
+                        value = _adopt_far_flow(value, tie_table[end.tie_slot], part)
+                    _write_row(target, tables, row_index, value, base_mva, reason)
                     target.flags = _CRITICAL if tables.is_critical[row_index] and target.label != _UNKNOWN else 0
                 flags = 0 if end.is_own else widen_integer(tie_table[end.tie_slot].flags) >> part
                 if flags & layout.TIE_P_OBSERVED:
