@@ -10,15 +10,16 @@ from msgspec.structs import replace
 from gridtwin.errors import DataDeletedError
 from gridtwin.log import archiver
 from gridtwin.log.archiver import RetentionState
+from gridtwin.log.blobs import PutBlob
 from gridtwin.log.catalog import MAX_TIME_US, Catalog
 from gridtwin.log.disk import DiskState
-from gridtwin.log.segment import Deletion, EntryLocation, Segment
+from gridtwin.log.segment import BLOCK_BYTES, Deletion, EntryLocation, Segment
 from gridtwin.model.times import get_system_time_us
 from gridtwin.runtime.clock import ClusterClock
 from tests.archive.support import NAMES, append_segments, archive_all, check_payloads, list_local_files
 from tests.archive.test_archive import create_cluster
 from tests.log import harness
-from tests.log.harness import wait_until
+from tests.log.harness import flip_byte, wait_until
 
 DAY_US = 86_400 * 10**6
 
@@ -107,3 +108,45 @@ def test_the_rest_of_an_expired_range_has_its_own_times(tmp_path):
         min_us = merged.create_tombstone(Deletion.EXPIRED, index).summary.min_event_us
         assert min_us <= min(times_us[index:])
         assert index < 400 or min_us >= times_us[index] - 100 * (1000 - index)
+
+
+@pytest.mark.parametrize("pinned_positions", [(0,), (1, 3)])
+async def test_a_pinned_blob_keeps_no_other_entry_of_its_local_segment(tmp_path, monkeypatch, pinned_positions):
+    monkeypatch.setattr(archiver, "MIN_RETENTION_STEP_S", 0.1)
+    async with create_cluster(tmp_path, retention_s=0.0, archive=None) as cluster:
+        blobs = {}
+        for data in (b"first", b"second", b"third", b"fourth"):
+            blobs[await cluster.services["a0"]._put_blob(PutBlob(data))] = data
+        await cluster.wait_until_replicated(*NAMES)
+        await cluster.seal(*NAMES)
+        pinned = [list(blobs)[position] for position in pinned_positions]
+
+        def list_files(name):
+            return [path for path in list_local_files(cluster, name) if path.match("blob/*/*")]
+
+        def list_stored_blobs(name):
+            stored = {}
+            for blob in blobs:
+                with contextlib.suppress(DataDeletedError):
+                    stored[blob] = cluster[name].store.read_entry(blob.stream_id, blob.index).payload
+            return stored
+
+        (path,) = cluster.get_shard_directory("a0").glob(f"sealed/blob/{pinned[0].stream_id:016x}/*")
+        flip_byte(path, pinned[0].index * BLOCK_BYTES + 60)
+        cluster.retention_state = RetentionState(MAX_TIME_US, pinned)
+        await wait_until(
+            lambda: all(
+                len(cluster[name].store.catalog.find_segment(blob.stream_id, blob.index).locations) == 1
+                for name in NAMES
+                for blob in pinned
+            )
+        )
+        await cluster.stop(*NAMES)
+        cluster.wipe("c0")
+        await cluster.start(*NAMES)
+        await cluster.wait_until_replicated(*NAMES)
+        await wait_until(lambda: all(len(list_files(name)) == len(pinned) for name in NAMES[:2]))
+        for name in NAMES:
+            assert list_stored_blobs(name) == {blob: blobs[blob] for blob in pinned}
+            cluster[name].store.catalog.check_integrity()
+        assert sum(path.stat().st_size for path in list_files("a0")) == len(pinned) * BLOCK_BYTES

@@ -6,22 +6,25 @@ import contextlib
 import random
 import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
 
 import msgspec
 import structlog
 
-from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.errors import DataDeletedError, GridtwinError, UnavailableError
 from gridtwin.log import metrics
 from gridtwin.log.archive import SCRUB_INTERVAL_FACTOR, Archive, require_safe_archive
 from gridtwin.log.budget import Arguments, Result
 from gridtwin.log.catalog import MAX_TIME_US, is_compactable
 from gridtwin.log.clock_history import ClockRecorder, GetClockHistory
 from gridtwin.log.disk import DiskState
-from gridtwin.log.entries import StreamKind, get_stream_kind
+from gridtwin.log.entries import Entry, StreamKind, get_stream_kind
 from gridtwin.log.live_blobs import FetchRetentionState, LiveBlobs, RetentionState
 from gridtwin.log.maintenance import SCRUB_BYTES_PER_S, WORK_INTERVAL_S, Maintenance
 from gridtwin.log.replica import Replica
 from gridtwin.log.segment import CorruptSegmentError, Deletion, Segment
+from gridtwin.log.segment_split import split_segment, write_segment_file
+from gridtwin.log.transfer import SegmentTransfer
 from gridtwin.protocol.rpc import RpcServer
 from gridtwin.runtime.config import LogConfig
 
@@ -59,10 +62,16 @@ def get_retention_step_us(retention_s: float) -> int:
 
 class Archiver:
     def __init__(
-        self, replica: Replica, maintenance: Maintenance, config: LogConfig, fetch_state: FetchRetentionState | None
+        self,
+        replica: Replica,
+        transfer: SegmentTransfer,
+        maintenance: Maintenance,
+        config: LogConfig,
+        fetch_state: FetchRetentionState | None,
     ) -> None:
         self._replica = replica
         self._store = replica.store
+        self._transfer = transfer
         self._maintenance = maintenance
         self._config = config
         self._live_blobs = LiveBlobs(replica, fetch_state)
@@ -193,7 +202,7 @@ class Archiver:
 
     async def _expire_before(self, before_us: int, state: RetentionState) -> None:
         """A segment that cannot be deleted holds up no other: local disks must stay bounded without the archive."""
-        pinned = sorted((blob.stream_id, blob.index) for blob in state.pinned_blobs)
+        pinned = sorted({(blob.stream_id, blob.index) for blob in state.pinned_blobs})
         kept_count, failed_time_s = 0, 0.0
         self._deletion_due_s = {key: due_s for key, due_s in self._deletion_due_s.items() if due_s > time.monotonic()}
         while segments := await asyncio.to_thread(
@@ -207,19 +216,25 @@ class Archiver:
                 is_visible = segment.end_index <= self._replica.core.streams[segment.stream_id].visible_count
                 key, started_at_s = (segment.stream_id, segment.first_index), time.monotonic()
                 is_skipped = segment.is_archived and failed_time_s > MAX_FAILED_DELETION_TIME_S
+                # The replicas share an archived object, so none may delete it for the sake of a smaller one.
+                is_pinned = start < end and (segment.is_archived or end - start == segment.end_index - key[1])
                 with self._claim_segment(segment) as is_claimed:
-                    if start < end or not is_visible or not is_claimed or is_skipped or key in self._deletion_due_s:
+                    if is_pinned or not is_visible or not is_claimed or is_skipped or key in self._deletion_due_s:
                         kept_count += 1
-                    elif not await self._expire_segment(segment):
+                    elif not await self._expire_segment(segment, [index for _, index in pinned[start:end]]):
                         kept_count += 1
                         self._deletion_due_s[key] = time.monotonic() + DELETION_RETRY_DELAY_S
                         failed_time_s += time.monotonic() - started_at_s
 
-    async def _expire_segment(self, segment: Segment) -> bool:
-        """Return whether `segment` was deleted."""
+    async def _expire_segment(self, segment: Segment, pinned_indexes: list[int]) -> bool:
+        """Return whether `segment` was deleted. The entries at `pinned_indexes` stay, as segments of their own."""
         try:
-            await asyncio.to_thread(self._delete_segment, segment)
-        except (OSError, UnavailableError) as error:
+            if pinned_indexes:
+                entries = {index: await self._transfer.read_entry(segment.stream_id, index) for index in pinned_indexes}
+                await asyncio.to_thread(self._delete_other_entries, segment, entries)
+            else:
+                await asyncio.to_thread(self._delete_segment, segment)
+        except (OSError, DataDeletedError, UnavailableError) as error:
             if self._store.catalog.is_corrupt:
                 raise
             logger.warning("log_segment_not_expired", segment=str(segment), error=str(error))
@@ -247,6 +262,17 @@ class Archiver:
             require_safe_archive(archive.objects, self._config, self._store.directory.parent)
             archive.delete_segment(segment)
         self._store.replace_segment(segment, segment.create_tombstone(Deletion.EXPIRED))
+
+    def _delete_other_entries(self, segment: Segment, entries: dict[int, Entry]) -> None:
+        pieces: list[tuple[Segment, Path | None]] = []
+        with contextlib.ExitStack() as stack:
+            for piece in split_segment(segment, entries, None):
+                if isinstance(piece, list):
+                    path = stack.enter_context(self._transfer.create_temporary_path())
+                    pieces.append((write_segment_file(path, piece, segment.sealed_us), path))
+                else:
+                    pieces.append((piece, None))
+            self._store.install_pieces(segment, pieces, is_loss=False)
 
     async def _run_transfer(self, function: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
         """A disk that fills up will refuse readings, which is worse than slow syncs."""

@@ -230,7 +230,7 @@ class LossService:
                     pieces.append((tombstone, None))
                 else:
                     raise UnavailableError(f"the damage of segment {segment} has changed; repeat the command")
-            self._store.install_pieces(segment, pieces)
+            self._store.install_pieces(segment, pieces, is_loss=True)
 
 
 async def find_loss(membership: Membership, peers: RpcPool, start_us: int) -> dict[str, list[Segment]]:

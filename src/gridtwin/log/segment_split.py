@@ -1,4 +1,4 @@
-"""Divides a damaged segment into its intact entries and tombstones for the others."""
+"""Divides a segment into the entries that are kept, and tombstones for the others."""
 
 import contextlib
 import itertools
@@ -10,11 +10,16 @@ from msgspec.structs import replace
 from gridtwin.errors import UnavailableError
 from gridtwin.log.entries import Entry
 from gridtwin.log.lost_overrides import create_lost_tombstone
-from gridtwin.log.segment import CorruptSegmentError, Segment, SegmentWriter, verify_records
+from gridtwin.log.segment import CorruptSegmentError, Deletion, Segment, SegmentWriter, verify_records
 
 
-def split_segment(segment: Segment, entries: Mapping[int, Entry], accepted_us: int) -> list[list[Entry] | Segment]:
-    """Return, in order, each run of the intact `entries` and the tombstone of each run of missing ones."""
+def split_segment(
+    segment: Segment, entries: Mapping[int, Entry], accepted_us: int | None
+) -> list[list[Entry] | Segment]:
+    """Return, in order, each run of `entries`, and a tombstone for each run of the others.
+
+    Those are lost, or without `accepted_us` have expired.
+    """
     pieces: list[list[Entry] | Segment] = []
     for is_intact, group in itertools.groupby(range(segment.first_index, segment.end_index), entries.__contains__):
         indexes = list(group)
@@ -23,8 +28,11 @@ def split_segment(segment: Segment, entries: Mapping[int, Entry], accepted_us: i
             continue
         locations = segment.locations[indexes[0] - segment.first_index :][: len(indexes)]
         summary = None if locations else replace(segment.summarize(), entry_count=len(indexes))
-        lost = Segment(segment.stream_id, indexes[0], locations, sealed_us=segment.sealed_us, summary=summary)
-        pieces.append(create_lost_tombstone(lost, accepted_us))
+        deleted = Segment(segment.stream_id, indexes[0], locations, sealed_us=segment.sealed_us, summary=summary)
+        if accepted_us is None:
+            pieces.append(deleted.create_tombstone(Deletion.EXPIRED))
+        else:
+            pieces.append(create_lost_tombstone(deleted, accepted_us))
     return pieces
 
 

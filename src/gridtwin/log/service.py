@@ -131,7 +131,9 @@ class LogService:
         try:
             transfer = SegmentTransfer(replica, context.peers, context.clock.get_time_us)
             self.maintenance = Maintenance(replica, transfer, context.config.log)
-            self.archiver = Archiver(replica, self.maintenance, context.config.log, self._fetch_retention_state)
+            self.archiver = Archiver(
+                replica, transfer, self.maintenance, context.config.log, self._fetch_retention_state
+            )
             await self.maintenance.check_disk()
             async with asyncio.TaskGroup() as group:
                 coroutines = (self._run_application(replica), replica.run(), transfer.run(), self.maintenance.run())

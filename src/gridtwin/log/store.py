@@ -236,24 +236,27 @@ class SegmentStore:
                 with contextlib.suppress(OSError):
                     path.parent.rmdir()
 
-    def install_pieces(self, segment: Segment, pieces: list[tuple[Segment, Path | None]]) -> None:
-        """Replace the damaged `segment` with tombstones and raw segments, each of the latter with its synced file."""
+    def install_pieces(self, segment: Segment, pieces: list[tuple[Segment, Path | None]], is_loss: bool) -> None:
+        """Replace `segment` with tombstones and raw segments, each of the latter with its synced file.
+
+        With `is_loss`, its file stays in `lost/`. Otherwise it must be of blobs, which no scan reads.
+        """
         path = self.get_sealed_path(segment)
         with self._replacement_lock:
             if not self._is_current(segment):
                 raise UnavailableError(f"segment {segment} has been replaced meanwhile")
-            if path.exists():
+            if is_loss and path.exists():
                 set_file_aside(self.directory, path, LOST_DIRECTORY_NAME)
-            # The first piece can have the damaged file's name. That file has the same records at the same offsets.
+            # The first piece can have the old file's name. That file has the same records at the same offsets.
             first_path = pieces[0][1] if path.exists() and self.get_sealed_path(pieces[0][0]) == path else None
             for piece, source_path in pieces:
                 if source_path not in (None, first_path):
                     assert source_path is not None
                     self._move_file(piece, source_path)
-            self.lost_segment_count += 1  # Also before the change, so that every scan that overlaps it notices.
+            self.lost_segment_count += is_loss  # Also before the change, so that every scan that overlaps it notices.
             stored = self.find_stored_segment(segment.stream_id, segment.first_index)
             growth_bytes = self.catalog.split_segment(stored, [piece for piece, _ in pieces])
-            self.lost_segment_count += 1
+            self.lost_segment_count += is_loss
             with self._lock:
                 self._sealed_bytes += growth_bytes
             self.damaged_segments.discard((segment.stream_id, segment.first_index))

@@ -184,7 +184,7 @@ class SegmentTransfer:
             writer = await asyncio.to_thread(SegmentWriter, path, repaired)
             try:
                 while repaired.end_index < segment.end_index:
-                    entries = await self._fetch_entries(segment, repaired.end_index)
+                    entries = await self._fetch_entries(segment.stream_id, repaired.end_index, segment.end_index)
                     await asyncio.to_thread(writer.write_entries, entries)
                     await self._pace_write(sum(len(entry.payload) for entry in entries))
             except CorruptSegmentError as error:
@@ -203,6 +203,12 @@ class SegmentTransfer:
             except CorruptSegmentError as error:
                 raise UnavailableError(f"the repaired file was not stored correctly: {error}") from error
             await asyncio.to_thread(self._store.install_segment, repaired, path)
+
+    async def read_entry(self, stream_id: int, index: int) -> Entry:
+        """Return this replica's record or, if that is damaged, a peer's."""
+        with suppress(CorruptSegmentError):
+            return await asyncio.to_thread(self._store.read_entry, stream_id, index)
+        return (await self._fetch_entries(stream_id, index, index + 1))[0]
 
     async def _check_entry(self, stream_id: int, index: int) -> list[EntryCheck]:
         clients = [self._peers.get(node.rpc_address, CHANNEL) for node in self._list_sources()]
@@ -226,16 +232,16 @@ class SegmentTransfer:
             True, self._store.find_segment(segment.stream_id, segment.first_index) if is_compacted else None
         )
 
-    async def _fetch_entries(self, segment: Segment, start_index: int) -> list[Entry]:
+    async def _fetch_entries(self, stream_id: int, start_index: int, max_end_index: int) -> list[Entry]:
         # If a range fails everywhere, each of its entries can still be intact on some replica, this one included.
-        for end_index in (segment.end_index, start_index + 1):
-            request = ReadSegmentEntries(segment.stream_id, start_index, end_index)
+        for end_index in (max_end_index, start_index + 1):
+            request = ReadSegmentEntries(stream_id, start_index, end_index)
             for node in self._list_sources():
                 try:
                     return await self._peers.get(node.rpc_address, CHANNEL).call(request, list[Entry], TIMEOUT_S)
                 except (DataDeletedError, UnavailableError) as error:
-                    logger.debug("log_repair_read_failed", segment=str(segment), peer=node.name, error=str(error))
-        return [await asyncio.to_thread(self._store.read_entry, segment.stream_id, start_index)]
+                    logger.debug("log_repair_read_failed", request=str(request), peer=node.name, error=str(error))
+        return [await asyncio.to_thread(self._store.read_entry, stream_id, start_index)]
 
     def _list_sources(self) -> list[NodeConfig]:
         """Return the peers that are in contact, and then the former members."""
