@@ -1,0 +1,76 @@
+"""Open bugs of the estimator under field faults. Each is in the README's known issues.
+
+A replay depends only on its seed, but rounding that differs between processors can change a search's course. So no
+expectation is strict.
+"""
+
+import pytest
+
+from benchmarks.outside.cases import create_field, judge_states, replay_field
+from benchmarks.replay.instances import replay_instance
+from benchmarks.replay.pipeline import START_US, PipelineOptions
+from gridtwin.simulator.instances import NETWORKS, InstanceSpace, create_instance
+from tests.estimation.sensor_plans import create_plan_case
+from tests.estimation.support import get_errors
+
+
+def mark_open_bug(reason):
+    return pytest.mark.xfail(raises=AssertionError, strict=False, reason=reason)
+
+
+def create_case(reason, *values):
+    return pytest.param(*values, marks=mark_open_bug(reason), id=reason.partition(":")[0])
+
+
+async def replay_seed(seed, **choices):
+    instance = create_instance(seed, START_US, InstanceSpace(networks=NETWORKS["held_out"], **choices))
+    return (await replay_instance(instance, PipelineOptions(100.0, keeps_entries=True)))[0]
+
+
+async def replay_outside_fault(fault, seed):
+    field = create_field(fault, seed)
+    return judge_states(fault, seed, field, *await replay_field(field))[0]
+
+
+@pytest.mark.parametrize(
+    ("seed", "failure"),
+    [
+        create_case("E1: a false value lasts over 1 s in some random instances", 300050, "false_value"),
+        create_case("E2: a gateway that freezes with its noise hides a trip", 201254, "wrong_breaker"),
+        create_case("E3: a wrong status lasts beside a second fault", 200049, "wrong_breaker"),
+        create_case("E6: a load's change is missed until its slow scan", 200916, "false_value"),
+        create_case("E8: a wrong reactance that leaves no residual falsifies flows", 200905, "false_value"),
+        create_case("E9: errors of 10% in all lines falsify a flow after a trip", 201621, "false_value"),
+        create_case("E10: a generator's trip beside silent gateways falsifies an injection", 201209, "false_value"),
+        create_case("E11: values that the readings determine are withheld", 200023, "coverage"),
+        create_case("E15: good sensors are rejected after a tap has moved unreported", 201142, "rejections"),
+    ],
+)
+async def test_a_random_instance_keeps_the_promises(seed, failure):
+    result = await replay_seed(seed)
+    assert failure not in result.list_failures(), result.examples
+
+
+@mark_open_bug("E7: a split busbar fits as one wrong impedance")
+async def test_a_split_busbar_gives_no_false_value():
+    result = await replay_outside_fault("busbar_split", 111)
+    assert "false_value" not in result.list_failures(), result.examples
+
+
+@mark_open_bug("E12: a solve in several areas ends at a wrong solution")
+def test_injections_and_one_voltage_give_no_false_value():
+    case = create_plan_case("case300", "source", 8, 0)
+    assert get_errors(case, case.estimate()).max() < 6
+
+
+@mark_open_bug("E16: bursts of noise withhold values that the other readings determine")
+async def test_bursts_of_noise_keep_the_coverage():
+    result = await replay_seed(310022, faults=["noise_bursts"], fault_counts=[1])
+    assert "coverage" not in result.list_failures()
+
+
+@mark_open_bug("E21: sigmas do not cover an oscillating load")
+async def test_99_percent_of_the_values_are_within_three_sigmas_beside_an_oscillating_load():
+    sums = [(await replay_outside_fault("oscillating_load", seed)).sums for seed in (100, 101)]
+    three_sigma_count = sum(item["three_sigma_count"] for item in sums)
+    assert three_sigma_count >= 0.99 * sum(item["published_value_count"] for item in sums)
