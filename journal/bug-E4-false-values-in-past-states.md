@@ -2,16 +2,19 @@
 
 **Found.** Random fault instances and the soak.
 
-**Cause.** A value or position that the earlier versions share is not tested against the later ones.
+**Cause.** A value or position that the earlier versions share is not tested against the later ones. Near replayed
+readings nothing was tested: with 10 s scans and a load step inside an outage, 2 of 1,440 states in random histories had
+a false injection.
 
 **Fix.** A position is now withheld if both later versions have the same report and refute it, or if one does and no
-measured flow supports it.
+measured flow supports it. With slow scans and late readings, a grid within the budget is also estimated at the times of
+the four versions, and tested against those estimates.
 
-**Left.** Analog errors that the live estimator holds for seconds, and positions that it refutes over 3.6 s later. Near
-replayed readings no version can test the estimate: with 10 s scans and a load step inside an outage, 2 of 1,440 states
-in random histories had a false injection. Running the live estimator over the seconds around T would give it versions;
-that takes a scan for each frame, and was not built.
+**Left.** Analog errors that the live estimator holds for seconds, and positions that it refutes over 3.6 s later. On a
+grid beyond the budget, values near replayed readings are still not tested.
 
-**Test.** tests/history/test_hindsight.py, `test_an_old_position_is_withheld_if_later_versions_refute_its_report`.
+**Test.** tests/history/test_hindsight.py, `test_an_old_position_is_withheld_if_later_versions_refute_its_report`, and
+seed 48 in tests/history/test_random_histories.py.
 
-**Cost.** A stuck status is unknown for up to 1.2 s before its trip, or 3.6 s without a flow reading.
+**Cost.** A stuck status is unknown for up to 1.2 s before its trip, or 3.6 s without a flow reading. Those states take
+five estimates, and five more scans.

@@ -17,8 +17,8 @@ that, a late tap report brought back V14.
 of 2 s then exempted regions from the test against the versions, and 2 more of 200 random instances had an error. Making
 only the source's own bus obsolete left the false voltages behind a tap changer.
 
-**Left.** A late angle refutes nothing, because islands turn. With late readings and slow scans together, one estimate
-stands where the live one has a series: see [E4](bug-E4-false-values-in-past-states.md).
+**Left.** A late angle refutes nothing, because islands turn. For late readings with slow scans, see
+[E4](bug-E4-false-values-in-past-states.md).
 
 **Test.** tests/history/test_late_readings.py, `test_replayed_readings_refute_a_false_value_of_the_versions` and
 `test_older_scans_do_not_refute_a_change_that_was_reported_late`.
@@ -26,4 +26,5 @@ stands where the live one has a series: see [E4](bug-E4-false-values-in-past-sta
 **Cost.** One more scan for each state, of the areas whose readings differ from the base. With slow scans, one for each
 4.5 s of the longest reading age, and five for each late change of a setting. In 1,400 past states of 200 random
 instances (seeds 0 on), one instance had an error before and after, the share of unknown flows fell from 0.052 to 0.050,
-and the CPU time was the same.
+and the CPU time was the same. In four states of a storm replay (38,000 buses, 1.5M readings/s), 17 to 100 of 300 areas
+were scanned twice, and 660 to 3,060 buses were estimated instead of 500 to 680. The time on a cluster was not measured.

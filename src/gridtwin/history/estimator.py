@@ -100,12 +100,12 @@ class PastEstimate:
         """`frames` are those of all areas, and `versions` those of the same model at VERSION_OFFSETS_US."""
         self._system, self._time_us = system, time_us
         self._cache = cache or EstimatorCache()
-        states = {item.as_of_us - time_us: item.state for item in versions[1:] if item is not None}
-        self._surroundings = surroundings = Surroundings(
-            [state for offset_us, state in states.items() if -MAX_READING_AGE_US <= offset_us < 0],
-            [state for offset_us, state in states.items() if offset_us > 0],
-            max(states, default=0) >= SETTLING_US,
-        )
+        self._versions = {
+            item.as_of_us: item
+            for item in versions[1:]
+            if item is not None and time_us - MAX_READING_AGE_US <= item.as_of_us != time_us
+        }
+        self._surroundings = surroundings = self._create_surroundings([item.state for item in self._versions.values()])
         base, max_age_us = versions[0], MAX_READING_AGE_US if surroundings.later else MAX_RECENT_BASE_AGE_US
         self._has_base = base is not None and time_us - base.as_of_us <= max_age_us
         self._base = base if base is not None and self._has_base else Version(time_us, _create_empty_state(system))
@@ -118,6 +118,15 @@ class PastEstimate:
         self._is_unseen = innovations.find_unseen_buses(surroundings)
         is_required = self._is_unseen if self._has_base else innovations.find_reporting_buses()
         self._is_required = is_required | (self._base.state.energized["reason"] == Reason.NO_FRAME)
+
+    def _create_surroundings(self, states: Sequence[State]) -> Surroundings:
+        """`states` has one item for each of `_versions`."""
+        offsets_us = [time_us - self._time_us for time_us in self._versions]
+        return Surroundings(
+            [state for offset_us, state in zip(offsets_us, states, strict=True) if offset_us < 0],
+            [state for offset_us, state in zip(offsets_us, states, strict=True) if offset_us > 0],
+            max(offsets_us, default=0) >= SETTLING_US,
+        )
 
     def add_base_frames(self, base_frames: Mapping[int, Frame]) -> None:
         """Call this before any other method, with the frames of `compared_areas` at `time_us` as the base knew them.
@@ -138,7 +147,7 @@ class PastEstimate:
         return self._excerpt.areas
 
     def list_missing_times(self, earlier_frames: EarlierFrames) -> list[int]:
-        """Return the earlier times at which the frames of `areas` are needed. Call it again until there are none.
+        """Return the other times at which the frames of `areas` are needed. Call it again until there are none.
 
         The frames show the steps that the readings in use may precede. A bisection dates the changes of settings.
         """
@@ -146,7 +155,9 @@ class PastEstimate:
             return []  # They gain too little for more scans of the log, because the base has seen the earlier steps.
         if not earlier_frames:
             count = -(-self._max_age_us // EARLIER_FRAME_AGE_US) if self._max_age_us > MAX_READING_AGE_US else 1
-            return [self._time_us - number * EARLIER_FRAME_AGE_US for number in range(count, 0, -1)]
+            numbers = range(count + self._are_versions_revised, 0, -1)
+            times_us = [self._time_us - number * EARLIER_FRAME_AGE_US for number in numbers]
+            return sorted({*times_us, *self._versions}) if self._are_versions_revised else times_us
         frames, times_us = {**earlier_frames, self._time_us: self._frames}, []
         for start_us, end_us in itertools.pairwise(sorted(frames)):
             if end_us - start_us > SETTING_RESOLUTION_US and self._has_setting_change(frames[start_us], frames[end_us]):
@@ -173,6 +184,26 @@ class PastEstimate:
         return set(self.areas) & set(_find_areas(self._system, self._is_unseen | (not self._has_base)))
 
     @property
+    def _are_versions_revised(self) -> bool:
+        """With slow scans, one estimate can misplace a step for seconds, so late readings exempt it from no test."""
+        return bool(self._late_areas) and self._innovations.is_grid_small
+
+    def _revise_version(self, version: Version, earlier_frames: EarlierFrames, latest: Version | None) -> State:
+        """Return the state of `version` with a new estimate around the late readings, only to test another against."""
+        frames, end_buses = earlier_frames[version.as_of_us], get_end_buses(self._system.grid)
+        estimate, _ = self._estimate_excerpt(version, frames, earlier_frames, latest)
+        is_bus_kept = ~self._is_near_unseen
+        is_branch_kept = is_bus_kept[end_buses].all(axis=1)
+        for name, mask in (
+            ("buses", is_bus_kept),
+            ("energized", is_bus_kept),
+            ("branches", is_branch_kept),
+            ("breakers", is_branch_kept[self._system.breakers.branch_index]),
+        ):
+            getattr(estimate, name)[mask] = getattr(version.state, name)[mask]
+        return estimate
+
+    @property
     def needs_lag_variances(self) -> bool:
         """Whether the base knew too little of the grid to supply them, as during an outage."""
         return bool(np.isfinite(self._base.state.buses["sigma"][:, 0]).mean() < 0.5)
@@ -190,7 +221,11 @@ class PastEstimate:
         is_obsolete &= ~is_revised
         is_unconfirmed = self._innovations.find_unconfirmed_buses(state) | is_obsolete
         is_exempt, is_consistent = is_revised & self._is_near_unseen, is_revised & ~self._dilate_buses(is_unconfirmed)
-        widen_unconfirmed_values(self._system, state, self._surroundings, is_exempt, is_obsolete, is_consistent)
+        surroundings = self._surroundings
+        if self._are_versions_revised and earlier_frames:
+            states = [self._revise_version(item, earlier_frames, latest) for item in self._versions.values()]
+            surroundings, is_exempt[:] = self._create_surroundings(states), False
+        widen_unconfirmed_values(self._system, state, surroundings, is_exempt, is_obsolete, is_consistent)
         self._withhold_contradicted_values(state, is_examined, is_revised)
         return state
 
@@ -220,7 +255,8 @@ class PastEstimate:
         if not excerpt.areas:
             return state, is_revised, is_examined
         base = excerpt.select_state(state)
-        estimate, has_failed = self._estimate_excerpt(earlier_frames, base, latest)
+        start = Version(self._time_us, base, self._checkpoints)
+        estimate, has_failed = self._estimate_excerpt(start, self._frames, earlier_frames, latest)
         state.buses[excerpt.buses], state.branches[excerpt.branches] = estimate.buses, estimate.branches
         is_newer = self._innovations.find_revised_buses(state)[excerpt.buses]
         is_obsolete = self._innovations.find_refuted_buses(state, self._surroundings.later) | self._is_required
@@ -232,24 +268,31 @@ class PastEstimate:
         return excerpt.insert_state(state, estimate, *masks), is_revised, is_examined
 
     def _estimate_excerpt(
-        self, earlier_frames: EarlierFrames, base: State, latest: Version | None
+        self, start: Version, whole_frames: Mapping[int, Frame], earlier_frames: EarlierFrames, latest: Version | None
     ) -> tuple[State, BoolArray]:
-        """Return the estimate, and the buses that it leaves unknown because their search has not ended."""
-        excerpt, system = self._excerpt, self._excerpt.system
+        """Return the estimate, and the buses that it leaves unknown because their search has not ended.
+
+        `start` has the time of `whole_frames`, and a state of the excerpt.
+        """
+        excerpt, system, base = self._excerpt, self._excerpt.system, start.state
         estimator = self._cache.get_estimator(system) if excerpt.is_whole else Estimator(system, is_exact=False)
         estimator.max_offline_solve_count = SOLVE_COUNT + SOLVES_PER_REQUIRED_BUS * int(self._is_required.sum())
         for area, state in enumerate(split_state(system, base)):
             estimator.get_area(area).load_start(state)
-        earlier_frames = {time_us: excerpt.select_frames(item) for time_us, item in sorted(earlier_frames.items())}
+        earlier_frames = {
+            time_us: excerpt.select_frames(item)
+            for time_us, item in sorted(earlier_frames.items())
+            if time_us < start.as_of_us
+        }
         for time_us, frames in earlier_frames.items():
             estimator.record_earlier_frames(time_us, frames)
-        for index, area in enumerate(excerpt.areas if self._checkpoints else ()):
-            estimator.get_area(index).load_checkpoint(self._checkpoints[area], excerpt.select_checkpoint_keys(index))
+        for index, area in enumerate(excerpt.areas if start.checkpoints else ()):
+            estimator.get_area(index).load_checkpoint(start.checkpoints[area], excerpt.select_checkpoint_keys(index))
         for time_us, frames in earlier_frames.items():
             late_frames = {index: frames[index] for index in frames if excerpt.areas[index] in self._late_areas}
             estimator.record_earlier_reports(time_us, late_frames)
-        frames = excerpt.select_frames(self._frames)
-        estimate = estimate_frames(system, [frames[area] for area in sorted(frames)], self._time_us, estimator)
+        frames = excerpt.select_frames(whole_frames)
+        estimate = estimate_frames(system, [frames[area] for area in sorted(frames)], start.as_of_us, estimator)
         has_failed = np.isin(np.arange(len(frames)), estimator.unexplained_areas).repeat(
             np.diff(system.partition.bus_start)
         )
