@@ -193,7 +193,7 @@ class PastEstimate:
         frames, end_buses = earlier_frames[version.as_of_us], get_end_buses(self._system.grid)
         estimate, _ = self._estimate_excerpt(version, frames, earlier_frames, latest)
         is_bus_kept = ~self._is_near_unseen
-        is_branch_kept = is_bus_kept[end_buses].all(axis=1)
+        is_branch_kept = is_bus_kept[end_buses[:, 0]] & is_bus_kept[end_buses[:, 1]]
         for name, mask in (
             ("buses", is_bus_kept),
             ("energized", is_bus_kept),
