@@ -15,6 +15,7 @@ from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.layout import Layout
 from gridtwin.log.blobs import BlobRef
 from gridtwin.model.times import get_system_time_us, parse_time
+from gridtwin.protocol.alarms import ShelveCommand
 from tests.alarms.test_store import create_condition
 from tests.api.harness import ApiCluster, create_system, wait_until
 
@@ -139,6 +140,25 @@ async def test_repeated_shelving_has_no_effect_and_does_not_undo_a_correction(cl
         assert (await client.list_alarms()).alarms == corrected
         assert await cluster.create_client("operator").unshelve_alarms(listed) == []
         assert [item.state for item in await client.unshelve_alarms(listed)] == ["unacknowledged"]
+
+
+async def test_a_clock_correction_does_not_prolong_a_shelving(cluster):
+    await cluster.publish_loading(141, 1)
+    await cluster.evaluate_versions(0)
+    await cluster.publish_loading(141, 2)
+    (alarm,) = await cluster.evaluate_versions(0)
+    command = ShelveCommand(ids=[alarm.id], revision=alarm.revision, reason="known", duration_s=600)
+    now_us, step_us = get_system_time_us(), 86_400_000_000
+    cluster.time_us += step_us
+    await cluster.publish_loading(141, VERSION_INTERVAL_S)
+    await cluster.evaluate_versions(0)
+    await cluster.services[0].alarms.store.commit_alarms(
+        lambda table: table.plan_shelving(command, "a", now_us + step_us)
+    )
+    cluster.time_us -= step_us
+    await cluster.publish_loading(141, VERSION_INTERVAL_S)
+    (shelved,) = await cluster.evaluate_versions(0)
+    assert (parse_time(shelved.shelved_until) - now_us) / 1e6 == pytest.approx(600, abs=1)
 
 
 async def test_client_skips_an_unseen_escalation_among_alarms_of_a_later_list(cluster):

@@ -7,6 +7,7 @@ from functools import partial
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -15,12 +16,14 @@ from gridtwin.cli import model_changes
 from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.errors import InvalidInputError
+from gridtwin.metadata.factory import create_store
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.times import format_time, get_system_time_us, parse_time
 from gridtwin.rollout.apply import ModelRollout
 from gridtwin.runtime import clock
 from gridtwin.runtime.credentials import Principal
 from gridtwin.runtime.profile import load_profile
+from gridtwin.telemetry.override_writer import TARGET_PREFIX, TargetRecord, _identify_write
 from gridtwin.verification.model_edits import EditedModel
 from tests.history.support import create_supervisor, wait_for_complete_version
 from tests.polling import TIMEOUT_S
@@ -88,6 +91,23 @@ async def test_a_write_dated_before_the_newest_one_is_refused_and_a_repeated_one
     await client.withdraw_override("breaker_position", breaker_id, reason="wrong bay")
     with pytest.raises(InvalidInputError, match="withdrawn: wrong bay"):
         await post_report(client, breaker_id, "late", created_at=created_at)
+
+
+async def test_a_repeated_request_that_was_never_logged_is_not_confirmed(cluster, supervisor):
+    client, breaker_id = cluster.client, cluster.breaker_ids[21]
+    store = create_store(supervisor.config, supervisor.security)
+    earlier_keys = await store.list_prefix(TARGET_PREFIX)
+    await post_report(client, breaker_id, "first")
+    ((key, entry),) = (item for item in (await store.list_prefix(TARGET_PREFIX)).items() if item[0] not in earlier_keys)
+    # The claim of a writer that stopped before its append, after PENDING_LIFETIME_US.
+    record, time_us = msgspec.json.decode(entry.value, type=TargetRecord), get_system_time_us() // 1000 * 1000
+    claimed = replace(record.last, reason="lost", created_at_us=time_us, expires_at_us=time_us + 3600 * 10**6)
+    claim = TargetRecord(claimed, 0, [_identify_write(claimed)])
+    assert await store.compare_and_swap(key, entry.revision, msgspec.json.encode(claim))
+    await store.close()
+    await post_report(client, breaker_id, "second")
+    with pytest.raises(InvalidInputError, match="newer override"):
+        await post_report(client, breaker_id, "lost", created_at=format_time(time_us))
 
 
 async def test_undoing_a_change_revives_no_ended_override(cluster):

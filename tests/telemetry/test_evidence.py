@@ -7,7 +7,16 @@ from msgspec.structs import replace
 from gridtwin.model.frame import NO_AGE_US, Evidence, RejectionReason
 from gridtwin.model.sensors import Quality
 from gridtwin.telemetry.overrides import Override, decode_override, encode_override
-from tests.telemetry.support import CLOSED, OPEN, build_view, create_payload, get_sensor, get_time_us
+from tests.telemetry.support import (
+    CLOSED,
+    OPEN,
+    build_view,
+    create_payload,
+    create_table,
+    get_sensor,
+    get_time_us,
+    view_table,
+)
 
 OLD_REPORT = ("gw-a", [("cb-change", -60, CLOSED)], (-61, -50))
 
@@ -133,3 +142,45 @@ def test_a_suppressed_sensor_is_not_used():
     assert view.get_quantity("p1")["value"] == 10
     assert view.excluded == {"p2": RejectionReason.SUPPRESSED}
     assert view.get_breaker("cb-change")["evidence"] == Evidence.BAD_QUALITY
+
+
+def test_a_newer_status_that_was_never_fresh_conflicts_with_a_crew_report():
+    report = create_override("cb-change", -12, 10, "open")
+    operation = create_payload("gw-a", [("cb-change", -13, OPEN), ("cb-change", -8, CLOSED)])
+    breaker = build_view(report, operation).get_breaker("cb-change")
+    assert breaker[["evidence", "evidence_age_us", "change_age_us"]].tolist() == (Evidence.CONFLICT, 8e6, 8e6)
+    loss = create_payload("gw-a", [("cb-change", -1, CLOSED, Quality.COMMUNICATION_LOST)])
+    assert get_evidence(report, operation, loss) == Evidence.CONFLICT
+    assert get_evidence(report, operation, create_override("cb-change", -2, 2)) == Evidence.OVERRIDE
+
+    repetition = create_payload("gw-a", [("cb-change", -8, CLOSED)])
+    breaker = build_view(report, repetition).get_breaker("cb-change")
+    assert breaker[["evidence", "change_age_us"]].tolist() == (Evidence.CONFLICT, NO_AGE_US)
+    disputed = encode_override(replace(decode_override(report), disputed_at_us=get_time_us(-3)))
+    assert get_evidence(disputed, repetition) == Evidence.EXPIRED
+
+
+@pytest.mark.parametrize(
+    ("readings", "second_readings"),
+    [
+        ([(-13, CLOSED)], []),
+        ([(-8, CLOSED, Quality.COMMUNICATION_LOST)], []),
+        ([(-8, CLOSED), (-8, OPEN)], []),
+        ([(-11 + 0.6 * index, (OPEN, CLOSED)[index % 2]) for index in range(8)], []),
+        ([(-8, CLOSED)], [(-9, OPEN)]),
+    ],
+    ids=["older", "flagged", "identity_conflict", "chatter", "sensors_disagree"],
+)
+def test_an_expired_status_that_was_unusable_or_is_older_leaves_a_crew_report(readings, second_readings):
+    payloads = [create_payload("gw-a", [("cb-change", *reading)]) for reading in readings]
+    payloads += [create_payload("gw-b", [("cb-second", *reading)]) for reading in second_readings]
+    assert get_evidence(create_override("cb-change", -12, 10, "open"), *payloads) == Evidence.OVERRIDE
+
+
+@pytest.mark.parametrize("table_as_of_s", [-1000, 0])
+def test_a_cancelled_override_replaces_nothing_in_any_order_of_arrival(table_as_of_s):
+    withdrawal = create_override("cb-change", -5, -5, "open")
+    cancellation = encode_override(replace(decode_override(withdrawal), is_cancelled=True))
+    for payloads in itertools.permutations([create_override("cb-change", -10, 10, "open"), withdrawal, cancellation]):
+        view = view_table(create_table(payloads, table_as_of_s))
+        assert view.get_breaker("cb-change")["evidence"] == Evidence.OVERRIDE

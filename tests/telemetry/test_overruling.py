@@ -12,9 +12,9 @@ from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.assembly import build_system
 from gridtwin.model.frame import Evidence
-from gridtwin.model.sensors import Position, SensorKind
+from gridtwin.model.sensors import MAX_READING_AGE_US, Position, SensorKind
 from gridtwin.model.state import Label, Reason
-from gridtwin.model.times import get_system_time_us
+from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.runtime.profile import load_profile
 from gridtwin.telemetry.overrides import Override
 from gridtwin.versions.overruling import Overruler
@@ -93,6 +93,17 @@ async def test_a_reported_operation_overrules_an_earlier_report(site):
         await site.send_positions(Position.OPEN, Position.CLOSED)
         assert (await site.wait_for_breaker(is_in_outage))["label"] == Label.UNKNOWN
     assert (await site.client.list_overrides())[0].overruled_at
+
+
+async def test_an_operation_that_arrives_late_overrules_an_earlier_report(site):
+    times_us = np.repeat(get_system_time_us() + np.array([0, 100_000]), len(site.sensors))
+    values = np.repeat(np.array([Position.OPEN, Position.CLOSED], float), len(site.sensors))
+    await asyncio.sleep(6)
+    version = await send_readings(site.supervisor, site.system, np.tile(site.sensors, 2), times_us, values)
+    assert get_whole_state(await site.client.get_update(version=version)).breakers[0]["label"] == Label.UNKNOWN
+    async with asyncio.timeout(TIMEOUT_S):
+        assert (await site.wait_for_breaker(is_in_outage))["label"] == Label.UNKNOWN
+    assert parse_time((await site.client.list_overrides())[0].overruled_at) == times_us[-1] + MAX_READING_AGE_US
 
 
 async def test_a_disputed_report_applies_in_an_outage_only_if_the_sensor_is_suppressed(site):

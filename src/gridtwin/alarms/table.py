@@ -137,6 +137,13 @@ class AlarmTable:
     def plan_expiry(self, now_us: int) -> list[Alarm]:
         return [self._unshelve(self.open[key]) for key, end_us in self._shelf_ends_us.items() if end_us <= now_us]
 
+    def plan_clock_correction(self, step_us: int) -> list[Alarm]:
+        """Move the end of each shelving `step_us` back, as the clock has, so that no shelving lasts longer."""
+        return [
+            self._revise(self.open[key], shelved_until=format_time(end_us - step_us))
+            for key, end_us in self._shelf_ends_us.items()
+        ]
+
     @staticmethod
     def _is_within_shelved_priority(shelved: Alarm, condition: Condition) -> bool:
         return PRIORITY_RANKS[condition.priority] >= PRIORITY_RANKS[shelved.priority]

@@ -146,6 +146,11 @@ class AlarmService:
     ) -> Progress | None:
         """Commit and clear `batch`, the result of the samples after `base` up to `progress`. Return `progress`."""
         if progress is not None and progress != base:
+            if base is not None and (step_us := base.as_of_us - progress.as_of_us) > 0:
+                await self.store.commit_alarms(
+                    partial(AlarmTable.plan_clock_correction, step_us=step_us), (base, progress)
+                )
+                base = progress
             conditions = list(batch.values())
             for start in range(0, max(len(conditions), 1), MAX_COMMIT_CONDITION_COUNT):
                 plan = partial(AlarmTable.plan_conditions, conditions=conditions[start:][:MAX_COMMIT_CONDITION_COUNT])

@@ -4,7 +4,7 @@ from gridtwin.arrays import BoolArray, IndexArray, Int64Array, RecordArray
 from gridtwin.jit import compile_leaf_kernel
 from gridtwin.model.frame import NO_AGE_US, Evidence
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position
-from gridtwin.telemetry.layout import BUCKET_COUNT, BUCKET_SHIFT, CONFLICT_BIT, TableArrays
+from gridtwin.telemetry.layout import BUCKET_COUNT, BUCKET_SHIFT, CONFLICT_BIT, STATUS_LOOKBACK_US, TableArrays
 
 CHATTER_CHANGE_COUNT = 6
 """This many changes within MAX_READING_AGE_US are chatter. A trip with two failed recloses has five."""
@@ -32,6 +32,41 @@ def _find_changes(buckets: RecordArray, row: int, min_time_us: int) -> tuple[int
                 change_time_us = time_us
             previous_position = key & 3
     return change_count, change_time_us
+
+
+@compile_leaf_kernel
+def find_contradicting_readings(
+    table: TableArrays,
+    member_start: IndexArray,
+    members: RecordArray,
+    breaker_indices: Int64Array,
+    reports: RecordArray,
+    times_us: Int64Array,
+) -> None:
+    """Find the newer good status readings, of any age, that would have been fresh and differed from the crew `reports`.
+
+    Row i of the zeroed `times_us` gets the time of the reading against `reports[i]`, on breaker `breaker_indices[i]`,
+    and that of the sensor's change to its position, if that followed the report too.
+    """
+    for index in range(len(reports)):
+        report, breaker = reports[index], breaker_indices[index]
+        agreed_us = differed_us = changed_us = 0
+        for member_index in range(member_start[breaker], member_start[breaker + 1]):
+            sensor = members[member_index]["sensor_index"]
+            row, stamp = table.status_index[sensor], table.slots[sensor]["stamp"]
+            bucket = table.buckets[row, 0]
+            time_us = ((bucket["number"] - 1) << BUCKET_SHIFT) + max(bucket["last_open"], bucket["last_closed"]) - 1
+            if bucket["number"] == 0 or (stamp >> 8 == time_us and stamp & 0xFF != 0):
+                continue
+            if _find_changes(table.buckets, row, time_us - MAX_READING_AGE_US)[0] >= CHATTER_CHANGE_COUNT:
+                continue
+            if (_OPEN if bucket["last_open"] > bucket["last_closed"] else _CLOSED) == report["position"]:
+                agreed_us = max(agreed_us, time_us)
+            elif time_us > max(report["created_at_us"], differed_us):
+                differed_us, changed_us = time_us, _find_changes(table.buckets, row, report["created_at_us"] + 1)[1]
+        # Sensors that disagree with each other contradict no report.
+        if differed_us and (changed_us > agreed_us or differed_us > agreed_us + STATUS_LOOKBACK_US):
+            times_us[index, 0], times_us[index, 1] = differed_us, changed_us
 
 
 @compile_leaf_kernel

@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 
 from gridtwin.protocol.rpc import CancellableRequest
+from gridtwin.telemetry.overrides import OverrideSelection
 
 MAX_PAGE_READING_COUNT = 100_000
 MAX_DIGEST_COUNT = 1_000_000
@@ -68,6 +69,7 @@ class OverridesRequest(msgspec.Struct, frozen=True):
     as_of_us: int
     model_hash: str = ""
     """Of a model that the node has prepared; by default the active one."""
+    selection: OverrideSelection = "active"
 
 
 class ReadingsRequest(CancellableRequest, frozen=True):

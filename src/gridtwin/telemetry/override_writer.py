@@ -22,6 +22,7 @@ from gridtwin.runtime.context import NodeContext
 from gridtwin.telemetry.override_keys import convert_to_stored, get_gateway_key
 from gridtwin.telemetry.overrides import Override, encode_override, get_original, get_target_sensor, validate_override
 from gridtwin.telemetry.queries import TelemetryQueries
+from gridtwin.versions.messages import MAX_AS_OF_LEAD_US
 
 TARGET_PREFIX = "overrides/targets/"
 FENCE_PREFIX = "overrides/fences/"
@@ -55,6 +56,16 @@ def _create_conflict_error(other: Override) -> InvalidInputError:
         f"{other.author} entered a newer override at {format_time(other.created_at_us)} "
         f"({content}: {other.reason}), so nothing was changed"
     )
+
+
+def _require_past_time(subject: str, time_us: int, latest_us: int) -> None:
+    """A write would be ordered before `subject`, and so be undone when the clock reaches `time_us`."""
+    if time_us > latest_us:
+        raise UnavailableError(
+            f"{subject} has time={format_time(time_us)}, ahead of the cluster clock, so nothing was changed; "
+            "repeat the request, or see `gridtwin cluster status`",
+            1.0,
+        )
 
 
 class OverrideWriter:
@@ -130,17 +141,21 @@ class OverrideWriter:
         record = TargetRecord() if entry is None else msgspec.json.decode(entry.value, type=TargetRecord)
         await self._require_no_fence(stored.sensor_index)
         await self._complete_write(record)
-        if record.last != stored and _identify_write(stored) in record.recent:
+        later = await self._queries.list_sensor_overrides(override.sensor_index, override.created_at_us - 1, "later")
+        later = [get_original(item) for item in later if item.kind == override.kind]
+        if record.last != stored and _identify_write(stored) in record.recent and override in later:
             return override  # A repeated request, whose override has been replaced since.
         now_us = self._context.clock.get_time_us()
         latest_us = now_us + 2 * MAX_REQUEST_LEAD_US  # A later time comes from a clock that has been set back.
+        for item in later:
+            _require_past_time("an override of this target", item.created_at_us, latest_us)
         listed = await self._queries.list_sensor_overrides(override.sensor_index, now_us + MAX_REQUEST_LEAD_US)
         others = [item for item in listed if item.kind == override.kind and get_original(item) != override]
         if others and replaces_us is not msgspec.UNSET and others[0].created_at_us != replaces_us:
             raise _create_conflict_error(others[0])
         if record.last is not None and record.last != stored and record.last.created_at_us <= latest_us:
             others.append(record.last)
-        for other in others:
+        for other in (*others, *(item for item in later if item != override)):
             if (delay_us := other.created_at_us + 1 - override.created_at_us) > 0:
                 if has_fixed_time:
                     raise _create_conflict_error(other)
@@ -164,7 +179,8 @@ class OverrideWriter:
         return override
 
     async def _complete_write(self, record: TargetRecord) -> None:
-        is_pending = self._context.clock.get_time_us() < record.pending_until_us
+        remaining_us = record.pending_until_us - self._context.clock.get_time_us()
+        is_pending = 0 < remaining_us <= PENDING_LIFETIME_US + MAX_AS_OF_LEAD_US  # More after a clock correction.
         if is_pending and record.last and self._queries.catalog.find_sensor_row(record.last.sensor_index) is not None:
             await self._queries.append_stored_override(record.last)
 
@@ -177,6 +193,10 @@ class OverrideWriter:
         head = await self._context.models.read_head()
         if is_fenced or (head is not None and head.model_hash != self._system.content_hash):
             raise UnavailableError("the model is being changed; repeat the request", 0.2)
+        if head is not None:
+            _require_past_time(
+                "the newest version", head.as_of_us, self._context.clock.get_time_us() + 2 * MAX_REQUEST_LEAD_US
+            )
 
 
 def _identify_write(stored: Override) -> tuple[int, int]:

@@ -4,6 +4,8 @@ An override is a log entry of its own, so a cut determines which overrides a fra
 """
 
 import math
+from collections import defaultdict
+from functools import cmp_to_key
 from typing import Literal
 
 import msgspec
@@ -35,6 +37,8 @@ OVERRIDE_DTYPE = np.dtype(
 _FORGET_INTERVAL_US = 86_400_000_000
 
 OverrideKind = Literal["breaker_position", "suppression"]
+OverrideSelection = Literal["active", "unexpired", "later"]
+"""Each names a `select_` method of `OverrideIndex`."""
 _Target = tuple[OverrideKind, int]
 
 
@@ -59,6 +63,8 @@ class Override(msgspec.Struct, frozen=True):
     moved_to_area: int | msgspec.UnsetType = msgspec.UNSET
     """Set in a stored copy that precedes the move of its sensor's gateway. It is for the key that the sensor gets next,
     and applies only in a model in which that key is of this area."""
+    is_cancelled: bool | msgspec.UnsetType = msgspec.UNSET
+    """True in a copy of an override that a wrong clock has dated: it counts as never logged."""
 
 
 def validate_override(system: System, override: Override) -> None:
@@ -98,7 +104,7 @@ def decode_override(payload: bytes) -> Override:
 
 def get_original(override: Override) -> Override:
     """Return `override` as its author entered it."""
-    return msgspec.structs.replace(override, overruled_at_us=0, disputed_at_us=0)
+    return msgspec.structs.replace(override, overruled_at_us=0, disputed_at_us=0, is_cancelled=msgspec.UNSET)
 
 
 def create_withdrawal(override: Override, author: str, reason: str, time_us: int) -> Override:
@@ -148,6 +154,9 @@ class OverrideIndex:
         """Created after the horizon."""
         self._newest: dict[_Target, Override] = {}
         """Up to the horizon. One that has ended stays while an earlier one, arriving late, could be in force."""
+        self._logged: defaultdict[_Target, set[Override]] = defaultdict(set)
+        """Also those that have been replaced, which apply again if their successor is cancelled."""
+        self._cancelled: set[Override] = set()
         self._rows: RecordArray = np.zeros(0, OVERRIDE_DTYPE)
         """Starts with a row for each of `_targets`: the part of `_newest` that is in force at the horizon."""
         self._targets: list[_Target] = []
@@ -155,6 +164,19 @@ class OverrideIndex:
         self._forget_time_us = horizon_us
 
     def add_override(self, override: Override) -> None:
+        target = self._get_target(override)
+        if override.is_cancelled is True:
+            self._cancelled.add(get_original(override))
+            self._pending -= (logged := self._logged.pop(target, set()))
+            self._newest.pop(target, None)
+            self._remove_row(target)
+            for item in logged:
+                self.add_override(item)
+        elif not (self._cancelled and get_original(override) in self._cancelled):
+            self._logged[target].add(override)
+            self._index_override(override)
+
+    def _index_override(self, override: Override) -> None:
         target = self._get_target(override)
         if override.created_at_us > self._horizon_us:
             self._pending.add(override)
@@ -173,17 +195,35 @@ class OverrideIndex:
         self._horizon_us = horizon_us = max(self._horizon_us, horizon_us)
         pending, self._pending = self._pending, set()
         for override in pending:
-            self.add_override(override)
+            self._index_override(override)
         for index in np.flatnonzero(self._rows["expires_at_us"][: len(self._targets)] <= horizon_us)[::-1].tolist():
             self._remove_row(self._targets[index])
         if horizon_us - self._forget_time_us > _FORGET_INTERVAL_US:
             self._forget_time_us, oldest_us = horizon_us, horizon_us - MAX_OVERRIDE_DURATION_US
             self._newest = {key: item for key, item in self._newest.items() if item.created_at_us > oldest_us}
+            logged, self._logged = self._logged, defaultdict(set)
+            for target, items in logged.items():
+                if recent := {item for item in items if item.created_at_us > oldest_us}:
+                    self._logged[target] = recent
 
     def select_active(self, as_of_us: int) -> list[Override]:
         """Return the overrides that are in force at `as_of_us`, in no defined order."""
         newest = {target: self._newest[target] for target in self._targets} | self._select_pending(as_of_us)
         return [override for override in newest.values() if override.created_at_us <= as_of_us < override.expires_at_us]
+
+    def select_unexpired(self, as_of_us: int) -> list[Override]:
+        """Like `select_active`, but with the overrides that are dated later, as they are after a step of the clock."""
+        newest = {target: self._newest[target] for target in self._targets} | self._select_pending(math.inf)
+        return [item for item in newest.values() if max(as_of_us, item.created_at_us) < item.expires_at_us]
+
+    def select_later(self, as_of_us: int) -> list[Override]:
+        """Return every record that was created after `as_of_us`, also withdrawn and replaced ones, oldest first."""
+
+        def compare_overrides(item: Override, other: Override) -> int:
+            return 1 if _is_newer(item, other) else -1
+
+        later = (item for items in self._logged.values() for item in items if item.created_at_us > as_of_us)
+        return sorted(later, key=cmp_to_key(compare_overrides))
 
     def select_active_rows(self, as_of_us: int) -> RecordArray:
         """Return `select_active` as OVERRIDE_DTYPE, for an `as_of_us` at or after the horizon."""
@@ -197,7 +237,7 @@ class OverrideIndex:
         sensor = override.sensor_index if self._system is None else get_target_sensor(self._system, override)
         return override.kind, sensor
 
-    def _select_pending(self, as_of_us: int) -> dict[_Target, Override]:
+    def _select_pending(self, as_of_us: float) -> dict[_Target, Override]:
         newest: dict[_Target, Override] = {}
         for override in self._pending:
             target = self._get_target(override)

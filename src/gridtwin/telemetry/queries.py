@@ -21,7 +21,7 @@ from gridtwin.model.tables import find_rows
 from gridtwin.protocol.batch import MAX_EVENT_TIME_US
 from gridtwin.telemetry import messages
 from gridtwin.telemetry.override_keys import convert_from_stored, convert_to_stored, get_override_area
-from gridtwin.telemetry.overrides import Override, get_target_sensor, validate_override
+from gridtwin.telemetry.overrides import Override, OverrideSelection, get_target_sensor, validate_override
 from gridtwin.telemetry.pages import PageCursor, create_cursor, is_after_cursor, select_after_cursor, truncate_page
 from gridtwin.telemetry.resent import compute_checksum, find_resent_readings, has_moved_gateway
 
@@ -202,18 +202,22 @@ class TelemetryQueries:
         shard = get_override_area(self.catalog, stored) % self._shards.shard_count
         await self._shards.call(shard, OverrideRequest(stored), types.NoneType, OVERRIDE_TIMEOUT_S)
 
-    async def list_sensor_overrides(self, sensor_index: int, as_of_us: int) -> list[Override]:
+    async def list_sensor_overrides(
+        self, sensor_index: int, as_of_us: int, selection: OverrideSelection = "active"
+    ) -> list[Override]:
         """Return those in force whose `get_target_sensor` is `sensor_index`."""
         shard = int(self._gateway_shard[self._system.sensors.gateway_index[sensor_index]])
-        request = messages.OverridesRequest(as_of_us)
+        request = messages.OverridesRequest(as_of_us, selection=selection)
         stored = await self._shards.call(shard, request, list[Override], OVERRIDE_TIMEOUT_S)
         return [
             item for item in self._convert_overrides(stored) if get_target_sensor(self._system, item) == sensor_index
         ]
 
-    async def list_overrides(self, as_of_us: int, model_hash: str = "") -> list[Override]:
+    async def list_overrides(
+        self, as_of_us: int, model_hash: str = "", selection: OverrideSelection = "active"
+    ) -> list[Override]:
         """Return those in force at `as_of_us`, oldest first, in the active model or the prepared `model_hash`."""
-        request = messages.OverridesRequest(as_of_us, model_hash)
+        request = messages.OverridesRequest(as_of_us, model_hash, selection)
         lists = await asyncio.gather(
             *(
                 self._shards.call(shard, request, list[Override], OVERRIDE_TIMEOUT_S)

@@ -273,9 +273,9 @@ class FrameService:
     async def _list_overrides(self, request: messages.OverridesRequest) -> list[Override]:
         await self._replica.wait_until_complete(COMPLETENESS_TIMEOUT_S)
         table = self._get_complete_table(model_hash=request.model_hash)
-        return [
-            convert_to_stored(table.layout.system, item) for item in table.overrides.select_active(request.as_of_us)
-        ]
+        index = table.overrides
+        selectors = {"active": index.select_active, "unexpired": index.select_unexpired, "later": index.select_later}
+        return [convert_to_stored(table.layout.system, item) for item in selectors[request.selection](request.as_of_us)]
 
     def _require_current_selection(self, point_count: int | None) -> None:
         if point_count is not None and point_count < len(self.models.active.layout.catalog):

@@ -11,7 +11,7 @@ from gridtwin.model.sensors import Readings
 from gridtwin.protocol.batch import HEADER_SIZE
 from gridtwin.telemetry import apply, noise, voting
 from gridtwin.telemetry.columns import FrameColumns, split_frames
-from gridtwin.telemetry.evidence import collect_evidence
+from gridtwin.telemetry.evidence import collect_evidence, find_contradicting_readings
 from gridtwin.telemetry.layout import INTERVAL_COUNT, TableLayout
 from gridtwin.telemetry.overrides import SUPPRESSION, OverrideIndex, decode_override, is_override
 
@@ -188,19 +188,27 @@ class TelemetryTable:
         reports, report_areas = reports[is_requested], report_areas[is_requested]
         row_ends = np.cumsum(layout.breaker_start[areas + 1] - layout.breaker_start[areas])
         rows = row_ends[np.searchsorted(areas, report_areas)] - layout.breaker_start[report_areas + 1]
-        rows += layout.system.sensor_target_index[reports["sensor_index"]]
+        breaker_indices = layout.system.sensor_target_index[reports["sensor_index"]].astype(np.int64)
+        rows += breaker_indices
         is_fresh = breakers["evidence"][rows] == Evidence.FRESH
         is_different = breakers["position"][rows] != reports["position"]
         breakers["override_position"][rows] = reports["position"]
-        breakers["evidence"][rows[is_fresh & is_different]] = Evidence.CONFLICT
+        suppressed = overrides["sensor_index"][overrides["position"] == SUPPRESSION]
+        suppressed_breakers = layout.system.sensor_target_index[suppressed[layout.is_breaker[suppressed]]]
+        is_suppressed = np.isin(breaker_indices, suppressed_breakers)
+        # A reading counts also if it was fresh in no version, because it arrived late or versions had stopped.
+        times_us, groups = np.zeros((len(reports), 2), np.int64), layout.breaker_groups
+        find_contradicting_readings(self.arrays, groups.start, groups.members, breaker_indices, reports, times_us)
+        is_contradicted = (times_us[:, 0] > 0) & ~is_fresh & ~is_suppressed
+        is_contradicted &= ~np.isin(breakers["evidence"][rows], (Evidence.CONFLICT, Evidence.CHATTER))
+        is_marked = (reports["disputed_at_us"] > 0) & (reports["disputed_at_us"] <= as_of_us)
+        # As for a fresh status, the conflict makes the worker log a mark, which outlasts the reading.
+        needs_mark = is_contradicted & (~is_marked | (times_us[:, 1] > 0))
+        breakers["evidence"][rows[(is_fresh & is_different) | needs_mark]] = Evidence.CONFLICT
+        ages_us = np.minimum(as_of_us - times_us[needs_mark], NO_AGE_US)
+        breakers["evidence_age_us"][rows[needs_mark]], breakers["change_age_us"][rows[needs_mark]] = ages_us.T
         # Silence does not settle a dispute. Only the sensor's agreement or its suppression does.
-        is_disputed = is_different & (reports["disputed_at_us"] > 0) & (reports["disputed_at_us"] <= as_of_us)
-        if is_disputed.any():
-            suppressed = overrides["sensor_index"][overrides["position"] == SUPPRESSION]
-            breaker_index = layout.system.sensor_target_index
-            suppressed_breakers = breaker_index[suppressed[layout.is_breaker[suppressed]]]
-            is_disputed &= ~np.isin(breaker_index[reports["sensor_index"]], suppressed_breakers)
-        is_applied = ~is_fresh & ~is_disputed
+        is_applied = ~is_fresh & ~is_contradicted & ~(is_different & is_marked & ~is_suppressed)
         breakers["change_age_us"][rows[is_applied & is_different]] = NO_AGE_US
         rows, reports = rows[is_applied], reports[is_applied]
         breakers["position"][rows] = reports["position"]

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from gridtwin.errors import GridtwinError
 from gridtwin.model.frame import NO_AGE_US, Evidence, Frame
-from gridtwin.model.sensors import Position
+from gridtwin.model.sensors import MAX_READING_AGE_US, Position
 from gridtwin.model.state import Reason, State, ValueFlag
 from gridtwin.model.system import System
 from gridtwin.model.validation import find_home_buses
@@ -50,7 +50,7 @@ def find_contradictions(system: System, area: int, frame: Frame, state: State) -
             yield Contradiction(*subject, int(result["evidence_age_us"]), True)
         elif evidence["evidence"] == Evidence.OVERRIDE and result["flags"] & ValueFlag.CONFLICT:
             yield Contradiction(*subject, _get_reading_age_us(system, area, frame, breaker), True)
-        if evidence["evidence"] == Evidence.CONFLICT:  # With a crew report, it means a fresh status that differs.
+        if evidence["evidence"] == Evidence.CONFLICT:  # With a crew report, it means a status reading that differs.
             if evidence["change_age_us"] < NO_AGE_US:
                 yield Contradiction(*subject, int(evidence["change_age_us"]), True)
             yield Contradiction(*subject, int(evidence["evidence_age_us"]), False)
@@ -89,6 +89,8 @@ class Overruler:
 
 async def _mark_report(store: OverrideStore, contradiction: Contradiction, as_of_us: int) -> None:
     """Log a marked copy of the report that was in force at `as_of_us`, if the evidence is newer than it."""
+    # Evidence that arrived late counts in past states from its expiry on; until then it is fresh in their frames.
+    marked_at_us = as_of_us - max(contradiction.evidence_age_us - MAX_READING_AGE_US, 0)
     for _ in range(MAX_TRY_COUNT):
         try:
             for report in await store.list_sensor_overrides(contradiction.sensor_index, as_of_us):
@@ -97,9 +99,9 @@ async def _mark_report(store: OverrideStore, contradiction: Contradiction, as_of
                 if report.created_at_us >= as_of_us - contradiction.evidence_age_us:
                     return
                 if contradiction.is_final:
-                    await store.append_override(replace(report, overruled_at_us=as_of_us))
+                    await store.append_override(replace(report, overruled_at_us=marked_at_us))
                 elif not report.disputed_at_us:
-                    await store.append_override(replace(report, disputed_at_us=as_of_us))
+                    await store.append_override(replace(report, disputed_at_us=marked_at_us))
             if not contradiction.is_final:
                 await asyncio.sleep(DISPUTE_REVIEW_INTERVAL_S)
             return

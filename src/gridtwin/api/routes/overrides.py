@@ -30,7 +30,7 @@ def _describe_override(system: System, override: Override) -> OverrideInfo:
 async def list_overrides(call: Call) -> list[OverrideInfo]:
     """List the overrides that are in force, oldest first."""
     model = await call.services.find_model()
-    overrides = await model.telemetry.list_overrides(call.services.context.clock.get_time_us())
+    overrides = await model.telemetry.list_overrides(call.services.context.clock.get_time_us(), selection="unexpired")
     return [_describe_override(model.system, override) for override in overrides]
 
 
