@@ -10,6 +10,7 @@ from gridtwin.estimation.alignment import parameters
 from gridtwin.estimation.alignment.events import EventFit, FitMemory, Operation, SettingEvent
 from gridtwin.estimation.alignment.observations import ROW_DTYPE, STEP_DTYPE
 from gridtwin.estimation.alignment.sensitivities import CURRENT, VOLTAGE, Sensitivities, Surroundings
+from gridtwin.estimation.alignment.switching import SwitchingLog
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
 from gridtwin.estimation.measurements.readings import MIN_VOLTAGE_PU, SIGNIFICANT_SIGMAS
@@ -21,8 +22,6 @@ from gridtwin.model.system import System
 
 SHIFT_FIELDS = ("shift", "shift_variance", "aligned_value", "is_step_open", "event_age_us")
 SHIFT_DTYPE = np.dtype([(name, DOUBT_DTYPE[name]) for name in SHIFT_FIELDS])
-
-OPERATION_DTYPE = np.dtype([("branch", "i8"), ("time_us", "i8"), ("size", "f8")])
 
 
 class Alignment(NamedTuple):
@@ -152,10 +151,10 @@ class Aligner:
         self._network: Surroundings | None = None
         self._model: Sensitivities | None = None
         self._memory = FitMemory()
-        self._operations = np.zeros(0, OPERATION_DTYPE)
+        self._switching = SwitchingLog()
 
     def forget_events(self) -> None:
-        self._model, self._memory, self._operations = None, FitMemory(), self._operations[:0]
+        self._model, self._memory, self._switching = None, FitMemory(), SwitchingLog()
 
     def start_alignment(
         self, region: Region, evidence: Evidence, area_evidence: Mapping[int, Evidence], as_of_us: int
@@ -192,7 +191,8 @@ class Aligner:
             self._network = Surroundings(self._regions, region)
             self.forget_events()
             yield
-        operations = self._update_operations(self._network, evidence, as_of_us)
+        max_age_us = max(oldest_us, STEP_MEMORY_US) + EVENT_SPREAD_US
+        operations = self._switching.update_operations(self._network.branch_ends, evidence.ends, as_of_us, max_age_us)
         is_closed, is_live = self._find_live_part(self._network, evidence, region_steps, operations)
         if self._model is None or not self._model.has_topology(is_closed, is_live):
             model = Sensitivities(region, self._network, evidence, is_closed, is_live)
@@ -256,33 +256,3 @@ class Aligner:
         is_collapse = (steps["row"] < 2 * len(voltages)) & (np.abs(steps["change"]) > parameters.COLLAPSE_PU)
         is_dead[steps["row"][is_collapse & ~steps["is_suspect"]] // 2] = True
         return is_closed, network.find_supplied_nodes(is_closed & ~is_operated, is_dead, is_operated)
-
-    def _update_operations(self, network: Surroundings, evidence: Evidence, as_of_us: int) -> list[Operation]:
-        """Add the reported operations to those that frames no longer show, and return all in simultaneous groups."""
-        ages_us, flows = (evidence.ends[name][network.branch_ends] for name in ("change_age_us", "switched_flow"))
-        ages_us = np.where(ages_us < NO_AGE_US, ages_us, -1).max(axis=1)
-        branches = np.flatnonzero(ages_us >= 0)
-        new = np.zeros(len(branches), OPERATION_DTYPE)
-        new["branch"], new["time_us"] = branches, np.int64(as_of_us) - ages_us[branches]
-        new["size"] = flows[branches].max(axis=1)
-        known = self._operations[np.abs(as_of_us - self._operations["time_us"]) < STEP_MEMORY_US]
-        is_known = (new["branch"] == known["branch"][:, None]) & (
-            new["time_us"] < known["time_us"][:, None] + 2 * EVENT_SPREAD_US
-        )
-        self._operations = remaining = np.concatenate([known, new[~is_known.any(axis=0)]])
-        operations: list[Operation] = []
-        while len(remaining):
-            time_us = int(remaining["time_us"].min())
-            is_member = remaining["time_us"] < time_us + EVENT_SPREAD_US + parameters.CLOCK_TOLERANCE_US
-            members, remaining = remaining[is_member], remaining[~is_member]
-            members = members[np.argsort(members["branch"], kind="stable")]
-            operation = Operation(tuple(members["branch"].tolist()), members["size"], time_us)
-            # A reading from before an opening describes the grid again once the same branches have reclosed.
-            if earlier := [item for item in operations if item.branches == operation.branches and not item.since_us]:
-                operations = [item for item in operations if item is not earlier[-1]]
-                sizes = np.maximum(operation.sizes, earlier[-1].sizes)
-                operation = operation._replace(
-                    sizes=sizes, since_us=earlier[-1].time_us - parameters.CLOCK_TOLERANCE_US
-                )
-            operations.append(operation)
-        return operations

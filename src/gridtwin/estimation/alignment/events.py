@@ -46,6 +46,10 @@ class Operation(NamedTuple):
     def window_us(self) -> tuple[int, int]:
         return self.time_us - EVENT_SPREAD_US, self.time_us + parameters.CLOCK_TOLERANCE_US
 
+    @property
+    def key(self) -> tuple[tuple[int, ...], int, int]:
+        return self.branches, self.time_us, self.since_us
+
     def replaces(self, event: "Event") -> bool:
         is_reverted = self.since_us > 0 and event.overlaps(
             self.since_us - EVENT_SPREAD_US, self.since_us + EVENT_SPREAD_US
@@ -53,7 +57,7 @@ class Operation(NamedTuple):
         return is_reverted or event.overlaps(*self.window_us)
 
     def is_among(self, events: "list[Event]") -> bool:
-        return any(event.branches == self.branches and event.overlaps(*self.window_us) for event in events)
+        return any((event.branches, event.reported_us, event.since_us) == self.key for event in events)
 
 
 class SettingEvent(NamedTuple):
@@ -83,6 +87,8 @@ class Event:
     """Those that it has probably opened, although their statuses have not changed."""
     branches: tuple[int, ...] = ()
     """Those of its reported operation."""
+    reported_us: int = 0
+    """The `time_us` of that operation."""
     since_us: int = 0
     """The time of the opposite event that this one reverts; 0 without one."""
 
@@ -136,6 +142,8 @@ class EventFit:
     ) -> Generator[None, None, None]:
         """Yield after each new event. One in `memory` is only fitted again if new readings concern it."""
         previous = [event for event in memory.events if event.times_us[-1] <= self._as_of_us]
+        # A later operation of the same branch changes which readings an earlier one concerns.
+        previous = [event for event in previous if not event.branches or any(o.is_among([event]) for o in operations)]
         for setting in settings:
             self._apply_setting(setting, is_new=setting.key not in memory.setting_keys)
             if setting.key not in memory.setting_keys:  # Its steps may have arrived before its report.
@@ -155,7 +163,8 @@ class EventFit:
             patterns = self._model.combine_branches(operation.branches, operation.sizes)
             candidates = Candidates(patterns, np.ones(1), np.array([-parameters.OPERATION_GAIN]), np.array([-1]))
             event = self._fit_event(candidates, operation.window_us, -1, operation.since_us)
-            self._add_event(replace(event, branches=operation.branches, since_us=operation.since_us))
+            branches, reported_us, since_us = operation.key
+            self._add_event(replace(event, branches=branches, reported_us=reported_us, since_us=since_us))
             yield
         yield from self._explain_steps()
         for event in self.events[known_count:]:
