@@ -9,8 +9,8 @@ from tests.estimation.timeline import END_BUSES, LOADS, Timeline, create_ring_sy
 SETTING_POSITIONS = {"tap": range(-4, 5), "capacitor": range(4), "generator": range(2)}
 
 
-def create_random_timeline(random):
-    scanned_share = random.choice([0, 0.5, 1])
+def create_random_timeline(random, scanned_shares=(0, 0.5, 1)):
+    scanned_share = random.choice(scanned_shares)
     omitted = [f"v{bus}" for bus in LOADS if random.random() < 0.25]
     omitted += list_flow_sensors(*(branch for branch in END_BUSES if random.random() < 0.2))
     system = create_ring_system(
@@ -52,3 +52,43 @@ def test_correct_telemetry_leaves_no_error_and_no_rejected_status(seed):
     errors = [set(timeline.list_errors(sample.time_s, sample.state, 5.0)) for sample in timeline.samples]
     assert not any(set.intersection(*errors[index : index + 11]) for index in range(len(errors) - 10))
     assert RejectionReason.CONTRADICTED_BY_FLOWS not in state.rejections["reason"]
+
+
+def apply_rapid_change(timeline, random, branch_ids, is_closed):
+    """Operate one or both ends of one of `branch_ids`, or change a setting. Return a description."""
+    if random.random() < 0.25:
+        name = str(random.choice(list(SETTING_POSITIONS)))
+        position = int(random.choice(SETTING_POSITIONS[name]))
+        timeline.change_setting(name, position)
+        return f"{name}={position}"
+    branch_id, sides = int(random.choice(branch_ids)), [[0], [1], [0, 1], [0, 1]][random.integers(4)]
+    is_closed[branch_id, sides] = is_closing = not is_closed[branch_id, sides].all()
+    timeline.switch_branch(branch_id, is_closing, sides)
+    return f"{'close' if is_closing else 'open'} {branch_id} {sides}"
+
+
+def run_rapid_sequence(seed):
+    """Operate a few branches repeatedly, mostly between two scans. Return the timeline and the changes."""
+    random, is_closed = np.random.default_rng(seed), np.ones((len(END_BUSES) + 1, 2), np.bool_)
+    timeline, changes = create_random_timeline(random, scanned_shares=(0.5, 1, 1)), []
+    branch_ids = random.choice(list(END_BUSES)[1:], random.integers(1, 4), replace=False)
+    if random.random() < 0.3:  # These two separate an island with a generator.
+        branch_ids = np.array([2, random.choice([3, 4, 4])])
+    if random.random() < 0.5:
+        for branch_id in branch_ids:
+            is_closed[branch_id] = False
+            timeline.switch_branch(branch_id, False)
+        changes.append(f"{timeline.time_s} open {branch_ids}")
+        timeline.advance(random.choice([11, 20]))
+    for _ in range(random.integers(2, 6)):
+        changes.append(f"{timeline.time_s} {apply_rapid_change(timeline, random, branch_ids, is_closed)}")
+        timeline.advance(random.choice([0.2, 0.5, 1, 2, 4]))
+        if random.random() < 0.15:
+            changes.append(f"{timeline.time_s} scan")
+            timeline.due_times_s[:] = 0.0
+            timeline.advance(0.3)
+        if random.random() < 0.05:
+            changes.append(f"{timeline.time_s} failover")
+            timeline.move_areas()
+    timeline.advance(11)
+    return timeline, changes

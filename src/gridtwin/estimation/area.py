@@ -108,7 +108,8 @@ class Area:
         self._states = StateBuilder(system, builder, area, self.tables, self._quantity_map)
         self._backups = BackupGateways(system, area, self.tables, self._quantity_map)
         self._deadbands = deadbands.compute_deadbands(system, *builder.get_analog_sensors(area), self._quantity_map)
-        self._has_deadbands = bool(self._deadbands.any())
+        self._external_deadband = deadbands.compute_external_deadband(system, np.unique(self._far_areas).tolist())
+        self._has_deadbands = bool(self._deadbands.any()) or self._external_deadband > 0
         self._clear_history()
         self._frame: Frame
         self._structure: Structure
@@ -222,6 +223,7 @@ class Area:
             self._checkpoints.continue_facts(*self._adopted, self._frame.quantities, as_of_us)
             self._adopted = None
         has_new_change = self._setting_changes.record_changes(whole_frame.quantities, as_of_us)
+        self._operations.record_generator_starts(self._setting_changes.list_generator_changes(is_start=True))
         frame = self._operations.filter_frame(self._frame, as_of_us, tie_table)
         has_new_change |= self._operations.has_new_operation
         self._operations.has_new_operation = False
@@ -296,6 +298,7 @@ class Area:
         """Tell the neighbours of the closings in the next attempt's `frame`. Return whether any is new to them."""
         frame = normalize_frame(frame, self.index, self._frame_counts)
         reported = self._operations.record_operations(frame, as_of_us)
+        self._operations.record_generator_starts(self._setting_changes.list_generator_changes(is_start=True))
         return self._operations.spread_restorations(reported, as_of_us, tie_table)
 
     def record_earlier_reports(self, frame: Frame, as_of_us: int) -> None:
@@ -335,7 +338,7 @@ class Area:
             self._has_pocket = True
         distrusted_gateways = self.explainer.distrusted_status_gateways
         is_setting_changed = self._settings.mark_unknown_settings(
-            tables, self._failures.has_failed, distrusted_gateways
+            tables, self._failures.find_unreliable_gateways(), distrusted_gateways
         )
         is_impossible = self.explainer.apply_verdicts()
         is_changed, has_exact_zero = readings.classify_buses(tables)
@@ -404,6 +407,8 @@ class Area:
         tables = self.tables
         breakers.assign_modes(tables, True)
         self.components = self._component_buffer[: islands.summarize_components(tables, self._component_buffer)]
+        if stops := self._setting_changes.list_generator_changes(is_start=False):
+            islands.exclude_stopped_sources(tables, self.components, np.array(stops), self._loaded_at_us)
         ties.describe_tie_ends(tables, self._is_estimated, False, tie_table)
         if woken_areas := self.explainer.woken_areas:
             tie_table["flags"][self._tie_slots[np.isin(self._far_areas, list(woken_areas))]] |= layout.TIE_WAKES
@@ -638,7 +643,8 @@ class Area:
         relaxation.exclude_weak_rows(tables)
         self._states.load_fault_kernels()
         self._checkpoints.select_records(self._history, 0)
-        deadbands.cover_shared_lag(tables, structure, self._quantity_map, self._deadbands)
+        deadbands.cover_shared_lag(tables, structure, self._quantity_map, self._deadbands, self._external_deadband)
+        islands.exclude_stopped_sources(tables, self.components, np.zeros((0, 2), np.int64), 0)
         self._operations.load_fault_kernels(self._frame.quantities)
         relaxation.relax_unmeasured_branches(tables, np.zeros(self._gateway_count, np.bool_))
         critical.add_critical_errors(tables, structure, np.zeros(len(tables.rows)))
@@ -683,7 +689,9 @@ class Area:
             return self._setting_labeller.add_settings(state, as_of_us)
         self._states.update_lag_variances(as_of_us, is_live)
         if self._has_deadbands:
-            deadbands.cover_shared_lag(tables, self._structure, self._quantity_map, self._deadbands)
+            deadbands.cover_shared_lag(
+                tables, self._structure, self._quantity_map, self._deadbands, self._external_deadband
+            )
         if self.residual_score == 0 and not self._is_unsettled:
             self.explainer.drop_tentative_search()
         self.explainer.relax_extent()

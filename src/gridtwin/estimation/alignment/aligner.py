@@ -7,15 +7,16 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, RecordArray
 from gridtwin.estimation.alignment import parameters
+from gridtwin.estimation.alignment.discounts import compute_discounts
 from gridtwin.estimation.alignment.events import EventFit, FitMemory, Operation, SettingEvent
 from gridtwin.estimation.alignment.observations import ROW_DTYPE, STEP_DTYPE
 from gridtwin.estimation.alignment.sensitivities import CURRENT, VOLTAGE, Sensitivities, Surroundings
 from gridtwin.estimation.alignment.switching import SwitchingLog
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
-from gridtwin.estimation.measurements.readings import MIN_VOLTAGE_PU, SIGNIFICANT_SIGMAS
-from gridtwin.estimation.network.layout import CLOSED, DOUBT_DTYPE, OPEN
-from gridtwin.estimation.parameters import EVENT_SPREAD_US, MAX_PROMPT_AGE_US, STEP_MEMORY_US, TRIP_VOLTAGE_CHANGE
+from gridtwin.estimation.measurements.readings import MIN_VOLTAGE_PU
+from gridtwin.estimation.network.layout import DOUBT_DTYPE, OPEN
+from gridtwin.estimation.parameters import EVENT_SPREAD_US, MAX_PROMPT_AGE_US, STEP_MEMORY_US
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.state import SettingKind
 from gridtwin.model.system import System
@@ -73,35 +74,6 @@ def _create_setting_event(model: Sensitivities, change: RecordArray, ends: Recor
         (min(start_us, end_us) - EVENT_SPREAD_US, end_us + parameters.CLOCK_TOLERANCE_US),
         *model.predict_setting_effects(change, ends),
     )
-
-
-def _discount_switched_readings(
-    region: Region, readings: RecordArray, changes: RecordArray, is_usable: BoolArray
-) -> None:
-    """The sensitivities omit a part that was just restored, so its older readings are widened for setting changes."""
-    is_voltage = (np.arange(len(readings)) < region.bus_count)[:, None]
-    is_dead = is_voltage & (readings["value"] < MIN_VOLTAGE_PU) & np.isfinite(readings["variance"])
-    for change in changes:
-        is_tap = change["kind"] == SettingKind.TAP_POSITION
-        power = 0.0 if is_tap else abs(change["change"]) + change["sigmas"].max()
-        # The effects of an injection in that part are unknown everywhere.
-        is_omitted = ~is_usable | (not is_tap and not is_usable[change["index"]] and not is_dead[change["index"], 1])
-        is_older = readings["confirmed_age_us"] > change["end_age_us"] - parameters.CLOCK_TOLERANCE_US
-        is_older &= is_omitted[:, None] & ~is_dead
-        readings["change_variance"] += is_older * np.where(is_voltage, TRIP_VOLTAGE_CHANGE, power) ** 2
-
-
-def _discount_disconnected_readings(region: Region, evidence: Evidence, is_usable: BoolArray) -> None:
-    """A part that a reported opening has cut off may have lost its voltage and all its powers since their readings."""
-    readings, ends, end_bus = evidence.readings, evidence.ends, region.layout.end_bus
-    paired = np.arange(2 * region.branch_count)
-    is_cutting = ~is_usable[end_bus]
-    is_cutting[paired] |= is_cutting[paired ^ 1]
-    age_us = ends["change_age_us"][is_cutting & (ends["report"] != CLOSED)].min(initial=NO_AGE_US)
-    is_older = ~is_usable[:, None] & (readings["confirmed_age_us"] > age_us) & np.isfinite(readings["variance"])
-    is_older &= readings["value"] ** 2 > SIGNIFICANT_SIGMAS**2 * readings["variance"]
-    factor = max(np.count_nonzero(is_older) / parameters.SHARED_ERROR_SIGMAS**2, 1.0)
-    readings["change_variance"][is_older] += factor * readings["value"][is_older] ** 2
 
 
 def _create_rows(model: Sensitivities, readings: RecordArray, is_usable: BoolArray, as_of_us: int) -> RecordArray:
@@ -208,7 +180,8 @@ class Aligner:
         changes = evidence.setting_changes[evidence.setting_changes["end_age_us"] < oldest_us]
         settings = [_create_setting_event(model, change, evidence.ends, as_of_us) for change in changes]
         yield from fit.run(operations, settings, self._memory)
-        self._memory = fit.create_memory()
+        previous, self._memory = self._memory, fit.create_memory()
+        recent = [(as_of_us - item.time_us, item) for item in operations if as_of_us - item.time_us < oldest_us]
         self._mark_opened_lines(evidence, as_of_us)
 
         table, results = np.zeros(readings.shape, SHIFT_DTYPE), rows.reshape(-1, 2)
@@ -216,8 +189,10 @@ class Aligner:
         ages_us = as_of_us - parameters.CLOCK_TOLERANCE_US - results["event_us"]
         table["event_age_us"][model.elements] = np.minimum(ages_us, NO_AGE_US)
         readings["change_variance"][model.elements] = results["ambiguity"]
-        _discount_switched_readings(region, readings, changes, is_usable)
-        _discount_disconnected_readings(region, evidence, is_usable)
+        discounts = compute_discounts(
+            region, self._network, evidence._replace(setting_changes=changes), is_live, recent
+        )
+        readings["change_variance"] += discounts
         table["aligned_value"] = readings["value"] = readings["value"] + table["shift"]
         readings["shift_variance"] = table["shift_variance"]
         readings["variance"] += table["shift_variance"]
@@ -230,6 +205,9 @@ class Aligner:
         table["is_step_open"].flat[region_steps["row"][is_open]] = True
         shifts[source.source_elements] = table[source.elements]
         surprised = model.elements[np.flatnonzero(fit.is_surprising & (rows["variance"] > 0)) // 2]
+        is_new = any(not item.is_among(list(previous.events)) for _, item in recent)
+        if is_new or self._memory.setting_keys - previous.setting_keys:
+            surprised = np.concatenate([surprised, np.flatnonzero(discounts.any(axis=1))])
         return Alignment(
             shifts, bool(rows["variance"].any()), frozenset(region.bus_area[region.element_bus[surprised]].tolist())
         )
@@ -255,4 +233,7 @@ class Aligner:
         )
         is_collapse = (steps["row"] < 2 * len(voltages)) & (np.abs(steps["change"]) > parameters.COLLAPSE_PU)
         is_dead[steps["row"][is_collapse & ~steps["is_suspect"]] // 2] = True
-        return is_closed, network.find_supplied_nodes(is_closed & ~is_operated, is_dead, is_operated)
+        is_suspect, changes = np.zeros_like(is_dead), evidence.setting_changes
+        is_suspect[network.end_node[is_operated]] = True
+        is_suspect[changes["index"][changes["kind"] == SettingKind.GENERATOR_STATUS]] = True
+        return is_closed, network.find_supplied_nodes(is_closed & ~is_operated, is_dead, is_suspect)

@@ -100,24 +100,23 @@ class Surroundings:
         self.has_injection: BoolArray = np.ones(self.event_bus_count, np.bool_)
         self.has_injection[region.layout.constrained_buses] = False
 
-    def _find_parts(self, is_closed: BoolArray) -> IndexArray:
+    def label_parts(self, is_closed: BoolArray) -> IndexArray:
         pairs = self.end_node[is_closed]
         graph = csr_array((np.ones(len(pairs)), pairs.T), shape=(self.node_count, self.node_count))
         return np.asarray(connected_components(graph, directed=False)[1])
 
-    def find_supplied_nodes(self, is_closed: BoolArray, is_dead: BoolArray, is_operated: BoolArray) -> BoolArray:
+    def find_supplied_nodes(self, is_closed: BoolArray, is_dead: BoolArray, is_changed: BoolArray) -> BoolArray:
         """Return the nodes that reach a generator over closed branches, without passing a dead node.
 
-        An island with a dead node, or at a branch that `is_operated`, may have lost its generators too. In the main
-        part, a dead node shows an unreported opening.
+        An island with a dead node, or with one that `is_changed`, may have lost or gained its generators too. In the
+        main part, a dead node shows an unreported opening.
         """
-        parts = self._find_parts(is_closed)
-        is_suspect = is_dead.copy()
-        is_suspect[self.end_node[is_operated]] = True
+        parts = self.label_parts(is_closed)
+        is_suspect = is_dead | is_changed
         if is_suspect.any():
             is_main = parts == np.argmax(np.bincount(parts, self.capacity_shares))
             is_dead = is_dead | (np.isin(parts, parts[is_suspect]) & ~is_main)
-            parts = self._find_parts(is_closed & ~is_dead[self.end_node].any(axis=1))
+            parts = self.label_parts(is_closed & ~is_dead[self.end_node].any(axis=1))
         return np.asarray(np.bincount(parts, self.capacity_shares * ~is_dead)[parts] > 0)
 
 

@@ -101,7 +101,7 @@ class Changes:
     @property
     def has_lasting_effect(self) -> bool:
         """Whether the known change concerns readings that are not about to be reported."""
-        is_slow = self._readings["confirmed_age_us"] > parameters.MAX_PROMPT_AGE_US
+        is_slow = (self._readings["confirmed_age_us"] > parameters.MAX_PROMPT_AGE_US) | self._readings["is_switched"]
         return bool(self.get_variances(0)[is_slow | (self._readings["change_variance"] > 0)].any())
 
     @cached_property
@@ -188,7 +188,7 @@ class Changes:
         if (
             profile.cost == 0
         ):  # A prompt sensor's report is about to arrive, so only a misfit puts its reading in doubt.
-            ages_us[ages_us <= parameters.MAX_PROMPT_AGE_US] = -1
+            ages_us[(ages_us <= parameters.MAX_PROMPT_AGE_US) & ~readings["is_switched"]] = -1
         elements, parts = np.nonzero(ages_us > step_ages_us.min())
         impedances = np.full(bus_count, 1.0)
         np.minimum.at(impedances, region.layout.end_bus, np.maximum(np.abs(self._evidence.ends["impedance"]), 0.01))

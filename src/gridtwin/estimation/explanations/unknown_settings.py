@@ -10,9 +10,11 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray
 from gridtwin.estimation import parameters
+from gridtwin.estimation.explanations.energization import find_idle_buses, find_live_readings
 from gridtwin.estimation.explanations.equations import CLOSED_BRANCH
 from gridtwin.estimation.explanations.hypotheses import Explanation, Hypotheses, Hypothesis, Kind
 from gridtwin.estimation.explanations.score import Analysis
+from gridtwin.estimation.measurements.readings import MIN_VOLTAGE_PU
 
 
 class EstimatedSettings(NamedTuple):
@@ -24,10 +26,22 @@ class EstimatedSettings(NamedTuple):
     """For each bus."""
 
 
+def _find_energized_buses(hypotheses: Hypotheses, analysis: Analysis) -> BoolArray:
+    region, evidence, assumptions = hypotheses.region, hypotheses.evidence, analysis.assumptions
+    variances = evidence.readings["variance"] + assumptions.added_variances[: len(evidence.readings)]
+    is_live = find_live_readings(region, assumptions.measured, variances)
+    is_idle = find_idle_buses(region, evidence, is_live, assumptions.models == CLOSED_BRANCH)
+    return np.asarray(~is_idle & (analysis.fit.point[: region.bus_count, 1] > MIN_VOLTAGE_PU))
+
+
 def find_estimated_settings(hypotheses: Hypotheses, analysis: Analysis) -> EstimatedSettings:
     region, layout = hypotheses.region, hypotheses.region.layout
     is_tap_estimated = hypotheses.has_unknown_tap & (analysis.assumptions.models == CLOSED_BRANCH)
     is_shunt_estimated, found = hypotheses.has_unknown_shunt.copy(), set[Hypothesis]()
+    if is_tap_estimated.any() or is_shunt_estimated.any():  # Without a voltage, no reading depends on the parameter.
+        is_energized = _find_energized_buses(hypotheses, analysis)
+        is_tap_estimated &= is_energized[layout.end_bus[: 2 * region.branch_count : 2]]
+        is_shunt_estimated &= is_energized
     priors = slice(layout.prior_start, layout.zero_start)
     for branch in np.flatnonzero(is_tap_estimated).tolist():
         sigmas, variances = region.tap_sigmas[branch, :2], analysis.variances[layout.link_start + branch]

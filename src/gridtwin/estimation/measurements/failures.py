@@ -8,7 +8,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, IndexArray, RecordArray
 from gridtwin.estimation.compilation import compile_entry
-from gridtwin.estimation.network.layout import Tables
+from gridtwin.estimation.network.layout import DEAD, Tables
 from gridtwin.estimation.parameters import (
     EVENT_SPREAD_US,
     MAX_CHANCE_REPEAT_SHARE,
@@ -85,11 +85,21 @@ class FailureDetector:
         self._samples = np.zeros(len(quantity_map), _SAMPLE_DTYPE)
         self._gateways = np.zeros(len(gateway_sensor_start) - 1, _GATEWAY_DTYPE)
         self.has_failed: BoolArray = np.zeros(len(self._gateways), np.bool_)
+        self._has_only_zeros: BoolArray = np.zeros_like(self.has_failed)
 
     @property
     def is_frozen(self) -> BoolArray:
         """A writable view of which gateways have been found frozen."""
         return self._gateways["is_frozen"]
+
+    def find_unreliable_gateways(self) -> BoolArray:
+        """Return `has_failed` without the gateways whose only sign of it is the zeros of de-energized buses."""
+        if not self._has_only_zeros.any():
+            return self.has_failed
+        is_dead = self._tables.buses["energization"][self._tables.history["bus"][self._quantity_map["row"]]] == DEAD
+        is_zero = self._tables.facts["flags"][self._quantity_map["row"]] & _ZERO != 0
+        is_explained = np.bincount(self._quantity_map["gateway"], is_zero & ~is_dead, len(self._gateways)) == 0
+        return np.asarray(self.has_failed & ~(self._has_only_zeros & is_explained))
 
     def update_failures(self, excluded: RecordArray, as_of_us: int) -> bool:
         """Call this after recording a frame's facts. Return whether `has_failed` has changed."""
@@ -104,7 +114,8 @@ class FailureDetector:
                 and np.count_nonzero(is_frozen) <= (len(gateways) + 1) // 2
             ):
                 has_failed |= is_frozen
-            has_failed |= gateways["zero_step_count"] >= MIN_ZERO_STEP_COUNT
+        self._has_only_zeros = (gateways["zero_step_count"] >= MIN_ZERO_STEP_COUNT) & ~has_failed
+        has_failed |= self._has_only_zeros
         previous, self.has_failed = self.has_failed, has_failed
         return previous.tobytes() != has_failed.tobytes()
 

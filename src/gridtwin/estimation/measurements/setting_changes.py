@@ -78,6 +78,21 @@ class SettingChanges:
         np.copyto(self.confirmed_at_us, times_us, where=settings.is_fresh)
         return len(changed) > 0
 
+    def list_generator_changes(self, is_start: bool) -> list[tuple[int, int]]:
+        """Return the area's bus and the time of each start of a unit, or of each stop of a bus's last source."""
+        if len(self.changes) == 0:
+            return []
+        grid, settings, results = self._grid, self._settings, []
+        is_status = settings.rows["kind"] == SettingKind.GENERATOR_STATUS
+        for setting, position, time_us in self.changes[["setting", "new_position", "end_us"]].tolist():
+            if not is_status[setting] or position != is_start:
+                continue
+            bus, is_online = int(settings.bus_index[setting]), grid.generators.is_in_service.copy()
+            is_online[settings.rows["element_index"][is_status]] = self.positions[is_status] != 0
+            if is_start or not (is_online[grid.generators.bus_index == bus].any() or grid.buses.load_p_mw[bus] < 0):
+                results.append((bus - self._first_bus, time_us))
+        return results
+
     def _get_injection(self, setting: int) -> complex:
         kind, element = self._settings.rows[["kind", "element_index"]][setting].tolist()
         if kind != SettingKind.GENERATOR_STATUS:

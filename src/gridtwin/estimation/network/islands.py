@@ -5,7 +5,8 @@ import math
 
 import numpy as np
 
-from gridtwin.arrays import FloatArray, IndexArray, RecordArray
+from gridtwin.arrays import FloatArray, IndexArray, Int64Array, RecordArray
+from gridtwin.estimation.alignment.parameters import CLOCK_TOLERANCE_US
 from gridtwin.estimation.compilation import (
     compile_allocating,
     compile_helper,
@@ -134,6 +135,26 @@ def summarize_components(tables: Tables, components: RecordArray) -> int:
         component = components[buses[index].component]
         buses[index].is_solved = component.has_readings and component.dead_count <= component.live_count
     return count
+
+
+@compile_allocating
+def exclude_stopped_sources(tables: Tables, components: RecordArray, stops: Int64Array, as_of_us: int) -> None:
+    """A bus whose units have reported a stop is no source, unless a newer reading shows its component live.
+
+    Each row of `stops` is a bus and the time of the report.
+    """
+    buses, is_stopped = tables.buses, np.zeros(tables.own_count, np.bool_)
+    live_ages_us = np.full(len(components), NO_AGE_US, np.int64)
+    for index in range(tables.own_count):
+        if buses[index].reading == LIVE:
+            row = buses[index].component
+            live_ages_us[row] = min(live_ages_us[row], _get_live_age(tables, index))
+    for index, time_us in stops:
+        is_stopped[index] |= as_of_us - live_ages_us[buses[index].component] < time_us + CLOCK_TOLERANCE_US
+    for component in components:
+        component.has_source = False
+    for index in range(tables.own_count):
+        components[buses[index].component].has_source |= buses[index].is_source and not is_stopped[index]
 
 
 @compile_helper

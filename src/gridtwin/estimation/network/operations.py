@@ -1,4 +1,4 @@
-"""Remembers each breaker's latest operation, and removes the zeros that a reported closing has made obsolete.
+"""Remembers each breaker's latest operation, and removes the zeros that a reported closing or start has made obsolete.
 
 A frame shows an operation for MAX_READING_AGE_US, but a slowly scanned reading from before it counts for longer. Such a
 reading must never refute the operation.
@@ -204,6 +204,13 @@ class OperationHistory:
         breakers = frame.breakers.view(np.uint8).copy().view(frame.breakers.dtype)  # NumPy copies records slowly.
         self.has_new_operation |= _extend_change_ages(breakers, self.breakers, as_of_us, self._max_age_us)
         return breakers
+
+    def record_generator_starts(self, starts: list[tuple[int, int]]) -> None:
+        """Like a closing, a start may have energized its bus. `starts` are pairs of a bus and a time."""
+        for index, time_us in starts:
+            bus, is_live = self.buses[index], self._tables.buses["energization"][index] == LIVE
+            if not (is_live and bus["dead_until_us"] < time_us - EVENT_SPREAD_US):
+                bus["restored_at_us"] = max(bus["restored_at_us"], time_us)
 
     def spread_restorations(self, breakers: RecordArray, as_of_us: int, tie_table: RecordArray) -> bool:
         """Return whether that has changed what the area tells its neighbours."""
