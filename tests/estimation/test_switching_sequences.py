@@ -38,6 +38,12 @@ def apply_random_change(timeline, random, open_branch_ids):
         timeline.change_setting(name, random.choice(SETTING_POSITIONS[name]))
 
 
+def list_false_values(timeline):
+    """A false value differs from all true values of the last 5 s, and may last 1 s."""
+    errors = [set(timeline.list_errors(sample.time_s, sample.state, 5.0)) for sample in timeline.samples]
+    return sorted(set().union(*(set.intersection(*errors[index : index + 11]) for index in range(len(errors) - 10))))
+
+
 @pytest.mark.parametrize("seed", range(12, 24))
 def test_correct_telemetry_leaves_no_error_and_no_rejected_status(seed):
     random, open_branch_ids = np.random.default_rng(seed), []
@@ -48,9 +54,7 @@ def test_correct_telemetry_leaves_no_error_and_no_rejected_status(seed):
         if random.random() < 0.3:
             timeline.move_areas()
     state = timeline.advance(11)
-    # A false value differs from all true values of the last 5 s, and may last 1 s.
-    errors = [set(timeline.list_errors(sample.time_s, sample.state, 5.0)) for sample in timeline.samples]
-    assert not any(set.intersection(*errors[index : index + 11]) for index in range(len(errors) - 10))
+    assert list_false_values(timeline) == []
     assert RejectionReason.CONTRADICTED_BY_FLOWS not in state.rejections["reason"]
 
 
@@ -92,3 +96,9 @@ def run_rapid_sequence(seed):
             timeline.move_areas()
     timeline.advance(11)
     return timeline, changes
+
+
+@pytest.mark.parametrize("seed", [*range(8), 24, 39, 62, 76, 106, 110, 115, 143, 155])
+def test_several_changes_between_two_scans_leave_no_false_value(seed):
+    timeline, changes = run_rapid_sequence(seed)
+    assert list_false_values(timeline) == [], changes

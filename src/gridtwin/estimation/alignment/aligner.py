@@ -163,8 +163,12 @@ class Aligner:
             self._network = Surroundings(self._regions, region)
             self.forget_events()
             yield
-        max_age_us = max(oldest_us, STEP_MEMORY_US) + EVENT_SPREAD_US
-        operations = self._switching.update_operations(self._network.branch_ends, evidence.ends, as_of_us, max_age_us)
+        # A change that no reading precedes still explains its part of the steps that span later ones.
+        is_relevant = region_steps["end_age_us"] <= oldest_us + 2 * parameters.CLOCK_TOLERANCE_US
+        max_age_us = int(region_steps["start_age_us"][is_relevant].max(initial=oldest_us))
+        operations = self._switching.update_operations(self._network, evidence, as_of_us, max_age_us)
+        changes = evidence.setting_changes[evidence.setting_changes["end_age_us"] < max_age_us]
+        evidence = evidence._replace(setting_changes=changes)
         is_closed, is_live = self._find_live_part(self._network, evidence, region_steps, operations)
         if self._model is None or not self._model.has_topology(is_closed, is_live):
             model = Sensitivities(region, self._network, evidence, is_closed, is_live)
@@ -177,7 +181,6 @@ class Aligner:
         rows = _create_rows(model, readings[model.elements].ravel(), is_usable[model.elements].repeat(2), as_of_us)
         steps = _create_steps(model, rows, region_steps, as_of_us)
         fit = EventFit(model, rows, steps, as_of_us)
-        changes = evidence.setting_changes[evidence.setting_changes["end_age_us"] < oldest_us]
         settings = [_create_setting_event(model, change, evidence.ends, as_of_us) for change in changes]
         yield from fit.run(operations, settings, self._memory)
         previous, self._memory = self._memory, fit.create_memory()
@@ -189,9 +192,7 @@ class Aligner:
         ages_us = as_of_us - parameters.CLOCK_TOLERANCE_US - results["event_us"]
         table["event_age_us"][model.elements] = np.minimum(ages_us, NO_AGE_US)
         readings["change_variance"][model.elements] = results["ambiguity"]
-        discounts = compute_discounts(
-            region, self._network, evidence._replace(setting_changes=changes), is_live, recent
-        )
+        discounts = compute_discounts(region, self._network, evidence, is_live, recent)
         readings["change_variance"] += discounts
         table["aligned_value"] = readings["value"] = readings["value"] + table["shift"]
         readings["shift_variance"] = table["shift_variance"]
@@ -208,9 +209,8 @@ class Aligner:
         is_new = any(not item.is_among(list(previous.events)) for _, item in recent)
         if is_new or self._memory.setting_keys - previous.setting_keys:
             surprised = np.concatenate([surprised, np.flatnonzero(discounts.any(axis=1))])
-        return Alignment(
-            shifts, bool(rows["variance"].any()), frozenset(region.bus_area[region.element_bus[surprised]].tolist())
-        )
+        has_events = bool(rows["variance"].any() or discounts.any())
+        return Alignment(shifts, has_events, frozenset(region.bus_area[region.element_bus[surprised]].tolist()))
 
     def _mark_opened_lines(self, evidence: Evidence, as_of_us: int) -> None:
         """Without flow sensors, a line with stuck statuses leaves no residual, but its opening leaves steps."""

@@ -61,7 +61,7 @@ def compute_discounts(
         is_hidden = not is_tap and not is_live[change["index"]] and not is_dead[change["index"], 1]
         power = 0.0 if is_tap else abs(change["change"]) + change["sigmas"].max()
         add_change(change["end_age_us"], is_omitted | is_hidden, power)
-    parts = network.label_parts(~is_live[network.end_node].any(axis=1))
+    parts = network.label_parts(np.asarray(~is_live[network.end_node].any(axis=1)))
     for age_us, operation in operations:
         is_adjacent = np.isin(parts[region.element_bus], parts[network.end_node[list(operation.branches)]])
         add_change(age_us, is_omitted & is_adjacent[:, None], operation.sizes.max())

@@ -5,10 +5,11 @@ status cannot distort an event. Each event is a mixture over its location and it
 but a fault. A reading is advanced by the mixture's mean, and gains its variance.
 """
 
-from collections.abc import Generator
+from collections.abc import Generator, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from functools import cached_property
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 from scipy.special import expit
@@ -21,6 +22,7 @@ from gridtwin.estimation.alignment.sensitivities import CURRENT, Sensitivities
 from gridtwin.estimation.parameters import EVENT_SPREAD_US, MARGIN, RIVAL_SIGMAS, STEP_SIGMAS
 
 KEPT_BATCH_SIZE = 16
+OperationKey: TypeAlias = tuple[tuple[int, ...], int, int]
 
 
 class Candidates(NamedTuple):
@@ -41,13 +43,15 @@ class Operation(NamedTuple):
     """Of the earliest report."""
     since_us: int = 0
     """The time of the operation that this one reverts; 0 without one."""
+    earliest_us: int = 0
+    """The branches' own readings have shown the previous positions until then."""
 
     @property
     def window_us(self) -> tuple[int, int]:
-        return self.time_us - EVENT_SPREAD_US, self.time_us + parameters.CLOCK_TOLERANCE_US
+        return max(self.time_us - EVENT_SPREAD_US, self.earliest_us), self.time_us + parameters.CLOCK_TOLERANCE_US
 
     @property
-    def key(self) -> tuple[tuple[int, ...], int, int]:
+    def key(self) -> OperationKey:
         return self.branches, self.time_us, self.since_us
 
     def replaces(self, event: "Event") -> bool:
@@ -130,6 +134,7 @@ class EventFit:
         self._keys = steps["end_us"] % (1 << 40) * len(rows) + steps["observation"]["row"]
         self._seen_us, self._is_refuted = np.full(len(steps), as_of_us), np.zeros(len(steps), np.bool_)
         self.events: list[Event] = []
+        self._prior_variances: dict[OperationKey, FloatArray] = {}
         self._setting_keys: set[tuple[int, int, int]] = set()
         self.is_surprising: BoolArray = np.zeros(len(rows), np.bool_)
         """The rows that an event has shifted much, unless the previous fit knew that event."""
@@ -149,7 +154,6 @@ class EventFit:
             if setting.key not in memory.setting_keys:  # Its steps may have arrived before its report.
                 previous = [event for event in previous if not event.overlaps(*setting.window_us)]
             yield
-        operations = [item for item in operations if item.window_us[1] > self._oldest_us]
         reported = [item for item in operations if not item.is_among(previous)]
         _, own, known = np.intersect1d(self._keys, memory.keys, return_indices=True)
         self._seen_us[own], self._is_refuted[own] = memory.seen_us[known], memory.is_refuted[known]
@@ -159,10 +163,12 @@ class EventFit:
             if index % KEPT_BATCH_SIZE == KEPT_BATCH_SIZE - 1:
                 yield
         known_count = len(self.events)
-        for operation in (item for item in operations if not item.is_among(self.events)):
-            patterns = self._model.combine_branches(operation.branches, operation.sizes)
-            candidates = Candidates(patterns, np.ones(1), np.array([-parameters.OPERATION_GAIN]), np.array([-1]))
-            event = self._fit_event(candidates, operation.window_us, -1, operation.since_us)
+        pending = [item for item in operations if not item.is_among(self.events)]
+        while pending:
+            operation = pending.pop()
+            others = [item for item in operations if item is not operation]
+            with self._widen_observations(others, {item.key for item in pending}):
+                event = self._fit_event(self._create_candidate(operation), operation.window_us, -1, operation.since_us)
             branches, reported_us, since_us = operation.key
             self._add_event(replace(event, branches=branches, reported_us=reported_us, since_us=since_us))
             yield
@@ -171,6 +177,31 @@ class EventFit:
             if not any(item.overlaps(event.time_us, event.time_us) for item in previous):
                 squares = event.effects[0] ** 2 + event.effects[1] * bool(event.branches)
                 self.is_surprising |= squares > self._rows["absence"]["threshold"] ** 2
+
+    def _create_candidate(self, operation: Operation) -> Candidates:
+        patterns = self._model.combine_branches(operation.branches, operation.sizes)
+        return Candidates(patterns, np.ones(1), np.array([-parameters.OPERATION_GAIN]), np.array([-1]))
+
+    def _get_prior_variances(self, operation: Operation) -> FloatArray:
+        if operation.key not in self._prior_variances:
+            patterns = self._create_candidate(operation).patterns[0]
+            self._prior_variances[operation.key] = patterns["scale"] ** 2 @ self._model.compute_effects(patterns) ** 2
+        return self._prior_variances[operation.key]
+
+    @contextmanager
+    def _widen_observations(self, others: list[Operation], pending: set[OperationKey]) -> Iterator[None]:
+        """A step may contain `others` that are still `pending`, and a scan without a step any that cancel out."""
+        steps, observations, absences = self._steps, self._steps["observation"], self._rows["absence"]
+        saved = observations["variance"].copy(), absences["variance"].copy()
+        for other in others:
+            variances, (start_us, end_us) = self._get_prior_variances(other), other.window_us
+            absences["variance"] += variances
+            if other.key in pending:
+                is_spanned = (steps["start_us"] <= end_us) & (start_us <= steps["end_us"])
+                is_spanned |= (steps["start_us"] <= other.since_us) & (other.since_us <= steps["end_us"])
+                observations["variance"] += is_spanned * variances[observations["row"]]
+        yield
+        observations["variance"], absences["variance"] = saved
 
     def _apply_setting(self, setting: SettingEvent, is_new: bool) -> None:
         """Advance the older readings, unless the newer ones refute the change."""

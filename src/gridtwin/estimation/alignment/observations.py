@@ -140,16 +140,12 @@ def apply_event(
     is_undecided = False
     for index in range(len(rows)):
         row, square = rows[index], mean[index] ** 2
-        if (
-            has_stepped[index]
-            or not row.has_reading
-            or not since_us <= row.newest_us
-            or row.confirmed_us > times_us[-1]
-        ):
+        if not row.has_reading or not since_us <= row.newest_us or row.confirmed_us > times_us[-1]:
             continue
         # A reading that is not certainly older may already contain the change, or refute it.
-        share = later_shares[np.searchsorted(times_us, row.confirmed_us)]
-        share = probability * (share + later_shares[np.searchsorted(times_us, row.newest_us)]) / 2
+        # One with a step across the most probable time precedes the event only at the times after that step.
+        share = later_shares[np.searchsorted(times_us, row.newest_us + 1 if has_stepped[index] else row.confirmed_us)]
+        share = probability * (share + later_shares[np.searchsorted(times_us, row.newest_us + has_stepped[index])]) / 2
         if share * (square + variance[index] + spread[index]) > MIN_VARIANCE_SHARE * row.noise:
             row.shift += share * mean[index]
             row.variance += share * variance[index]

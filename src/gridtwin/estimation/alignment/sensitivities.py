@@ -177,6 +177,13 @@ class Sensitivities:
         patterns["scale"] *= sizes[:, None]
         return np.asarray(patterns.reshape(1, -1))
 
+    def compute_effects(self, patterns: RecordArray) -> FloatArray:
+        """Return the effect of a unit amplitude of each of `patterns` on each row."""
+        effects = (patterns["factors"][:, :, None] * self.responses[patterns["columns"]]).sum(axis=1, dtype=np.float64)
+        parts, positions = np.nonzero(patterns["own_rows"] >= 0)
+        np.add.at(effects, (parts, patterns["own_rows"][parts, positions]), patterns["own_factors"][parts, positions])
+        return np.asarray(effects)
+
     def predict_setting_effects(self, change: RecordArray, ends: RecordArray) -> tuple[FloatArray, FloatArray]:
         """Return the effect of `change` (SETTING_CHANGE_DTYPE) on each row, and the variance from its `sigmas`."""
         network, index, amplitude = self._network, int(change["index"]), complex(change["change"])
@@ -194,9 +201,7 @@ class Sensitivities:
             patterns["own_factors"][:, 0] = -1.0 * self._is_live[index]
         else:  # The responses have the unit take up a share of its own loss.
             patterns["factors"][0, 0] /= max(1 - network.capacity_shares[index], MIN_BYPASS_SHARE)
-        effects = (patterns["factors"][:, :, None] * self.responses[patterns["columns"]]).sum(axis=1, dtype=np.float64)
-        parts, positions = np.nonzero(patterns["own_rows"] >= 0)
-        np.add.at(effects, (parts, patterns["own_rows"][parts, positions]), patterns["own_factors"][parts, positions])
+        effects = self.compute_effects(patterns)
         return np.array([amplitude.real, amplitude.imag]) @ effects, change["sigmas"] ** 2 @ effects**2
 
     def compute_responses(self, evidence: Evidence) -> Generator[None, None, None]:

@@ -4,11 +4,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gridtwin.arrays import Int64Array, RecordArray
+from gridtwin.arrays import RecordArray
 from gridtwin.estimation.alignment import parameters
 from gridtwin.estimation.alignment.events import Operation
+from gridtwin.estimation.alignment.sensitivities import Surroundings
+from gridtwin.estimation.explanations.evidence import Evidence
+from gridtwin.estimation.measurements.readings import SIGNIFICANT_SIGMAS
 from gridtwin.estimation.network.layout import OPEN, UNREPORTED
-from gridtwin.estimation.parameters import EVENT_SPREAD_US, MAX_CONFIRMATION_DELAY_US
+from gridtwin.estimation.parameters import EVENT_SPREAD_US, MAX_CONFIRMATION_DELAY_US, STEP_MEMORY_US
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.sensors import MAX_READING_AGE_US
 
@@ -21,46 +24,80 @@ class EndChange(NamedTuple):
     """The flow that it has interrupted or started, as far as that is known."""
 
 
+class Transition(NamedTuple):
+    """One operation of a branch, at one end or both."""
+
+    time_us: int
+    is_closing: bool
+    before: tuple[bool, ...]
+    """Whether each end was closed."""
+    after: tuple[bool, ...]
+
+    @property
+    def switches_flow(self) -> bool:
+        """Otherwise it switches only the charging."""
+        return all(self.before) or all(self.after)
+
+
 class BranchChange(NamedTuple):
+    """The readings between `since_us` and `time_us` differ from later ones by a flow of about `size` in the branch."""
+
     time_us: int
     since_us: int
-    """The time of the change that this one reverts; 0 without one."""
+    """0 if it concerns all earlier readings."""
     branch: int
     size: float
+    earliest_us: int = 0
+    """A reading has shown the previous position until then."""
 
 
-def _list_branch_changes(branch: int, changes: list[EndChange], ends: RecordArray) -> list[BranchChange]:
-    """The first opening and the last closing of the two `ends` switch the flow; other changes only the charging.
-
-    A reading from before a change describes the grid again once that is reverted. Changes are paired from the latest
-    backwards, so that only the readings of another position than the present one are advanced.
-    """
-    is_closed = (ends["report"] != OPEN).tolist()
-    layers: dict[int, list[EndChange]] = {-1: [], 0: [], 1: []}  # The flow, and the charging from each side.
+def _list_transitions(changes: list[EndChange], ends: RecordArray) -> list[Transition]:
+    """Return the operations of a branch, the latest first. The first opening and the last closing date each."""
+    transitions, is_closed = list[Transition](), (ends["report"] != OPEN).tolist()
     for change in sorted(changes, reverse=True):
+        after = tuple(is_closed)
         is_closed[change.side] = not change.is_closing
-        layers[-1 if is_closed[1 - change.side] else change.side].append(change)
-    # The two reports of one operation may be up to EVENT_SPREAD_US apart.
-    switchings = [(item.time_us, item.is_closing) for item in layers[-1]]
-    flow_size = max((item.size for item in changes), default=0.0)
-    charging = 2 * abs(ends["from_shunt"][0] + ends["to_shunt"][0])
-    results = []
-    for side, layer in layers.items():
-        pending = [
-            item
-            for item in layer
-            if side < 0
-            or not any(
-                abs(time_us - item.time_us) <= EVENT_SPREAD_US and is_closing == item.is_closing
-                for time_us, is_closing in switchings
-            )
-        ]
-        while pending:
-            change = pending.pop(0)
-            since_us = pending.pop(0).time_us if pending and pending[0].is_closing != change.is_closing else 0
-            size = flow_size if side < 0 else min(flow_size, charging)
-            results.append(BranchChange(change.time_us, since_us, branch, size))
-    return results
+        transition = Transition(change.time_us, change.is_closing, tuple(is_closed), after)
+        later = transitions[-1] if transitions else None
+        if later and later.is_closing == change.is_closing and later.time_us - change.time_us <= EVENT_SPREAD_US:
+            time_us = later.time_us if change.is_closing else change.time_us
+            transitions[-1] = transition._replace(time_us=time_us, after=later.after)
+        else:
+            transitions.append(transition)
+    return transitions
+
+
+def _list_branch_changes(
+    branch: int, transitions: list[Transition], size: float, charging: float
+) -> list[BranchChange]:
+    """A reading from before an operation describes the grid again once that is reverted.
+
+    `transitions` are paired from the latest backwards, so that only readings of another position are advanced.
+    """
+    results, pending, reverted_us = [], list(transitions), 0
+    while pending:
+        later = pending.pop(0)
+        if later.switches_flow:
+            earlier = next((item for item in pending if item.switches_flow), None)
+            results.append(BranchChange(later.time_us, earlier.time_us if earlier else 0, branch, size))
+            if earlier is not None:
+                pending.remove(earlier)
+                reverted_us = earlier.time_us
+                if earlier.before != later.after:
+                    results.append(BranchChange(earlier.time_us, 0, branch, charging))
+        elif pending and pending[0].before == later.after:
+            results.append(BranchChange(later.time_us, pending.pop(0).time_us, branch, charging))
+        else:
+            results.append(BranchChange(later.time_us, reverted_us * (reverted_us < later.time_us), branch, charging))
+    return [item for item in results if item.size > 0]
+
+
+def _find_earliest_time(transition: Transition, flows: RecordArray, as_of_us: int) -> int:
+    """Return a time after each of the P readings `flows` that shows the position before `transition`."""
+    is_loaded = flows["value"] ** 2 > SIGNIFICANT_SIGMAS**2 * flows["variance"]
+    is_earlier = np.isfinite(flows["variance"]) & (is_loaded != transition.is_closing)
+    times_us = np.int64(as_of_us + parameters.CLOCK_TOLERANCE_US + 1) - flows["age_us"]
+    return int(times_us[is_earlier & (times_us <= transition.time_us)].max(initial=0))
 
 
 def _group_changes(changes: list[BranchChange]) -> list[Operation]:
@@ -78,9 +115,9 @@ def _group_changes(changes: list[BranchChange]) -> list[Operation]:
         branches, remaining = tuple(sorted(members)), others
         since_us = min(item.since_us for item in members.values())
         sizes = np.array([members[branch].size for branch in branches])
-        operations.append(
-            Operation(branches, sizes, first.time_us, since_us and since_us - parameters.CLOCK_TOLERANCE_US)
-        )
+        since_us = since_us and since_us - parameters.CLOCK_TOLERANCE_US
+        earliest_us = min(max(item.earliest_us for item in members.values()), first.time_us)
+        operations.append(Operation(branches, sizes, first.time_us, since_us, earliest_us))
     return operations
 
 
@@ -91,20 +128,31 @@ class SwitchingLog:
         self._changes: dict[int, list[EndChange]] = {}
 
     def update_operations(
-        self, branch_ends: Int64Array, ends: RecordArray, as_of_us: int, max_age_us: int
+        self, network: Surroundings, evidence: Evidence, as_of_us: int, max_age_us: int
     ) -> list[Operation]:
-        """Add the changes in `ends`, forget the earlier ones beyond `max_age_us`, and return all as operations."""
+        """Add the changes in `evidence`, and return the operations of the last `max_age_us`."""
+        branch_ends, ends, memory_us = network.branch_ends, evidence.ends, max(max_age_us, 2 * STEP_MEMORY_US)
         log = {
             branch: kept
             for branch, changes in self._changes.items()
-            if (kept := [item for item in changes if 0 <= as_of_us - item.time_us < max_age_us])
+            if (kept := [item for item in changes if 0 <= as_of_us - item.time_us <= memory_us])
         }
         for branch, side in np.argwhere(ends["change_age_us"][branch_ends] < NO_AGE_US).tolist():
             self._add_change(log.setdefault(branch, []), ends[branch_ends[branch, side]], side, as_of_us)
-        self._changes = log
-        return _group_changes(
-            [item for branch in log for item in _list_branch_changes(branch, log[branch], ends[branch_ends[branch]])]
-        )
+        self._changes, results = log, list[BranchChange]()
+        oldest_us = as_of_us - max_age_us - 2 * parameters.CLOCK_TOLERANCE_US
+        for branch, changes in log.items():
+            records = ends[branch_ends[branch]]
+            if not (transitions := [item for item in _list_transitions(changes, records) if item.time_us > oldest_us]):
+                continue
+            # The pattern that draws Q at both ends has a quarter of the size.
+            charging = 2 * abs(records["from_shunt"][0] + records["to_shunt"][0])
+            listed = _list_branch_changes(branch, transitions, max(item.size for item in changes), charging)
+            if listed and transitions[0].switches_flow:
+                flows = evidence.readings[2 * network.bus_count + branch_ends[branch], 0]
+                listed[0] = listed[0]._replace(earliest_us=_find_earliest_time(transitions[0], flows, as_of_us))
+            results += listed
+        return _group_changes(results)
 
     @staticmethod
     def _add_change(changes: list[EndChange], end: RecordArray, side: int, as_of_us: int) -> None:
