@@ -142,3 +142,13 @@ def test_figures_reveal_errors_withheld_values_and_inflated_sigmas(simulation, c
     assert degraded.maxima["worst_error_ratio"] > 1.5
     assert degraded.sums["covered_value_count"] < 0.99 * degraded.sums["determinable_value_count"]
     assert degraded.sums["three_sigma_count"] < 0.99 * degraded.sums["published_value_count"]
+
+
+@pytest.mark.parametrize(("omitted_mw", "expected"), [(np.nan, set()), (1.0, set()), (0.0, {"P11"}), (2.0, {"P11"})])
+def test_the_balance_includes_branches_that_a_model_change_added(simulation, create_sample, omitted_mw, expected):
+    sample = create_sample(0.5)
+    bus = np.argmax(np.abs(sample.state.buses["value"][:, 2]))
+    sample.state.buses["value"][bus, 2] += 1
+    sample.omitted_flows = np.zeros((len(sample.state.buses), 2))
+    sample.omitted_flows[bus, 0] = omitted_mw
+    assert get_violated(check_sample(simulation, sample)) == expected

@@ -1,5 +1,6 @@
 """Figures from the inspector's record: accuracy, coverage, version gaps and the detection of corrupt sensors."""
 
+import threading
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -112,8 +113,16 @@ def check_observed_labels(simulation: Simulation, evaluation: SampleEvaluation) 
     has_evidence = system.sensors.is_on_change & was_online[system.sensors.gateway_index]
     has_evidence[evaluation.delivered.sensor_index] = True
     checker = StateChecker(system, findings)
-    checker.check(sample.state, Observable(system, has_evidence), describe_sample(simulation, sample))
+    context = describe_sample(simulation, sample)
+    checker.check(sample.state, Observable(system, has_evidence), context, sample.omitted_flows)
     return findings
+
+
+def _copy_simulation(simulation: Simulation, lock: "threading.Lock") -> Simulation:
+    """A Simulation generates readings in buffers of its own, so threads cannot share one."""
+    # NumPy parses each file's header with `ast`, which is not thread-safe in early Python 3.11 (CPython issue 106905).
+    with lock:
+        return Simulation(simulation.scenario, simulation.seed, simulation.start_time_us)
 
 
 def check_inspector(simulation: Simulation, record: InspectorRecord, findings: Findings, skips_accuracy: bool) -> None:
@@ -122,8 +131,7 @@ def check_inspector(simulation: Simulation, record: InspectorRecord, findings: F
     check_subscriber(simulation, record.subscriber, findings)
     measure_covered_gap(simulation, record, findings)
     measure_false_flags(simulation, record, findings)
-    # A Simulation generates readings in buffers of its own, so threads cannot share one.
-    copy_simulation = partial(Simulation, simulation.scenario, simulation.seed, simulation.start_time_us)
+    copy_simulation = partial(_copy_simulation, simulation, threading.Lock())
     check_versions(simulation, record.errors, findings, copy_simulation)
     if skips_accuracy or not record.samples:
         return

@@ -42,8 +42,10 @@ class StateChecker:
         end_area = np.searchsorted(system.partition.bus_start, self._end_bus, side="right")
         self._ties = np.flatnonzero((end_area[:, 0] != end_area[:, 1]) & ~find_couplers(grid))
 
-    def check(self, state: State, observable: Observable, context: str) -> None:
-        """`context` names the version in the evidence of each violation."""
+    def check(
+        self, state: State, observable: Observable, context: str, omitted_flows: FloatArray | None = None
+    ) -> None:
+        """`context` names the version in the evidence of each violation. `omitted_flows` is from a projection."""
         self._context = context
         self._findings.mark_checked("P4", "P5", "P11")
         buses = self._check_analog_labels(state.buses, observable.buses, "bus")
@@ -51,7 +53,7 @@ class StateChecker:
         self.report("P4", state.energized["label"] > max(Label), "bus", "has an invalid label for `energized`")
         self._check_breaker_labels(state.breakers, observable.breakers)
         grid = apply_settings(self._system.grid, fill_reported_values(state.settings))
-        self._check_balance(grid, state.settings, buses, branches)
+        self._check_balance(grid, state.settings, buses, branches, omitted_flows)
         self._check_branches(grid, state.breakers, state.settings, buses, branches)
 
     def report(
@@ -90,7 +92,14 @@ class StateChecker:
         is_unfounded = (label == Label.OBSERVED) & ~has_evidence
         self.report("P5", is_unfounded, "breaker", "is observed without a report in the last 5 s", breakers)
 
-    def _check_balance(self, grid: Grid, settings: RecordArray, buses: FloatArray, branches: FloatArray) -> None:
+    def _check_balance(
+        self,
+        grid: Grid,
+        settings: RecordArray,
+        buses: FloatArray,
+        branches: FloatArray,
+        omitted_flows: FloatArray | None,
+    ) -> None:
         """An unknown term makes the mismatch NaN, which exempts the bus."""
         reactive = -grid.buses.shunt_susceptance_pu
         reactive[
@@ -98,7 +107,10 @@ class StateChecker:
         ] = np.nan
         for column, shunt in enumerate((grid.buses.shunt_conductance_pu, reactive)):
             flow = np.bincount(self._end_bus.ravel(), branches[:, column:4:2].ravel(), len(buses))
-            mismatch = (flow - buses[:, 2 + column]) / grid.base_mva + np.where(shunt, shunt * buses[:, 0] ** 2, 0)
+            omitted = 0.0 if omitted_flows is None else omitted_flows[:, column]
+            mismatch = (flow + omitted - buses[:, 2 + column]) / grid.base_mva + np.where(
+                shunt, shunt * buses[:, 0] ** 2, 0
+            )
             self.report("P11", np.abs(mismatch) > AGREEMENT_PU, "bus", f"has a {'PQ'[column]} mismatch in pu", mismatch)
 
     def _check_branches(

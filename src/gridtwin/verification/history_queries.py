@@ -19,6 +19,7 @@ from gridtwin.verification.check_state import Observable, StateChecker
 from gridtwin.verification.clock import format_offset, get_request_times_us, sleep_until
 from gridtwin.verification.false_values import check_past_state
 from gridtwin.verification.histogram import NEVER_MS, build_histogram
+from gridtwin.verification.model_projection import sum_omitted_flows
 from gridtwin.verification.soak import get_retained_start_us
 from gridtwin.verification.subscriber import compute_area_digests
 from gridtwin.verification.summary import Findings
@@ -145,7 +146,8 @@ class HistoryLoad:
             findings.add_violation("P8", f"{context} has other bytes when it is asked again")
         if query.areas is None:
             state = concatenate_states([answer.get_state(area) for area in range(system.partition.area_count)])
-            StateChecker(system, findings).check(state, Observable(system, np.ones(len(system.sensors), bool)), context)
+            observable = Observable(system, np.ones(len(system.sensors), bool))
+            StateChecker(system, findings).check(state, observable, context, sum_omitted_flows(answer))
             return
         clients, area = (self._client, self._other_client), query.areas[:1]
         contents = [await client.export_past_state(query.time_us, query.version, area) for client in clients]

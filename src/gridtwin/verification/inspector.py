@@ -4,6 +4,7 @@ The timed clients record only a hash of each area, which ties their content to w
 """
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridtwin.arrays import Int64Array
 from gridtwin.client.operator import OperatorClient
@@ -15,6 +16,7 @@ from gridtwin.verification.check_state import Observable, StateChecker, count_kn
 from gridtwin.verification.check_subscribers import CERTAINLY_CURRENT_US, STALE_AFTER_US
 from gridtwin.verification.clock import format_offset
 from gridtwin.verification.false_values import ErrorMonitor
+from gridtwin.verification.model_projection import sum_omitted_flows
 from gridtwin.verification.records import InspectorRecord, StateSample
 from gridtwin.verification.subscriber import SubscriberRecorder
 from gridtwin.verification.summary import MAX_EXAMPLE_COUNT, Findings
@@ -87,12 +89,14 @@ class Inspector:
         state = concatenate_states([update.get_state(area) for area in range(self._system.partition.area_count)])
         context = f"version={update.version} ({format_offset(self._simulation, update.as_of_us)})"
         violation_count = sum(self._findings.violation_counts.values())
-        self._checker.check(state, self._get_observable(update.as_of_us, received_at_us), context)
+        omitted_flows = sum_omitted_flows(update)
+        self._checker.check(state, self._get_observable(update.as_of_us, received_at_us), context, omitted_flows)
+        sample = StateSample(update.version, update.as_of_us, received_at_us, state, omitted_flows=omitted_flows)
         self._check_report_times(state)
         self._check_stale_areas(state, stale_areas, update.as_of_us, received_at_us)
         has_violation = sum(self._findings.violation_counts.values()) > violation_count
         if has_violation and len(self._violating_samples) < MAX_EXAMPLE_COUNT:
-            self._violating_samples.append(StateSample(update.version, update.as_of_us, received_at_us, state))
+            self._violating_samples.append(sample)
         if self._simulation.measurement_start_us <= update.as_of_us < self._simulation.end_us:
             self._error_monitor.add_version(state, update.as_of_us, received_at_us)
         self._known_counts.append(count_known_values(self._system, state))
@@ -103,7 +107,7 @@ class Inspector:
         watch.add_suspects((np.searchsorted(self._system.partition.breaker_start, wrong, side="right") - 1).tolist())
         if self._planned_samples and self._planned_samples[0][0] <= update.as_of_us < self._simulation.end_us:
             _, fault_index = self._planned_samples.pop(0)
-            self._samples.append(StateSample(update.version, update.as_of_us, received_at_us, state, fault_index))
+            self._samples.append(replace(sample, fault_index=fault_index))
 
     def _get_observable(self, as_of_us: int, received_at_us: int) -> Observable:
         """Exclude the gateways that are offline, and whose readings have all expired at the as-of time."""

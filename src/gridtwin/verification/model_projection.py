@@ -13,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from gridtwin.arrays import IndexArray, RecordArray
+from gridtwin.arrays import FloatArray, IndexArray, RecordArray
 from gridtwin.client.operator import OperatorClient
 from gridtwin.client.operator_subscription import Subscription
 from gridtwin.client.operator_update import Update
@@ -42,6 +42,7 @@ class Projection:
         self.system, self._field = system, field
         self._bus = _find_all_rows(system.grid.buses.id, field.grid.buses.id)
         self._branch = _find_all_rows(system.grid.branches.id, field.grid.branches.id)
+        self._omitted_branches = np.setdiff1d(np.arange(len(system.grid.branches)), self._branch)
         self._breaker = _find_all_rows(*(item.sensors.id[item.breakers.sensor_index] for item in (system, field)))
         ratings = system.grid.branches.rating_mva[self._branch] / field.grid.branches.rating_mva
         self._loading_scale = np.nan_to_num(ratings, nan=1.0)
@@ -65,6 +66,16 @@ class Projection:
             self._project_rejections(state.rejections, area),
             self._project_settings(state.settings),
         )
+
+    def sum_omitted_flows(self, source: Update) -> FloatArray:
+        flows, starts = np.zeros((len(self.system.grid.buses), 2)), self.system.partition.branch_start
+        branches = self.system.grid.branches
+        for row in self._omitted_branches.tolist():
+            area = int(np.searchsorted(starts, row, side="right")) - 1
+            values = source.get_state(area).branches["value"][row - starts[area]]
+            flows[branches.from_bus_index[row]] += values[0:2]
+            flows[branches.to_bus_index[row]] += values[2:4]
+        return flows[self._bus]
 
     def _project_rejections(self, rejections: RecordArray, area: int) -> RecordArray:
         if not len(rejections):
@@ -104,6 +115,14 @@ class ProjectedUpdate(Update):
 def get_own_rows(system: System, update: Update) -> tuple[System, Update]:
     """Return the model of an update that may be projected onto `system`, and the update in that model's rows."""
     return (update.projection.system, update.source) if isinstance(update, ProjectedUpdate) else (system, update)
+
+
+def sum_omitted_flows(update: Update) -> FloatArray | None:
+    """Return the published P and Q from each bus into the branches that the projection of `update` omits.
+
+    Those branches are open, but have no sensor, so a version may doubt that. Their flows are then unknown.
+    """
+    return update.projection.sum_omitted_flows(update.source) if isinstance(update, ProjectedUpdate) else None
 
 
 class Projector:

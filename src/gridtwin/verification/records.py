@@ -5,7 +5,7 @@ import hashlib
 import msgspec
 import numpy as np
 
-from gridtwin.arrays import IndexArray, Int64Array, RecordArray
+from gridtwin.arrays import FloatArray, IndexArray, Int64Array, RecordArray
 from gridtwin.model.state import State
 from gridtwin.simulator.record import GatewayRecord
 from gridtwin.simulator.scenario import Scenario
@@ -66,6 +66,8 @@ class StateSample(msgspec.Struct):
     state: State
     fault_index: int | None = None
     """The scenario's node fault during which the sample was taken; None for a random sample."""
+    omitted_flows: FloatArray | None = None
+    """See `model_projection.sum_omitted_flows`."""
 
 
 class VersionErrors(msgspec.Struct):
