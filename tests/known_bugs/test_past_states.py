@@ -1,0 +1,62 @@
+"""Open bugs of past states. Each is in the README's known issues."""
+
+import numpy as np
+import pytest
+
+from benchmarks.replay.instances import replay_instance
+from benchmarks.replay.pipeline import START_US, PipelineOptions
+from gridtwin.model.state import Label
+from gridtwin.simulator.instances import InstanceSpace, create_instance
+from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
+from tests.estimation.timeline import create_ring_system, list_points
+from tests.history.late_timeline import LateTimeline, convert_time
+from tests.history.test_late_readings import end_delays
+from tests.history.test_random_histories import create_history
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="E4: an error that versions hold for seconds is in past states")
+async def test_a_random_instance_has_no_false_past_state():
+    instance = create_instance(17, START_US, InstanceSpace())
+    result, _ = await replay_instance(instance, PipelineOptions(100.0, keeps_entries=True))
+    assert "past_state" not in result.list_failures(), result.examples
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="H9: late scans around a reclosing refute correct statuses")
+def test_a_past_state_rejects_no_correct_status():
+    timeline, event_time_s = create_history(99)
+    assert len(timeline.compute_past_state(round(event_time_s + 2.2, 1)).rejections) == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="H10, E14: inferred values of a brief step stay wide")
+def test_a_brief_step_leaves_every_sigma_narrow():
+    timeline = LateTimeline(create_ring_system(omitted=["p5", "q5"]))
+    timeline.advance(5)
+    timeline.late_sensors = {name for name, (*_, sigma) in list_points().items() if sigma}
+    timeline.change_load(5, 60)
+    timeline.advance(0.8)
+    timeline.change_load(5, -60)
+    timeline.advance(1)
+    end_delays(timeline)
+    assert timeline.compute_past_state(5.7).buses[timeline.find_bus(5), 2]["sigma"] < 2
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="S27: a setting that is not repeated has no evidence after 16 s")
+def test_a_setting_that_is_not_repeated_stays_observed():
+    timeline = LateTimeline(create_ring_system())
+    timeline.lookback_us = STATUS_LOOKBACK_US
+    timeline.advance(18)
+    timeline.late_gateways = {"g10"}
+    timeline.advance(2)
+    end_delays(timeline)
+    assert (timeline.compute_past_state(19.5).settings["label"] == Label.OBSERVED).all()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="E19: a rejection that the base lacks has the state's time as `since`")
+def test_a_late_rejection_has_the_time_at_which_the_error_began():
+    timeline = LateTimeline(create_ring_system())
+    timeline.advance(5)
+    timeline.late_gateways, timeline.filters["p5"] = {"g5"}, lambda value: value + 40
+    timeline.advance(4)
+    end_delays(timeline)
+    (rejection,) = timeline.compute_past_state(8.5).rejections
+    assert np.abs(rejection["since_us"] - convert_time(5)) < 1_500_000
