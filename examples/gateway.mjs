@@ -13,11 +13,13 @@ import tls from "node:tls";
 
 const FORMAT_VERSION = 1;
 const [BATCH, HELLO, ACKNOWLEDGEMENT, WELCOME, REDIRECT, FAILURE, REFUSAL, REJECTION] = [1, 2, 16, 17, 18, 19, 20, 21];
+const [CLOCK_REQUEST, CLOCK_RESPONSE] = [4, 24];
 const [PREFIX_SIZE, HEADER_SIZE, READING_SIZE, MAX_READING_COUNT] = [8, 56, 10, 65536];
 const FLUSH_INTERVAL_MS = 100;
 const RESPONSE_TIMEOUT_MS = 2000;
 const OFFLINE_HEARTBEAT_INTERVAL_US = 4e6;
-const [MAX_CLOCK_ERROR_US, MAX_JITTER_US, MAX_IDLE_US, MAX_UNPROVEN_DURATION_US] = [1e6, 1e5, 2.1e6, 30e6];
+const [MAX_CLOCK_ERROR_US, MAX_JITTER_US, MAX_IDLE_US, MAX_EXTRAPOLATION_US] = [1e6, 1e5, 2.1e6, 15e6];
+const [SAMPLE_INTERVAL_US, MIN_SAMPLE_INTERVAL_US, MAX_HANDSHAKE_SAMPLE_COUNT, MAX_DRIFT_RATE] = [10e6, 1e6, 3, 200e-6];
 const [CLOCK_UNSYNCHRONIZED, FUTURE, IS_OF_OTHER_CLOCK] = [64, 128, 1];
 const POSITIONS = new Map([["intermediate", 0], ["open", 1], ["closed", 2], ["bad", 3]]);
 
@@ -39,7 +41,7 @@ let readings = [];
 let isInputOpen = true;
 let nextBatchId = 1;
 let reportedUntilUs = 0;
-const unacknowledged = new Map(); // Batch ID to { message, epoch, untilUs, sentAtMs, retryAtMs }.
+const unacknowledged = new Map(); // Batch ID to { message, period, monotonicUs, offsetUs, isCorrect, sentAtMs, retryAtMs }.
 
 function exitWithError(message) {
   console.error(message);
@@ -49,51 +51,102 @@ function exitWithError(message) {
 const getMonotonicUs = () => Math.round(performance.now() * 1000);
 let lastMonotonicUs = getMonotonicUs();
 let lastTimeUs = Date.now() * 1000;
-// An epoch is a period without a step of the clock. Its quality is null until a Welcome has decided it.
-let epoch = { offsetUs: lastTimeUs - lastMonotonicUs, quality: null, verifiedAtUs: 0 };
-let clusterOffsetsUs = null; // Bounds on the cluster clock minus the monotonic clock.
+let lastOffsetUs = lastTimeUs - lastMonotonicUs;
+// A period lies between two samples of the cluster clock, and in one epoch: a time without a step of the clock.
+let period = { epoch: 0, offsetUs: lastOffsetUs, start: null, end: null };
+let openPeriods = [period]; // No sample has decided them yet.
+let nextSampleUs = 0;
 
 // Strictly increasing within an epoch, so that two readings of one sensor never share an identity.
 // After a step of the clock or a pause of the process, the reported interval starts again.
 function advanceTime() {
   const [beforeUs, clockUs, afterUs] = [getMonotonicUs(), Date.now() * 1000, getMonotonicUs()];
-  const offsetUs = Math.min(Math.max(epoch.offsetUs, clockUs - afterUs), clockUs - beforeUs);
+  const offsetUs = Math.min(Math.max(lastOffsetUs, clockUs - afterUs), clockUs - beforeUs);
   const timeUs = Math.max(clockUs, afterUs + offsetUs - MAX_JITTER_US);
-  const maxStepUs = epoch.quality ? MAX_JITTER_US : MAX_CLOCK_ERROR_US;
-  const hasStepped = Math.abs(offsetUs - epoch.offsetUs) > maxStepUs || lastTimeUs - timeUs > MAX_CLOCK_ERROR_US;
+  const maxStepUs = computeSampleQuality(period.start, lastOffsetUs) ? MAX_JITTER_US : MAX_CLOCK_ERROR_US;
+  const hasStepped = Math.abs(offsetUs - lastOffsetUs) > maxStepUs || lastTimeUs - timeUs > MAX_CLOCK_ERROR_US;
   const hasGap = hasStepped || afterUs - lastMonotonicUs > MAX_IDLE_US;
   if (hasGap && wireIndices) flushReadings(lastTimeUs);
   if (hasStepped) {
-    [epoch, lastTimeUs] = [{ quality: null, verifiedAtUs: 0 }, 0];
+    [period, lastTimeUs] = [{ epoch: period.epoch + 1, start: null, end: null }, 0];
+    openPeriods.push(period);
     socket?.destroy(); // Only a new connection can verify the clock.
     socket = null;
   }
-  [epoch.offsetUs, lastMonotonicUs, lastTimeUs] = [offsetUs, afterUs, Math.max(lastTimeUs + 1, timeUs)];
+  period.offsetUs = lastOffsetUs = offsetUs;
+  [lastMonotonicUs, lastTimeUs] = [afterUs, Math.max(lastTimeUs + 1, timeUs)];
   if (hasGap) reportedUntilUs = lastTimeUs;
   return lastTimeUs;
 }
 
-function computeClockQuality({ offsetUs, quality }) {
-  if (!clusterOffsetsUs) return quality;
-  const [maxLeadUs, minLeadUs] = clusterOffsetsUs.map((clusterOffsetUs) => offsetUs - clusterOffsetUs);
+// Returns what the sample proves about a clock that is offsetUs ahead of the monotonic clock, or null.
+function computeSampleQuality(sample, offsetUs) {
+  if (!sample) return null;
+  const [minLeadUs, maxLeadUs] = [offsetUs - sample.maxOffsetUs, offsetUs - sample.minOffsetUs];
   if (minLeadUs > MAX_CLOCK_ERROR_US) return FUTURE;
   if (maxLeadUs < -MAX_CLOCK_ERROR_US) return CLOCK_UNSYNCHRONIZED;
-  return Math.max(maxLeadUs, -minLeadUs) <= MAX_CLOCK_ERROR_US ? 0 : quality;
+  return Math.max(maxLeadUs, -minLeadUs) <= MAX_CLOCK_ERROR_US ? 0 : null;
+}
+
+function computeBatchQuality({ period: { start, end }, monotonicUs, offsetUs }) {
+  const [first, last] = [start, end].map((sample) => computeSampleQuality(sample, offsetUs));
+  if (!end || end.monotonicUs < monotonicUs) {
+    return start && monotonicUs - start.monotonicUs <= MAX_EXTRAPOLATION_US ? first : null;
+  }
+  if (!start || first === last || last === null) return last ?? first;
+  const durationUs = end.monotonicUs - start.monotonicUs;
+  const minChangeUs = Math.max(end.minOffsetUs - start.maxOffsetUs, start.minOffsetUs - end.maxOffsetUs);
+  // A change that is no drift has no date. A monotonic clock loses time at once in a pause, but gains it gradually.
+  if (minChangeUs > MAX_DRIFT_RATE * durationUs && !(first === 0 && last === FUTURE)) return first || last;
+  const [startUs, endUs] = [start, end].map((sample) => (sample.minOffsetUs + sample.maxOffsetUs) / 2);
+  const clusterOffsetUs = startUs + ((endUs - startUs) * Math.max(monotonicUs - start.monotonicUs, 0)) / durationUs;
+  return computeSampleQuality({ minOffsetUs: clusterOffsetUs, maxOffsetUs: clusterOffsetUs }, offsetUs);
+}
+
+// Returns false if the round trip was too long to judge the clock.
+function recordClusterTime(timeUs, requestedAtUs) {
+  const monotonicUs = getMonotonicUs();
+  const sample = { monotonicUs, minOffsetUs: timeUs - monotonicUs, maxOffsetUs: timeUs - requestedAtUs };
+  const isImprecise = monotonicUs - requestedAtUs > 2 * MAX_JITTER_US;
+  for (const item of openPeriods) item.end = sample;
+  openPeriods = openPeriods.filter((item) => isImprecise && computeSampleQuality(sample, item.offsetUs) === null);
+  const isDecided = !openPeriods.length;
+  if (!openPeriods.includes(period)) openPeriods.push((period = { ...period, start: sample, end: null }));
+  const isCorrect = computeSampleQuality(sample, lastOffsetUs) === 0;
+  nextSampleUs = monotonicUs + (isCorrect ? SAMPLE_INTERVAL_US : MIN_SAMPLE_INTERVAL_US);
+  return isDecided;
+}
+
+function requestClusterTime(connection) {
+  connection.requestedAtUs = getMonotonicUs();
+  connection.write(encodeControl(CLOCK_REQUEST, { time_us: Date.now() * 1000 }));
+}
+
+// The connection carries batches once a sample has decided the verdict on them.
+function handleClusterTime(connection, timeUs) {
+  const { requestedAtUs, acceptsClockRequests } = connection;
+  connection.requestedAtUs = null;
+  advanceTime();
+  if (connection.destroyed) return;
+  const isDecided = Boolean(timeUs) && recordClusterTime(timeUs, requestedAtUs);
+  if (socket === connection) return;
+  if (acceptsClockRequests && !timeUs) connection.destroy();
+  else if (acceptsClockRequests && !isDecided && ++connection.sampleCount < MAX_HANDSHAKE_SAMPLE_COUNT) {
+    requestClusterTime(connection);
+  } else socket = connection.setTimeout(0);
 }
 
 // The node checks only the present clock, and only since the Welcome, so the gateway flags earlier readings itself.
 function encodeTransmission(batch) {
   const message = Buffer.from(batch.message);
-  let quality = batch.untilUs <= epoch.verifiedAtUs + MAX_UNPROVEN_DURATION_US ? epoch.quality : null;
-  if (batch.epoch !== epoch) {
-    quality = batch.epoch.quality === 0 ? 0 : computeClockQuality(batch.epoch);
-    message.writeUInt16LE(IS_OF_OTHER_CLOCK, 6);
-  }
+  const quality = batch.isCorrect ? 0 : computeBatchQuality(batch);
+  batch.isCorrect = quality === 0; // This copy may be stored, and a later flag would void it.
+  if (batch.period.epoch !== period.epoch) message.writeUInt16LE(IS_OF_OTHER_CLOCK, 6);
   if (quality) {
     message.fill(0, 32, 48); // No claim.
     for (let offset = HEADER_SIZE; offset < message.length; offset += READING_SIZE) message[offset + 6] |= quality;
   }
-  message.writeBigInt64LE(BigInt(getMonotonicUs() + epoch.offsetUs), 48);
+  message.writeBigInt64LE(BigInt(getMonotonicUs() + lastOffsetUs), 48);
   return message;
 }
 
@@ -105,12 +158,16 @@ function createMessage(type, size) {
   return message;
 }
 
-function encodeHello() {
-  const hello = { gateway_id: gatewayId, credential, needs_sensors: !wireIndices, time_us: Date.now() * 1000 };
-  const content = Buffer.from(JSON.stringify({ ...hello, sensor_table_hash: sensorTableHash }));
-  const message = createMessage(HELLO, PREFIX_SIZE + content.length);
+function encodeControl(type, fields) {
+  const content = Buffer.from(JSON.stringify(fields));
+  const message = createMessage(type, PREFIX_SIZE + content.length);
   content.copy(message, PREFIX_SIZE);
   return message;
+}
+
+function encodeHello() {
+  const hello = { gateway_id: gatewayId, credential, needs_sensors: !wireIndices, time_us: Date.now() * 1000 };
+  return encodeControl(HELLO, { ...hello, sensor_table_hash: sensorTableHash });
 }
 
 function encodeBatch(batchId, fromUs, untilUs) {
@@ -131,7 +188,8 @@ function encodeBatch(batchId, fromUs, untilUs) {
 
 function flushReadings(untilUs) {
   const message = encodeBatch(nextBatchId, reportedUntilUs, untilUs);
-  unacknowledged.set(nextBatchId, { message, epoch, untilUs, sentAtMs: null, retryAtMs: 0 });
+  const stamp = { period, monotonicUs: lastMonotonicUs, offsetUs: lastOffsetUs, isCorrect: false };
+  unacknowledged.set(nextBatchId, { message, ...stamp, sentAtMs: null, retryAtMs: 0 });
   [nextBatchId, reportedUntilUs, readings] = [(nextBatchId + 1) >>> 0, untilUs, []];
 }
 
@@ -153,6 +211,10 @@ function handleTick() {
   const needsHeartbeat = socket || timeUs - reportedUntilUs >= OFFLINE_HEARTBEAT_INTERVAL_US;
   if (readings.length || (isInputOpen && needsHeartbeat)) flushReadings(timeUs);
   if (!isInputOpen && !unacknowledged.size) process.exit(0);
+  if (socket?.acceptsClockRequests && socket.requestedAtUs === null && lastMonotonicUs >= nextSampleUs) {
+    nextSampleUs = lastMonotonicUs + MIN_SAMPLE_INTERVAL_US;
+    requestClusterTime(socket);
+  }
   const nowMs = performance.now();
   for (const batch of socket ? unacknowledged.values() : []) {
     if (batch.sentAtMs === null && nowMs >= batch.retryAtMs) {
@@ -165,7 +227,7 @@ function handleTick() {
   }
 }
 
-function handleMessage(connection, dialled, helloTimeUs, message) {
+function handleMessage(connection, dialled, message) {
   const type = message.readUInt8(4);
   if (type === ACKNOWLEDGEMENT) {
     unacknowledged.delete(message.readUInt32LE(8));
@@ -179,23 +241,20 @@ function handleMessage(connection, dialled, helloTimeUs, message) {
     if (isBehindProxy && type === WELCOME) connectionCount = 0;
   }
   if (type === WELCOME) {
-    const timeUs = advanceTime();
-    if (content.time_us) {
-      clusterOffsetsUs = [content.time_us - getMonotonicUs(), content.time_us - helloTimeUs];
-      [epoch.quality, epoch.verifiedAtUs] = [computeClockQuality(epoch), timeUs];
-    }
-    socket = connection;
-    connection.setTimeout(0);
+    connection.acceptsClockRequests = content.accepts_clock_requests;
+    handleClusterTime(connection, content.time_us);
     if (!wireIndices) startReading();
     if (content.sensors) {
       wireIndices = new Map(content.sensors.ids.map((sensorId, index) => [sensorId, index]).filter(([id]) => id));
       sensorTableHash = content.sensor_table_hash;
     }
+  } else if (type === CLOCK_RESPONSE) {
+    handleClusterTime(connection, content.time_us);
   } else if (type === FAILURE && content.code !== "unavailable") {
     exitWithError(content.message);
   } else if (type === REFUSAL && unacknowledged.has(content.batch_id)) {
     const retryAtMs = performance.now() + content.retry_after_ms * (1 + Math.random() / 4);
-    Object.assign(unacknowledged.get(content.batch_id), { sentAtMs: null, retryAtMs });
+    Object.assign(unacknowledged.get(content.batch_id), { sentAtMs: null, retryAtMs, isCorrect: false });
     if (content.cause === "unavailable") connection.destroy();
   } else if (type === REJECTION) {
     console.error(content.message);
@@ -212,7 +271,7 @@ function startReading() {
 function connectToNextReplica() {
   const [host, port] = replicas[connectionCount++ % replicas.length];
   const connection = caPath ? tls.connect({ host, port, ca: readFileSync(caPath) }) : net.connect({ host, port });
-  const helloTimeUs = getMonotonicUs();
+  Object.assign(connection, { requestedAtUs: getMonotonicUs(), sampleCount: 0 });
   let received = Buffer.alloc(0);
   connection.setNoDelay(true).setTimeout(5 * RESPONSE_TIMEOUT_MS, () => connection.destroy());
   connection.write(encodeHello());
@@ -220,7 +279,7 @@ function connectToNextReplica() {
     received = Buffer.concat([received, data]);
     while (received.length >= PREFIX_SIZE && received.length >= received.readUInt32LE(0)) {
       const size = received.readUInt32LE(0);
-      handleMessage(connection, [host, port], helloTimeUs, received.subarray(0, size));
+      handleMessage(connection, [host, port], received.subarray(0, size));
       received = received.subarray(size);
     }
   });

@@ -10,6 +10,7 @@ import numpy as np
 
 from gridtwin.client.gateway import GatewayClient
 from gridtwin.errors import UnavailableError
+from gridtwin.ingest.messages import ClockNotice
 from gridtwin.ingest.server import IngestServer
 from gridtwin.log.entries import Entry
 from gridtwin.log.segment import RECORD_VERSION
@@ -113,7 +114,7 @@ class RawConnection:
             return None
         if message_type == wire.MessageType.ACKNOWLEDGEMENT:
             return wire.ACKNOWLEDGEMENT.unpack(message)[3]
-        return wire.decode_control(message, getattr(wire, wire.MessageType(message_type).name.title()))
+        return wire.decode_control(message, getattr(wire, wire.MessageType(message_type).name.title().replace("_", "")))
 
 
 class Shard:
@@ -162,7 +163,12 @@ class Shard:
 
     def _get_peer(self, address):
         servers = [server for index, server in self.servers.items() if self.nodes[index].rpc_address == address]
-        return SimpleNamespace(notify=lambda notice: [server._shares.apply_notice(notice) for server in servers])
+
+        def notify(notice):
+            for server in servers:
+                (server._wrong_clocks if isinstance(notice, ClockNotice) else server._shares).apply_notice(notice)
+
+        return SimpleNamespace(notify=notify)
 
     async def stop_node(self, index):
         task = self._tasks.pop(index)
@@ -193,8 +199,8 @@ class Shard:
         self._clients.append(GatewayClient.from_profile(gateway_id, profile, **{"spool_directory": None, **options}))
         return self._clients[-1]
 
-    async def connect(self, gateway_id="gw-a", channel="live", has_greeting=True):
-        connection = RawConnection(*await asyncio.open_connection("127.0.0.1", self.addresses[0].port))
+    async def connect(self, gateway_id="gw-a", channel="live", has_greeting=True, index=0):
+        connection = RawConnection(*await asyncio.open_connection("127.0.0.1", self.addresses[index].port))
         self._writers.append(connection.writer)
         if has_greeting:
             hello = wire.Hello(gateway_id, self.get_credential(gateway_id), channel)

@@ -126,6 +126,72 @@ async def test_a_trip_that_is_reported_late_is_one_change(shard, is_repeated_fir
     assert list_trusted_positions(shard) == [CLOSED, OPEN]
 
 
+@pytest.mark.parametrize("earlier_report", ["loss", "gap", "present position"])
+async def test_a_trip_that_is_reported_after_a_later_report_is_one_change(shard, earlier_report):
+    async with shard.create_client() as client:
+        client.report("cb-change", "closed", get_system_time_us() - 2_000_000)
+        await client.drain(TIMEOUT_S)
+        trip_us = get_system_time_us()
+        await force_repetition(shard, client, trip_us)
+        if earlier_report == "loss":
+            client.report("cb-change", "closed", quality=Quality.COMMUNICATION_LOST)
+        elif earlier_report == "gap":
+            client.report_gap(get_system_time_us())
+        else:
+            client.report("cb-change", "open")
+        client.report("cb-change", "open", trip_us)
+        client.report("cb-change", "open")
+        await client.drain(TIMEOUT_S)
+    assert list_trusted_positions(shard) == [CLOSED, OPEN]
+
+
+async def test_a_resend_of_an_earlier_position_retracts_no_repetition(shard):
+    async with shard.create_client() as client:
+        closed_us = get_system_time_us() - 2_000_000
+        client.report("cb-change", "closed", closed_us)
+        await force_repetition(shard, client, get_system_time_us())
+        client.report_gap(get_system_time_us())
+        client.report("cb-change", "open", closed_us - 100_000)
+        await client.drain(TIMEOUT_S)
+    assert not shard.read_readings("cb-change")["is_conflict"].any()
+
+
+async def test_a_future_report_is_flagged_after_an_outage(shard):
+    async with shard.create_client() as client:
+        client.disconnect()
+        future_us = get_system_time_us() + 2_000_000
+        client.report("q-change", 5.0, future_us)
+        await wait_until(lambda: get_system_time_us() > future_us)
+        client.start()
+        await client.drain(TIMEOUT_S)
+    assert shard.read_readings("q-change")["quality"].tolist() == [Quality.CLOCK_UNSYNCHRONIZED, Quality.FUTURE]
+
+
+async def test_a_spooled_future_report_is_flagged_after_a_reboot(shard, monkeypatch):
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        client.disconnect()
+        future_us = get_system_time_us() + 2_000_000
+        client.report("q-change", 5.0, future_us)
+    monkeypatch.setattr("gridtwin.client.spool.read_boot_id", lambda: 12345)
+    await wait_until(lambda: get_system_time_us() > future_us)
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        await client.drain(TIMEOUT_S)
+    assert shard.read_readings("q-change")["quality"].all()
+
+
+async def test_an_unsynchronized_trip_ends_the_position_after_a_slow_clock_was_slewed(shard):
+    clock = AdjustableClock(-1.5)
+    async with shard.create_client(clock=clock) as client:
+        for index in range(29, -1, -1):
+            clock.offset_s = -0.05 * index
+            client.flush()
+        client.report("cb-change", "closed")
+        await wait_until(lambda: has_position(shard, CLOSED))
+        client.report("cb-change", "open", 20_000_000, Quality.CLOCK_UNSYNCHRONIZED)
+        await wait_until_reported(shard, get_system_time_us() + 200_000)
+        assert not has_position(shard, CLOSED)
+
+
 @pytest.mark.parametrize("has_event_times", [False, True])
 async def test_a_small_step_back_does_not_reorder_a_trip_and_its_reclose(shard, has_event_times):
     clock = AdjustableClock(0.8)

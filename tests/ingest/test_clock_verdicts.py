@@ -1,14 +1,16 @@
 """Only the clock that stamped a reading can cause its flag."""
 
 import asyncio
+import time
 from types import SimpleNamespace
 
 import pytest
 
 from gridtwin.client.spool import Spool
 from gridtwin.errors import UnavailableError
+from gridtwin.ingest.server import IngestServer
 from gridtwin.model.sensors import Quality
-from gridtwin.model.times import get_system_time_us
+from gridtwin.model.times import get_monotonic_time_us, get_system_time_us
 from gridtwin.protocol.batch import Batch, create_batches, encode_batch
 from gridtwin.runtime.clock import WallTime
 from tests.ingest.harness import TIMEOUT_S, AdjustableClock, wait_until
@@ -45,6 +47,183 @@ async def test_a_reading_that_the_application_reports_again_with_a_wrong_clock_s
             client.report("v", 1.0, time_us)
             await client.drain(TIMEOUT_S)
     assert read_qualities(shard) == {1: 0}
+
+
+async def test_a_reading_that_is_reported_again_near_the_time_of_a_slow_clock_stays_good(shard):
+    time_us = get_system_time_us() - 7_000_000
+    async with shard.create_client() as client:
+        client.report("v", 1.0, time_us)
+        await client.drain(TIMEOUT_S)
+    clock = AdjustableClock((time_us - get_system_time_us()) / 1e6)
+    async with shard.create_client(clock=clock) as client:
+        client.report("v", 1.0, time_us)
+        await client.drain(TIMEOUT_S)
+    assert read_qualities(shard) == {1: 0}
+
+
+async def test_a_resent_history_that_spans_the_time_of_a_slow_clock_stays_good(shard):
+    clock = AdjustableClock(-15)
+    async with shard.create_client(clock=clock) as slow_client:
+        now_us = clock()
+        history = [("v", index, now_us + index * 250_000) for index in range(-20, 20)]
+        async with shard.create_client() as client:
+            for reading in history:
+                client.report(*reading)
+            await client.drain(TIMEOUT_S)
+        for reading in history:
+            slow_client.report(*reading)
+        slow_client.report("v", 100, clock())
+        await slow_client.drain(TIMEOUT_S)
+    readings = shard.read_readings("v")
+    assert len(readings) == len(history) + 1
+    assert readings[readings["quality"] > 0][["value", "quality"]].tolist() == [(100, SLOW)]
+
+
+@pytest.fixture
+def gateway_machine(monkeypatch):
+    """`offset_s` moves the gateway's clock together with its monotonic clock, as a drift, a slew or a pause does."""
+    machine = AdjustableClock()
+    for module in ("gateway_clock", "gateway_link"):
+        monkeypatch.setattr(
+            f"gridtwin.client.{module}.get_monotonic_time_us",
+            lambda: get_monotonic_time_us() + round(machine.offset_s * 1e6),
+        )
+    return machine
+
+
+def pause_machine(machine, duration_s):
+    time.sleep(duration_s)
+    machine.offset_s -= duration_s
+
+
+async def test_a_later_drift_does_not_flag_a_reading_of_a_verified_clock(shard):
+    clock = AdjustableClock()
+    async with shard.create_client(clock=clock) as client:
+        client.disconnect()
+        client.report("v", 1.0)
+        client.flush()
+        for index in range(1, 41):
+            clock.offset_s = 0.05 * index
+            client.flush()
+        client.report("v", 2.0)
+        client.start()
+        await client.drain(TIMEOUT_S)
+    assert read_qualities(shard) == {1: 0, 2: FAST}
+
+
+async def test_a_pause_of_the_machine_in_an_outage_is_flagged_after_the_clock_was_stepped(shard, gateway_machine):
+    clock = AdjustableClock()
+    async with shard.create_client(clock=clock) as client:
+        client.disconnect()
+        await asyncio.sleep(0.1)
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(client._clock, "read_time_us", gateway_machine)
+            pause_machine(gateway_machine, 2)
+            client.report("v", 1.0)
+            client.flush()
+        client.report("v", 2.0)
+        client.start()
+        await client.drain(TIMEOUT_S)
+    assert read_qualities(shard) == {1: SLOW, 2: 0}
+
+
+async def test_a_resend_after_a_pause_of_the_machine_changes_no_stored_reading(shard, gateway_machine):
+    async with shard.create_client(clock=gateway_machine) as client:
+        for log in shard.logs:
+            log.is_stalled = True
+        client.report("v", 1.0)
+        client.flush()
+        await wait_until(lambda: any(log._stalled for log in shard.logs))
+        client.disconnect()
+        for log in shard.logs:
+            log.resume()
+        await asyncio.sleep(1.5)  # The node judges the last second before a connection itself.
+        pause_machine(gateway_machine, 2)
+        client.start()
+        await client.drain(TIMEOUT_S)
+    assert read_qualities(shard) == {1: 0}
+
+
+async def test_a_batch_that_a_node_refuses_for_its_lag_is_judged_again(shard):
+    async with shard.create_client(on_refused=lambda *_: client.disconnect()) as client:
+        for server in shard.servers.values():  # To the gateway, this is a pause of its machine for 60 s.
+            server._context.clock._offset_us += 60 * 10**6
+        client.report("v", 1.0)
+        client.flush()
+        await wait_until(lambda: not client._delivery.live.link.is_open)
+        await asyncio.sleep(1.5)
+        client.start()
+        await client.drain(TIMEOUT_S)
+    assert read_qualities(shard) == {1: SLOW}
+
+
+async def test_a_correction_of_the_cluster_clock_ends_the_verdict_on_an_open_connection(shard):
+    def move_cluster_clock(step_s):
+        for server in shard.servers.values():
+            server._context.clock._offset_us += step_s * 10**6
+
+    move_cluster_clock(3600)
+    gaps = []
+    async with shard.create_client(on_gap=lambda: gaps.append(1)) as client:
+        client.report("v", 1.0)
+        await client.drain(TIMEOUT_S)
+        move_cluster_clock(-3600)
+        await asyncio.sleep(1.5)
+        await client.drain(TIMEOUT_S)
+        await asyncio.sleep(1.5)
+        client.report("v", 2.0)
+        await client.drain(TIMEOUT_S)
+    assert read_qualities(shard) == {1: SLOW, 2: 0}
+    assert gaps
+
+
+def delay_welcomes(monkeypatch):
+    send_welcome = IngestServer._send_verified_welcome
+
+    async def send_delayed_welcome(*arguments):
+        await asyncio.sleep(2.2)
+        await send_welcome(*arguments)
+
+    monkeypatch.setattr(IngestServer, "_send_verified_welcome", send_delayed_welcome)
+
+
+async def test_the_backlog_of_a_fast_clock_is_flagged_after_a_slow_welcome(shard, monkeypatch):
+    delay_welcomes(monkeypatch)
+    clock = AdjustableClock()
+    async with shard.create_client(clock=clock) as client:
+        client.disconnect()
+        clock.offset_s = 3
+        client.report("v", 1.0)
+        await asyncio.sleep(1.5)
+        client.start()
+        await client.drain(TIMEOUT_S)
+    assert read_qualities(shard) == {1: FAST}
+
+
+async def send_with_clock(shard, value, time_us, offset_s, channel="live", index=0):
+    """Send one reading as release 0.3.0 does, on a new connection."""
+    connection = await shard.connect(channel=channel, index=index)
+    (batch,) = create_batches(get_wire_index("v"), time_us, value)
+    connection.writer.write(encode_batch(batch, 1, get_system_time_us() + offset_s * 10**6))
+    assert await connection.receive() == 1
+
+
+@pytest.mark.parametrize(("offset_s", "expected"), [(-4, SLOW), (2, FAST)])
+async def test_the_backlog_of_a_gateway_without_a_time_in_its_hello_keeps_its_verdict(shard, offset_s, expected):
+    clock = AdjustableClock(offset_s)
+    await send_with_clock(shard, 1.0, start_us := clock(), offset_s)
+    await asyncio.sleep(2)
+    await send_with_clock(shard, 2.0, start_us + 100_000, offset_s, "replay", 1)
+    await send_with_clock(shard, 3.0, start_us - 5_000_000, offset_s, "replay", 1)
+    assert read_qualities(shard) == {1: expected, 2: expected, 3: 0}
+
+
+async def test_a_correction_at_one_replica_ends_the_remembered_verdict_at_the_others(shard):
+    await send_with_clock(shard, 1.0, get_system_time_us() - 2_000_000, -2)
+    await send_with_clock(shard, 2.0, good_us := get_system_time_us(), 0)
+    await asyncio.sleep(3.5)
+    await send_with_clock(shard, 2.0, good_us, -2, "replay", 1)
+    assert read_qualities(shard) == {1: SLOW, 2: 0}
 
 
 @pytest.mark.parametrize("has_rebooted", [False, True])

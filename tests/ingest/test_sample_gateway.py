@@ -12,6 +12,7 @@ from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol import gateway as wire
 from gridtwin.runtime.files import write_file_atomically
 from tests.ingest.harness import TIMEOUT_S, RawConnection, start_shard, wait_until, wait_until_reported
+from tests.ingest.test_clock_verdicts import delay_welcomes, read_qualities
 from tests.proxy import TcpProxy
 from tests.telemetry.support import CLOSED
 
@@ -81,10 +82,10 @@ async def test_the_javascript_gateway_follows_steps_of_its_clock_and_claims_no_p
 
 
 @contextlib.asynccontextmanager
-async def run_gateway(address, credential):
+async def run_gateway(address, credential, node_options=(), **environment):
     process = await asyncio.create_subprocess_exec(
-        *("node", SAMPLE_PATH, address, "gw-a"),
-        env={**os.environ, "GRIDTWIN_CREDENTIAL": credential},
+        *("node", *node_options, SAMPLE_PATH, address, "gw-a"),
+        env={**os.environ, "GRIDTWIN_CREDENTIAL": credential, **environment},
         stdin=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.PIPE,
     )
@@ -93,6 +94,41 @@ async def run_gateway(address, credential):
     finally:
         process.kill()
         await process.wait()
+
+
+@pytest.mark.skipif(shutil.which("node") is None, reason="the sample gateway needs Node.js")
+async def test_the_javascript_gateway_flags_a_fast_backlog_after_a_slow_welcome(shard, tmp_path, monkeypatch):
+    delay_welcomes(monkeypatch)
+    module_path, offset_path = tmp_path / "clock.cjs", tmp_path / "offset"
+    module_path.write_text(CLOCK_MODULE)
+    offset_path.write_text("0")
+    arguments = str(shard.addresses[0]), shard.get_credential("gw-a"), ("--require", module_path)
+    async with run_gateway(*arguments, OFFSET_PATH=str(offset_path)) as process:
+        await wait_until(shard.list_intervals)
+        for index in range(3):
+            await shard.stop_node(index)
+        write_file_atomically(offset_path, b"3")
+        process.stdin.write(b"v 1\n")
+        await asyncio.sleep(2)
+        for index in range(3):
+            await shard.start_node(index)
+        await wait_until(lambda: shard.read_values("v"))
+    assert read_qualities(shard) == {1: Quality.FUTURE}
+
+
+@pytest.mark.skipif(shutil.which("node") is None, reason="the sample gateway needs Node.js")
+async def test_the_javascript_gateway_renews_its_verdict_after_a_correction_of_the_cluster_clock(shard):
+    for server in shard.servers.values():
+        server._context.clock._offset_us += 3600 * 10**6
+    async with run_gateway(str(shard.addresses[0]), shard.get_credential("gw-a")) as process:
+        process.stdin.write(b"v 1\n")
+        await wait_until(lambda: shard.read_values("v"))
+        for server in shard.servers.values():
+            server._context.clock._offset_us -= 3600 * 10**6
+        await asyncio.sleep(4)
+        process.stdin.write(b"v 2\n")
+        await wait_until(lambda: 2 in shard.read_values("v"))
+    assert read_qualities(shard) == {1: Quality.CLOCK_UNSYNCHRONIZED, 2: 0}
 
 
 @pytest.mark.skipif(shutil.which("node") is None, reason="the sample gateway needs Node.js")

@@ -11,7 +11,8 @@ from typing import Any, Self
 import structlog
 
 from gridtwin.client.gateway_addresses import AddressBook
-from gridtwin.client.gateway_clock import ClockChange, ClockEpoch, ClockStatus, GatewayClock
+from gridtwin.client.gateway_clock import ClockChange, GatewayClock
+from gridtwin.client.gateway_clock_verdicts import ClockStamp, TimeSource
 from gridtwin.client.gateway_delivery import BacklogSource, Callbacks, Delivery
 from gridtwin.client.gateway_link import SslContextSource
 from gridtwin.client.gateway_readings import ReadingBuffer
@@ -116,6 +117,7 @@ class GatewayClient:
         self._flush_timer: asyncio.TimerHandle | None = None
         self._ticker: _Ticker | None = None
         self._is_closed = False
+        self._was_clock_wrong = False
         self._claims_time = flush_interval_s is not None
         """False while only `submit_encoded` is used, whose caller states the time that it has covered."""
         self._first_refused_us = self._last_refused_us = 0
@@ -208,8 +210,7 @@ class GatewayClient:
             buffer.forget_positions(sensor_id)  # The caller may drop this reading.
             self._open_gap(max(self._reported_until_us + 1, now_us))
             raise
-        is_clock_slow = self._clock.epoch.status == ClockStatus.SLOW
-        buffer.add_reading(sensor_id, value, event_time_us, quality, now_us, is_clock_slow)
+        buffer.add_reading(sensor_id, value, event_time_us, quality, now_us)
 
     def report_gap(self, time_us: int) -> None:
         """Declare that on-change reports up to `time_us` may be missing. Report every position again afterwards."""
@@ -228,7 +229,11 @@ class GatewayClient:
             self._buffer.add_repetitions(now_us)
             has_capacity = self._delivery.buffered_bytes <= self._max_buffered_bytes
             needs_heartbeat |= has_capacity and now_us - self._reported_until_us >= OFFLINE_HEARTBEAT_INTERVAL_US
-        self._submit_readings(now_us, self._clock.epoch, needs_heartbeat)
+        self._submit_readings(now_us, self._clock.create_stamp(), needs_heartbeat)
+        if self._was_clock_wrong and not self._clock.is_wrong:  # It was corrected without a step.
+            self._open_gap(max(self._reported_until_us, now_us))
+            self._announce_gap()
+        self._was_clock_wrong = self._clock.is_wrong
 
     def submit_encoded(self, body: Body, base_time_us: int, reported_until_us: int, token: Any = None) -> None:
         """Send rows of READING_DTYPE, which contain every on-change report since the last `reported_until_us`.
@@ -257,15 +262,15 @@ class GatewayClient:
             self._first_refused_us = self._last_refused_us = 0
         self._advance_time()
         previous_us = self._reported_until_us
-        epoch = self._clock.find_epoch(Batch(b"", base_time_us, 0, reported_until_us))
+        stamp = self._clock.find_stamp(Batch(b"", base_time_us, 0, reported_until_us))
         if len(body) <= MAX_BODY_SIZE and 0 < previous_us <= reported_until_us:
             self._reported_until_us = reported_until_us
-            self._delivery.submit_live(Batch(body, base_time_us, previous_us, reported_until_us, token), epoch)
+            self._delivery.submit_live(Batch(body, base_time_us, previous_us, reported_until_us, token), stamp)
             return
         view = memoryview(body)
         starts = range(0, len(body) or 1, MAX_BODY_SIZE)
         parts = [Batch(view[start : start + MAX_BODY_SIZE], base_time_us, token=token) for start in starts]
-        self._submit_parts(parts, reported_until_us, epoch)
+        self._submit_parts([(part, stamp) for part in parts], reported_until_us)
 
     async def wait_until_connected(self, timeout_s: float = 30.0) -> None:
         """Raises the log node's error at once if it refuses the credential, and UnavailableError on a timeout."""
@@ -318,7 +323,7 @@ class GatewayClient:
     def _advance_time(self) -> int:
         """Return the present time. No claim or repetition may cover a pause or a step of the clock before it."""
         clock, buffer = self._clock, self._buffer
-        previous_us, epoch = clock.time_us, clock.epoch
+        previous_us = clock.time_us
         change = clock.advance_time()
         if change is ClockChange.NONE or (change is ClockChange.PAUSE and (buffer is None or not self._claims_time)):
             return clock.time_us
@@ -327,10 +332,11 @@ class GatewayClient:
         if change is ClockChange.ADJUSTMENT:
             return clock.time_us
         if change is ClockChange.STEP:
+            self._was_clock_wrong = False
             self._delivery.renew_links()
         if buffer is not None and not self._is_closed:
             is_unclaimed = self._flush_interval_s is not None and previous_us > self._reported_until_us
-            self._submit_readings(previous_us, epoch, is_unclaimed)
+            self._submit_readings(previous_us, clock.stamp_before_change, is_unclaimed)
             buffer.suspend_repetitions(clock.time_us)
         self._open_gap(clock.time_us)
         logger.warning("gateway_interrupted", gateway_id=self.gateway_id, cause=change.name, step_us=clock.step_us)
@@ -346,35 +352,43 @@ class GatewayClient:
         if self._buffer is not None:
             self._buffer.record_gap(end_us)
 
-    def _submit_readings(self, now_us: int, epoch: ClockEpoch, needs_heartbeat: bool) -> None:
-        """Submit the buffer's readings, and claim the time of `epoch` up to `now_us`."""
-        claimed_us = self._reported_until_us or now_us
-        claimed, other = self._buffer.take_batches(now_us, claimed_us, epoch.start_us) if self._buffer else ([], [])
-        for batch in other:
-            age_us = now_us - batch.base_time_us
-            is_in_epoch = -MAX_CLOCK_LEAD_US <= age_us <= now_us - epoch.start_us + MAX_CLOCK_LEAD_US
-            is_live = -MAX_CLOCK_LEAD_US <= age_us <= MAX_READING_AGE_US
+    def _submit_readings(self, now_us: int, stamp: ClockStamp, needs_heartbeat: bool) -> None:
+        """Submit the buffer's readings, and claim the time up to `now_us`, which is that of `stamp`."""
+        assert stamp.epoch is not None
+        claimed_us, start_us = self._reported_until_us or now_us, stamp.epoch.start_us
+        claimed, other = self._buffer.take_batches(now_us, claimed_us, start_us) if self._buffer else ([], [])
+        derive_stamp = self._clock.derive_stamp
+        for batch, source in other:
+            is_live = -MAX_CLOCK_LEAD_US <= now_us - batch.base_time_us <= MAX_READING_AGE_US
             submit = self._delivery.submit_live if is_live else self._delivery.submit_replay
-            submit(batch, epoch if is_in_epoch else None)
-        if claimed or needs_heartbeat:
-            self._submit_parts(claimed or [Batch(b"", now_us)], now_us, epoch)
+            submit(batch, derive_stamp(stamp, source, batch.base_time_us))
+        if not claimed and not needs_heartbeat:
+            return
+        # The verdict on the gateway's clock decides whether the claim of the last part counts.
+        if not claimed or claimed[-1][1] != TimeSource.GATEWAY:
+            claimed.append((Batch(b"", now_us), TimeSource.GATEWAY))
+        parts = [
+            (batch, derive_stamp(stamp, source, batch.base_time_us if source == TimeSource.OTHER else now_us))
+            for batch, source in claimed
+        ]
+        self._submit_parts(parts, now_us)
 
-    def _submit_parts(self, parts: list[Batch], reported_until_us: int, epoch: ClockEpoch | None) -> None:
+    def _submit_parts(self, parts: list[tuple[Batch, ClockStamp]], reported_until_us: int) -> None:
         """All parts but the last claim one microsecond, so that the loss of any part is a sequence gap."""
         if reported_until_us:
             if not self._reported_until_us:
-                self._reported_until_us = parts[0].base_time_us
+                self._reported_until_us = parts[0][0].base_time_us
             elif reported_until_us < self._reported_until_us - 1_000_000:
                 # The clock was set back, or the caller reports in no order: the interval starts again.
                 self._reported_until_us = reported_until_us - len(parts)
-            for part in parts:
+            for part, _ in parts:
                 part.reported_from_us = self._reported_until_us
                 self._reported_until_us += 1
-                if part is parts[-1]:
+                if part is parts[-1][0]:
                     self._reported_until_us = max(self._reported_until_us, reported_until_us)
                 part.reported_until_us = self._reported_until_us
-        for part in parts:
-            self._delivery.submit_live(part, epoch)
+        for part, stamp in parts:
+            self._delivery.submit_live(part, stamp)
 
     def _flush_periodically(self) -> None:
         assert self._flush_interval_s is not None

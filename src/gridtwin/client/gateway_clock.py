@@ -1,20 +1,29 @@
 """A gateway's clock, compared with the monotonic clock to find steps and pauses, and with the cluster clock."""
 
 import functools
+import time
 import zlib
 from collections.abc import Callable
-from dataclasses import dataclass
-from enum import Enum, IntEnum
+from enum import Enum
 from pathlib import Path
 
 import numpy as np
 
+from gridtwin.client.gateway_clock_verdicts import (
+    WRONG_STATUSES,
+    ClockEpoch,
+    ClockPeriod,
+    ClockSample,
+    ClockStamp,
+    ClockStatus,
+    TimeSource,
+)
 from gridtwin.model.sensors import Quality
 from gridtwin.model.times import get_monotonic_time_us
 from gridtwin.protocol.batch import (
     IS_OF_OTHER_CLOCK,
     MAX_CLOCK_LEAD_US,
-    MAX_UNPROVEN_DURATION_US,
+    MAX_OFFSET_US,
     READING_DTYPE,
     Batch,
     encode_batch,
@@ -22,15 +31,11 @@ from gridtwin.protocol.batch import (
 
 MAX_JITTER_US = 100_000
 """A smaller change of the offset from the monotonic clock is within the accuracy of event times."""
-
-
-class ClockStatus(IntEnum):
-    """The spool stores these numbers."""
-
-    UNVERIFIED = 1
-    CORRECT = 2
-    SLOW = 3
-    FAST = 4
+SAMPLE_INTERVAL_S = 10.0
+MIN_SAMPLE_INTERVAL_S = 1.0
+"""Applies while the clock is not proven correct, or reports look like the future."""
+MAX_PRECISE_ROUND_TRIP_US = 2 * MAX_JITTER_US
+"""Another sample would not decide what one with this round trip leaves undecided."""
 
 
 class ClockChange(Enum):
@@ -43,17 +48,6 @@ class ClockChange(Enum):
 
 
 _QUALITIES = {ClockStatus.SLOW: Quality.CLOCK_UNSYNCHRONIZED, ClockStatus.FAST: Quality.FUTURE}
-
-
-@dataclass(eq=False, slots=True)
-class ClockEpoch:
-    """A period in which one process's clock ran without a step."""
-
-    offset_us: int | None
-    """The clock minus the monotonic clock, or None if the machine has rebooted since."""
-    status: ClockStatus = ClockStatus.UNVERIFIED
-    start_us: int = 0
-    verified_at_us: int = 0
 
 
 @functools.cache
@@ -75,70 +69,133 @@ class GatewayClock:
         """By how much the last `advance_time` found the clock changed."""
         self._monotonic_us = get_monotonic_time_us()
         self._offset_us = self.time_us - self._monotonic_us
-        self.epoch = ClockEpoch(self._offset_us, start_us=self.time_us)
+        self.epoch = ClockEpoch(self.time_us, ClockPeriod(self._offset_us))
+        self.first_period = self.epoch.period
+        """Its end is the first sample after the batches of earlier processes."""
+        self.stamp_before_change = self.create_stamp()
+        """Of the time before the last pause or step."""
+        self.is_wrong = False
+        """By the last sample of this epoch that has decided it."""
+        self.next_sample_s = 0.0
+        self._sampled_s = 0.0
         self._max_idle_us = max_idle_s * 1e6
-        self._cluster_offsets_us: tuple[int, int] | None = None
-        """Bounds on the cluster clock minus the monotonic clock."""
+        self._open_periods = [self.epoch.period]
+        """Those that no sample has decided yet."""
 
     def advance_time(self) -> ClockChange:
         before_us, time_us, after_us = get_monotonic_time_us(), self.read_time_us(), get_monotonic_time_us()
         # The offset moves only as far as the sample proves, so a delay between these three calls is no step.
         offset_us = min(max(self._offset_us, time_us - after_us), time_us - before_us)
         time_us = max(time_us, after_us + offset_us - MAX_JITTER_US)
-        self.step_us, self._offset_us = offset_us - self._offset_us, offset_us
-        idle_us, self._monotonic_us = after_us - self._monotonic_us, after_us
-        max_step_us = MAX_JITTER_US if self.epoch.status in _QUALITIES else MAX_CLOCK_LEAD_US
-        if abs(self.step_us) > max_step_us or self.time_us - time_us > MAX_CLOCK_LEAD_US:
-            self.time_us, self.epoch = time_us, ClockEpoch(offset_us, start_us=time_us)
+        self.step_us, idle_us = offset_us - self._offset_us, after_us - self._monotonic_us
+        max_step_us = MAX_JITTER_US if self.is_wrong else MAX_CLOCK_LEAD_US
+        has_stepped = abs(self.step_us) > max_step_us or self.time_us - time_us > MAX_CLOCK_LEAD_US
+        if has_stepped or idle_us > self._max_idle_us:
+            self.stamp_before_change = self.create_stamp()
+        self._offset_us, self._monotonic_us = offset_us, after_us
+        if has_stepped:
+            self.time_us, self.epoch = time_us, ClockEpoch(time_us - idle_us, ClockPeriod(offset_us))
+            self.is_wrong = False
+            self._open_periods.append(self.epoch.period)
             return ClockChange.STEP
-        self.time_us, self.epoch.offset_us = max(time_us, self.time_us + 1), offset_us
+        self.time_us, self.epoch.period.offset_us = max(time_us, self.time_us + 1), offset_us
+        if self.step_us < 0:
+            self.epoch.start_us = min(self.epoch.start_us, time_us - idle_us)
         if idle_us > self._max_idle_us:
             return ClockChange.PAUSE
         return ClockChange.ADJUSTMENT if abs(self.step_us) > MAX_JITTER_US else ClockChange.NONE
 
-    def record_cluster_time(self, time_us: int, requested_at_us: int) -> None:
-        """A log node has read `time_us` from the cluster clock since the monotonic time `requested_at_us`."""
-        self._cluster_offsets_us = time_us - get_monotonic_time_us(), time_us - requested_at_us
-        self.epoch.status, self.epoch.verified_at_us = self._compute_status(self.epoch), self._extrapolate_time_us()
+    def record_cluster_time(self, time_us: int, requested_at_us: int) -> bool:
+        """A log node has read `time_us` from the cluster clock since the monotonic time `requested_at_us`.
 
-    def find_epoch(self, batch: Batch) -> ClockEpoch | None:
-        """Return the present epoch, or None if the times of `batch` lie outside it."""
-        time_us = max(batch.base_time_us, batch.reported_until_us)
-        is_inside = (
-            self.epoch.start_us - MAX_CLOCK_LEAD_US <= time_us <= self._extrapolate_time_us() + MAX_CLOCK_LEAD_US
-        )
-        return self.epoch if is_inside else None
+        Returns False if the round trip was too long to judge the clock.
+        """
+        now_us, period = get_monotonic_time_us(), self.epoch.period
+        sample = ClockSample(now_us, time_us - now_us, time_us - requested_at_us)
+        for item in self._open_periods:
+            item.end = sample
+        self._open_periods = [
+            item
+            for item in self._open_periods
+            if now_us - requested_at_us > MAX_PRECISE_ROUND_TRIP_US
+            and sample.compute_status(item.offset_us) == ClockStatus.UNVERIFIED
+        ]
+        is_decided, status = not self._open_periods, sample.compute_status(period.offset_us)
+        if period not in self._open_periods:
+            self.epoch.start_period(sample)
+            self._open_periods.append(self.epoch.period)
+            self.is_wrong = status in WRONG_STATUSES
+        self._sampled_s = time.monotonic()
+        interval_s = SAMPLE_INTERVAL_S if status == ClockStatus.CORRECT else MIN_SAMPLE_INTERVAL_S
+        self.next_sample_s = self._sampled_s + interval_s
+        return is_decided
 
-    def encode_batch(self, batch: Batch, batch_id: int, epoch: ClockEpoch | None) -> bytes:
-        """Return the message for `batch`, with its readings flagged if the clock of `epoch` was wrong.
+    def create_stamp(self) -> ClockStamp:
+        """Return the stamp for the time of the last `advance_time`."""
+        epoch = self.epoch
+        return ClockStamp(self._offset_us, monotonic_us=self._monotonic_us, period=epoch.period, epoch=epoch)
+
+    def derive_stamp(self, stamp: ClockStamp, source: TimeSource, base_time_us: int) -> ClockStamp:
+        """Return the stamp for a batch with `base_time_us` that was reported at the time of `stamp`."""
+        assert stamp.offset_us is not None
+        assert stamp.epoch is not None
+        offset_us, monotonic_us, period = stamp.offset_us, stamp.monotonic_us, stamp.period
+        if source == TimeSource.OTHER:
+            offset_us = base_time_us - monotonic_us
+            if offset_us - stamp.offset_us > MAX_CLOCK_LEAD_US:  # Either of the two clocks may be the wrong one.
+                self.next_sample_s = min(self.next_sample_s, self._sampled_s + MIN_SAMPLE_INTERVAL_S)
+        elif base_time_us < monotonic_us + offset_us - MAX_CLOCK_LEAD_US:
+            period = stamp.epoch.find_period(base_time_us)
+            offset_us, monotonic_us = period.offset_us, base_time_us - period.offset_us
+        return ClockStamp(offset_us, source, monotonic_us=monotonic_us, period=period, epoch=stamp.epoch)
+
+    def find_stamp(self, batch: Batch) -> ClockStamp:
+        """Return the stamp for a batch that the application has encoded. Only its times show which clock it used."""
+        stamp, time_us = self.create_stamp(), max(batch.base_time_us, batch.reported_until_us)
+        stamp.monotonic_us = get_monotonic_time_us()
+        age_us = stamp.monotonic_us + self._offset_us - time_us
+        max_lead_us = MAX_CLOCK_LEAD_US if batch.reported_until_us else MAX_JITTER_US
+        if time_us < self.epoch.start_us or age_us < -max_lead_us:
+            return self.derive_stamp(stamp, TimeSource.OTHER, batch.base_time_us)
+        return stamp if age_us <= MAX_CLOCK_LEAD_US else self.derive_stamp(stamp, TimeSource.GATEWAY, time_us)
+
+    def encode_batch(self, batch: Batch, batch_id: int, stamp: ClockStamp | None) -> bytes:
+        """Return the message for `batch`, with its readings flagged if their clock was wrong.
 
         A log node checks only the present clock, and only for the time since its connection opened.
         """
-        if epoch is None:
-            status = ClockStatus.UNVERIFIED
-        elif epoch is self.epoch:
-            is_covered = batch.base_time_us <= epoch.verified_at_us + MAX_UNPROVEN_DURATION_US
-            status = epoch.status if is_covered else ClockStatus.UNVERIFIED
-        else:
-            # The monotonic clock may have stood still at the epoch's end, so a correct one is not judged again.
-            status = epoch.status if epoch.status == ClockStatus.CORRECT else self._compute_status(epoch)
-        if status in _QUALITIES:
-            readings = np.frombuffer(batch.body, READING_DTYPE).copy()
-            readings["stamp"] |= int(_QUALITIES[status])
-            batch = Batch(readings.tobytes(), batch.base_time_us)
-        flags = 0 if epoch is self.epoch else IS_OF_OTHER_CLOCK
-        return encode_batch(batch, batch_id, self._extrapolate_time_us(), flags)
+        now_us, flags = get_monotonic_time_us(), IS_OF_OTHER_CLOCK
+        if stamp is not None and stamp.source == TimeSource.OTHER:
+            batch = _flag_future_readings(batch, stamp, now_us)
+        elif stamp is not None:
+            flags = 0 if stamp.epoch is self.epoch else IS_OF_OTHER_CLOCK
+            status = stamp.compute_status()
+            if status == ClockStatus.CORRECT:
+                stamp.final_status = status
+            elif status == ClockStatus.SLOW and stamp.source == TimeSource.INVALIDATION:
+                batch = Batch(b"", batch.base_time_us)  # The claims of a slow clock confirm no earlier report.
+            elif status in _QUALITIES:
+                batch = _flag_readings(batch, _QUALITIES[status])
+        # This is the time of the present epoch's clock, even after a step that `advance_time` has not seen yet.
+        return encode_batch(batch, batch_id, now_us + self._offset_us, flags)
 
-    def _extrapolate_time_us(self) -> int:
-        """Return the time of the present epoch's clock, even after a step that `advance_time` has not seen yet."""
-        return get_monotonic_time_us() + self._offset_us
 
-    def _compute_status(self, epoch: ClockEpoch) -> ClockStatus:
-        if epoch.offset_us is None or self._cluster_offsets_us is None:
-            return epoch.status
-        max_lead_us, min_lead_us = (epoch.offset_us - offset_us for offset_us in self._cluster_offsets_us)
-        if min_lead_us > MAX_CLOCK_LEAD_US:
-            return ClockStatus.FAST
-        if max_lead_us < -MAX_CLOCK_LEAD_US:
-            return ClockStatus.SLOW
-        return ClockStatus.CORRECT if max(max_lead_us, -min_lead_us) <= MAX_CLOCK_LEAD_US else epoch.status
+def _flag_future_readings(batch: Batch, stamp: ClockStamp, now_us: int) -> Batch:
+    """Flag what was in the future when it was reported. A log node sees only what still is."""
+    if stamp.final_status == ClockStatus.FAST:
+        return _flag_readings(batch, Quality.FUTURE)
+    lead_us = stamp.compute_min_lead_us()
+    is_left_to_node = stamp.list_samples()[1] is None and now_us - stamp.monotonic_us < MAX_CLOCK_LEAD_US
+    if lead_us is None or is_left_to_node or MAX_CLOCK_LEAD_US - lead_us >= MAX_OFFSET_US:
+        return batch
+    return _flag_readings(batch, Quality.FUTURE, max(MAX_CLOCK_LEAD_US - lead_us + 1, 0))
+
+
+def _flag_readings(batch: Batch, quality: Quality, min_offset_us: int = 0) -> Batch:
+    """Flag the readings from `min_offset_us` after the base time on. The claim goes unless that flags nothing."""
+    readings = np.frombuffer(batch.body, READING_DTYPE).copy()
+    is_flagged = readings["stamp"] >> 8 >= min_offset_us
+    if min_offset_us and not is_flagged.any():
+        return batch
+    readings["stamp"][is_flagged] |= int(quality)
+    return Batch(readings.tobytes(), batch.base_time_us)

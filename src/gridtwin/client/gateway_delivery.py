@@ -13,7 +13,8 @@ import msgspec
 import structlog
 
 from gridtwin.client.gateway_addresses import AddressBook
-from gridtwin.client.gateway_clock import ClockEpoch, GatewayClock
+from gridtwin.client.gateway_clock import MIN_SAMPLE_INTERVAL_S, GatewayClock
+from gridtwin.client.gateway_clock_verdicts import ClockStamp
 from gridtwin.client.gateway_congestion import ReplayWindow, read_queue_delay_s
 from gridtwin.client.gateway_link import Link, SslContextSource
 from gridtwin.client.gateway_translation import Translation
@@ -69,8 +70,8 @@ class _Item(msgspec.Struct, gc=False, eq=False):
     reading_count: int
     submitted_s: float
     token: Any = None
-    epoch: ClockEpoch | None = None
-    """Of the clock that stamped the readings, if that is known."""
+    stamp: ClockStamp | None = None
+    """None for a spool record of release 0.3.0 or earlier."""
     sent_s: float = 0.0
     location: Location | None = None
     is_done: bool = False
@@ -112,8 +113,11 @@ class _Channel:
     def create_hello(self) -> wire.Hello:
         return self.delivery.callbacks.create_hello(self.name)
 
-    def record_cluster_time(self, time_us: int, requested_at_us: int) -> None:
-        self.delivery.callbacks.clock.record_cluster_time(time_us, requested_at_us)
+    def record_cluster_time(self, time_us: int, requested_at_us: int) -> bool:
+        return self.delivery.callbacks.clock.record_cluster_time(time_us, requested_at_us)
+
+    def read_gateway_time_us(self) -> int:
+        return int(self.delivery.callbacks.clock.read_time_us())
 
     def get_response_wait_s(self, now_s: float) -> float:
         for item in self.in_flight.values():
@@ -144,7 +148,7 @@ class _Channel:
         assert item.batch is not None
         self._batch_id = batch_id = (self._batch_id + 1) & 0xFFFFFFFF
         batch = item.batch if self.delivery.translation is None else self.delivery.translate_item(item)
-        message = self.delivery.callbacks.clock.encode_batch(batch, batch_id, item.epoch)
+        message = self.delivery.callbacks.clock.encode_batch(batch, batch_id, item.stamp)
         item.sent_s = now_s
         self.in_flight[batch_id] = item
         self.in_flight_bytes += item.message_size
@@ -211,6 +215,8 @@ class _Channel:
         if (batch := item.batch) is None:  # Another node has acknowledged it.
             return
         if isinstance(message, wire.Refusal):
+            if item.stamp is not None:
+                item.stamp.reset_status()
             self._schedule_retry(item, message)
             if callbacks.on_refused is not None:
                 callbacks.on_refused(batch, message)
@@ -388,7 +394,7 @@ class _ReplayChannel(_Channel):
         batch = self.source.read_batch(min(credit, MAX_READING_COUNT)) if self.source else None
         if batch is None:
             return None
-        return self.delivery.create_item(batch, now_s, self.delivery.callbacks.clock.find_epoch(batch))
+        return self.delivery.create_item(batch, now_s, self.delivery.callbacks.clock.find_stamp(batch))
 
 
 class Delivery:
@@ -408,21 +414,23 @@ class Delivery:
         self._unspooled: deque[_Item] = deque()
         self._spool_task: asyncio.Task[None] | None = None
         self._next_spool_s = 0.0
-        for location, epoch in zip(spool.recovered, spool.recovered_epochs, strict=True) if spool else ():
+        for location, stamp in zip(spool.recovered, spool.recovered_stamps, strict=True) if spool else ():
+            if stamp is not None:
+                stamp.period = callbacks.clock.first_period
             self.unacknowledged_count += 1
             self.unacknowledged_reading_count += location.reading_count
-            self.replay.enqueue_item(_Item(None, location.reading_count, 0.0, epoch=epoch, location=location))
+            self.replay.enqueue_item(_Item(None, location.reading_count, 0.0, stamp=stamp, location=location))
 
-    def submit_live(self, batch: Batch, epoch: ClockEpoch | None = None) -> None:
+    def submit_live(self, batch: Batch, stamp: ClockStamp | None = None) -> None:
         now_s = time.monotonic()
-        item, live = self.create_item(batch, now_s, epoch), self.live
+        item, live = self.create_item(batch, now_s, stamp), self.live
         if live.can_send(now_s):  # Ahead of any queued batch.
             live.write_message(live.encode_item(item, now_s))
         else:
             live.queue.append(item)
 
-    def submit_replay(self, batch: Batch, epoch: ClockEpoch | None) -> None:
-        self.replay.enqueue_item(self.create_item(batch, time.monotonic(), epoch))
+    def submit_replay(self, batch: Batch, stamp: ClockStamp | None) -> None:
+        self.replay.enqueue_item(self.create_item(batch, time.monotonic(), stamp))
 
     def set_translation(self, translation: Translation | None) -> bool:
         """Return whether readings were held back. They are replayed, as far as the cluster knows their sensors now."""
@@ -441,7 +449,7 @@ class Delivery:
         known, unknown = self.translation.split_batch(item.batch)
         if unknown.reading_count and item.translation is not self.translation:
             item.translation = self.translation
-            held = self.create_item(unknown, item.submitted_s, item.epoch)
+            held = self.create_item(unknown, item.submitted_s, item.stamp)
             held.is_held, held.source_location = True, item.location or item.source_location
             if held.source_location is not None and self._spool is not None:
                 self._spool.retain_batch(held.source_location)
@@ -457,6 +465,9 @@ class Delivery:
         if live.link.is_open:
             if live.in_flight or not live.link.is_settled:
                 live.link.handle_tick(now_s)
+            if now_s >= (clock := self.callbacks.clock).next_sample_s and live.link.connection is not None:
+                clock.next_sample_s = now_s + MIN_SAMPLE_INTERVAL_S
+                live.link.connection.request_cluster_time()
             if replay.source is not None or replay.queue or replay.link.is_open:
                 replay.handle_tick(now_s)
         if self._unspooled and self._spool_task is None and now_s >= self._next_spool_s:
@@ -481,8 +492,8 @@ class Delivery:
         if items := self._take_unspooled(float("inf")):
             await self._spool_items(items)
 
-    def create_item(self, batch: Batch, now_s: float, epoch: ClockEpoch | None) -> _Item:
-        item = _Item(batch, batch.reading_count, now_s, batch.token, epoch)
+    def create_item(self, batch: Batch, now_s: float, stamp: ClockStamp | None) -> _Item:
+        item = _Item(batch, batch.reading_count, now_s, batch.token, stamp)
         self.buffered_bytes += HEADER_SIZE + len(batch.body)
         self.unacknowledged_count += 1
         self.unacknowledged_reading_count += item.reading_count
@@ -546,9 +557,10 @@ class Delivery:
         items = [item for item in items if item.batch is not None]
         if not items:
             return
-        batches, epochs = [item.batch for item in items if item.batch], [item.epoch for item in items]
+        batches = [item.batch for item in items if item.batch]
+        stamps = [item.stamp and item.stamp.finalize_status() for item in items]
         try:
-            locations = await asyncio.to_thread(self._spool.write_batches, batches, epochs)
+            locations = await asyncio.to_thread(self._spool.write_batches, batches, stamps)
         except OSError:
             self._unspooled.extendleft(reversed(items))
             raise

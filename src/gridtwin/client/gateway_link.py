@@ -20,6 +20,8 @@ from gridtwin.protocol.gateway_tls import TlsLayer, has_handshake_backlog
 from gridtwin.runtime.config import REPLICA_COUNT, Address
 
 HANDSHAKE_TIMEOUT_S = 30.0
+MAX_HANDSHAKE_SAMPLE_COUNT = 3
+"""A handshake takes up to this many samples of the cluster clock, until one decides the verdict on the backlog."""
 ATTEMPT_STAGGER_S = 2.5
 """A handshake that takes longer is joined by one with the next replica. In a reconnection storm all are slow."""
 BALANCED_STAGGER_S = 0.25
@@ -45,8 +47,10 @@ logger = structlog.get_logger()
 class LinkOwner(Protocol):
     def create_hello(self) -> wire.Hello: ...
 
-    def record_cluster_time(self, time_us: int, requested_at_us: int) -> None:
-        """A Welcome has `time_us`; its Hello was sent at the monotonic time `requested_at_us`."""
+    def record_cluster_time(self, time_us: int, requested_at_us: int) -> bool:
+        """`time_us` answers a request from the monotonic time `requested_at_us`. Returns whether it was conclusive."""
+
+    def read_gateway_time_us(self) -> int: ...
 
     def handle_connection(self, welcome: wire.Welcome) -> None:
         """Another connection is in use; what was sent earlier can still get a late response."""
@@ -75,13 +79,21 @@ class _Connection(asyncio.Protocol):
         self.greeting = asyncio.get_running_loop().create_future()
         self.socket: socket.socket | None = None
         self._link = link
-        self._hello_time_us = 0
+        self._welcome: wire.Welcome | None = None
+        self._requested_at_us: int | None = None
+        """The monotonic time of the Hello or ClockRequest that awaits its answer."""
+        self._sample_count = 0
         self._splitter = wire.MessageSplitter(wire.MAX_RESPONSE_SIZE)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        self._hello_time_us = get_monotonic_time_us()
+        self._requested_at_us = get_monotonic_time_us()
         self.transport.write(wire.encode_control(self._link.owner.create_hello()))
+
+    def request_cluster_time(self) -> None:
+        if self._requested_at_us is None and self._welcome is not None and self._welcome.accepts_clock_requests:
+            self._requested_at_us = get_monotonic_time_us()
+            self.transport.write(wire.encode_control(wire.ClockRequest(self._link.owner.read_gateway_time_us())))
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._fail(UnavailableError(f"the connection closed ({exc or 'by the log node'})", 0.0))
@@ -104,14 +116,14 @@ class _Connection(asyncio.Protocol):
         if message_type == MessageType.FAILURE:
             failure = wire.decode_control(message, wire.Failure)
             self._fail(create_error(failure.code, failure.message, failure.retry_after_ms / 1000))
-        elif not self.greeting.done():
+        elif self._welcome is None and not self.greeting.done():
             if message_type == MessageType.REDIRECT:
                 self.greeting.set_result(wire.decode_control(message, wire.Redirect))
             else:
-                welcome = wire.decode_control(message, wire.Welcome)
-                if welcome.time_us is not None:
-                    owner.record_cluster_time(welcome.time_us, self._hello_time_us)
-                self.greeting.set_result(welcome)
+                self._welcome = wire.decode_control(message, wire.Welcome)
+                self._handle_cluster_time(self._welcome.time_us)
+        elif message_type == MessageType.CLOCK_RESPONSE:
+            self._handle_cluster_time(wire.decode_control(message, wire.ClockResponse).time_us)
         elif message_type == MessageType.ACKNOWLEDGEMENT and len(message) == wire.ACKNOWLEDGEMENT.size:
             owner.handle_acknowledgement(wire.ACKNOWLEDGEMENT.unpack(message)[3])
         elif message_type == MessageType.REFUSAL:
@@ -123,6 +135,23 @@ class _Connection(asyncio.Protocol):
             self._link.record_members(membership.replicas, membership.fallbacks)
         elif message_type == MessageType.CREDIT and self._link.connection is self:
             owner.handle_control(wire.decode_control(message, wire.Credit))
+
+    def _handle_cluster_time(self, time_us: int | None) -> None:
+        requested_at_us, self._requested_at_us = self._requested_at_us, None
+        if requested_at_us is None or self._welcome is None:
+            return
+        is_decided = time_us is not None and self._link.owner.record_cluster_time(time_us, requested_at_us)
+        if self.greeting.done():
+            return
+        self._sample_count += 1
+        if is_decided or not self._welcome.accepts_clock_requests:
+            self.greeting.set_result(self._welcome)
+        elif time_us is None:
+            self._fail(UnavailableError("the log node's clock differs from the gateway's, and it cannot verify it"))
+        elif self._sample_count < MAX_HANDSHAKE_SAMPLE_COUNT:
+            self.request_cluster_time()
+        else:
+            self.greeting.set_result(self._welcome)
 
     def _fail(self, error: GridtwinError) -> None:
         if not self.greeting.done():

@@ -7,6 +7,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from gridtwin.arrays import BoolArray
+from gridtwin.client.gateway_clock import MAX_JITTER_US
+from gridtwin.client.gateway_clock_verdicts import TimeSource
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality
 from gridtwin.protocol.batch import (
@@ -43,10 +46,23 @@ class _Reading(NamedTuple):
 @dataclass(slots=True)
 class _Position:
     reading: _Reading
-    repetition_times_us: list[int]
     step_us: int = 0
     """The sum of the clock's steps since `reading`."""
     min_repetition_us: int = 0
+
+    def get_time_bounds_us(self) -> list[int]:
+        """The report is between these times, depending on whether the clock that stamped it has stepped."""
+        return sorted((self.reading.event_time_us, self.reading.event_time_us + self.step_us))
+
+
+@dataclass(slots=True)
+class _Repetition:
+    reading: _Reading
+    reported_us: int
+    """Of the newest report before it. Only a change from then on makes it false."""
+
+
+SourcedBatch = tuple[Batch, TimeSource]
 
 
 class ReadingBuffer:
@@ -54,7 +70,13 @@ class ReadingBuffer:
         self._readings: list[_Reading] = []
         self._mistimed_readings: list[_Reading] = []
         """Their event times do not say when they happened."""
+        self._invalidations: list[_Reading] = []
+        """One for each mistimed reading, at the present time."""
+        self._timed_reports: list[_Reading] = []
+        """The readings to which the application gave an event time, in the order of reporting."""
         self._positions: dict[int, _Position] = {}
+        self._repetitions: dict[int, list[_Repetition]] = {}
+        """By wire index. They outlast the position, since a loss or a gap may be reported before the change."""
         self._is_integrity_due = False
         self._due_indices: set[int] = set()
         """Of the positions that await a repetition."""
@@ -79,13 +101,7 @@ class ReadingBuffer:
         return len(self._readings) + len(self._mistimed_readings)
 
     def add_reading(
-        self,
-        sensor_id: str,
-        value: float | str,
-        event_time_us: int | None,
-        quality: int,
-        now_us: int,
-        is_clock_slow: bool = False,
+        self, sensor_id: str, value: float | str, event_time_us: int | None, quality: int, now_us: int
     ) -> None:
         """A report that is invalid, or has no usable time, also ends the use of the sensor's earlier reports."""
         wire_index = self._wire_indices.get(sensor_id)
@@ -99,20 +115,24 @@ class ReadingBuffer:
             raise
         time_us = self._create_stamp(wire_index, now_us) if event_time_us is None else event_time_us
         reading = _Reading(wire_index, time_us, number, quality)
+        if event_time_us is not None:
+            self._timed_reports.append(reading)
         is_mistimed = time_us > now_us + MAX_CLOCK_LEAD_US or bool(quality & _FUTURE)
         if quality & _UNSYNCHRONIZED:
             is_mistimed |= time_us < max(now_us - MAX_CLOCK_LEAD_US, self._newest_times_us.get(wire_index, 0))
         if is_mistimed:
             self._mistimed_readings.append(reading)
             self._positions.pop(wire_index, None)
-            # A slow clock's claims confirm nothing, and it makes correct times look mistimed.
-            if not is_clock_slow:
-                self._void_sensor(wire_index, number, int(quality) & ~_FUTURE | _UNSYNCHRONIZED, now_us)
+            quality = int(quality) & ~_FUTURE | _UNSYNCHRONIZED
+            invalidation = _Reading(wire_index, self._create_stamp(wire_index, now_us), number, quality)
+            self._append_reading(invalidation, self._invalidations)
             return
         if quality & _UNSYNCHRONIZED:
             self._positions.pop(wire_index, None)
         elif wire_index in self._on_change_breakers:
-            self._update_position(reading, event_time_us is None, now_us)
+            is_successor = wire_index in self._positions
+            position = self._update_position(reading, event_time_us is None, now_us)
+            self._retract_repetitions(reading, position, is_successor and position is not None, now_us)
         self._append_reading(reading)
 
     def forget_positions(self, sensor_id: str | None = None) -> None:
@@ -156,30 +176,46 @@ class ReadingBuffer:
                 self._repeat_position(position, time_us)
             self._due_indices.remove(index)
 
-    def take_batches(self, now_us: int, reported_until_us: int, epoch_start_us: int) -> tuple[list[Batch], list[Batch]]:
+    def take_batches(
+        self, now_us: int, reported_until_us: int, epoch_start_us: int
+    ) -> tuple[list[SourcedBatch], list[SourcedBatch]]:
         """Empty the buffer, and return the batches that can claim (reported_until_us, now_us], and all others.
 
-        No batch has readings from both inside and outside the clock's epoch, or both recent and old ones.
+        No batch has both recent and old readings. The claiming ones end with those of TimeSource.GATEWAY.
         """
         if not len(self):
             return [], []
-        columns = [np.array(column) for column in zip(*self._readings, *self._mistimed_readings, strict=True)]
-        times_us, recent_us, first_us = columns[1], now_us - MAX_READING_AGE_US, epoch_start_us - MAX_CLOCK_LEAD_US
-        is_claimed = times_us >= max(min(recent_us, reported_until_us), first_us)
-        is_claimed[len(self._readings) :] = False
-        self._readings, self._mistimed_readings = [], []
-        groups = np.digitize(times_us, sorted([first_us, recent_us, now_us + MAX_CLOCK_LEAD_US + 1]))
-        masks = [is_claimed, *(~is_claimed & (groups == group) for group in np.unique(groups[~is_claimed]))]
-        claimed, *others = (create_batches(*(column[mask] for column in columns)) for mask in masks)
-        return claimed, [batch for batches in others for batch in batches]
+        readings = [*self._invalidations, *self._readings, *self._mistimed_readings]
+        columns = [np.array(column) for column in zip(*readings, strict=True)]
+        times_us, recent_us, max_us = columns[1], now_us - MAX_READING_AGE_US, now_us + MAX_CLOCK_LEAD_US
+        is_claimed = times_us >= max(min(recent_us, reported_until_us), epoch_start_us - MAX_CLOCK_LEAD_US)
+        is_claimed[len(readings) - len(self._mistimed_readings) :] = False
+        is_other = (times_us < epoch_start_us) | (times_us > max_us)
+        if times_us.min() < epoch_start_us and times_us.max() > now_us + MAX_JITTER_US:
+            history = _find_history(self._timed_reports, epoch_start_us, now_us + MAX_JITTER_US)
+            is_other |= np.array([reading in history for reading in readings])
+        sources = np.where(is_other, TimeSource.OTHER.value, TimeSource.GATEWAY.value)
+        sources[: len(self._invalidations)] = TimeSource.INVALIDATION.value
+        self._readings, self._mistimed_readings, self._invalidations, self._timed_reports = [], [], [], []
+
+        def create_sourced_batches(is_selected: BoolArray) -> list[SourcedBatch]:
+            return [
+                (batch, TimeSource(source))
+                for source in np.unique(sources[is_selected])[::-1].tolist()
+                for batch in create_batches(*(column[is_selected & (sources == source)] for column in columns))
+            ]
+
+        groups = np.digitize(times_us, [recent_us, max_us + 1])
+        masks = [~is_claimed & (groups == group) for group in np.unique(groups[~is_claimed])]
+        return create_sourced_batches(is_claimed), [batch for mask in masks for batch in create_sourced_batches(mask)]
 
     def _create_stamp(self, wire_index: int, now_us: int) -> int:
         """Return the present time, or the next after the sensor's newest reading if that is slightly ahead."""
         time_us = self._newest_times_us.get(wire_index, 0) + 1
         return time_us if now_us < time_us <= now_us + MAX_CLOCK_LEAD_US else now_us
 
-    def _append_reading(self, reading: _Reading) -> None:
-        self._readings.append(reading)
+    def _append_reading(self, reading: _Reading, target: list[_Reading] | None = None) -> None:
+        (self._readings if target is None else target).append(reading)
         if reading.event_time_us > self._newest_times_us.get(reading.wire_index, 0):
             self._newest_times_us[reading.wire_index] = reading.event_time_us
 
@@ -189,33 +225,46 @@ class ReadingBuffer:
         self._append_reading(_Reading(wire_index, self._create_stamp(wire_index, now_us), value, quality))
 
     def _repeat_position(self, position: _Position, time_us: int) -> None:
-        self._append_reading(position.reading._replace(event_time_us=time_us))
-        position.repetition_times_us = [*position.repetition_times_us, time_us][-MAX_RETRACTION_COUNT:]
+        reading = position.reading._replace(event_time_us=time_us)
+        self._append_reading(reading)
+        if not reading.quality:  # A flagged one is never trusted, so it needs no retraction.
+            repetitions = self._repetitions.setdefault(reading.wire_index, [])
+            repetitions.append(_Repetition(reading, position.get_time_bounds_us()[1]))
+            del repetitions[:-MAX_RETRACTION_COUNT]
 
-    def _update_position(self, reading: _Reading, is_stamped_now: bool, now_us: int) -> None:
+    def _update_position(self, reading: _Reading, is_stamped_now: bool, now_us: int) -> _Position | None:
+        """Return the new position if `reading` is the present one."""
         index, time_us, known = reading.wire_index, reading.event_time_us, self._positions.get(reading.wire_index)
         is_recent = time_us >= now_us - MAX_READING_AGE_US
-        is_change = known is not None and reading[2:] != known.reading[2:]
         if known is None:
             if not is_recent:  # It is history, and says nothing about the present position.
-                return
+                return None
         elif not is_stamped_now:
-            # The known report is between these times, depending on whether the clock that stamped it has stepped.
-            low_us, high_us = sorted((known.reading.event_time_us, known.reading.event_time_us + known.step_us))
+            low_us, high_us = known.get_time_bounds_us()
             if time_us < low_us:
-                return
+                return None
             if time_us < high_us and not is_recent:
-                if is_change:
+                if reading[2:] != known.reading[2:]:
                     self._void_sensor(index, reading.value, _UNSYNCHRONIZED, now_us)
-                return
+                return None
         if not is_recent or time_us <= max(self._gap_end_us, self._newest_times_us.get(index, 0)):
             self._due_indices.add(index)
-        later_us = [item for item in known.repetition_times_us if time_us <= item <= now_us] if known else []
-        position = self._positions[index] = _Position(reading, later_us)
-        for repetition_us in later_us if is_change else ():
-            # That repetition was false. A second value for its identity makes it a conflict, which is never trusted.
-            self._append_reading(reading._replace(event_time_us=repetition_us))
-            self._repeat_position(position, repetition_us + 1)
+        position = self._positions[index] = _Position(reading)
+        return position
+
+    def _retract_repetitions(self, reading: _Reading, position: _Position | None, is_newest: bool, now_us: int) -> None:
+        """Retract the repetitions that `reading` makes false, and repeat `position` after each."""
+        time_us, repetitions = reading.event_time_us, self._repetitions.get(reading.wire_index, [])
+        for item in [item for item in repetitions if time_us <= item.reading.event_time_us <= now_us]:
+            if time_us < item.reported_us and not is_newest:
+                continue
+            item.reported_us = time_us
+            if item.reading[2:] != reading[2:]:
+                # A second value for its identity makes it a conflict, which is never trusted.
+                self._append_reading(reading._replace(event_time_us=item.reading.event_time_us))
+                repetitions[:] = [other for other in repetitions if other is not item]
+                if position is not None:
+                    self._repeat_position(position, item.reading.event_time_us + 1)
 
     def _convert_value(self, wire_index: int, value: float | str) -> float:
         sensor_id = self.sensors.ids[wire_index]
@@ -228,6 +277,26 @@ class ReadingBuffer:
         if not isinstance(value, numbers.Real) or abs(value) > _MAX_VALUE or math.isnan(value):
             raise InvalidInputError(f"value={value!r} of {sensor_id=} is invalid; expected a finite float32 number")
         return float(value)
+
+
+def _find_history(reports: list[_Reading], start_us: int, end_us: int) -> set[_Reading]:
+    """Return the reports in a sensor's ascending run from before `start_us` to after `end_us`.
+
+    The clock has shown only the times between the two, so such a run is recorded data that happens to overlap them.
+    """
+    runs: dict[int, list[list[_Reading]]] = {}
+    for report in reports:
+        sensor_runs = runs.setdefault(report.wire_index, [[]])
+        if sensor_runs[-1] and report.event_time_us < sensor_runs[-1][-1].event_time_us:
+            sensor_runs.append([])
+        sensor_runs[-1].append(report)
+    return {
+        report
+        for sensor_runs in runs.values()
+        for run in sensor_runs
+        if run[0].event_time_us < start_us and run[-1].event_time_us > end_us
+        for report in run
+    }
 
 
 def _validate_stamp(event_time_us: int | None, quality: int) -> None:

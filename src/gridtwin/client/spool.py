@@ -16,7 +16,8 @@ from typing import NamedTuple
 import msgspec
 import structlog
 
-from gridtwin.client.gateway_clock import ClockEpoch, ClockStatus, read_boot_id
+from gridtwin.client.gateway_clock import read_boot_id
+from gridtwin.client.gateway_clock_verdicts import ClockStamp, ClockStatus, TimeSource
 from gridtwin.errors import InvalidInputError
 from gridtwin.protocol.batch import (
     BATCH_MESSAGE_TYPE,
@@ -83,7 +84,7 @@ class Spool:
             records = [record for number in numbers for record in self._scan_segment(number)]
             self.recovered = [location for location, _ in records]
             """The batches that an earlier process left, oldest first."""
-            self.recovered_epochs = [epoch for _, epoch in records]
+            self.recovered_stamps = [stamp for _, stamp in records]
         except BaseException:
             self.close()
             raise
@@ -99,9 +100,9 @@ class Spool:
         self._identity.sensors = sensors
         write_file_atomically(self._identity_path, msgspec.json.encode(self._identity))
 
-    def write_batches(self, batches: Sequence[Batch], epochs: Sequence[ClockEpoch | None] = ()) -> list[Location]:
-        """Append and sync `batches`, with the epochs that stamped them. After an OSError none counts as spooled."""
-        messages = [_encode_message(batch, epoch) for batch, epoch in itertools.zip_longest(batches, epochs)]
+    def write_batches(self, batches: Sequence[Batch], stamps: Sequence[ClockStamp | None] = ()) -> list[Location]:
+        """Append and sync `batches`, with the states of their clock. After an OSError none counts as spooled."""
+        messages = [_encode_message(batch, stamp) for batch, stamp in itertools.zip_longest(batches, stamps)]
         records = [zlib.crc32(message).to_bytes(_CHECKSUM_SIZE, "little") + message for message in messages]
         with self._mutex:
             if self._segment_size >= MAX_SEGMENT_BYTES or not self._unreleased_counts[self._segment_number]:
@@ -190,18 +191,18 @@ class Spool:
             )
         return identity
 
-    def _scan_segment(self, number: int) -> list[tuple[Location, ClockEpoch | None]]:
+    def _scan_segment(self, number: int) -> list[tuple[Location, ClockStamp | None]]:
         """Damaged bytes between two records are listed like one record, for which `read_batch` returns None."""
         path = self._get_path(number)
         data = _read_segment(path)
-        records: list[tuple[Location, ClockEpoch | None]] = []
+        records: list[tuple[Location, ClockStamp | None]] = []
         offset = 0
         while (record := _find_record(data, offset)) is not None:
             start, size = record
             if start > offset:
                 self._corrupt_segments.add(number)
                 records.append((Location(number, offset, max(start - offset, _CHECKSUM_SIZE + HEADER_SIZE)), None))
-            records.append((Location(number, start, size), _decode_epoch(data, start + _CHECKSUM_SIZE)))
+            records.append((Location(number, start, size), _decode_stamp(data, start + _CHECKSUM_SIZE)))
             offset = start + size
         if offset < len(data):
             logger.warning("spool_tail_unreadable", path=str(path), offset=offset, file_size=len(data))
@@ -212,18 +213,21 @@ class Spool:
         return records
 
 
-def _encode_message(batch: Batch, epoch: ClockEpoch | None) -> bytes:
-    """The flags hold the epoch's status, the batch ID the boot ID, and `sent_at_us` the epoch's offset."""
-    if epoch is None:
+def _encode_message(batch: Batch, stamp: ClockStamp | None) -> bytes:
+    """The flags hold the stamp's source and status, the batch ID the boot ID, and `sent_at_us` the stamp's offset."""
+    if stamp is None:
         return encode_batch(batch, 0, 0)
-    return encode_batch(batch, read_boot_id(), epoch.offset_us or 0, epoch.status)
+    boot_id = 0 if stamp.offset_us is None else read_boot_id()
+    return encode_batch(batch, boot_id, stamp.offset_us or 0, stamp.source << 8 | stamp.final_status)
 
 
-def _decode_epoch(data: bytes, offset: int) -> ClockEpoch | None:
-    _, _, _, status, boot_id, *_, offset_us = HEADER.unpack_from(data, offset)
-    if status not in list(ClockStatus):
+def _decode_stamp(data: bytes, offset: int) -> ClockStamp | None:
+    _, _, _, flags, boot_id, *_, offset_us = HEADER.unpack_from(data, offset)
+    source, status = divmod(flags, 1 << 8)
+    if status not in list(ClockStatus) or source not in list(TimeSource):
         return None
-    return ClockEpoch(offset_us if boot_id and boot_id == read_boot_id() else None, ClockStatus(status))
+    is_same_boot = boot_id and boot_id == read_boot_id()
+    return ClockStamp(offset_us if is_same_boot else None, TimeSource(source), ClockStatus(status))
 
 
 def _read_segment(path: Path) -> bytes:

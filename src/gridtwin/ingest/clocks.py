@@ -12,8 +12,10 @@ import numpy as np
 
 from gridtwin.arrays import IndexArray, Int64Array, RecordArray
 from gridtwin.ingest.validation import Verdict
+from gridtwin.ingest.wrong_clocks import WrongClockTable
 from gridtwin.model.sensors import MAX_READING_AGE_US, Quality
 from gridtwin.protocol.batch import (
+    HEADER,
     HEADER_DTYPE,
     HEADER_SIZE,
     LIVE_WINDOW_US,
@@ -30,6 +32,7 @@ MAX_LEAD_CHANGE_US = 500_000
 
 class ClockedConnection(Protocol):
     is_closing: bool
+    judges_own_clock: bool
     start_time_us: int
     """The cluster time of the Hello."""
     welcome_time_us: int
@@ -55,7 +58,8 @@ class _Lag:
 class ClockMonitor:
     """Checks the batches of one channel. Connections without lag cost no work in Python."""
 
-    def __init__(self, gateway_count: int) -> None:
+    def __init__(self, gateway_count: int, wrong_clocks: WrongClockTable | None = None) -> None:
+        self._wrong_clocks = wrong_clocks or WrongClockTable()
         self._last_sent_at_us, self._correct_at_us, self._verified_lead_us = np.zeros((3, gateway_count), np.int64)
         self._lags: dict[ClockedConnection, _Lag] = {}
 
@@ -66,9 +70,21 @@ class ClockMonitor:
     def remove_closed_connections(self) -> None:
         self._lags = {connection: lag for connection, lag in self._lags.items() if not connection.is_closing}
 
-    def get_unchecked_times_us(self, connections: Sequence[ClockedConnection], gateways: IndexArray) -> Int64Array:
-        """Return `unchecked_since_us` for each batch: the start of its connection, or its clock's last correct time."""
-        return np.maximum([connection.start_time_us for connection in connections], self._correct_at_us[gateways])
+    def get_unchecked_times_us(
+        self, connections: Sequence[ClockedConnection], gateways: IndexArray, messages: Sequence[bytes], now_us: int
+    ) -> Int64Array:
+        """Return `unchecked_since_us` for each batch: the start of its connection, or its clock's last correct time.
+
+        If the gateway does not judge its backlog, and its clock still has an earlier error, that error's start counts.
+        """
+        times_us = np.maximum([connection.start_time_us for connection in connections], self._correct_at_us[gateways])
+        for row in self._wrong_clocks.list_rows(gateways):
+            lead_us = HEADER.unpack_from(messages[row])[-1] - now_us
+            if not connections[row].judges_own_clock and (
+                clock := self._wrong_clocks.find_clock(gateways[row], lead_us)
+            ):
+                times_us[row] = min(times_us[row], max(clock.from_us - lead_us + MAX_CLOCK_LEAD_US, 1))
+        return times_us
 
     def check_leads(self, results: RecordArray, is_time_verified: bool) -> None:
         """Set the verdict of the batches that are ahead of this node's clock, unless that is known to be right.
@@ -100,12 +116,22 @@ class ClockMonitor:
         self._last_sent_at_us[gateways[is_checked]] = now_us + np.minimum(leads_us[is_checked], 0)
         is_correct = is_checked & (np.abs(leads_us) <= MAX_CLOCK_LAG_US)
         self._correct_at_us[gateways[is_correct]] = now_us + np.minimum(leads_us[is_correct], 0)
+        self._wrong_clocks.remove_clocks(gateways[is_correct])
+        for row in np.flatnonzero(is_checked & ~is_correct).tolist():
+            connection, lag = connections[row], self._lags.get(connections[row])
+            is_proven = leads_us[row] > 0 or (lag is not None and lag.is_clock_slow)
+            if is_proven and not connection.judges_own_clock:
+                self._wrong_clocks.record_clock(
+                    *results[["gateway_index", "stamped_from_us", "clock_lead_us"]][row].item()
+                )
 
     def _check_batch(self, connection: ClockedConnection, payload: bytearray, result: RecordArray, now_us: int) -> None:
         lead_us, offset, gateway, from_us = result[
             ["clock_lead_us", "offset", "gateway_index", "stamped_from_us"]
         ].item()
         sent_at_us, lag = now_us + lead_us, self._lags.pop(connection, None)
+        if connection.start_time_us > now_us:  # The cluster clock was set back, so the Welcome proves nothing.
+            connection.start_time_us, connection.welcome_time_us, lag = now_us, 0, None
         # A delay only adds to a lag, so a smaller one means that the clock has been set forward.
         if lag is not None and -lead_us < max(MAX_CLOCK_LAG_US, lag.proven_us - MAX_CLOCK_LAG_US):
             header = np.frombuffer(payload, HEADER_DTYPE, 1, offset)[0]

@@ -19,6 +19,7 @@ from gridtwin.ingest.moved_gateways import BatchCopier
 from gridtwin.ingest.points import GatewayPoints
 from gridtwin.ingest.shares import MAX_BATCHES_PER_S, GatewayShares
 from gridtwin.ingest.validation import RESULT_DTYPE, Verdict, create_rejection, validate_batches
+from gridtwin.ingest.wrong_clocks import WrongClockTable
 from gridtwin.log.entries import EntryId, StreamKind
 from gridtwin.log.segment import RECORD_VERSION, get_record_bytes
 from gridtwin.protocol.batch import READING_SIZE
@@ -74,8 +75,8 @@ class _Responses(NamedTuple):
 class GroupCollector:
     """Collects batches until `commit_group` is called, or until MAX_GROUP_BYTES."""
 
-    def __init__(self, committer: "Committer", gateway_count: int) -> None:
-        self.clocks = ClockMonitor(gateway_count)
+    def __init__(self, committer: "Committer", gateway_count: int, wrong_clocks: WrongClockTable) -> None:
+        self.clocks = ClockMonitor(gateway_count, wrong_clocks)
         self.scheduled_s = 0.0
         """When the present round of reading was due."""
         self._committer = committer
@@ -154,7 +155,7 @@ class Committer:
         payload = bytearray().join(messages)
         results = np.zeros(len(connections), RESULT_DTYPE)
         gateways = np.array([connection.gateway_index for connection in connections], np.int32)
-        results["unchecked_since_us"] = clocks.get_unchecked_times_us(connections, gateways)
+        results["unchecked_since_us"] = clocks.get_unchecked_times_us(connections, gateways, messages, now_us)
         acknowledgements = np.empty(len(connections) * _ACKNOWLEDGEMENT_SIZE, np.uint8)
         validate_batches(
             np.frombuffer(payload, np.uint8),

@@ -19,6 +19,7 @@ MAX_MESSAGES_PER_READ = 250
 """One read can hold 8,000. The others wait, so that the group commit that they would join stays short."""
 PENALTY_ALLOWANCE_S = 0.1
 MAX_PENALTY_S = 5.0
+CLOCK_REQUEST_PENALTY_S = 0.02
 MAX_BACKLOG_READING_COUNT = 1 << 48
 
 _unpack_size_and_tag = struct.Struct("<IH").unpack_from
@@ -32,6 +33,8 @@ class ConnectionOwner(Protocol):
         """Answer `hello` and return the handler for batches, or None after a redirect; raises GridtwinError."""
 
     def handle_backlog(self, connection: "GatewayConnection") -> None: ...
+
+    def handle_clock_request(self, connection: "GatewayConnection", request: wire.ClockRequest) -> None: ...
 
     def handle_disconnection(self, connection: "GatewayConnection") -> None: ...
 
@@ -49,6 +52,9 @@ class GatewayConnection(asyncio.Protocol):
         self.channel: wire.Channel = "live"
         self.backlog_reading_count = 0
         self.start_time_us = self.welcome_time_us = 0
+        self.judges_own_clock = False
+        self.verified_lead_us = 0
+        """Of the last ClockRequest for which this node has verified its own clock."""
         self.gateway_connections: list[GatewayConnection] = []
         """All that this gateway has to this node."""
         self.write: Callable[[bytes], None] = _discard_message
@@ -162,6 +168,13 @@ class GatewayConnection(asyncio.Protocol):
                 if len(message) < HEADER_SIZE:
                     raise InvalidInputError(f"a batch has size={len(message)}; expected at least {HEADER_SIZE}")
                 self._add_batch(self, message)
+            elif len(message) > wire.MAX_CONTROL_SIZE:
+                raise InvalidInputError(
+                    f"a JSON message has size={len(message)}; expected at most {wire.MAX_CONTROL_SIZE}"
+                )
+            elif message[4] == wire.MessageType.CLOCK_REQUEST:
+                self.add_penalty(CLOCK_REQUEST_PENALTY_S)
+                self._owner.handle_clock_request(self, wire.decode_control(message, wire.ClockRequest))
             else:
                 self._handle_backlog(message)
         if len(messages) > 1:
@@ -183,8 +196,6 @@ class GatewayConnection(asyncio.Protocol):
         return b"" if self.is_closing else data
 
     def _handle_backlog(self, message: bytes) -> None:
-        if len(message) > wire.MAX_CONTROL_SIZE:
-            raise InvalidInputError(f"a JSON message has size={len(message)}; expected at most {wire.MAX_CONTROL_SIZE}")
         reading_count = wire.decode_control(message, wire.Backlog).reading_count
         if not 0 <= reading_count <= MAX_BACKLOG_READING_COUNT:
             raise InvalidInputError(f"{reading_count=} is invalid; expected 0 to {MAX_BACKLOG_READING_COUNT}")

@@ -26,6 +26,18 @@ class UsageNotice(msgspec.Struct, frozen=True, array_like=True):
     replay_bytes: list[float]
 
 
+class WrongClock(msgspec.Struct, frozen=True, array_like=True):
+    from_us: int
+    """The lowest event time that the clock can have stamped since it is wrong."""
+    lead_us: int
+
+
+class ClockNotice(msgspec.Struct, frozen=True):
+    """Tells the other replicas which gateways' clocks the sender has found wrong, or with None right again."""
+
+    clocks: dict[int, WrongClock | None]
+
+
 class OverrideRequest(msgspec.Struct, frozen=True):
     """Answered with None once the override is synced on two nodes. Repeating it changes nothing."""
 

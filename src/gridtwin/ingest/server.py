@@ -20,14 +20,23 @@ from gridtwin.errors import (
 )
 from gridtwin.ingest import metrics
 from gridtwin.ingest.admission import GATEWAY_DTYPE, Admission
+from gridtwin.ingest.clocks import MAX_LEAD_CHANGE_US
 from gridtwin.ingest.commit import Committer, GroupCollector
 from gridtwin.ingest.connection import MAX_CONNECTIONS_PER_GATEWAY, BatchHandler, GatewayConnection
-from gridtwin.ingest.messages import ConnectedGateway, ConnectionsRequest, EarlierBatches, OverrideRequest, UsageNotice
+from gridtwin.ingest.messages import (
+    ClockNotice,
+    ConnectedGateway,
+    ConnectionsRequest,
+    EarlierBatches,
+    OverrideRequest,
+    UsageNotice,
+)
 from gridtwin.ingest.moved_gateways import BatchCopier
 from gridtwin.ingest.points import GatewayPoints
 from gridtwin.ingest.polling import SocketPoller
 from gridtwin.ingest.shares import GatewayShares
 from gridtwin.ingest.warmup import warm_up_kernels
+from gridtwin.ingest.wrong_clocks import WrongClockTable
 from gridtwin.log.client import ShardClient
 from gridtwin.log.entries import StreamKind
 from gridtwin.log.replica import Replica
@@ -78,12 +87,14 @@ class IngestServer:
         self._announced_replicas = [member.public_address for member in replica.get_members()]
         copier = BatchCopier(self._shard_client, lambda: context.models.active_since_us or context.clock.get_time_us())
         self._committer = Committer(self._points, replica, self._admission, self._shares, context.clock, copier)
+        self._wrong_clocks = WrongClockTable()
         self._collectors = {
-            channel: GroupCollector(self._committer, len(self._points.catalog.gateways))
+            channel: GroupCollector(self._committer, len(self._points.catalog.gateways), self._wrong_clocks)
             for channel in ("live", "replay")
         }
         self._replay_readings_per_s = 0.0
         self._welcome_tasks: set[asyncio.Task[None]] = set()
+        self._clock_tasks: dict[GatewayConnection, asyncio.Task[None]] = {}
         warm_up_kernels()
 
     async def run(self) -> None:
@@ -95,6 +106,7 @@ class IngestServer:
         context.server.register(OverrideRequest, self._append_override)
         context.server.register(EarlierBatches, self._append_earlier_batches)
         context.server.register(UsageNotice, self._shares.apply_notice)
+        context.server.register(ClockNotice, self._wrong_clocks.apply_notice)
         context.add_status("ingest", self._get_status)
 
         def create_protocol(on_authenticated: Callable[[], None]) -> asyncio.Protocol:
@@ -149,7 +161,10 @@ class IngestServer:
             self._table_hashes[connection] = points.get_table_hash(gateway)
         connection.start_time_us = connection.welcome_time_us = now_us = self._context.clock.get_time_us()
         table_hash = sensors.compute_hash() if sensors else None
-        welcome = wire.Welcome(replicas, sensors, table_hash, address=address, fallbacks=self._fallbacks)
+        connection.judges_own_clock = hello.time_us is not None
+        welcome = wire.Welcome(
+            replicas, sensors, table_hash, address, self._fallbacks, accepts_clock_requests=connection.judges_own_clock
+        )
         if hello.time_us is None:
             connection.send_control(welcome)
         elif abs(hello.time_us - now_us) <= MAX_CLOCK_LEAD_US:
@@ -165,6 +180,24 @@ class IngestServer:
         clock = self._context.clock
         time_us = clock.get_time_us() if await clock.verify_time() else None
         connection.send_control(msgspec.structs.replace(welcome, time_us=time_us))
+
+    def handle_clock_request(self, connection: GatewayConnection, request: wire.ClockRequest) -> None:
+        """Only a lead that is new needs a verification, because a pause leaves this node's clock behind."""
+        clock = self._context.clock
+        lead_us = request.time_us - (now_us := clock.get_time_us())
+
+        async def send_verified_time() -> None:
+            time_us = clock.get_time_us() if await clock.verify_time() else None
+            connection.verified_lead_us = 0 if time_us is None else request.time_us - time_us
+            del self._clock_tasks[connection]
+            connection.send_control(wire.ClockResponse(time_us))
+
+        if lead_us <= MAX_CLOCK_LEAD_US:
+            connection.verified_lead_us = 0
+        if lead_us <= MAX_CLOCK_LEAD_US or abs(lead_us - connection.verified_lead_us) <= MAX_LEAD_CHANGE_US:
+            connection.send_control(wire.ClockResponse(now_us))
+        elif connection not in self._clock_tasks:
+            self._clock_tasks[connection] = asyncio.create_task(send_verified_time())
 
     def _refuse_unknown(self, error: GridtwinError) -> NoReturn:
         """The gateway may come from a replica that has activated a later model."""
@@ -245,9 +278,14 @@ class IngestServer:
     def _update_shares(self, elapsed_s: float) -> None:
         self._shares.advance_time(elapsed_s)
         if (notice := self._shares.take_notice()).gateways:
-            for member in self._replica.get_members():
-                if member.name != self._context.node.name:
-                    self._context.peers.get(member.rpc_address).notify(notice)
+            self._notify_replicas(notice)
+        if (clock_notice := self._wrong_clocks.take_notice()).clocks:
+            self._notify_replicas(clock_notice)
+
+    def _notify_replicas(self, notice: UsageNotice | ClockNotice) -> None:
+        for member in self._replica.get_members():
+            if member.name != self._context.node.name:
+                self._context.peers.get(member.rpc_address).notify(notice)
 
     def _report_periodically(self) -> None:
         keepalive = wire.encode_control(wire.Credit(0))
@@ -264,6 +302,7 @@ class IngestServer:
                 connection.close()
         for collector in self._collectors.values():
             collector.clocks.remove_closed_connections()
+        self._wrong_clocks.repeat_notices()
         metrics.CONNECTIONS.set(len(self._connections))
         metrics.BACKLOG_READINGS.set(self._count_backlog_readings())
         metrics.REPLAY_RATE_LIMIT.set(self._admission.replay_rate.readings_per_s)

@@ -31,6 +31,7 @@ class MessageType(IntEnum):
     BATCH = BATCH_MESSAGE_TYPE
     HELLO = 2
     BACKLOG = 3
+    CLOCK_REQUEST = 4
     ACKNOWLEDGEMENT = 16
     WELCOME = 17
     REDIRECT = 18
@@ -39,6 +40,7 @@ class MessageType(IntEnum):
     REJECTION = 21
     CREDIT = 22
     MEMBERSHIP = 23
+    CLOCK_RESPONSE = 24
 
 
 class SensorTable(msgspec.Struct, frozen=True):
@@ -86,6 +88,20 @@ class Welcome(msgspec.Struct, frozen=True, omit_defaults=True):
     """Other log nodes, which may become replicas or can redirect to them."""
     time_us: int | None = None
     """The cluster clock between the Hello and this message, if the Hello had `time_us` and the node could verify it."""
+    accepts_clock_requests: bool = False
+    """A node of release 0.3.0 closes the connection on a ClockRequest."""
+
+
+class ClockRequest(msgspec.Struct, frozen=True):
+    """Requests the cluster clock again. A connection has at most one unanswered."""
+
+    time_us: int
+    """The gateway's clock."""
+
+
+class ClockResponse(msgspec.Struct, frozen=True):
+    time_us: int | None
+    """The cluster clock between the ClockRequest and this message, or None if the node could not verify it."""
 
 
 class Redirect(msgspec.Struct, frozen=True):
@@ -144,18 +160,32 @@ class Credit(msgspec.Struct, frozen=True):
     reading_count: int
 
 
-Control = Hello | Backlog | Welcome | Redirect | Failure | Refusal | Rejection | Credit | Membership
+Control = (
+    Hello
+    | Backlog
+    | ClockRequest
+    | Welcome
+    | Redirect
+    | Failure
+    | Refusal
+    | Rejection
+    | Credit
+    | Membership
+    | ClockResponse
+)
 ControlType = TypeVar("ControlType", bound=Control)
+_MESSAGE_TYPES = {message_type.name.title().replace("_", ""): message_type for message_type in MessageType}
+"""By the name of the message's class."""
 
 
 def encode_control(message: Control) -> bytes:
     content = msgspec.json.encode(message)
-    message_type = MessageType[type(message).__name__.upper()]
+    message_type = _MESSAGE_TYPES[type(message).__name__]
     return PREFIX.pack(PREFIX.size + len(content), message_type, FORMAT_VERSION) + content
 
 
 def decode_control(message: bytes, expected_type: type[ControlType]) -> ControlType:
-    name = expected_type.__name__.upper()
+    name = _MESSAGE_TYPES[expected_type.__name__].name
     if message[4] != MessageType[name]:
         raise InvalidInputError(f"message_type={message[4]} is invalid here; expected {MessageType[name]} ({name})")
     try:
