@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from gridtwin.backup import create
 from gridtwin.backup.restore import RestoreOptions, restore_cluster
+from gridtwin.backup.seed import Seed
 from gridtwin.backup.snapshots import Backup, Snapshot
 from gridtwin.backup.verification import find_damage
 from gridtwin.cli.connections import create_context, run_operation
@@ -36,6 +37,7 @@ from gridtwin.protocol.what_if import Action
 from gridtwin.runtime.config import EstimationConfig, LogConfig
 from gridtwin.runtime.config_file import load_config
 from gridtwin.verification.model_edits import EditedModel
+from gridtwin.versions.manifest import Head, decode_record
 from tests.alarms.test_cluster import wait_for_alarm
 from tests.cluster.test_commands import run_command
 from tests.console.field import MARKUP_NAME, Field, create_system
@@ -342,12 +344,12 @@ def test_a_damaged_file_is_restored_from_its_copy(record, tmp_path, is_missing):
 def test_verification_reads_every_copy_of_every_snapshot(record, tmp_path, target):
     shutil.copytree(record.location, tmp_path / "backup")
     backup = Backup(str(tmp_path / "backup"), None)
-    number, state = backup.find_complete_snapshot(backup.find_last_number())
-    assert not list(find_damage(backup, number, state))
+    number, _ = backup.find_complete_snapshot(backup.find_last_number())
+    assert not list(find_damage(backup, number))
     earlier_state = backup.find_complete_snapshot(number - 1)[1]
     key = f"files/{earlier_state.metadata:016x}" if target == "earlier file" else f"{target}/00000001"
     flip_byte(tmp_path / "backup" / key, -1)
-    assert [key in line for line in find_damage(backup, number, state)] == [True]
+    assert [key in line for line in find_damage(backup, number)] == [True]
 
 
 def test_restored_raw_readings_can_be_compacted(record, tmp_path):
@@ -373,3 +375,25 @@ async def test_a_backup_tries_the_other_replicas_after_a_timeout(tmp_path, monke
 
         run = create.BackupRun(context, tmp_path, None, print)
         assert await run._try_replicas(0, answer_at_last_replica) == "entries"
+
+
+def test_a_restore_keeps_the_blobs_of_the_last_version_local(record, tmp_path):
+    """The first start needs their checkpoints, also if the archive is unreachable."""
+    backup = Backup(record.location, None)
+    options = RestoreOptions(archive=str(tmp_path / "archive"), archive_is_redundant=True)
+    state = restore_cluster(backup, tmp_path / "cluster", options, print)
+    head = decode_record(msgspec.msgpack.decode(backup.read_file(state.metadata), type=Seed).head, Head)
+    for blob in (blob for part in head.manifest.parts for blob in (part.blob, part.keyframe_blob)):
+        path = tmp_path / f"cluster/data/log-{blob.shard}-0/shard-{blob.shard}/catalog.sqlite"
+        with contextlib.closing(Catalog(path)) as catalog:
+            assert catalog.find_segment(blob.stream_id, blob.index).local_bytes
+
+
+def test_the_verification_covers_a_shard_that_the_last_backup_lacks(record, tmp_path):
+    shutil.copytree(record.location, tmp_path / "backup")
+    backup = Backup(str(tmp_path / "backup"), None)
+    number, state = backup.find_complete_snapshot(last_number := backup.find_last_number())
+    del state.entry_counts[1]
+    backup.write_snapshot(last_number + 1, replace(backup.read_snapshot(number), segments=[], state=state))
+    flip_byte(next(tmp_path.glob("backup/shard-1/blob/*.seg")), -1)
+    assert any("shard-1" in line for line in find_damage(backup, last_number + 1))

@@ -219,3 +219,12 @@ def test_sensors_tell_which_of_two_equal_circuits_returns(small_system):
     empty = build_next(old, create_parallel_lines(small_system, []))
     new = build_next(empty, single.add_sensor("p-second", "gw-new", SensorKind.P_FLOW_MW, 1, 1.0))
     assert get_branch_key(new, 1) == get_branch_key(old, 2)
+
+
+def test_a_change_that_moved_a_sensor_off_a_removed_branch_can_be_undone(tmp_path):
+    original = EditedModel(*import_case(tmp_path, True, 0))
+    original = original.remove_sensors(original.sensors.id != b"p-1")
+    changed = EditedModel(*import_case(tmp_path, False, 0))
+    changed = changed.remove_sensors(changed.sensors.id != b"p-1")
+    old = build_system(original.grid, original.sensors, 1)
+    assert build_next(build_next(old, changed), original).keys.sensor_key.tolist() == [0]

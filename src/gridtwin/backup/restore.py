@@ -333,6 +333,7 @@ class _ShardWriter:
         kind = get_stream_kind(segment.stream_id)
         # As in the archiver, what a restart reads stays local.
         is_recent = kind in READING_KINDS and segment.summarize().max_event_us > get_system_time_us() - LIVE_LOOKBACK_US
+        is_recent |= kind == StreamKind.BLOB and segment.sealed_us > self._as_of_us - LIVE_LOOKBACK_US
         objects = None if is_recent or kind == StreamKind.CHECKPOINT else self._archive_objects
         if segment.deletion is None and objects is None:
             self._install_file(segment)

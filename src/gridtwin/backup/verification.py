@@ -1,5 +1,6 @@
 """Reads a whole backup. A run reads back only what it adds, so later damage would otherwise show first in a restore."""
 
+import functools
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -9,14 +10,15 @@ from gridtwin.log.archive import Archive
 from gridtwin.log.segment import CorruptSegmentError
 
 
-def find_damage(backup: Backup, last_number: int, state: ClusterState) -> Iterator[str]:
-    """Describe each damaged or missing object of the snapshots up to `last_number`, whose state is `state`.
+def find_damage(backup: Backup, last_number: int) -> Iterator[str]:
+    """Describe each damaged or missing object of the snapshots up to `last_number`.
 
     Raises InvalidInputError if both copies of a snapshot are damaged.
     """
     has_copy: dict[int, bool] = {}
     with tempfile.TemporaryDirectory(prefix="gridtwin-backup-") as directory:
-        archives = {shard: Archive(backup.objects, shard, Path(directory, str(shard))) for shard in state.entry_counts}
+        # An earlier snapshot can have a shard that a cluster which was restored from a still earlier one lacks.
+        open_archive = functools.cache(lambda shard: Archive(backup.objects, shard, Path(directory, str(shard))))
         for number in range(1, last_number + 1):
             snapshot = backup.read_snapshot(number)
             yield from backup.find_damaged_snapshot_copies(number)
@@ -25,7 +27,7 @@ def find_damage(backup: Backup, last_number: int, state: ClusterState) -> Iterat
             for shard, segment in snapshot.segments:
                 try:
                     if segment.deletion is None:
-                        archives[shard].verify_segment(segment)
+                        open_archive(shard).verify_segment(segment)
                 except CorruptSegmentError as error:
                     yield str(error)
     for checksum in has_copy:

@@ -48,7 +48,7 @@ def create_backup(
         f"Snapshot {number} has versions up to {state.version}, as of {format_time(state.as_of_us)}; "
         f"{copied_bytes / 2**20:.1f} MiB of the log were new"
     )
-    if verify and (problems := list(find_damage(backup, number, state))):
+    if verify and (problems := list(find_damage(backup, number))):
         _report_progress("\n".join(problems))
         raise InvalidInputError(f"{backup.location} has {len(problems)} damaged objects; back up to a new location")
 

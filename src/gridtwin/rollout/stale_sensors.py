@@ -4,7 +4,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, IndexArray
 from gridtwin.errors import InvalidInputError
-from gridtwin.model.catalog import get_branch_keys, list_units
+from gridtwin.model.catalog import get_branch_keys, get_element_keys, get_element_sides, get_keys, list_units
 from gridtwin.model.grid import Grid
 from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, Sensors
 from gridtwin.model.system import System
@@ -18,7 +18,7 @@ def refuse_stale_sensors(previous: System, grid: Grid, sensors: Sensors, branch_
     new_row, is_kept = find_rows(branch_key, get_branch_keys(previous))
     is_renumbered = is_kept.copy()
     is_renumbered[is_kept] = grid.branches.id[new_row[is_kept]] != old_grid.branches.id[is_kept]
-    if (row := _find_stale_sensor(previous, grid, sensors, ElementType.BRANCH, is_renumbered)) is not None:
+    if (row := _find_stale_sensor(previous, grid, sensors, ElementType.BRANCH, is_renumbered, branch_key)) is not None:
         branch = old_sensors.element_index[row]
         problem = f"its branch is now branch {grid.branches.id[new_row[branch]]}"
         raise _create_error(old_sensors.id[row], old_grid.branches.id[branch], problem, "branch")
@@ -27,13 +27,18 @@ def refuse_stale_sensors(previous: System, grid: Grid, sensors: Sensors, branch_
         new_units = set(zip(new_id.tolist(), grid.buses.id[new_bus].tolist(), strict=True))
         buses_with_new_ids = {bus_id for _, bus_id in new_units.difference(old_units)}
         is_renumbered = np.array([unit not in new_units and unit[1] in buses_with_new_ids for unit in old_units], bool)
-        if (row := _find_stale_sensor(previous, grid, sensors, unit_type, is_renumbered)) is not None:
+        if (row := _find_stale_sensor(previous, grid, sensors, unit_type, is_renumbered, branch_key)) is not None:
             (unit_id, bus_id), name = old_units[old_sensors.element_index[row]], unit_type.name.lower()
             raise _create_error(old_sensors.id[row], unit_id, f"its {name} at bus {bus_id} has another ID now", name)
 
 
 def _find_stale_sensor(
-    previous: System, grid: Grid, sensors: Sensors, element_type: ElementType, is_renumbered: BoolArray
+    previous: System,
+    grid: Grid,
+    sensors: Sensors,
+    element_type: ElementType,
+    is_renumbered: BoolArray,
+    branch_key: IndexArray,
 ) -> int | None:
     """Return the row in `previous` of a sensor that is on a renumbered element, and names the same ID in `sensors`."""
     old = previous.sensors
@@ -46,7 +51,14 @@ def _find_stale_sensor(
     old_rows, rows = old_rows[is_found], rows[found[is_found]]
     types = np.full(len(rows), element_type)
     old_ids = get_element_ids(previous.grid, types, old.element_index[old_rows])
-    stale = old_rows[old_ids == get_element_ids(grid, types, sensors.element_index[rows])]
+    is_stale = old_ids == get_element_ids(grid, types, sensors.element_index[rows])
+    if is_stale.any():
+        # A sensor that returns to an element that it has had undoes a change.
+        retired, rows = get_keys(previous).retired, rows[is_stale]
+        earlier = set(zip(retired.id.tolist(), retired.element_key.tolist(), retired.side.tolist(), strict=True))
+        columns = sensors.id, get_element_keys(grid, sensors, branch_key), get_element_sides(grid, sensors)
+        is_stale[is_stale] = [item not in earlier for item in zip(*(c[rows].tolist() for c in columns), strict=True)]
+    stale = old_rows[is_stale]
     return int(stale[np.argmax(old.element_index[stale])]) if len(stale) else None
 
 
