@@ -24,6 +24,7 @@ from benchmarks.outside.cases import create_field, judge_states, replay_field
         pytest.param("wrong_connection", 204, id="a line whose real end is next to the blamed gateway"),
         pytest.param("capacitor_bypass", 102, id="a gross impedance error that fits as a load"),
         pytest.param("capacitor_bypass", 209, id="a gross impedance error that fits as another in series"),
+        pytest.param("busbar_split", 313, id="a split busbar that fits as a gross impedance error"),
     ],
 )
 async def test_an_ambiguous_fault_gives_no_false_value(fault, seed):

@@ -22,8 +22,8 @@ def create_case(reason, *values):
     return pytest.param(*values, marks=mark_open_bug(reason), id=reason.partition(":")[0])
 
 
-async def replay_seed(seed, **choices):
-    instance = create_instance(seed, START_US, InstanceSpace(networks=NETWORKS["held_out"], **choices))
+async def replay_seed(seed):
+    instance = create_instance(seed, START_US, InstanceSpace(networks=NETWORKS["held_out"]))
     return (await replay_instance(instance, PipelineOptions(100.0, keeps_entries=True)))[0]
 
 
@@ -44,6 +44,7 @@ async def replay_outside_fault(fault, seed):
         create_case("E10: a generator's trip beside silent gateways falsifies an injection", 201209, "false_value"),
         create_case("E11: values that the readings determine are withheld", 200023, "coverage"),
         create_case("E15: good sensors are rejected after a tap has moved unreported", 201142, "rejections"),
+        create_case("E16: a scan in a burst of noise passes as a change of a load", 350167, "false_value"),
     ],
 )
 async def test_a_random_instance_keeps_the_promises(seed, failure):
@@ -61,12 +62,6 @@ async def test_a_split_busbar_gives_no_false_value():
 def test_injections_and_one_voltage_give_no_false_value():
     case = create_plan_case("case300", "source", 8, 0)
     assert get_errors(case, case.estimate()).max() < 6
-
-
-@mark_open_bug("E16: bursts of noise withhold values that the other readings determine")
-async def test_bursts_of_noise_keep_the_coverage():
-    result = await replay_seed(310022, faults=["noise_bursts"], fault_counts=[1])
-    assert "coverage" not in result.list_failures()
 
 
 @mark_open_bug("E21: sigmas do not cover an oscillating load")

@@ -58,7 +58,7 @@ def find_connection_doubts(search: Search) -> Steps[ConnectionDoubts]:
     if not faults:
         return doubts
     best = search.get_analysis(search.best) or analyze_explanation(search, search.best)
-    costs = np.array([search.get_cost(fault, search.best) for fault in faults])
+    costs = np.array([_get_symptom_cost(search, fault) for fault in faults])
     distances = np.array([region.hop_counts[search.hypotheses.find_buses(fault)].min(axis=0) for fault in faults])
     imbalances = _find_imbalances(search, best)
     powers = _find_opposite_imbalances(search, best, imbalances)
@@ -165,6 +165,12 @@ def _free_far_bus(search: Search, analysis: Analysis, bus: int) -> Steps[tuple[A
         if freed.is_consistent and _are_opposite(freed.residuals[row], variance, flows[:, 0], variances).any():
             return freed, [far_bus]
     return analysis, []
+
+
+def _get_symptom_cost(search: Search, fault: Hypothesis) -> float:
+    """A grossly wrong impedance is an error of the model that is no likelier than wrong connections."""
+    is_gross = fault.kind == Kind.IMPEDANCE and fault.level > 0
+    return parameters.CONNECTION_COST if is_gross else search.get_cost(fault, search.best)
 
 
 def _may_be_symptom(search: Search, hypothesis: Hypothesis) -> bool:

@@ -1,0 +1,26 @@
+# E7: wrong connections in the model fit as other faults (partly fixed)
+
+**Found by** `python -m benchmarks.outside`: `wrong_connection` 14, 102, 112, 114; `busbar_split` 111; `capacitor_bypass` 12, 102, 109.
+
+| Mechanism | Cases | State |
+|---|---|---|
+| A gateway is blamed. The rival freed the line's modelled end but not the balance at its real end, or tested only buses near the gateway. | `wrong_connection` 14, 102, 112 | Fixed: the buses come from the residuals with the gateway's readings, and one matching balance is freed too. |
+| An impedance that is 150% off cost 25 more under its prior of 30%, so a load or another branch won. | `capacitor_bypass` 102, 109 | Fixed: a second prior of 150%, solved for the branches with the largest residuals. It is as suspect as wrong connections. |
+| One cheap fault fits every reading, and the rival costs 16 to 32 more. | `wrong_connection` 114, 305, 308; `busbar_split` 111, 209, 308 | Open |
+| Unmetered injections absorb the error, and only distant losses misfit. | `capacitor_bypass` 12 | Open |
+| Areas with regions of different sizes blame different faults. | `capacitor_bypass` 216 (1.1 s) | Open |
+| Not diagnosed | `wrong_connection` 312, `busbar_split` 306 | Open |
+
+In the third row both explanations fit, such as one bad meter and a line that ends at that meter's bus. Only the priors separate them.
+Covering the rarer would withhold values around every rejected meter or corrected impedance, and was not tried.
+
+**Failed attempt.** Ranking the second prior in the search's low-rank update left `capacitor_bypass` 109 and 209 false: a gross error
+changes its branch's flow, so the linear gain is too low.
+
+**Result.** With the fix of E5, 2 of 120 cases of six faults fail, for 13 (seeds 200 to 219, used in development). On seeds 300 to 313, 6
+of 42 cases of the three faults above failed; one of them was then fixed. Good sensors are still listed as rejected where the
+connections are in doubt, up to 93, and the model is not named.
+
+**Tests.** `tests/estimation/test_connections.py`; open: `tests/known_bugs/test_field_faults.py`.
+
+**Cost.** The mean coverage of those 120 cases fell from 0.960 to 0.947, and that of 152 generated instances from 0.9775 to 0.9772.
