@@ -27,4 +27,5 @@ the flow is unknown. If the sensor was reversed from the start, nothing shows it
 **Tests.** `tests/estimation/test_connections.py` and `test_numerical_limits.py`.
 
 **Cost.** Such a real reversal is unknown too. Up to 13 more points of coverage are lost in a case of `vt_ratio`. A conclusion takes 2 or
-3 more solves for each cluster, and more for each candidate; the CPU time of 152 instances rose by 1%. The storm was not measured.
+3 more solves for each cluster, and more for each candidate; the CPU time of two samples of 152 instances rose by 1 and 7%, on a shared
+machine. In the second, the mean coverage is 0.9828 with `alternatives.py` and 0.9827 without it. The storm was not measured.
