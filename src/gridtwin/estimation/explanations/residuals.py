@@ -68,6 +68,9 @@ def score_rows(tables: Tables, scores: RecordArray) -> tuple[float, bool, float]
         scores[index] = math.sqrt(_compute_score(tables, index))
         if row.reading_weight > 0:
             square = row.residual**2 * row.weight / (1 + row.weight * get_drift_variance(tables, index))
+            if scores[index] == 0 and square > SEARCH_SIGMAS**2 and row.weight * row.variance > 1 - CRITICAL_REDUNDANCY:
+                # A reused variance can make a row look critical. No redundancy exceeds 1, so this is a lower bound.
+                scores[index] = math.sqrt(square)
             square_sum += min(square, SEARCH_SIGMAS**2)
             freedom += max(1 - row.weight * (row.variance - tables.doubts[index].parameter_variance), 0.0)
             if scores[index] > largest:
