@@ -45,6 +45,10 @@ async def test_a_gateway_that_has_not_shown_a_change_is_distrusted_until_it_show
     assert_no_wrong_answers(await replay_seed(seed, ANY_FAULTS))
 
 
+async def test_the_last_live_readings_before_a_dead_bus_may_be_frozen():
+    assert_no_wrong_answers(await replay_seed(360002, FROZEN_GATEWAY))
+
+
 async def test_the_false_openings_of_a_restarted_gateway_discredit_no_neighbour():
     assert (await replay_seed(330085, ANY_FAULTS)).list_failures() == []
 
@@ -58,6 +62,10 @@ async def test_the_false_openings_of_a_restarted_gateway_discredit_no_neighbour(
 )
 async def test_a_step_that_a_late_gateway_has_not_reported_discounts_its_readings(seed):
     assert_no_wrong_answers(await replay_seed(seed, ANY_FAULTS))
+
+
+async def test_a_value_far_from_its_reading_is_withheld_although_the_reading_looks_critical():
+    assert_no_wrong_answers(await replay_seed(350148, ANY_FAULTS))
 
 
 async def test_the_sigma_of_a_discounted_injection_covers_an_unreported_shunt_step():

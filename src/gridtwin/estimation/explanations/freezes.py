@@ -175,7 +175,7 @@ def _has_missed_opening(search: Search, end: int) -> bool:
     gateway, distances = int(near["gateway"]), region.hop_counts[region.layout.end_bus[end]]
     causes = _list_causes(hypotheses, gateway, distances <= parameters.HIDDEN_HOP_COUNT, 0)
     is_witness = (hypotheses.gateways == gateway) & hypotheses.has_reading & (distances[region.element_bus, None] <= 1)
-    if far["gateway"] != gateway:  # A small flow may end without a step.
+    if far["gateway"] != gateway and not far["may_have_opened"]:  # A small flow may end without a step.
         is_witness[: region.bus_count] = False
         is_witness &= parameters.MIN_DROP_SIGMAS * readings["sensor_sigma"] < far["switched_flow"]
         is_witness &= (far["report"] == OPEN) & (far["change_age_us"] < NO_AGE_US)
