@@ -6,7 +6,6 @@ Partly fixed. **Found by** the generated instances: 13 of the 17 wrong breakers 
 |---|---|---|
 | The cost of a failed gateway grows with its readings, so one impedance, load or meter explained the misfit more cheaply. | 320044, 320136, 201368 | Such a fault that begins with a change has the unresponsive gateways nearby as rivals, at any cost. |
 | A status was doubted, but the same gateway's frozen readings confirmed it, or kept the buses behind it live. | 200918, 200735, 360002 | A gateway with a doubted status that has reported since without a change is distrusted. |
-| The gateway was found during a blackout, and its readings fitted again after the restoration. | 200114 | The distrust lasts until the gateway shows a change. |
 
 The seeds from 320000 need `--faults frozen_with_noise --fault-counts 1`, and all need `--networks held_out`. They were used to develop
 the fix, so those networks are no longer held out.
@@ -15,6 +14,8 @@ the fix, so those networks are no longer held out.
 
 - Distrusting a gateway for an opening that only the alignment or the schedules suggest blamed a good one for the rest of the run (330076: coverage 0.950 for 0.994).
 - The false openings of a restarted gateway discredited its neighbours (200378: 0.591 for 0.836). The far end must now be trusted, and a step must confirm it.
+- The first version distrusted the neighbour of a gateway with a burst of noise, whose steps are revoked, and failed `test_bursts.py`. A noisy reading is no longer a symptom.
+- In 200114 the gateway is found during a blackout, and fits again after the restoration. Keeping any failure that had lasted 0.75 s passed only while the search found it early enough, so that was removed.
 - Forgetting a large misfit sooner did not help 201900, where a transient at the start hides the onset of the fault.
 
 **Test.** `tests/estimation/test_unreported_trips.py`.
@@ -31,6 +32,7 @@ are unknown unless its neighbours determine them.
 | 200019, 200931, 200532, 201748 | Discarding the gateway gains about as much as its redundancy, or no hypothesis is needed. In the first three a second fault is near. |
 | 360006 | The two readings that show the trip are blamed as faulty sensors, because they have stepped. A frozen rival for every stepped sensor was not tried: it would distrust a gateway for each sensor fault. |
 | 200228 | The gateway scans every 10 s, and is found after 8 s. |
+| 200114, 201900 | See the failed attempts. |
 | 200608 | The other end's status is stuck too. |
 
 The suspicions are not in a checkpoint, so a worker that takes over the area must find them again.

@@ -38,7 +38,6 @@ async def test_a_frozen_gateway_rivals_a_fault_that_begins_with_another_gateways
         pytest.param(201368, id="old readings hide the fit at first"),
         pytest.param(200918, id="its readings would keep a cut-off feeder live"),
         pytest.param(200735, id="the far end has reported the opening"),
-        pytest.param(200114, id="a restoration makes its readings fit again"),
     ],
 )
 async def test_a_gateway_that_has_not_shown_a_change_is_distrusted_until_it_shows_one(seed):

@@ -346,7 +346,8 @@ class Explainer:
         injections = self._evidence.readings[own_count : 2 * own_count, 1]
         injections["has_unknown_shunt"] = self._tables.buses["has_unknown_shunt"][:own_count]
         self._evidence.ends["has_unknown_tap"] = self._tables.branches["has_unknown_tap"].repeat(2)
-        self._evidence.ends["may_have_opened"] = self._tables.ends["is_doubted"] | self._tables.ends["may_be_cut"]
+        ends, has_dead_bus = self._tables.ends, self._tables.buses["dead_sensor_count"][:own_count].any()
+        self._evidence.ends["may_have_opened"] = ends["is_doubted"] | (ends["may_be_cut"] & has_dead_bus)
         return self._evidence._replace(steps=verdicts.list_steps(self._tables, self._as_of_us))
 
     def start_search(self, area_evidence: Mapping[int, Evidence], is_live: bool) -> None:

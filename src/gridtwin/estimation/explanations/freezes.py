@@ -12,7 +12,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, Int64Array, RecordArray
 from gridtwin.estimation import parameters
-from gridtwin.estimation.explanations.hypotheses import Explanation, Hypotheses, Hypothesis, Kind
+from gridtwin.estimation.explanations.hypotheses import STATUS_KINDS, Explanation, Hypotheses, Hypothesis, Kind
 from gridtwin.estimation.explanations.search import Search, Steps
 from gridtwin.estimation.network.layout import OPEN, UNREPORTED
 from gridtwin.model.frame import NO_AGE_US
@@ -27,8 +27,6 @@ class _Snapshot(NamedTuple):
     time_us: int
     values: dict[tuple[int, ...], tuple[float, float]]
     """The first value and variance of each of a gateway's readings since `time_us`."""
-    needs_opening: bool
-    """Whether the suspicion ends with the doubt about one of the gateway's statuses."""
 
 
 class FreezeDetector:
@@ -52,23 +50,13 @@ class FreezeDetector:
         return rivals | {Hypothesis(Kind.FAILED_GATEWAY, gateway) for gateway in gateways} - search.best
 
     def _add_snapshots(self, search: Search, as_of_us: int) -> None:
-        hypotheses, ends = search.hypotheses, search.hypotheses.branch_ends.ravel()
-        for failure, record in search.log.records.items():
-            kind, gateway, _ = failure
-            if kind != Kind.FAILED_GATEWAY or hypotheses.has_failure_signature(gateway):
-                continue
-            is_own = np.isin(np.arange(hypotheses.region.bus_count), hypotheses.find_buses(failure))
-            is_established = self._get_onset_age(search, is_own, as_of_us) >= MIN_SUSPICION_US
-            is_established &= record.significance > parameters.URGENT_SIGMAS
-            is_established &= all(failure in explanation for explanation in search.list_plausible())
-            if is_established and hypotheses.has_missed_change(gateway):
-                self._snapshots.setdefault(gateway, _Snapshot(as_of_us, {}, needs_opening=False))
+        ends = search.hypotheses.branch_ends.ravel()
         for end in _list_doubted_ends(search).tolist():
             if _has_missed_opening(search, end):
-                self._snapshots.setdefault(int(ends["gateway"][end]), _Snapshot(as_of_us, {}, needs_opening=True))
+                self._snapshots.setdefault(int(ends["gateway"][end]), _Snapshot(as_of_us, {}))
 
     def _drop_snapshots(self, search: Search, as_of_us: int) -> None:
-        """Only a change of its own clears a gateway: frozen readings fit again if the grid returns to their state."""
+        """A gateway is cleared by a change of its own, or when none of its statuses is doubted any more."""
         hypotheses, readings, ends = (
             search.hypotheses,
             search.hypotheses.evidence.readings,
@@ -85,7 +73,7 @@ class FreezeDetector:
                     change_count += (reading["value"] - value) ** 2 > limit
             age_us, own_ends = min(as_of_us - snapshot.time_us, NO_AGE_US), ends[ends["gateway"] == gateway]
             has_changed = change_count > 1 or (own_ends["change_age_us"] < age_us).any()
-            if has_changed or age_us < 0 or (snapshot.needs_opening and gateway not in doubted):
+            if has_changed or age_us < 0 or gateway not in doubted:
                 del self._snapshots[gateway]
 
     def _find_rivals(self, search: Search, as_of_us: int) -> Steps[Explanation]:
@@ -121,11 +109,12 @@ class FreezeDetector:
             # Under the best explanation, the rows that the rival discards have a chi-square distribution.
             freedom = max(best.freedom - rival.freedom, 0.0)
             limit = parameters.MARGIN + is_known * parameters.RIVAL_SIGMAS * math.sqrt(2 * freedom)
-            if _get_significance(search, replaced) > parameters.URGENT_SIGMAS:
+            is_fitting = rival.fit.squares + freedom < best.fit.squares + limit
+            if is_fitting and _get_significance(search, replaced) > parameters.URGENT_SIGMAS:
                 first_us = min(first_us, as_of_us - MIN_SUSPICION_US)
             # Readings from before a small change can hide the fit at first, so the suspicion does not depend on it.
             self._suspicions_us[failure] = first_us, as_of_us
-            if rival.fit.squares + freedom < best.fit.squares + limit and as_of_us - first_us >= MIN_SUSPICION_US:
+            if is_fitting and as_of_us - first_us >= MIN_SUSPICION_US:
                 found.add(failure)
         return frozenset(found)
 
@@ -160,7 +149,8 @@ def _list_doubted_ends(search: Search) -> Int64Array:
     """
     ends, suspected = search.hypotheses.branch_ends, frozenset[Hypothesis]().union(*search.list_plausible())
     is_doubted = ends["may_have_opened"] & (ends["report"] == UNREPORTED) & (ends["gateway"] >= 0)
-    is_doubted &= (search.hypotheses.get_trusted_reports(suspected) == ends["report"])[:, ::-1]
+    distrusted_gateways = [item.subject for item in suspected if item.kind in STATUS_KINDS]
+    is_doubted &= ~np.isin(ends["gateway"], distrusted_gateways)[:, ::-1]
     is_doubted[[item.subject for item in suspected if item.kind == Kind.POSITION]] = False
     return np.flatnonzero(is_doubted)
 
@@ -174,13 +164,15 @@ def _has_missed_opening(search: Search, end: int) -> bool:
     readings, (near, far) = hypotheses.evidence.readings, hypotheses.evidence.ends[[end, end ^ 1]]
     gateway, distances = int(near["gateway"]), region.hop_counts[region.layout.end_bus[end]]
     causes = _list_causes(hypotheses, gateway, distances <= parameters.HIDDEN_HOP_COUNT, 0)
+    failed_gateways = [item.subject for item in search.best if item.kind == Kind.FAILED_GATEWAY]
+    causes = causes[~(causes["is_zero"] | np.isin(causes["gateway"], failed_gateways))]
     is_witness = (hypotheses.gateways == gateway) & hypotheses.has_reading & (distances[region.element_bus, None] <= 1)
     if far["gateway"] != gateway and not far["may_have_opened"]:  # A small flow may end without a step.
         is_witness[: region.bus_count] = False
         is_witness &= parameters.MIN_DROP_SIGMAS * readings["sensor_sigma"] < far["switched_flow"]
         is_witness &= (far["report"] == OPEN) & (far["change_age_us"] < NO_AGE_US)
         is_comparable = causes["step_size"] > parameters.COMPARABLE_RATIO * far["switched_flow"]
-        is_witness &= (is_comparable & ~causes["is_zero"]).any()  # The report alone may be false.
+        is_witness &= is_comparable.any()  # The report alone may be false.
         age_us = far["change_age_us"]
     elif len(causes) and far["report"] != OPEN:
         age_us = causes["step_age_us"][(causes["step_size"] / causes["sensor_sigma"]).argmax()]
@@ -195,7 +187,12 @@ def _may_be_symptom(hypotheses: Hypotheses, hypothesis: Hypothesis) -> bool:
     """A frozen gateway causes neither the step of a reading nor the operation of a breaker."""
     if hypothesis.kind in (Kind.SENSOR, Kind.METER):
         readings = hypotheses.evidence.readings.ravel()[hypotheses.get_effect(hypothesis)[0]]
-        return not (readings["step_size"].any() or readings["is_transformed"].any())
+        variances = readings["variance"] - readings["shift_variance"]
+        # The steps of a burst of noise are revoked.
+        is_noisy = np.isfinite(variances) & (
+            variances > parameters.NOISY_VARIANCE_RATIO * readings["sensor_sigma"] ** 2
+        )
+        return not (readings["step_size"].any() or readings["is_transformed"].any() or is_noisy.any())
     if hypothesis.kind == Kind.FAILED_GATEWAY:
         return not hypotheses.has_failure_signature(hypothesis.subject)
     if hypothesis.kind == Kind.POSITION:
