@@ -1,0 +1,157 @@
+"""Open bugs of storage, recovery and keys. Each is in the README's known issues."""
+
+import asyncio
+import contextlib
+import shutil
+from pathlib import Path
+from unittest.mock import AsyncMock
+
+import pytest
+
+from gridtwin.client.gateway import GatewayClient
+from gridtwin.client.operator import OperatorClient
+from gridtwin.cluster.host_export import export_host_directory
+from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
+from gridtwin.cluster.layout import Layout
+from gridtwin.cluster.metadata_recovery import Snapshot, restore_metadata
+from gridtwin.cluster.supervisor import Supervisor
+from gridtwin.errors import AuthenticationError, GridtwinError
+from gridtwin.log import archiver
+from gridtwin.log.archiver import RetentionState
+from gridtwin.log.blobs import PutBlob
+from gridtwin.log.catalog import MAX_TIME_US
+from gridtwin.metadata.memory import MemoryStore
+from gridtwin.model.sensors import SensorKind
+from gridtwin.model.times import get_system_time_us, parse_time
+from gridtwin.protocol.rpc import RpcPool
+from gridtwin.runtime.config import EstimationConfig
+from gridtwin.runtime.config_file import load_config
+from gridtwin.runtime.credentials import Principal
+from gridtwin.runtime.profile import load_gateway_profiles
+from gridtwin.runtime.security import Security
+from gridtwin.verification.model_edits import EditedModel
+from gridtwin.versions.head import HeadWriter
+from gridtwin.versions.witness import VersionWitness
+from tests.archive.support import NAMES, archive_all
+from tests.archive.test_archive import create_cluster
+from tests.archive.test_restored_gateways import LAYOUT
+from tests.cluster.test_clock_correction import DAY_S, get_status, restart_cluster, wait_for_clock_offset
+from tests.log.harness import SECURITY, LogCluster, retry_call, wait_until
+from tests.polling import TIMEOUT_S
+from tests.rollout.support import run_command, save_model
+
+ESTIMATION = EstimationConfig(version_interval_ms=200.0)
+
+
+def mark_open_bug(reason, strict=True):
+    return pytest.mark.xfail(raises=AssertionError, strict=strict, reason=reason)
+
+
+@mark_open_bug("S24: a manifest reaches the log only after its commit")
+async def test_a_restore_after_a_crash_of_every_node_has_the_last_committed_version(tmp_path):
+    async with LogCluster(tmp_path) as cluster:
+        writer = HeadWriter(MemoryStore(), cluster.blobs, VersionWitness())
+        await writer.start_term()
+        for time_us in (1, 2):
+            committed = await writer.commit_version(time_us, time_us, "", ())
+        writer._manifest_blob.cancel()  # The sequencer crashes, and its store is lost.
+        with contextlib.closing(RpcPool(SECURITY)) as peers:
+            arguments = cluster.metadata, AsyncMock(), cluster.config, peers, Snapshot()
+            version = await retry_call(restore_metadata, *arguments)
+    assert version == committed.version
+
+
+@mark_open_bug("S31: a node that verifies credentials can sign them")
+def test_a_host_cannot_create_an_administrator(small_system, tmp_path):
+    config_path = initialize_cluster(tmp_path / "grid", small_system, Layout(shard_count=1), hosts=["a", "b", "c"])
+    export_host_directory(config_path, "b", tmp_path / "b")
+    forged = Security.from_config(load_config(tmp_path / "b"), "b").credentials.sign(Principal("administrator", "x"))
+    principal = None
+    with contextlib.suppress(AuthenticationError):
+        principal = Security.from_config(load_config(config_path)).credentials.authenticate(forged)
+    assert principal is None
+
+
+@mark_open_bug("S34: on one machine, all replicas are in one data directory")
+def test_the_replicas_of_a_default_cluster_share_no_disk(small_system, tmp_path):
+    config = load_config(initialize_cluster(tmp_path, small_system, Layout(shard_count=1)))
+    assert len({(node.host, config.data_directory) for node in config.get_nodes("log") if node.shard == 0}) > 1
+
+
+@mark_open_bug("S12, S22: a pinned blob keeps its whole archived segment", strict=False)
+async def test_retention_deletes_the_other_entries_of_an_archived_segment(tmp_path, monkeypatch):
+    monkeypatch.setattr(archiver, "MIN_RETENTION_STEP_S", 0.1)
+    async with create_cluster(tmp_path, retention_s=0.0) as cluster:
+        blobs = [await cluster.services["a0"]._put_blob(PutBlob(data)) for data in (b"pinned", b"expired blob")]
+        await cluster.wait_until_replicated(*NAMES)
+        await cluster.seal(*NAMES)
+        await archive_all(cluster)
+        cluster.retention_state = RetentionState(MAX_TIME_US, blobs[:1])
+        await wait_until(lambda: all(cluster.services[name].archiver._retention_step for name in NAMES))
+        await asyncio.sleep(2)
+        paths = [path for path in Path(tmp_path / "archive").rglob("*") if path.is_file()]
+        assert not any(b"expired blob" in path.read_bytes() for path in paths)
+
+
+@pytest.fixture(scope="module")
+def restored_cluster(small_system, tmp_path_factory):
+    """After its backup, the viewer was revoked and a gateway was added. Yields the profiles of both."""
+    directory = tmp_path_factory.mktemp("restored")
+    config_path = initialize_cluster(directory / "cluster", small_system, LAYOUT, estimation=ESTIMATION)
+    model = EditedModel(small_system.grid, small_system.sensors)
+    model = model.add_sensor("v-added", "added", SensorKind.VOLTAGE_PU, small_system.grid.buses.id[0], 0.01)
+
+    def require_command(*arguments):
+        status, output = asyncio.run(run_command(*arguments))
+        if status:
+            raise RuntimeError(output)
+
+    with Supervisor(config_path) as supervisor:
+        supervisor.wait_until_ready()
+        require_command("backup", config_path, directory / "backup")
+        require_command("model", "apply", config_path, "--model", save_model(model, directory / "model"))
+        require_command("credentials", "revoke", config_path, "viewer")
+    profile = load_gateway_profiles(get_profile_path(config_path, "gateways"))["added"]
+    shutil.rmtree(config_path.parent)
+    require_command("restore", directory / "backup", config_path.parent)
+    with Supervisor(config_path) as supervisor:
+        supervisor.wait_until_ready()
+        yield get_profile_path(config_path, "viewer"), profile
+
+
+@mark_open_bug("S8: a restore undoes the revocations after its backup")
+async def test_a_revoked_credential_stays_revoked_after_a_restore(restored_cluster):
+    status = None
+    with contextlib.suppress(AuthenticationError):
+        async with OperatorClient(restored_cluster[0], timeout_s=TIMEOUT_S) as client:
+            status = await client.get_status()
+    assert status is None
+
+
+@mark_open_bug("M6: a restored cluster refuses a gateway that was added after its backup")
+async def test_a_later_gateway_connects_after_a_restore(restored_cluster):
+    refusal = None
+    try:
+        async with asyncio.timeout(5), GatewayClient.from_profile("added", restored_cluster[1], spool_directory=None):
+            pass
+    except (GridtwinError, TimeoutError) as error:
+        refusal = error
+    assert refusal is None
+
+
+@mark_open_bug("C6: good readings from the wrong time keep the as-of time from going back", strict=False)
+async def test_versions_follow_a_corrected_clock_that_the_gateways_shared(small_system, tmp_path):
+    config_path = initialize_cluster(tmp_path, small_system, LAYOUT, estimation=ESTIMATION)
+    row = (small_system.sensors.kind == SensorKind.VOLTAGE_PU).argmax()
+    gateway_id = small_system.sensors.gateway_id[small_system.sensors.gateway_index[row]].decode()
+    profile = load_gateway_profiles(get_profile_path(config_path, "gateways"))[gateway_id]
+    with Supervisor(config_path) as cluster:
+        await restart_cluster(cluster, DAY_S)
+        await wait_for_clock_offset(cluster, DAY_S)
+        options = {"spool_directory": None, "clock": lambda: get_system_time_us() + DAY_S * 10**6}
+        async with GatewayClient.from_profile(gateway_id, profile, **options) as gateway:
+            gateway.report(small_system.sensors.id[row].decode(), 1.0)
+            await gateway.drain(TIMEOUT_S)
+        await restart_cluster(cluster, 0)
+        await asyncio.sleep(5)
+        assert parse_time((await get_status(cluster)).as_of) < get_system_time_us()
