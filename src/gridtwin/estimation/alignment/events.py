@@ -150,7 +150,7 @@ class EventFit:
         # A later operation of the same branch changes which readings an earlier one concerns.
         previous = [event for event in previous if not event.branches or any(o.is_among([event]) for o in operations)]
         for setting in settings:
-            self._apply_setting(setting, is_new=setting.key not in memory.setting_keys)
+            self._apply_setting(setting, operations, is_new=setting.key not in memory.setting_keys)
             if setting.key not in memory.setting_keys:  # Its steps may have arrived before its report.
                 previous = [event for event in previous if not event.overlaps(*setting.window_us)]
             yield
@@ -203,13 +203,14 @@ class EventFit:
         yield
         observations["variance"], absences["variance"] = saved
 
-    def _apply_setting(self, setting: SettingEvent, is_new: bool) -> None:
+    def _apply_setting(self, setting: SettingEvent, operations: list[Operation], is_new: bool) -> None:
         """Advance the older readings, unless the newer ones refute the change."""
         rows, (start_us, end_us) = self._rows, setting.window_us
         times_us = np.arange(min(end_us, self._as_of_us), start_us - 1, -parameters.TIME_BIN_US)[::-1].copy()
         variances = self._widen_shared_variances(setting.variances, end_us)
         effects = self._mix_effects(np.stack([setting.effects, variances])[:, None], np.ones(1))
-        scores = self._score_times(effects[0], times_us, 0)
+        with self._widen_observations(operations, {item.key for item in operations}):
+            scores = self._score_times(effects[0], times_us, 0)
         gain = scores.max() if not setting.variances.any() else max(scores.max(), 0.0)
         probability = float(expit((gain + parameters.OPERATION_GAIN) / 2))
         if probability >= parameters.MIN_PROBABILITY:

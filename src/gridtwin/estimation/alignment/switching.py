@@ -1,5 +1,6 @@
 """Turns the latest reported change of each branch end into the sequence of operations that readings may precede."""
 
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +15,8 @@ from gridtwin.estimation.network.layout import OPEN, UNREPORTED
 from gridtwin.estimation.parameters import EVENT_SPREAD_US, MAX_CONFIRMATION_DELAY_US, STEP_MEMORY_US
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.sensors import MAX_READING_AGE_US
+
+SIMULTANEOUS_US = EVENT_SPREAD_US + parameters.CLOCK_TOLERANCE_US
 
 
 class EndChange(NamedTuple):
@@ -100,15 +103,31 @@ def _find_earliest_time(transition: Transition, flows: RecordArray, as_of_us: in
     return int(times_us[is_earlier & (times_us <= transition.time_us)].max(initial=0))
 
 
+def _are_simultaneous(first: BranchChange, second: BranchChange) -> bool:
+    return max(abs(first.time_us - second.time_us), abs(first.since_us - second.since_us)) < SIMULTANEOUS_US
+
+
+def _split_interrupted_pairs(changes: list[BranchChange], setting_times_us: list[int]) -> list[BranchChange]:
+    """An operation has the opposite effect of the one that it reverts only if nothing else has changed meanwhile."""
+    results = []
+    for change in changes:
+        others = (item for item in changes if item.branch != change.branch and not _are_simultaneous(item, change))
+        times_us = chain(setting_times_us, (time_us for item in others for time_us in (item.time_us, item.since_us)))
+        start_us, end_us = change.since_us - SIMULTANEOUS_US, change.time_us + SIMULTANEOUS_US
+        if change.since_us and any(start_us < time_us < end_us for time_us in times_us):
+            results += [BranchChange(change.since_us, 0, change.branch, change.size), change._replace(since_us=0)]
+        else:
+            results.append(change)
+    return results
+
+
 def _group_changes(changes: list[BranchChange]) -> list[Operation]:
     """Return `changes` in groups that may have been simultaneous, in the order of their times."""
     operations, remaining = [], sorted(changes)
-    tolerance_us = EVENT_SPREAD_US + parameters.CLOCK_TOLERANCE_US
     while remaining:
         first, members, others = remaining[0], dict[int, BranchChange](), []
         for change in remaining:
-            is_member = max(change.time_us - first.time_us, abs(change.since_us - first.since_us)) < tolerance_us
-            if is_member and change.branch not in members:
+            if _are_simultaneous(first, change) and change.branch not in members:
                 members[change.branch] = change
             else:
                 others.append(change)
@@ -143,8 +162,10 @@ class SwitchingLog:
         oldest_us = as_of_us - max_age_us - 2 * parameters.CLOCK_TOLERANCE_US
         for branch, changes in log.items():
             records = ends[branch_ends[branch]]
-            if not (transitions := [item for item in _list_transitions(changes, records) if item.time_us > oldest_us]):
-                continue
+            transitions = _list_transitions(changes, records)
+            # A scan without a step across a pair's first operation may span an earlier one that cancels it.
+            if (recent_count := sum(item.time_us > oldest_us for item in transitions)) < 2:
+                transitions = transitions[:recent_count]
             # The pattern that draws Q at both ends has a quarter of the size.
             charging = 2 * abs(records["from_shunt"][0] + records["to_shunt"][0])
             listed = _list_branch_changes(branch, transitions, max(item.size for item in changes), charging)
@@ -152,7 +173,8 @@ class SwitchingLog:
                 flows = evidence.readings[2 * network.bus_count + branch_ends[branch], 0]
                 listed[0] = listed[0]._replace(earliest_us=_find_earliest_time(transitions[0], flows, as_of_us))
             results += listed
-        return _group_changes(results)
+        setting_times_us = (np.int64(as_of_us) - evidence.setting_changes["end_age_us"]).tolist()
+        return _group_changes(_split_interrupted_pairs(results, setting_times_us))
 
     @staticmethod
     def _add_change(changes: list[EndChange], end: RecordArray, side: int, as_of_us: int) -> None:
