@@ -369,6 +369,8 @@ class EventFit:
         plausible = order[fits.costs[order] < fits.costs[order[0]] + MARGIN]
         shares = np.exp((fits.costs[order[0]] - fits.costs[plausible]) / 2)
         probability = float(expit(np.log(shares.sum()) - (fits.costs[order[0]] + excess) / 2))
+        if seed_row < 0:  # Readings without a step bound the size of a reported operation; they do not rule it out.
+            probability = max(probability, float(expit(parameters.OPERATION_GAIN / 2)))
         effects = np.zeros((3, len(self._rows)))
         if probability >= parameters.MIN_PROBABILITY:
             predictions = self._predict_effects(candidates, fits, plausible)
