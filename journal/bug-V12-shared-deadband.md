@@ -11,4 +11,4 @@ once. Four published sigmas cover it. The weights are unchanged.
 **Test.** `tests/estimation/test_sparse_sensors.py`.
 
 **Cost.** One more solve in each attempt of an area with deadbands; not measured. The effect counts only the area's own
-sensors, so a path with many meters in several areas is covered in part.
+sensors; see [X6](bug-X6-deadbands-across-areas.md).

@@ -2,6 +2,7 @@
 
 import pytest
 
+from gridtwin.model.state import Label, SettingKind
 from tests.estimation.timeline import FEEDER_ID, LOADS, Timeline, create_chain_system, create_ring_system
 
 LINE_ID = 6
@@ -44,15 +45,20 @@ def test_scan_between_trip_and_reclose_leaves_no_false_value():
     assert list_false_values(timeline) == []
 
 
-def test_shunt_at_a_de_energized_bus_has_no_false_step():
+@pytest.mark.parametrize("is_report_usable", [True, False])
+def test_shunt_at_a_de_energized_bus_has_no_false_step(is_report_usable):
     timeline = Timeline(create_ring_system())
-    timeline.has_zero_clamp = True
+    timeline.has_zero_clamp = is_report_usable
     timeline.change_setting("capacitor", 1)
     timeline.advance(1)
     timeline.switch_branch(FEEDER_ID, False)
     timeline.advance(1)
+    if not is_report_usable:
+        timeline.filters["capacitor"] = lambda _: 0.5
     timeline.change_setting("capacitor", 0)
-    timeline.advance(6.5)
+    settings = timeline.advance(6.5).settings
+    labels = settings["label"][settings["kind"] == SettingKind.SHUNT_STEP].tolist()
+    assert labels == [Label.OBSERVED if is_report_usable else Label.UNKNOWN]
     assert list_false_values(timeline) == []
 
 
