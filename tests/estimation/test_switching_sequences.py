@@ -9,7 +9,7 @@ from tests.estimation.timeline import END_BUSES, LOADS, Timeline, create_ring_sy
 SETTING_POSITIONS = {"tap": range(-4, 5), "capacitor": range(4), "generator": range(2)}
 
 
-def create_random_timeline(random, scanned_shares=(0, 0.5, 1)):
+def create_random_timeline(random, scanned_shares=(0, 0.5, 1), status_period_s=None):
     scanned_share = random.choice(scanned_shares)
     omitted = [f"v{bus}" for bus in LOADS if random.random() < 0.25]
     omitted += list_flow_sensors(*(branch for branch in END_BUSES if random.random() < 0.2))
@@ -18,10 +18,12 @@ def create_random_timeline(random, scanned_shares=(0, 0.5, 1)):
         scanned_buses=[bus for bus in LOADS if random.random() < scanned_share],
         omitted=omitted,
         charging_pu=random.choice([0.02, 0.1, 0.3]),
+        status_period_s=status_period_s,
     )
     timeline, is_scanned = Timeline(system, int(random.integers(1 << 30))), system.sensors.scan_period_s > 0
     timeline.advance(0.1)
     timeline.due_times_s[is_scanned] = random.uniform(0, 10, len(LOADS))[system.sensors.gateway_index[is_scanned]]
+    timeline.due_times_s[is_scanned] %= system.sensors.scan_period_s[is_scanned]
     timeline.advance(1)
     return timeline
 
@@ -71,10 +73,10 @@ def apply_rapid_change(timeline, random, branch_ids, is_closed):
     return f"{'close' if is_closing else 'open'} {branch_id} {sides}"
 
 
-def run_rapid_sequence(seed):
+def run_rapid_sequence(seed, status_period_s=None):
     """Operate a few branches repeatedly, mostly between two scans. Return the timeline and the changes."""
     random, is_closed = np.random.default_rng(seed), np.ones((len(END_BUSES) + 1, 2), np.bool_)
-    timeline, changes = create_random_timeline(random, scanned_shares=(0.5, 1, 1)), []
+    timeline, changes = create_random_timeline(random, (0.5, 1, 1), status_period_s), []
     branch_ids = random.choice(list(END_BUSES)[1:], random.integers(1, 4), replace=False)
     if random.random() < 0.3:  # These two separate an island with a generator.
         branch_ids = np.array([2, random.choice([3, 4, 4])])

@@ -89,14 +89,18 @@ def list_flow_sensors(*branch_ids):
     return [f"{part}{branch}{side}" for branch in branch_ids for part in "pq" for side in ("from", "to")]
 
 
-def create_ring_system(area_count=1, *, scanned_buses=(), scan_period_s=10, omitted=(), charging_pu=0.02, backups=()):
+def create_ring_system(
+    area_count=1, *, scanned_buses=(), scan_period_s=10, omitted=(), charging_pu=0.02, backups=(), status_period_s=None
+):
     """Each bus has a gateway. The analog sensors of `scanned_buses` never report by exception.
 
-    The sensors in `backups` have a duplicate on a second gateway of their bus.
+    The sensors in `backups` have a duplicate on a second gateway of their bus. With a `status_period_s`, breakers and
+    settings are scanned too.
     """
     rows = []
     for name, (bus, kind, element_id, side, sigma) in list_points().items():
-        timing = f"periodic,{scan_period_s if bus in scanned_buses else ''}" if sigma else "on_change,"
+        status_timing = f"periodic,{status_period_s}" if status_period_s else "on_change,"
+        timing = f"periodic,{scan_period_s if bus in scanned_buses else ''}" if sigma else status_timing
         for suffix in ("", "-backup")[: (name not in omitted) + (name in backups)]:
             rows.append(f"{name}{suffix},g{bus}{suffix},{kind},{element_id},{side},{sigma},{timing},")
     parameters = {TRANSFORMER_ID: (0.003, 0.11, 0, 1), FEEDER_ID: (0.015, 0.04, 0, 0), 10: (0.015, 0.04, 0, 0)}
