@@ -5,9 +5,9 @@
 **State.** That seed passes after the other fixes of this release, none of which aimed at it. Of 56 instances with only bursts (from seed
 310000), none has a false value over 1 s, and 4 have a coverage under 95%.
 
-**Left.** In 350167 a load changes by 43 MW, and its next scan, 3.8 s after the last, is 21 MW off, apparently in a burst. The real
-change explains the step, and the reading has almost no other check. It shows as -172 ± 2 MW for -150 for 1.3 s, once no search
-widens its sigma any more. The case passes without `explanations/alternatives.py`, which changes when the searches run: there, one of
-them still suspects a sensor nearby. No fix was attempted.
+**One mechanism.** In 350167 a load changes by 43 MW, and its next scan, 3.8 s after the last, is 21 MW off, apparently in a burst. The real
+change explains the step, and the reading has almost no other check. It showed as -172 ± 2 MW for -150 for 1.3 s, once no search
+widens its sigma any more. That depends on the searches' course: the case began to fail with
+`explanations/alternatives.py`, and passes again after unrelated changes. No fix was attempted, so it can recur.
 
-**Test.** `tests/known_bugs/test_field_faults.py`.
+**Test.** `tests/known_bugs/test_field_faults.py` shows the lost coverage.

@@ -22,8 +22,8 @@ def create_case(reason, *values):
     return pytest.param(*values, marks=mark_open_bug(reason), id=reason.partition(":")[0])
 
 
-async def replay_seed(seed):
-    instance = create_instance(seed, START_US, InstanceSpace(networks=NETWORKS["held_out"]))
+async def replay_seed(seed, **choices):
+    instance = create_instance(seed, START_US, InstanceSpace(networks=NETWORKS["held_out"], **choices))
     return (await replay_instance(instance, PipelineOptions(100.0, keeps_entries=True)))[0]
 
 
@@ -40,11 +40,9 @@ async def replay_outside_fault(fault, seed):
         create_case("E3: a wrong status lasts beside a second fault", 200049, "wrong_breaker"),
         create_case("E6: a load's change is missed until its slow scan", 200916, "false_value"),
         create_case("E8: a wrong reactance that leaves no residual falsifies flows", 200905, "false_value"),
-        create_case("E9: errors of 10% in all lines falsify a flow after a trip", 201621, "false_value"),
         create_case("E10: a generator's trip beside silent gateways falsifies an injection", 201209, "false_value"),
         create_case("E11: values that the readings determine are withheld", 200023, "coverage"),
         create_case("E15: good sensors are rejected after a tap has moved unreported", 201142, "rejections"),
-        create_case("E16: a scan in a burst of noise passes as a change of a load", 350167, "false_value"),
     ],
 )
 async def test_a_random_instance_keeps_the_promises(seed, failure):
@@ -64,8 +62,20 @@ def test_injections_and_one_voltage_give_no_false_value():
     assert get_errors(case, case.estimate()).max() < 6
 
 
-@mark_open_bug("E21: sigmas do not cover an oscillating load")
-async def test_99_percent_of_the_values_are_within_three_sigmas_beside_an_oscillating_load():
-    sums = [(await replay_outside_fault("oscillating_load", seed)).sums for seed in (100, 101)]
+@mark_open_bug("E16: bursts of noise withhold values that the other readings determine")
+async def test_bursts_of_noise_keep_the_coverage():
+    result = await replay_seed(310022, faults=["noise_bursts"], fault_counts=[1])
+    assert "coverage" not in result.list_failures()
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        create_case("E9: sigmas do not cover errors of 10% in all lines", "lines_10_percent"),
+        create_case("E21: sigmas do not cover an oscillating load", "oscillating_load"),
+    ],
+)
+async def test_99_percent_of_the_values_are_within_three_sigmas(fault):
+    sums = [(await replay_outside_fault(fault, seed)).sums for seed in (100, 101)]
     three_sigma_count = sum(item["three_sigma_count"] for item in sums)
     assert three_sigma_count >= 0.99 * sum(item["published_value_count"] for item in sums)
