@@ -16,5 +16,5 @@ It passes now, perhaps only because the added searches shift its timing.
 **Cost.** More searches during the first 5 s of an outage; their time was not measured. With the fixes of E2, E3 and E6, the coverage
 of 120 instances from seed 330000 was 0.984 against 0.982.
 
-**Still open.** Seed 201209 has a false value for under 2 s beside an outage, with a residual of 4.8 sigma. Seeds 201048 and 201542 have
-one in a past state. Lateness over 1.5 s, and openings that only a neighbour can bound, were not worked on.
+**Still open.** Seed 201209 has a false value for under 2 s beside an outage, with a residual of 4.8 sigma. Seeds 201048 and 201542 had
+one in a past state in some runs, and passed in the last. Lateness over 1.5 s, and openings that only a neighbour can bound, were not worked on.

@@ -32,7 +32,10 @@ are unknown unless its neighbours determine them.
 | 200019, 200931, 200532, 201748 | Discarding the gateway gains about as much as its redundancy, or no hypothesis is needed. In the first three a second fault is near. |
 | 360006 | The two readings that show the trip are blamed as faulty sensors, because they have stepped. A frozen rival for every stepped sensor was not tried: it would distrust a gateway for each sensor fault. |
 | 200228 | The gateway scans every 10 s, and is found after 8 s. |
-| 200114, 201900 | See the failed attempts. |
+| 200114, 201900 | See the failed attempts. The second passed in the last run. |
 | 200608 | The other end's status is stuck too. |
+
+A check with correct telemetry found a good scanned gateway distrusted after only one end of an unmeasured line had opened
+(`run_rapid_sequence(586)` in `tests/estimation/test_switching_sequences.py`).
 
 The suspicions are not in a checkpoint, so a worker that takes over the area must find them again.
