@@ -91,16 +91,21 @@ async def test_an_attempt_after_a_cancellation_and_a_reassignment_is_exact(syste
     assert_close(await estimate_distributed(case, assign_areas(system.partition, 3), estimators[1:]), case.estimate())
 
 
-async def test_reused_variances_follow_losses_of_sensors_and_trips(system):
+@pytest.mark.parametrize("is_absent", [False, True])
+async def test_reused_variances_follow_losses_of_sensors_and_trips(system, is_absent):
     area_worker, estimators = assign_areas(system.partition, 4), [Estimator(system) for _ in range(4)]
     is_silent = get_region(system.grid, 300, 80)
     ends = [(branch, 0) for branch in find_meshed_branches(system, True, 3)]
     for step in range(7):
         case = create_case_without_currents(system, step, open_ends=ends if step in (2, 3) else ())
-        case.time_us[is_silent[case.home_bus] & (step in (4, 5))] -= 10_000_000  # These readings have expired.
+        is_expired, reference = is_silent[case.home_bus] & (step in (4, 5)), Estimator(system)
+        case.time_us[is_expired] -= 10_000_000
+        if is_absent and is_expired.any():  # A breaker is presumed closed only by an estimator that has had a report.
+            create_case_without_currents(system, 0).estimate(reference)
+            case.is_present &= ~is_expired
         if step in (2, 4):  # For one version, branches whose flow has vanished are under test.
             assert get_errors(case, await estimate_distributed(case, area_worker, estimators)).max() < 5
-        assert_close(await estimate_distributed(case, area_worker, estimators), case.estimate())
+        assert_close(await estimate_distributed(case, area_worker, estimators), case.estimate(reference))
         assert step != 1 or estimators[0].round_count == 1
 
 

@@ -98,18 +98,19 @@ def test_errors_in_all_line_parameters_widen_the_sigmas_and_blame_no_sensor(syst
 
 
 @pytest.mark.parametrize("largest_error", [0.02, 0.1])
-def test_the_error_of_all_lines_is_estimated_for_the_whole_grid(largest_error):
+@pytest.mark.parametrize(("step_count", "interval_s", "min_share"), [(4, 0.2, 0.98), (5, 1.0, 0.99)])
+def test_the_error_of_all_lines_is_estimated_for_the_whole_grid(largest_error, step_count, interval_s, min_share):
     system = create_system(1000, 8)
     branches, estimator = system.grid.branches, Estimator(system)
     factors = 1 + np.random.default_rng(0).uniform(-largest_error, largest_error, (2, len(branches)))
     true_grid = replace_branches(
         system.grid, resistance_pu=branches.resistance_pu * factors[0], reactance_pu=branches.reactance_pu * factors[1]
     )
-    for step in range(5):
-        case = create_case(system, step, true_grid=true_grid, time_s=1.0 * step)
+    for step in range(step_count):
+        case = create_case(system, step, true_grid=true_grid, time_s=interval_s * step)
         state = case.estimate_after_search(estimator)
     assert estimator.model_sigma == pytest.approx(largest_error / np.sqrt(3), rel=0.35)
-    assert (get_errors(case, state) < 3).mean() > 0.99
+    assert (get_errors(case, state) < 3).mean() > min_share
     assert get_coverage(state) > 0.99
     assert_ties_agree(system, state)
 

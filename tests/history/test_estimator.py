@@ -37,14 +37,14 @@ def create_estimate(case, versions=None, cache=None):
     return PastEstimate(case.system, case.as_of_us, frames, versions or [None] * len(VERSION_OFFSETS_US), cache)
 
 
-def check_state(case, state):
+def check_state(case, state, tolerance_mw=0.01):
     """No flow is false, every label is valid, buses balance and ties agree."""
     findings, system = Findings(), case.system
     StateChecker(system, findings).check(state, Observable(system, np.ones(len(system.sensors), bool)), "")
     assert not findings.examples
     flows = state.branches[:, :4]
     errors_mw = np.abs(flows["value"] - case.branch_truth[:, :4])
-    assert errors_mw[errors_mw > 6 * flows["sigma"] + UNSEEN_CHANGE_MW].tolist() == []
+    assert errors_mw[errors_mw > 6 * flows["sigma"] + tolerance_mw].tolist() == []
 
 
 @pytest.fixture
@@ -118,7 +118,7 @@ def test_a_trip_after_the_base_is_estimated_in_an_excerpt(small_system, small_bu
     assert (state.branches["label"] != Label.UNKNOWN).mean() > 0.9
     buses = get_end_buses(small_system.grid)[BRANCH]
     assert (np.abs(state.buses["value"] - case.bus_truth) < 4 * state.buses["sigma"] + 1e-3)[buses].all()
-    check_state(case, state)
+    check_state(case, state, UNSEEN_CHANGE_MW)
     np.testing.assert_array_equal(versions[0].state.branches["value"], original[0].state.branches["value"])
 
 
@@ -129,7 +129,7 @@ def test_a_trip_beyond_the_budget_is_not_shown_as_closed(small_system, small_bud
     state = estimate.compute_state({})
     assert estimate.areas == []
     assert not state.breakers["label"][small_system.breakers.branch_index == BRANCH].any()
-    check_state(case, state)
+    check_state(case, state, UNSEEN_CHANGE_MW)
 
 
 def test_a_brief_trip_that_no_version_saw_is_estimated_beyond_the_budget(small_system, monkeypatch):

@@ -1,6 +1,7 @@
 """One gateway cannot take a node's bandwidth, disk or descriptors."""
 
 import asyncio
+import time
 
 import numpy as np
 import pytest
@@ -59,10 +60,11 @@ def test_a_flood_leaves_most_of_a_small_disk_and_normal_traffic_goes_on(gateway_
 async def test_a_gateway_over_its_share_is_refused_and_another_is_not(shard, free_bytes, cause):
     shard.logs[0].free_bytes = free_bytes
     shard.servers[0]._shares.max_bytes_per_s = 100_000.0 if free_bytes == np.inf else 1e9
+    start_s, responses = time.monotonic(), []
     greedy, other = await shard.connect("gw-a"), await shard.connect("gw-b")
-    responses = []
     while not responses or isinstance(responses[-1], int):
-        assert len(responses) < 20
+        # The third batch is refused at the latest. The rate share regains less than one batch per second.
+        assert len(responses) < min(3 + int(time.monotonic() - start_s), 20)
         greedy.writer.write(create_large_message(len(responses)))
         responses.append(await greedy.receive())
     assert responses[0] == 0

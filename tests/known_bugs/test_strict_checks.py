@@ -1,0 +1,150 @@
+"""Strict forms of relaxed or missing checks, marked where the code fails them. See journal/changed-tests.md."""
+
+import numpy as np
+import pytest
+
+from benchmarks.outside.cases import create_field, judge_states, replay_field
+from benchmarks.replay.instances import MIN_COVERAGE, replay_instance
+from benchmarks.replay.pipeline import START_US, PipelineOptions
+from gridtwin.estimation.estimator import Estimator
+from gridtwin.estimation.local import estimate_frames
+from gridtwin.model.sensors import SensorKind
+from gridtwin.model.state import Label
+from gridtwin.simulator.instances import InstanceSpace, create_instance
+from tests.estimation.support import (
+    assert_matches_reference,
+    create_case,
+    create_system,
+    find_meshed_branches,
+    get_coverage,
+)
+from tests.estimation.test_bad_data import POWER_KINDS, find_flow_sensors
+from tests.estimation.test_explanations import estimate_with_small_error
+from tests.estimation.test_search_cost import estimate_with_error
+from tests.history.test_estimator import BRANCH, check_state, create_estimate, create_versions
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
+
+
+@pytest.fixture(scope="module")
+def system():
+    return create_system(1000, 8)
+
+
+@expect_failure("E14, E21: outside the excerpt, a flow keeps its sigma although a trip has moved it by up to 1 MW")
+@pytest.mark.parametrize("max_cost", [0, 45])
+def test_past_flows_after_a_trip_are_within_six_sigma(small_system, monkeypatch, max_cost):
+    limits = {"MAX_OPTIONAL_COST": max_cost, "AREA_COST": 0, "HALO_HOP_COUNT": 2, "MAX_EXCERPT_SHARE": 1.0}
+    for name, value in limits.items():
+        monkeypatch.setattr(f"gridtwin.history.innovations.{name}", value)
+    base, case = create_case(small_system).estimate(), create_case(small_system, open_ends=[(BRANCH, 0), (BRANCH, 1)])
+    check_state(case, create_estimate(case, create_versions(case, base, later=case.estimate())).compute_state({}))
+
+
+LOW_COVERAGE = expect_failure("E11: too many values around the fault are withheld")
+
+
+@pytest.mark.parametrize(
+    ("fault", "seed"),
+    [
+        *(("missing_line", seed) for seed in (0, 1, 29, 49)),
+        *(("wrong_connection", seed) for seed in (102, 204)),
+        *(("capacitor_bypass", seed) for seed in (102, 209)),
+        ("p_q_swapped", 115),
+        ("vt_ratio", 8),
+        pytest.param("wrong_connection", 5, marks=LOW_COVERAGE),
+        pytest.param("busbar_split", 0, marks=LOW_COVERAGE),
+        pytest.param("busbar_split", 2, marks=LOW_COVERAGE),
+        pytest.param("capacitor_bypass", 0, marks=LOW_COVERAGE),
+        pytest.param("crossed_bays", 8, marks=LOW_COVERAGE),
+        pytest.param("vt_ratio", 2, marks=LOW_COVERAGE),
+    ],
+)
+async def test_an_ambiguous_fault_keeps_the_coverage(fault, seed):
+    field = create_field(fault, seed)
+    result, _ = judge_states(fault, seed, field, *await replay_field(field))
+    assert result.coverage >= MIN_COVERAGE
+
+
+async def test_a_gateway_that_is_blamed_for_a_wrong_connection_has_no_false_value():
+    field = create_field("wrong_connection", 14)
+    result, _ = judge_states("wrong_connection", 14, field, *await replay_field(field))
+    assert set(result.list_failures()) <= {"coverage"}, result.examples
+
+
+INSTANCE_MARKS = {6: expect_failure("E2: a frozen gateway's breaker is wrong for 5.04 s"), 27: LOW_COVERAGE}
+
+
+@pytest.mark.parametrize("seed", [pytest.param(seed, marks=INSTANCE_MARKS.get(seed, ())) for seed in range(38)])
+async def test_the_first_instance_of_each_fault_passes(seed):
+    instance = create_instance(seed, START_US, InstanceSpace(fault_counts=[1], networks=["synthetic120"]))
+    result, _ = await replay_instance(instance, PipelineOptions(100.0, keeps_entries=True))
+    assert result.list_failures() == [], (result.faults, result.coverage, result.examples)
+
+
+@expect_failure("E21: protection levels raise the sigmas near a rejected sensor up to 130 times")
+def test_sigmas_near_rejected_sensors_match_the_reference(system):
+    case = create_case(system)
+    sensors = find_flow_sensors(case, True, 3)
+    case.value[sensors] += 77
+    state = case.estimate()
+    case.is_present[sensors] = False
+    assert_matches_reference(state, case.estimate_reference())
+
+
+@expect_failure("E11: the values around faulty sensors are unknown until a deferred search has run")
+def test_faulty_sensors_after_a_switching_event_cost_no_coverage_in_the_first_version(system):
+    estimator, case = Estimator(system), create_case(system, 1, time_s=1.0)
+    create_case(system).estimate(estimator)
+    case.time_us[system.sensors.kind != SensorKind.BREAKER] -= 50_000
+    branches = find_meshed_branches(system, False, 3)
+    case.value[case.find_sensors(SensorKind.P_FLOW_MW, branches, 0)] += 77
+    frames = case.get_frames()
+    area, row = case.find_breaker_row(branches[0], 0)
+    frames[area].breakers["change_age_us"][row] = 20_000
+    assert get_coverage(estimate_frames(system, frames, case.as_of_us, estimator, is_live=True)) == 1
+
+
+@expect_failure("E11: the values around returning gateways are unknown until a deferred search has run")
+def test_the_coverage_returns_in_the_first_version_after_a_trip_between_silent_gateways(system):
+    branch, gateway, estimator = 32, system.sensors.gateway_index, Estimator(system)
+    before, case = create_case(system, 1, time_s=-2.0), create_case(system, open_ends=[(branch, 0), (branch, 1)])
+    is_silent = np.isin(gateway, gateway[case.find_sensors(SensorKind.BREAKER, branch)])
+    case.value[is_silent], case.time_us[is_silent] = before.value[is_silent], before.time_us[is_silent]
+    for previous in (before, case, case):
+        previous.estimate(estimator, is_live=True)
+    assert get_coverage(create_case(system, time_s=0.1).estimate(estimator, is_live=True)) > 0.999
+
+
+@expect_failure("chosen for coverage (journal/search-cost.md): an overdue conclusion stays in force")
+def test_the_surroundings_of_a_discarded_reading_are_withheld_while_its_refresh_is_overdue(system, monkeypatch):
+    estimator = Estimator(system)
+    for _ in range(2):
+        create_case(system).estimate_after_search(estimator)
+    for step in range(1, 24):
+        if step == 6:
+            monkeypatch.setattr(Estimator, "advance_deferred_search", lambda _: False)
+        state = estimate_with_error(estimator, step, 40)
+    assert 0.95 < get_coverage(state) < 1
+
+
+@expect_failure("chosen: only the powers of a reversed gateway are distrusted; its voltages are correct here")
+def test_a_voltage_that_returns_joins_the_quarantine_of_its_reversed_gateway(system):
+    sensors, estimator = system.sensors, Estimator(system)
+    gateway = sensors.gateway_index[find_flow_sensors(create_case(system), False, 3)[-1]]
+    is_voltage = (sensors.gateway_index == gateway) & (sensors.kind == SensorKind.VOLTAGE_PU)
+    for step in range(3):
+        case = create_case(system, step, time_s=0.05 * step)
+        case.value[(sensors.gateway_index == gateway) & np.isin(sensors.kind, POWER_KINDS)] *= -1
+        case.is_present[is_voltage] = step == 2
+        state = case.estimate(estimator, is_live=step > 0)
+    assert (state.buses["label"][sensors.element_index[is_voltage], 0] != Label.OBSERVED).all()
+
+
+@expect_failure("chosen: a conclusion wakes the neighbouring areas, which search too")
+def test_a_small_residual_causes_searches_after_only_one_attempt():
+    attempts = estimate_with_small_error(range(2, 6), 5)
+    step_counts = [sum(iter(estimator.advance_deferred_search, False)) for estimator, _ in attempts]
+    assert np.flatnonzero(step_counts).tolist() == [2]
