@@ -11,6 +11,8 @@ from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import Label
 from gridtwin.simulator.instances import InstanceSpace, create_instance
+from gridtwin.verification.accuracy import SampleEvaluation
+from gridtwin.verification.exemptions import MIN_ENERGIZED_VOLTAGE_PU, Pocket
 from tests.estimation.support import (
     assert_matches_reference,
     create_case,
@@ -74,14 +76,33 @@ async def test_a_gateway_that_is_blamed_for_a_wrong_connection_has_no_false_valu
     assert set(result.list_failures()) <= {"coverage"}, result.examples
 
 
-INSTANCE_MARKS = {6: expect_failure("E2: a frozen gateway's breaker is wrong for 5.04 s"), 27: LOW_COVERAGE}
-
-
-@pytest.mark.parametrize("seed", [pytest.param(seed, marks=INSTANCE_MARKS.get(seed, ())) for seed in range(38)])
-async def test_the_first_instance_of_each_fault_passes(seed):
-    instance = create_instance(seed, START_US, InstanceSpace(fault_counts=[1], networks=["synthetic120"]))
-    result, _ = await replay_instance(instance, PipelineOptions(100.0, keeps_entries=True))
+async def assert_instance_passes(seed, space):
+    result, _ = await replay_instance(
+        create_instance(seed, START_US, space), PipelineOptions(100.0, keeps_entries=True)
+    )
     assert result.list_failures() == [], (result.faults, result.coverage, result.examples)
+
+
+@pytest.mark.parametrize("seed", [*range(27), pytest.param(27, marks=LOW_COVERAGE), *range(28, 38)])
+async def test_the_first_instance_of_each_fault_passes(seed):
+    await assert_instance_passes(seed, InstanceSpace(fault_counts=[1], networks=["synthetic120"]))
+
+
+SPARSE_SPACE = InstanceSpace(
+    ["radial_trip", "stuck_both_ends", "unmodelled_load"], [1, 2], sensor_densities=[5], area_counts=[1]
+)
+
+
+async def test_energization_is_right_without_the_exemption_for_closed_statuses(monkeypatch):
+    monkeypatch.setattr(Pocket, "_find_live_buses", lambda pocket: pocket.value > MIN_ENERGIZED_VOLTAGE_PU)
+    await assert_instance_passes(25, SPARSE_SPACE)
+
+
+@expect_failure("E8: values are inferred from the model's zero injection at a bus that has an unmodelled load")
+async def test_no_inferred_value_depends_on_a_wrong_zero_injection(monkeypatch):
+    estimate = SampleEvaluation._estimate
+    monkeypatch.setattr(SampleEvaluation, "_estimate", lambda *arguments: estimate(*arguments[:3]))
+    await assert_instance_passes(21, SPARSE_SPACE)
 
 
 @expect_failure("E21: protection levels raise the sigmas near a rejected sensor up to 130 times")

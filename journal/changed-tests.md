@@ -1,0 +1,54 @@
+# Changed tests
+
+An independent, model-run review read every change since 0.3.0 to the tests, checkers and scenarios of that release, and tried the
+strict forms of the checks that had been relaxed before it. "Expected failure" means a test in `tests/known_bugs/test_strict_checks.py`.
+
+## Changes since 0.3.0
+
+No scenario, seed or skip changed. These changes were laxer:
+
+| Change | Verdict |
+|---|---|
+| aa6d049 deleted two tests that a stalled gateway's report is in the batch that claims its time | Restored for the new interface, in `tests/ingest/test_reading_buffer.py` |
+| aa6d049 gave a fast clock's reading a future time, which is flagged without any check of the clock | The old case fails, as [C3](bug-C3-G1-resend-with-wrong-clock.md) intends on a new connection. Restored on an old connection |
+| db028ac let a silent region's readings expire instead of vanish | The old case fails, because its reference has seen no report ([V10](bug-V10-open-line-gets-flow.md)). Restored with a reference that has |
+| ee48a3d dropped the planted bug `IgnoresTheNewestVersion` | The simulation no longer finds it, now that standing needs both peers. `test_silent_loss.py` still requires the state `incomplete`. Not restored |
+
+Rightly replaced, because the behaviour changed: recovery with two replicas (S1), the speed limit of retention (D1), overrides of a
+moved gateway (S7), the extent of an accepted loss (S26), the copies of a backup's files (S25), what a restore archives, the digits in the
+console (U8), the stored marker of an invalid reading (G2), the unreported line (V10), the frequency of power-grid-model files (E20), and
+the tests of screened variants, whose code is gone (E22). The test of a lasting clock lag sends more often, because an idle connection is
+now refused at once (G6).
+
+As strict or stricter:
+
+- T1 keeps its 0.1 MW on a settled version, and adds a limit of 0.01 MW on that version.
+- T3 adds the flows of omitted branches to the balance. An unknown one exempts its two buses, like any unknown flow.
+- `test_scans.py` compares one more column, without a limit on the look-back. Its reference repeats the product's rule for merging two
+  sensors, so only `test_breaker_events.py` tests that rule independently.
+- P12 no longer counts as checked if the run misses its target.
+
+## Checks that were relaxed before 0.3.0
+
+| Check | Verdict |
+|---|---|
+| Past flows within 6 sigma + 0.01 MW (73a5ad1) | Restored in all but two tests. Expected failure: after a trip, flows outside the excerpt exceed it, by under 1 MW |
+| Coverage of 0.95 after an unforeseen fault (93f2f9b) | Restored for 10 of 16 cases. Expected failure for 6, at 0.84 to 0.945 |
+| No false value in `wrong_connection` 14 (8710fea) | Restored |
+| Line errors estimated in 0.6 s (1588056) | Restored beside the longer form |
+| A gateway is refused at its third batch (1412092) | Restored, plus one batch for each second that the test takes |
+| A batch of instances (missing) | Added: the first seed of each of 38 faults, unselected. Expected failure: `outage` has a coverage of 0.90 |
+| Invented values, by the true zero injections (1201ec8) | The checker keeps the model's. Expected failure: an injection of exactly 0 is `inferred` at an unmodelled load |
+| Energization behind stuck statuses (386c7be) | The checker keeps the exemption, because no reading shows such a trip. The one instance that we saw use it passes without it, and is a test |
+| Sigmas within 10% of the reference's (e8f79c9) | Expected failure: protection levels raise up to 3.4% of them over twofold, and some 130-fold |
+| Full coverage in the first version (e369b80, 1e88ba1) | Two expected failures, at 0.994 |
+| An overdue refresh withholds (3a9dd2e); a reversed gateway's voltages (28a1b89); one search (249701d) | Expected failures. Each behaviour was chosen, and these cases contradict no promise |
+| Excused entries (5d9e7f6), simultaneous faults (35e87dc), a disturbed P12 baseline, damage after verification (d46f3d1), Parquet bytes | Already restored or covered by this round's fixes |
+
+Still lax, and not tried:
+
+- P11 skips the equations of a tie with corrected or unknown parameters, and the Q balance at an unknown shunt. A version does not
+  publish those parameters.
+- Exemptions look four branches far. `late_reading_error_ratio` has no target.
+- P3 excuses flushes after a retry signal. Extra answer buckets are accepted after a restore, because alarms keep adding them.
+- The P13 read-back timeout, the lighter scenarios, the instances' search budget, and the missing runs at full size.
