@@ -5,7 +5,7 @@ strict forms of the checks that had been relaxed before it. "Expected failure" m
 
 ## Changes since 0.3.0
 
-No scenario, seed or skip changed. These changes were laxer:
+No scenario changed, and no test is newly skipped. These changes were laxer:
 
 | Change | Verdict |
 |---|---|
