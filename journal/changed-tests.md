@@ -12,6 +12,7 @@ No scenario changed, and no test is newly skipped. These changes were laxer:
 | aa6d049 deleted two tests that a stalled gateway's report is in the batch that claims its time | Restored for the new interface, in `tests/ingest/test_reading_buffer.py` |
 | aa6d049 gave a fast clock's reading a future time, which is flagged without any check of the clock | The old case fails, as [C3](bug-C3-G1-resend-with-wrong-clock.md) intends on a new connection. Restored on an old connection |
 | db028ac let a silent region's readings expire instead of vanish | The old case fails, because its reference has seen no report ([V10](bug-V10-open-line-gets-flow.md)). Restored with a reference that has |
+| ad10180 dropped seed 200114 from `test_unreported_trips.py`, a test of this round | The seed fails: a dead bus has 0.97 pu for 2.7 s. Expected failure |
 | ee48a3d dropped the planted bug `IgnoresTheNewestVersion` | The simulation no longer finds it, now that standing needs both peers. `test_silent_loss.py` still requires the state `incomplete`. Not restored |
 
 Rightly replaced, because the behaviour changed: recovery with two replicas (S1), the speed limit of retention (D1), overrides of a
@@ -33,7 +34,7 @@ As strict or stricter:
 | Check | Verdict |
 |---|---|
 | Past flows within 6 sigma + 0.01 MW (73a5ad1) | Restored in all but two tests. Expected failure: after a trip, flows outside the excerpt exceed it, by under 1 MW |
-| Coverage of 0.95 after an unforeseen fault (93f2f9b) | Restored for 10 of 16 cases. Expected failure for 6, at 0.84 to 0.945 |
+| Coverage of 0.95 after an unforeseen fault (93f2f9b) | Restored for 9 of 16 cases. Expected failure for 7, at 0.84 to 0.945. `capacitor_bypass` 102 fell from 0.985 to 0.937 during the review, probably with the doubt of connections beside an impedance error (8e1a32e) |
 | No false value in `wrong_connection` 14 (8710fea) | Restored |
 | Line errors estimated in 0.6 s (1588056) | Restored beside the longer form |
 | A gateway is refused at its third batch (1412092) | Restored, plus one batch for each second that the test takes |

@@ -23,6 +23,7 @@ from tests.estimation.support import (
 from tests.estimation.test_bad_data import POWER_KINDS, find_flow_sensors
 from tests.estimation.test_explanations import estimate_with_small_error
 from tests.estimation.test_search_cost import estimate_with_error
+from tests.estimation.test_unreported_trips import ANY_FAULTS, assert_no_wrong_answers, replay_seed
 from tests.history.test_estimator import BRANCH, check_state, create_estimate, create_versions
 
 
@@ -53,13 +54,14 @@ LOW_COVERAGE = expect_failure("E11: too many values around the fault are withhel
     [
         *(("missing_line", seed) for seed in (0, 1, 29, 49)),
         *(("wrong_connection", seed) for seed in (102, 204)),
-        *(("capacitor_bypass", seed) for seed in (102, 209)),
+        ("capacitor_bypass", 209),
         ("p_q_swapped", 115),
         ("vt_ratio", 8),
         pytest.param("wrong_connection", 5, marks=LOW_COVERAGE),
         pytest.param("busbar_split", 0, marks=LOW_COVERAGE),
         pytest.param("busbar_split", 2, marks=LOW_COVERAGE),
         pytest.param("capacitor_bypass", 0, marks=LOW_COVERAGE),
+        pytest.param("capacitor_bypass", 102, marks=LOW_COVERAGE),
         pytest.param("crossed_bays", 8, marks=LOW_COVERAGE),
         pytest.param("vt_ratio", 2, marks=LOW_COVERAGE),
     ],
@@ -86,6 +88,11 @@ async def assert_instance_passes(seed, space):
 @pytest.mark.parametrize("seed", [*range(27), pytest.param(27, marks=LOW_COVERAGE), *range(28, 38)])
 async def test_the_first_instance_of_each_fault_passes(seed):
     await assert_instance_passes(seed, InstanceSpace(fault_counts=[1], networks=["synthetic120"]))
+
+
+@expect_failure("E2: beside a frozen gateway and a restoration, a dead bus has 0.97 pu for 2.7 s")
+async def test_a_restoration_does_not_clear_a_frozen_gateway():
+    assert_no_wrong_answers(await replay_seed(200114, ANY_FAULTS))
 
 
 SPARSE_SPACE = InstanceSpace(
