@@ -1,14 +1,25 @@
 """A version number is never reused, however soon after a restore the metadata store is lost."""
 
+import asyncio
 from unittest.mock import AsyncMock
 
+import pytest
+
 from gridtwin.cluster.metadata_recovery import Snapshot, restore_metadata
+from gridtwin.errors import UnavailableError
+from gridtwin.log.status import GetLogStatus, LogNodeStatus
 from gridtwin.metadata.memory import MemoryStore
 from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.files import write_checked_json
 from gridtwin.versions.head import HeadWriter
-from gridtwin.versions.manifest import Manifest, encode_record
-from gridtwin.versions.witness import RESTORED_VERSION_NAME, VersionWitness, WitnessSources, read_restored_version
+from gridtwin.versions.manifest import HEAD_KEY, Head, Manifest, encode_record
+from gridtwin.versions.witness import (
+    REFRESH_INTERVAL_S,
+    RESTORED_VERSION_NAME,
+    VersionWitness,
+    WitnessSources,
+    read_restored_version,
+)
 from tests.log.harness import SECURITY, LogCluster, retry_call
 
 
@@ -48,3 +59,20 @@ async def test_the_log_nodes_remember_a_restored_backup_if_the_sequencer_loses_i
         for name in cluster.services:
             write_checked_json(tmp_path / name / RESTORED_VERSION_NAME, 7)
         assert await restore_and_commit(cluster, tmp_path / "empty-disk") > 10**12
+
+
+async def test_a_stale_standby_that_reaches_no_other_witness_does_not_continue_an_old_store(tmp_path):
+    async with LogCluster(tmp_path) as cluster:
+        await cluster.blobs.put(encode_record(Manifest(7, 1, 1, "", (), ())), 60, tag=7)
+        store, peers = MemoryStore(), RpcPool(SECURITY)
+        await store.compare_and_swap(HEAD_KEY, 0, encode_record(Head(1, Manifest(5, 1, 1, "", (), ()))))
+        witness = VersionWitness(WitnessSources(cluster.config, peers, store))
+        for node in cluster.config.get_nodes("log"):  # Connecting must not count toward the witness's short timeout.
+            await retry_call(peers.get(node.rpc_address).call, GetLogStatus(True), LogNodeStatus, 5.0)
+        witness.record_version(3)
+        await asyncio.sleep(1.1 * REFRESH_INTERVAL_S)
+        writer = HeadWriter(store, cluster.blobs, witness)
+        await writer.read_head()
+        with pytest.raises(UnavailableError, match="the log has version=7"):
+            await writer.start_term()
+        peers.close()

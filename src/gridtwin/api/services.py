@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import Iterator, Sequence
 from functools import partial
 
@@ -74,15 +75,23 @@ class Services:
         """Return a model that has the sensor of every acknowledged reading.
 
         If the latest version cannot be confirmed, this node's model is one, provided that every log node has it too.
+        After a cold start, the unverified head can stand for one absent member of each shard.
         """
         try:
             return await self.find_model()
         except UnavailableError:
             config, model = self.context.config, self.models.active
-            members = (node for shard in range(config.shard_count) for node in self.shards.get_members(shard))
-            nodes = {node.name: node for node in (*members, *config.get_nodes("log"))}.values()
-            for status in await asyncio.gather(*(fetch_node_status(node, self.context.peers) for node in nodes)):
-                if status.process is None or status.process.details.get("model_hash") != model.system.content_hash:
+            shards = [self.shards.get_members(shard) for shard in range(config.shard_count)]
+            nodes = {node.name: node for node in itertools.chain(*shards, config.get_nodes("log"))}.values()
+            statuses = await asyncio.gather(*(fetch_node_status(node, self.context.peers) for node in nodes))
+            model_hash = model.system.content_hash
+            if any(item.process and item.process.details.get("model_hash") != model_hash for item in statuses):
+                raise
+            if absent_names := {item.name for item in statuses if item.process is None}:
+                if any(sum(node.name in absent_names for node in members) > 1 for members in shards):
+                    raise
+                manifest = await self.reader.witness.fetch_unverified_manifest(self.context.metadata)
+                if manifest is None or manifest.model_hash != model_hash:
                     raise
             return model
 

@@ -57,6 +57,7 @@ class HeadWriter:
     async def start_term(self) -> None:
         """Increment the term, which makes every earlier commit that is still in flight fail."""
         await self._witness.require_informed(timeout_s=0.0)
+        await self._witness.refresh_from_log()
         if self.revision == 0 or self.head.get_newest_version() < self._witness.version:
             await self._compare_with_log()
         head = self.head

@@ -4,19 +4,20 @@ import asyncio
 import contextlib
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any, NamedTuple
 
 import msgspec
 
-from gridtwin.errors import DataDeletedError, NotFoundError, UnavailableError
+from gridtwin.errors import DataDeletedError, GridtwinError, NotFoundError, UnavailableError
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.model.state import State
 from gridtwin.model.system import System
 from gridtwin.model.times import format_time
+from gridtwin.protocol.rpc import RpcClient, call_hedged
 from gridtwin.runtime.context import NodeContext
 from gridtwin.versions.checked_store import get_witness
-from gridtwin.versions.manifest import Ancestor, Manifest, Part, PartRef, Record, decode_record
+from gridtwin.versions.manifest import Ancestor, Manifest, Part, PartRef, Record, decode_record, encode_record
 from gridtwin.versions.messages import PartStored, VersionCommitted
 from gridtwin.versions.witness import VersionWitness
 
@@ -24,10 +25,18 @@ HEAD_POLL_INTERVAL_S = 0.2
 """`follow` reads the head after this long without a notification from the sequencer."""
 MAX_CACHE_BYTES = 32 << 20
 MAX_CACHED_SEARCH_COUNT = 256
+CACHE_HEDGE_DELAY_S = 0.1
+CACHE_TIMEOUT_S = 1.0
 
 
 class GetNewestManifest(msgspec.Struct):
     """Answered by an API node with a list of the newest manifest that it has seen, if there is one."""
+
+
+class GetCachedPart(msgspec.Struct):
+    """Answered by an API node with the encoded part, if it is in its cache."""
+
+    blob: BlobRef
 
 
 class AreaRecord(NamedTuple):
@@ -53,7 +62,9 @@ def decode_area(record: AreaRecord) -> State:
 
 
 class VersionReader:
-    def __init__(self, context: NodeContext, blob_store: BlobStore) -> None:
+    def __init__(self, context: NodeContext, blob_store: BlobStore, part_caches: Sequence[RpcClient] = ()) -> None:
+        """`part_caches` are API nodes. They are asked for a part that its shard does not supply."""
+        self._part_caches = part_caches
         self._context = context
         self._blob_store = blob_store
         self._newest: Manifest | None = None
@@ -85,7 +96,12 @@ class VersionReader:
     async def get_manifest(self, version: int) -> Manifest:
         newest = self._newest
         if newest is None or not 1 <= version <= newest.version:
-            newest = await self.get_head()
+            try:
+                newest = await self.get_head()
+            except UnavailableError:
+                newest = await self.witness.fetch_unverified_manifest(self._context.metadata)
+                if newest is None or not 1 <= version <= newest.version:
+                    raise
         if not 1 <= version <= newest.version:
             raise NotFoundError(f"version={version} is not published; expected 1 to {newest.version}")
         manifest = await self._find_oldest(newest, lambda item: item.version >= version)
@@ -148,6 +164,7 @@ class VersionReader:
         self._context.server.register(VersionCommitted, self._handle_commit)
         self._context.server.register(PartStored, lambda message: self._cache_record(message.blob, message.data, Part))
         self._context.server.register(GetNewestManifest, lambda _: [self._newest] if self._newest else [])
+        self._context.server.register(GetCachedPart, self._encode_cached_part)
         poll_task = asyncio.create_task(self._poll_head())
         version = 0
         try:
@@ -265,10 +282,26 @@ class VersionReader:
 
     async def _read_record(self, blob: BlobRef, record_type: type[Record]) -> Record:
         if blob not in self._cache:
-            self._cache_record(blob, await self._blob_store.get(blob), record_type)
+            read = self._read_part_data if record_type is Part and self._part_caches else self._blob_store.get
+            self._cache_record(blob, await read(blob), record_type)
         self._cache.move_to_end(blob)
         record: Record = self._cache[blob][0]
         return record
+
+    async def _read_part_data(self, blob: BlobRef) -> bytes:
+        async def read_cache(client: RpcClient) -> bytes:
+            try:
+                return await client.call(GetCachedPart(blob), bytes, CACHE_TIMEOUT_S)
+            except GridtwinError as error:  # Only the log can say that a part is lost.
+                raise UnavailableError(str(error)) from error
+
+        attempts = [partial(self._blob_store.get, blob), *(partial(read_cache, client) for client in self._part_caches)]
+        return (await call_hedged(attempts, CACHE_HEDGE_DELAY_S))[1]
+
+    def _encode_cached_part(self, request: GetCachedPart) -> bytes:
+        if request.blob not in self._cache:
+            raise UnavailableError(f"blob={request.blob} is not in the cache")
+        return encode_record(self._cache[request.blob][0])
 
     def _cache_record(self, blob: BlobRef, data: bytes, record_type: type[Record]) -> None:
         if blob not in self._cache:

@@ -9,6 +9,7 @@ import contextlib
 import math
 import time
 from collections import defaultdict
+from collections.abc import Collection
 from pathlib import Path
 from typing import NamedTuple
 
@@ -21,7 +22,7 @@ from gridtwin.metadata.store import MetadataStore
 from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.files import read_checked_json
-from gridtwin.versions.manifest import HEAD_KEY, Head, decode_record
+from gridtwin.versions.manifest import HEAD_KEY, Head, Manifest, decode_record
 
 REQUEST_TIMEOUT_S = 2.0
 PEER_TIMEOUT_S = 1.0
@@ -29,6 +30,7 @@ POLL_INTERVAL_S = 0.05
 REFRESH_INTERVAL_S = 1.0
 """A witness that has had no news for this long asks the sequencers and API nodes before it is relied on."""
 REFRESH_TIMEOUT_S = 0.25
+MAX_LISTED_NODE_COUNT = 8
 WITNESS_ROLES = ("sequencer", "api")
 """These roles follow every version, and answer GetKnownVersion."""
 RESTORED_VERSION_NAME = "restored-version.json"
@@ -79,13 +81,17 @@ class VersionWitness:
         """The newest version of the backup that the cluster was restored from. Clients may have seen any later one."""
         self._sources = sources
         self._awaited_shards = set(range(sources.config.total_shard_count if sources else 0))
-        self._refreshed_at_s = -math.inf
+        self._absent_names: dict[int, list[str]] = {}
+        """For each shard of which a member has answered, the members that have not."""
+        self._refreshed_at_s = self._recorded_at_s = -math.inf
+        self._consulted_since_s = 0.0
         self._consultation: asyncio.Task[None] | None = None
         self._refresh: asyncio.Task[dict[str, KnownVersion]] | None = None
 
     def record_version(self, version: int) -> None:
         """`version` is from a leading sequencer, whose own witness was informed."""
         self.version, self.is_informed, self._refreshed_at_s = max(self.version, version), True, time.monotonic()
+        self._recorded_at_s = self._refreshed_at_s
 
     def record_head(self, head: Head) -> None:
         if head.manifest is not None:
@@ -114,22 +120,42 @@ class VersionWitness:
         self.record_head(head)
         return head
 
+    async def fetch_unverified_manifest(self, metadata: MetadataStore) -> Manifest | None:
+        """While the witness awaits a shard, return the head's manifest, unless a node knows a later version.
+
+        It has been committed, so it and its predecessors are right. It may not be the latest.
+        """
+        if self.is_informed:
+            return None
+        head = await fetch_head(metadata)
+        return head.manifest if 0 < self.version <= head.get_newest_version() else None
+
     async def require_informed(self, timeout_s: float = REQUEST_TIMEOUT_S + PEER_TIMEOUT_S) -> None:
         """Bring `version` up to date, or raise UnavailableError."""
         if not self.is_informed:
             self.start_consultation(prefers_peers=True)
-            deadline_s = time.monotonic() + timeout_s
+            # Once the consultation has had its time, callers get the cause before their own timeouts end.
+            min_wait_s = min(timeout_s, REFRESH_TIMEOUT_S)
+            deadline_s = max(self._consulted_since_s + timeout_s, time.monotonic() + min_wait_s)
             while not self.is_informed:
                 if time.monotonic() >= deadline_s:
+                    shards = sorted(self._awaited_shards)
+                    names = [name for shard in shards for name in self._absent_names.get(shard, ())]
+                    absence = f" ({', '.join(names[:MAX_LISTED_NODE_COUNT])} did not answer)" if names else ""
                     raise UnavailableError(
-                        f"the metadata store cannot be verified until shards {sorted(self._awaited_shards)} report "
-                        "their newest version; start all of their log nodes, with an empty directory if a disk is lost"
+                        f"the metadata store cannot be verified until shards {shards} report their newest version"
+                        f"{absence}; start all of their log nodes, with an empty directory if a disk is lost"
                     )
                 await asyncio.sleep(POLL_INTERVAL_S / 5)
         elif self._sources is not None and time.monotonic() - self._refreshed_at_s > REFRESH_INTERVAL_S:
             if self._refresh is None or self._refresh.done():
                 self._refresh = asyncio.create_task(self._ask_peers(self._sources, REFRESH_TIMEOUT_S))
             await asyncio.shield(self._refresh)
+
+    async def refresh_from_log(self) -> None:
+        """Ask the log unless a leader was heard recently: the other witnesses may all be down or unreachable."""
+        if (sources := self._sources) is not None and time.monotonic() - self._recorded_at_s > REFRESH_INTERVAL_S:
+            await self._ask_log(sources, range(sources.config.total_shard_count), REFRESH_TIMEOUT_S)
 
     async def is_newest(self, version: int) -> bool:
         """Whether every sequencer answers, and no witness knows a later version."""
@@ -142,6 +168,7 @@ class VersionWitness:
     def start_consultation(self, prefers_peers: bool = False) -> None:
         """With `prefers_peers` the log is asked only if no other witness is informed, which saves connections."""
         if self._consultation is None:
+            self._consulted_since_s = time.monotonic()
             self._consultation = asyncio.create_task(self._consult_cluster(prefers_peers))
 
     async def _consult_cluster(self, prefers_peers: bool) -> None:
@@ -150,7 +177,7 @@ class VersionWitness:
         while sources is not None and not self.is_informed:
             replies = await self._ask_peers(sources, PEER_TIMEOUT_S)
             if not (replies and prefers_peers) and not self.is_informed:
-                await self._ask_log(sources, REFRESH_TIMEOUT_S if replies else REQUEST_TIMEOUT_S)
+                await self._ask_log(sources, self._awaited_shards, REFRESH_TIMEOUT_S if replies else REQUEST_TIMEOUT_S)
             if self.is_informed:
                 return
             if replies or not self._awaited_shards:
@@ -183,7 +210,7 @@ class VersionWitness:
         self._refreshed_at_s = time.monotonic()
         return replies
 
-    async def _ask_log(self, sources: WitnessSources, timeout_s: float) -> None:
+    async def _ask_log(self, sources: WitnessSources, shards: Collection[int], timeout_s: float) -> None:
         """A shard's manifests are all on its members together, and on any two of them that are in good standing."""
         nodes = {node.name: node for node in sources.config.get_nodes("log")}
         with contextlib.suppress(UnavailableError, TimeoutError):
@@ -201,9 +228,8 @@ class VersionWitness:
                     (statuses := replies[status.shard])[node.name] = status
                     newest = max(statuses.values(), key=lambda item: item.epoch)
                     standing_count = sum(item.state in ("serving", "catching_up") for item in statuses.values())
-                    if standing_count >= 2 or all(peer.name in statuses for peer in newest.peers):
+                    self._absent_names[status.shard] = [peer.name for peer in newest.peers if peer.name not in statuses]
+                    if standing_count >= 2 or not self._absent_names[status.shard]:
                         self._awaited_shards.discard(status.shard)
 
-        await asyncio.gather(
-            *(ask_node(node) for node in nodes.values() if node.shard in (None, *self._awaited_shards))
-        )
+        await asyncio.gather(*(ask_node(node) for node in nodes.values() if node.shard in (None, *shards)))

@@ -123,10 +123,10 @@ class Worker:
         self._preparing: asyncio.Task[None] | None = None
         self._blob_store = blob_store
         self._overruler = overruler
-        self._reader = VersionReader(context, blob_store)
         self._router = MessageRouter()
         self._addresses = {node.name: node.rpc_address for node in context.config.nodes}
         self._api_clients = [context.peers.get(node.rpc_address) for node in context.config.get_nodes("api")]
+        self._reader = VersionReader(context, blob_store, self._api_clients)
         self._solve_lock = asyncio.Lock()
         self._generation: _Generation | None = None
         self._searches = IdleRunner(self._advance_search)
