@@ -102,6 +102,18 @@ async def test_member_with_an_old_disk_does_not_form_a_quorum_that_lacks_a_confi
     assert await store.get("old") == (b"only on two members", revision)
 
 
+async def test_member_with_a_damaged_state_file_regains_the_cluster_token(etcd, store):
+    path = Path(etcd.config.data_directory) / "etcd-1" / "member.json"
+    token = read_checked_json(path, dict)["cluster_token"]
+    for name in MEMBERS[1:]:
+        etcd.kill_node(name, restart=False)
+    path.write_bytes(b"damaged")
+    etcd.start_node("etcd-1")
+    await asyncio.to_thread(etcd.wait_until_ready, names=["etcd-1"])
+    etcd.start_node("etcd-2")
+    await asyncio.to_thread(wait_until, lambda: token.encode() in path.read_bytes())
+
+
 async def test_write_whose_reply_is_lost_is_reported_as_its_own(etcd, store):
     class LossyStore(EtcdStore):
         lost_reply_count = 0

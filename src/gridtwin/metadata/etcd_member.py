@@ -144,16 +144,19 @@ class _Member:
             shutil.rmtree(path)
         return self._directory.rename(self._directory.with_name(f"etcd.old-{time.time_ns()}"))
 
+    def _adopt_token(self, token: str) -> None:
+        if token != self._state.cluster_token:
+            write_checked_json(self._state_path, state := replace(self._state, cluster_token=token))
+            self._state = state
+            self._witness.adopt_token(token)
+
     async def _run_process(self) -> int | str:
         """Return etcd's exit status, or the cause if the running member was found damaged."""
         has_data, self._file_damage = self._has_data(), ""
         cluster_state: ClusterState = "existing"
         if not has_data:
             cluster_state, token = await _prepare_empty_member(self._context, self._state.token_share)
-            if token != self._state.cluster_token:
-                write_checked_json(self._state_path, state := replace(self._state, cluster_token=token))
-                self._state = state
-                self._witness.adopt_token(token)
+            self._adopt_token(token)
         version = await _fetch_version(self._executable)
         command = [
             self._executable,
@@ -206,12 +209,20 @@ class _Member:
         return cause
 
     async def _watch_token(self) -> str:
-        """Return the cause once this member is not ready, and all others belong to one other store."""
+        """Return the cause once this member is not ready, and all others belong to one other store.
+
+        A ready member is in their store, so it adopts their token: it has lost its own with its state file.
+        """
         while True:
-            if not self._context.ready.is_set() and len(states := await _fetch_member_states(self._context)) >= 2:
+            is_ready = self._context.ready.is_set()
+            may_differ = not is_ready or self._state.cluster_token == DEFAULT_CLUSTER_TOKEN
+            if may_differ and len(states := await _fetch_member_states(self._context)) >= 2:
                 tokens = {state.cluster_token if state and state.has_joined_quorum else None for state in states}
-                if len(tokens) == 1 and tokens.isdisjoint({None, self._state.cluster_token}):
-                    return "its disk is from before a restore of the store"
+                if len(tokens) == 1 and (token := tokens.pop()) is not None and token != self._state.cluster_token:
+                    if not is_ready:
+                        return "its disk is from before a restore of the store"
+                    with contextlib.suppress(OSError):
+                        self._adopt_token(token)
             await asyncio.sleep(WITNESS_INTERVAL_S)
 
     async def _record_revisions(self, is_new_member: bool) -> None:
