@@ -43,7 +43,7 @@ As strict or stricter:
 | Energization behind stuck statuses (386c7be) | The checker keeps the exemption, because no reading shows such a trip. The one instance that we saw use it passes without it, and is a test |
 | Sigmas within 10% of the reference's (e8f79c9) | Expected failure: protection levels raise up to 3.4% of them over twofold, and some 130-fold |
 | Full coverage in the first version (e369b80, 1e88ba1) | Two expected failures, at 0.994 |
-| An overdue refresh withholds (3a9dd2e); a reversed gateway's voltages (28a1b89); one search (249701d) | Expected failures. Each behaviour was chosen, and these cases contradict no promise |
+| An overdue refresh withholds (3a9dd2e); a reversed gateway's voltages (28a1b89); one search (249701d) | The old forms fail. Each behaviour was chosen, and these cases contradict no promise, so they have no test |
 | Excused entries (5d9e7f6), simultaneous faults (35e87dc), a disturbed P12 baseline, damage after verification (d46f3d1), Parquet bytes | Already restored or covered by this round's fixes |
 
 Still lax, and not tried:
