@@ -162,6 +162,8 @@ class Sensitivities:
         self.gateways = np.unique(evidence.readings["gateway"][self.elements].ravel(), return_inverse=True)[1]
         self.responses = np.zeros((2 * network.event_bus_count, len(elements)), np.float32)
         """Shape (2 * event_bus_count, row_count), in float32: the effects of P and Q at each node."""
+        self._own_injections = np.zeros(len(self.responses))
+        """The effect of each row of `responses` on the injection that it changes."""
         self.prior_costs: FloatArray
         self.lines: Int64Array
         """The branch of each event that changes a line; -1 for the others."""
@@ -201,6 +203,8 @@ class Sensitivities:
             patterns["own_factors"][:, 0] = -1.0 * self._is_live[index]
         else:  # The responses have the unit take up a share of its own loss.
             patterns["factors"][0, 0] /= max(1 - network.capacity_shares[index], MIN_BYPASS_SHARE)
+            # A change of its setpoint moves the neighbours' voltages too, and so gives less than one unit of Q.
+            patterns["factors"][1, 0] /= max(self._own_injections[2 * index + 1], MIN_BYPASS_SHARE)
         effects = self.compute_effects(patterns)
         return np.array([amplitude.real, amplitude.imag]) @ effects, change["sigmas"] ** 2 @ effects**2
 
@@ -215,13 +219,15 @@ class Sensitivities:
         stiffness = np.maximum(np.abs(jacobian.diagonal()[1:size:2]), 1.0)
         sources = np.column_stack([np.ones(network.node_count), np.where(is_regulated, REGULATOR_GAIN / stiffness, 1)])
         sources[~self._is_live] = 0.0
-        selected = jacobian[self._list_jacobian_rows()]
+        selected, injection_rows = jacobian[self._list_jacobian_rows()], jacobian[: len(self.responses)]
         for start in range(0, len(self.responses), COLUMN_BATCH_SIZE):
             yield
             columns = np.arange(start, min(start + COLUMN_BATCH_SIZE, len(self.responses)))
             injections = np.zeros((size, len(columns)), order="F")
             injections[columns, columns - start] = sources.ravel()[columns]
-            self.responses[columns] = (selected @ factor.solve(injections)).T
+            solutions = factor.solve(injections)
+            self.responses[columns] = (selected @ solutions).T
+            self._own_injections[columns] = (injection_rows @ solutions)[columns, columns - start]
         yield
         self.patterns, self.prior_costs = self._list_events()
         branches = np.arange(-len(self.patterns), 0) + len(network.branch_ends)

@@ -5,10 +5,12 @@ from functools import cached_property
 import numpy as np
 
 from gridtwin.arrays import FloatArray, IndexArray, RecordArray
+from gridtwin.estimation.alignment.parameters import MODEL_ERROR
 from gridtwin.estimation.explanations.evidence import SETTING_CHANGE_DTYPE
 from gridtwin.estimation.measurements.expiry import MAX_LIVE_SILENCE_US
 from gridtwin.estimation.measurements.settings import ReportedSettings
 from gridtwin.estimation.network.layout import Tables
+from gridtwin.estimation.parameters import MAX_CONFIRMATION_DELAY_US
 from gridtwin.model.generation import LOAD_ERROR_FRACTION
 from gridtwin.model.state import SettingKind
 from gridtwin.model.system import System
@@ -36,6 +38,11 @@ class SettingChanges:
         """The latest usable report of each setting."""
         self.confirmed_at_us = np.zeros(len(settings.rows), np.int64)
         self.changes = np.zeros(0, CHANGE_HISTORY_DTYPE)
+        is_status = settings.rows["kind"] == SettingKind.GENERATOR_STATUS
+        self._injection_rows = 2 * (tables.injection_start + settings.bus_index - self._first_bus) * is_status
+        self._sampled_at_us = np.zeros(len(settings.rows), np.int64)
+        self._samples_pu = np.full((2, len(settings.rows)), np.nan)
+        """The estimated P at each unit's bus at two confirmations of its status. The first is older than any delay."""
 
     @cached_property
     def model_positions(self) -> FloatArray:
@@ -76,6 +83,10 @@ class SettingChanges:
             self.changes = changes[(ages_us >= 0) & (ages_us <= self._max_age_us)]
         np.copyto(self.positions, reported, where=settings.is_fresh)
         np.copyto(self.confirmed_at_us, times_us, where=settings.is_fresh)
+        if (is_due := np.abs(self.confirmed_at_us - self._sampled_at_us) > MAX_CONFIRMATION_DELAY_US).any():
+            estimates = self._tables.estimates[self._injection_rows[is_due]]
+            self._samples_pu[:, is_due] = self._samples_pu[1, is_due], np.where(estimates != 0, estimates, np.nan)
+            self._sampled_at_us[is_due] = self.confirmed_at_us[is_due]
         return len(changed) > 0
 
     def list_generator_changes(self, is_start: bool) -> list[tuple[int, int]]:
@@ -94,11 +105,13 @@ class SettingChanges:
         return results
 
     def _get_injection(self, setting: int) -> complex:
-        kind, element = self._settings.rows[["kind", "element_index"]][setting].tolist()
-        if kind != SettingKind.GENERATOR_STATUS:
+        """Return 0 if the estimate has just moved: a late report may follow the readings of its own effect."""
+        if self._settings.rows["kind"][setting] != SettingKind.GENERATOR_STATUS:
             return 0j
-        row = 2 * (self._tables.injection_start + self._grid.generators.bus_index[element] - self._first_bus)
-        return complex(*np.nan_to_num(self._tables.estimates[row : row + 2]))
+        row = self._injection_rows[setting]
+        injection = complex(*np.nan_to_num(self._tables.estimates[row : row + 2]))
+        has_moved = np.abs(self._samples_pu[:, setting] - injection.real) > MODEL_ERROR * abs(injection)
+        return 0j if has_moved.any() else injection
 
     def list_changes(self, as_of_us: int, gateway_age_us: IndexArray) -> RecordArray:
         """Return the changes (SETTING_CHANGE_DTYPE) of the settings whose report is usable, or has only expired."""
