@@ -16,6 +16,8 @@ of 2 to 5 changes between two scans then showed more faults of this kind:
   the remaining doubt widens the readings.
 - A closing took its size from the opening although other branches had changed meanwhile. Such a pair is now two events.
 - A few readings without a step refuted an operation altogether. They now only bound its size.
+- When one end of an unmeasured line opened, the other end's gateway was taken for frozen, and its next reported change was ignored.
+  That suspicion now needs a reading that had to step (`explanations/freezes.py`).
 
 **Failed attempts.** The log alone left 9 of 160 sequences with a false value.
 

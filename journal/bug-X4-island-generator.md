@@ -10,6 +10,10 @@ until a newer reading shows its component live (`network/islands.py`), and the a
 their whole value. Random sequences also showed an online unit without load in an island as `offline, inferred`. A unit's
 minimum output now refutes its status only in an island with a slack bus.
 
+The predicted effects of a trip had two more faults. The response to a setpoint gave much less than the unit of Q that it stood
+for. And a scanned status took the lost output from an estimate that already contained the trip; the size is now unknown if the
+estimate has just moved.
+
 **Test.** `tests/estimation/test_correct_telemetry.py` and `test_switching_sequences.py`.
 
 **Cost.** With slow scans, such an island is unknown until its first newer reading. Speed: not measured.

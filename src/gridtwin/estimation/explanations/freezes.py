@@ -174,6 +174,8 @@ def _has_missed_opening(search: Search, end: int) -> bool:
         is_comparable = causes["step_size"] > parameters.COMPARABLE_RATIO * far["switched_flow"]
         is_witness &= is_comparable.any()  # The report alone may be false.
         age_us = far["change_age_us"]
+        if not _must_show_opening(hypotheses, end) or _has_comparable_step(hypotheses, gateway, far):
+            return False
     elif len(causes) and far["report"] != OPEN:
         age_us = causes["step_age_us"][(causes["step_size"] / causes["sensor_sigma"]).argmax()]
     else:
@@ -181,6 +183,21 @@ def _has_missed_opening(search: Search, end: int) -> bool:
     is_witness &= readings["confirmed_age_us"] + parameters.EVENT_SPREAD_US < age_us
     is_remembered = age_us < parameters.STEP_MEMORY_US - parameters.MAX_CONFIRMATION_DELAY_US
     return bool(is_remembered and is_witness.any() and not _has_responded(hypotheses, gateway, causes, int(age_us)))
+
+
+def _must_show_opening(hypotheses: Hypotheses, end: int) -> bool:
+    """Return whether a reading must step with the flow of `end`, which could otherwise move to an unmeasured branch."""
+    region, has_reading = hypotheses.region, hypotheses.has_reading[:, 0]
+    others = np.setdiff1d(np.flatnonzero(region.layout.end_bus == region.layout.end_bus[end]), [end])
+    far_ends, has_flow = others ^ (others < 2 * region.branch_count), has_reading[2 * region.bus_count :]
+    return bool(has_flow[end] or (has_flow[others] | has_flow[far_ends]).all())
+
+
+def _has_comparable_step(hypotheses: Hypotheses, gateway: int, opened_end: RecordArray) -> bool:
+    """Return whether a reading of `gateway` has stepped by about the flow of `opened_end`, since that opened."""
+    readings = hypotheses.evidence.readings[(hypotheses.gateways == gateway) & hypotheses.has_reading]
+    is_later = readings["step_age_us"] - parameters.EVENT_SPREAD_US < opened_end["change_age_us"]
+    return bool((is_later & (readings["step_size"] > parameters.COMPARABLE_RATIO * opened_end["switched_flow"])).any())
 
 
 def _may_be_symptom(hypotheses: Hypotheses, hypothesis: Hypothesis) -> bool:
