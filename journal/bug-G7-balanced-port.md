@@ -13,4 +13,9 @@ requests are resent.
 
 **Test.** tests/ingest/test_client.py and tests/api/test_client_failover.py, the two tests with `behind_one_port`.
 
-**Cost.** Behind a load balancer, a request that takes over 1 s runs more than once.
+**Follow-up.** A later test of the clients noted that this multiplied the load of every slow request. Probes now use new
+connections, and so reach every node. While all succeed, the first resend waits 8 s. The test is
+`test_a_slow_request_behind_one_port_runs_once_while_every_node_is_ready`.
+
+**Cost.** Behind a load balancer, a request runs more than once if it takes over 8 s, or over 1 s while a node is not
+ready. If the balancer removes a hung node before a probe reaches it, a request to that node waits 8 s.

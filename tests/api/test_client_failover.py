@@ -5,12 +5,15 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
 from gridtwin.cli.history import _format_events
 from gridtwin.client.operator import OperatorClient
 from gridtwin.client.operator_subscription import Subscription
 from gridtwin.errors import InvalidInputError, NotFoundError
 from gridtwin.protocol.history import BreakerEventGroup
+from gridtwin.runtime.config import Address
 from gridtwin.runtime.profile import ConnectionProfile
 from tests.api.harness import TIMEOUT_S, wait_until
 from tests.proxy import TcpProxy
@@ -29,6 +32,23 @@ async def test_a_paused_node_behind_one_port_stops_neither_requests_nor_updates(
             version = await cluster.publish()
             assert (await client.get_status()).version == version
             await wait_until(lambda: subscription.latest.version == version)
+
+
+async def test_a_slow_request_behind_one_port_runs_once_while_every_node_is_ready(monkeypatch):
+    monkeypatch.setattr("gridtwin.client.operator_transport.PROBE_TIMEOUT_S", TIMEOUT_S)
+    requests = []
+
+    async def handle_request(request):
+        if request.path != "/readyz":
+            requests.append(request)
+            await asyncio.sleep(1.5)
+        return web.json_response({})
+
+    async with RawTestServer(handle_request) as server:
+        profile = ConnectionProfile((Address(server.host, server.port),), "credential", "", "off_loopback")
+        async with OperatorClient(profile, timeout_s=TIMEOUT_S) as client:
+            await client.request("GET", "/v1/export")
+    assert len(requests) == 1
 
 
 async def test_a_subscription_yields_although_another_stays_ahead(cluster):

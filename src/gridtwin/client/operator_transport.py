@@ -25,6 +25,8 @@ PROBE_TIMEOUT_S = 0.2
 RETRY_DELAY_S = 0.05
 BALANCED_RESEND_DELAY_S = 1.0
 """Behind a load balancer a probe can reach another node, so a slow request is resent, with a delay that doubles."""
+READY_RESEND_FACTOR = 8.0
+"""Lengthens that delay while every probe succeeds: then the request is slow, or its node has left the balancer."""
 
 Result = TypeVar("Result")
 Report = TypeVar("Report", bound=VersionStatus | VersionReport)
@@ -154,7 +156,7 @@ class OperatorTransport:
         """Send a request, with `body` as JSON. It may reach several nodes, so it must be idempotent.
 
         A slow request is sent to a second node only if the first fails a readiness probe, and the first is not
-        abandoned. Behind a load balancer it is also sent on another connection.
+        abandoned. Behind a load balancer it is also sent on another connection, sooner if a probe fails.
 
         Raises the node's error, or UnavailableError if no node has answered after `timeout_s`.
         """
@@ -168,16 +170,18 @@ class OperatorTransport:
         probe: asyncio.Task[None] | None = None  # Ends when the node of the newest attempt is not ready.
         last_failure = "no response"
         resend_delay_s = BALANCED_RESEND_DELAY_S
-        resend_at_s = loop.time() + resend_delay_s
+        sent_at_s = loop.time()
         try:
             async with asyncio.timeout(self.timeout_s):
                 while True:
                     wait_s = None
                     # Until a node has answered, a single address may be a load balancer's.
                     may_resend = self.is_balanced or (method == "GET" and node_count == 1 and not self._nodes.count)
+                    is_ready = probe is not None and not probe.done()
+                    resend_at_s = sent_at_s + resend_delay_s * (READY_RESEND_FACTOR if is_ready else 1)
                     if may_resend and attempts and loop.time() >= resend_at_s:
-                        resend_delay_s *= 2
-                        resend_at_s = loop.time() + resend_delay_s
+                        sent_at_s, resend_delay_s = loop.time(), 2 * resend_delay_s
+                        resend_at_s = sent_at_s + resend_delay_s
                         index = order[len(attempts) % node_count]
                         attempts[loop.create_task(self._send(self.urls[index] + path, method, query, data))] = index
                     if retry_at_s and (not attempts or probe is None or probe.done()):
@@ -186,7 +190,7 @@ class OperatorTransport:
                             wait_s = None
                             del retry_at_s[index]
                             attempts[loop.create_task(self._send(self.urls[index] + path, method, query, data))] = index
-                            probe = loop.create_task(self._wait_until_unready(self.urls[index]))
+                            probe = loop.create_task(self._wait_until_unready(self.urls[index], may_resend))
                     if not attempts:
                         await asyncio.sleep(wait_s or 0.0)
                         continue
@@ -223,11 +227,13 @@ class OperatorTransport:
             self._nodes.record_announcement(Address(request.url.host or "", request.url.port or 0), announcement)
         return response
 
-    async def _wait_until_unready(self, url: str) -> None:
+    async def _wait_until_unready(self, url: str, is_balanced: bool) -> None:
+        """Behind a load balancer each probe closes its connection, so that the probes reach every node."""
+        url, headers = url + "/readyz", {"Connection": "close"} if is_balanced else {}
         with contextlib.suppress(aiohttp.ClientError, OSError):
             while True:
                 await asyncio.sleep(PROBE_INTERVAL_S)
-                async with asyncio.timeout(PROBE_TIMEOUT_S), self.session.get(url + "/readyz") as response:
+                async with asyncio.timeout(PROBE_TIMEOUT_S), self.session.get(url, headers=headers) as response:
                     response.raise_for_status()
                     await response.read()
 
