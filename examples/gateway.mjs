@@ -130,10 +130,13 @@ function handleClusterTime(connection, timeUs) {
   if (connection.destroyed) return;
   const isDecided = Boolean(timeUs) && recordClusterTime(timeUs, requestedAtUs);
   if (socket === connection) return;
-  if (acceptsClockRequests && !timeUs) connection.destroy();
-  else if (acceptsClockRequests && !isDecided && ++connection.sampleCount < MAX_HANDSHAKE_SAMPLE_COUNT) {
+  if (acceptsClockRequests && !isDecided && ++connection.sampleCount < MAX_HANDSHAKE_SAMPLE_COUNT) {
     requestClusterTime(connection);
-  } else socket = connection.setTimeout(0);
+  } else if (acceptsClockRequests && !timeUs) {
+    connection.destroy();
+  } else {
+    socket = connection.setTimeout(0);
+  }
 }
 
 // The node checks only the present clock, and only since the Welcome, so the gateway flags earlier readings itself.

@@ -20,4 +20,5 @@ the client has the round trip of its Welcome.
 
 **Cost.** One header bit and two optional JSON fields. A gateway that does not judge its own backlog, as 0.3.0 does not,
 gets readings from before its connection stored unflagged even if its clock is still wrong; see
-[S6](bug-S6-slow-clocks.md).
+[S6](bug-S6-slow-clocks.md). [J1](bug-J1-resend-near-slow-clock.md), [J4](bug-J4-J8-Q3-dated-clock-verdicts.md) and
+[J5](bug-J5-old-gateway-backlog.md) correct this fix.

@@ -146,10 +146,10 @@ class _Connection(asyncio.Protocol):
         self._sample_count += 1
         if is_decided or not self._welcome.accepts_clock_requests:
             self.greeting.set_result(self._welcome)
-        elif time_us is None:
-            self._fail(UnavailableError("the log node's clock differs from the gateway's, and it cannot verify it"))
         elif self._sample_count < MAX_HANDSHAKE_SAMPLE_COUNT:
             self.request_cluster_time()
+        elif time_us is None:
+            self._fail(UnavailableError("the log node's clock differs from the gateway's, and it cannot verify it"))
         else:
             self.greeting.set_result(self._welcome)
 
