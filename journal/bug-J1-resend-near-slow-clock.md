@@ -7,7 +7,8 @@ acknowledged readings were flagged for good when the application reported them a
 
 **Fix.** No time before the epoch's start counts, in `report`, `submit_encoded` or a backlog source. Nor does a sensor's
 ascending run of reports in one flush that starts before the epoch and ends ahead of the clock, which is recorded data.
-Such readings go in their own batch, with `IS_OF_OTHER_CLOCK`.
+Such readings go in their own batch, with `IS_OF_OTHER_CLOCK`. A clock that is proven wrong also repeats no position:
+G1's script still showed 22 flagged repetitions among the resent readings.
 
 **No fix in the client.** While the clock is slow, the application passes an event time that this clock has just shown.
 (a) It read that time from the clock. (b) It resends a reading of a right clock. The calls and the bytes are the same.

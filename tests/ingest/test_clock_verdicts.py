@@ -79,6 +79,17 @@ async def test_a_resent_history_that_spans_the_time_of_a_slow_clock_stays_good(s
     assert readings[readings["quality"] > 0][["value", "quality"]].tolist() == [(100, SLOW)]
 
 
+async def test_a_slow_clock_adds_no_repetition_to_a_resent_position(shard):
+    clock = AdjustableClock(-15)
+    time_us = clock() - 2_000_000
+    async with shard.create_client(clock=clock) as client:
+        client.report("cb-change", "closed", time_us)
+        await asyncio.sleep(1.5)
+        client.flush()
+        await client.drain(TIMEOUT_S)
+    assert shard.read_readings("cb-change")[["event_time_us", "quality"]].tolist() == [(time_us, 0)]
+
+
 @pytest.fixture
 def gateway_machine(monkeypatch):
     """`offset_s` moves the gateway's clock together with its monotonic clock, as a drift, a slew or a pause does."""

@@ -226,7 +226,8 @@ class GatewayClient:
             self._save_sensors()
         needs_heartbeat = self._delivery.live.can_send(time.monotonic())
         if self._buffer is not None:
-            self._buffer.add_repetitions(now_us)
+            if not self._clock.is_wrong:  # A flagged repetition would only hide a good position at its event time.
+                self._buffer.add_repetitions(now_us)
             has_capacity = self._delivery.buffered_bytes <= self._max_buffered_bytes
             needs_heartbeat |= has_capacity and now_us - self._reported_until_us >= OFFLINE_HEARTBEAT_INTERVAL_US
         self._submit_readings(now_us, self._clock.create_stamp(), needs_heartbeat)
