@@ -5,6 +5,7 @@ import codecs
 import contextlib
 import re
 import shutil
+from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
@@ -12,7 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridtwin.backup import create
-from gridtwin.backup.restore import RestoreOptions, restore_cluster
+from gridtwin.backup.restore import RestoreOptions, _claim_directories, restore_cluster
 from gridtwin.backup.seed import Seed
 from gridtwin.backup.snapshots import Backup, Snapshot
 from gridtwin.backup.verification import find_damage
@@ -20,6 +21,7 @@ from gridtwin.cli.connections import create_context, run_operation
 from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.layout import Layout
+from gridtwin.cluster.node_process import _create_context
 from gridtwin.cluster.supervisor import Supervisor
 from gridtwin.errors import (
     AuthenticationError,
@@ -397,3 +399,15 @@ def test_the_verification_covers_a_shard_that_the_last_backup_lacks(record, tmp_
     backup.write_snapshot(last_number + 1, replace(backup.read_snapshot(number), segments=[], state=state))
     flip_byte(next(tmp_path.glob("backup/shard-1/blob/*.seg")), -1)
     assert any("shard-1" in line for line in find_damage(backup, last_number + 1))
+
+
+def test_a_repeated_restore_keeps_the_data_of_a_node_that_has_run_since(small_system, tmp_path):
+    config = load_config(initialize_cluster(tmp_path / "grid", small_system, Layout(shard_count=1)))
+    node = config.get_nodes("log")[0]
+    node_directory = Path(config.data_directory) / node.name
+    _claim_directories(tmp_path / "restored", [node_directory])
+    _create_context(config, node)
+    (node_directory / "acknowledged").touch()
+    with contextlib.suppress(InvalidInputError):
+        _claim_directories(tmp_path / "restored", [node_directory])
+    assert (node_directory / "acknowledged").exists()

@@ -390,3 +390,28 @@ async def test_a_scan_that_overlaps_the_split_of_a_segment_is_refused(tmp_path, 
         await accept_loss(cluster, peers)
         with pytest.raises(UnavailableError, match="loss was accepted"):
             list(scan)
+
+
+@pytest.mark.parametrize(("lost_index", "offset", "has_times"), [(0, 60, True), (1, 60, True), (1, 10, False)])
+async def test_only_the_damaged_entry_of_an_open_segment_is_given_up(tmp_path, peers, lost_index, offset, has_times):
+    """Only one member's later records are intact. `offset` is in the payload or in the header."""
+    async with LogCluster(tmp_path) as cluster:
+        payloads = [b"reading %d" % index for index in range(6)]
+        for index, payload in enumerate(payloads):
+            await cluster.append("a0", payload, index + 1)
+        await cluster.wait_until_replicated(*NAMES)
+        await cluster.publish_cut(await cluster["a0"].wait_until_complete(TIMEOUT_S))
+        await cluster.stop(*NAMES)
+        for name in NAMES:
+            paths = cluster.get_shard_directory(name).glob("open/*.seg")
+            path = next(path for path in paths if payloads[1] in path.read_bytes())
+            for index in (lost_index,) if name == "b0" else (lost_index, lost_index + 1):
+                flip_byte(path, index * BLOCK_BYTES + offset)
+        await cluster.start(*NAMES)
+        await wait_until_incomplete(cluster, NAMES)
+        (line,) = await accept_loss(cluster, peers)
+        assert f"entries {lost_index} to {lost_index}:" in line
+        if has_times:
+            await check_lost_payload(cluster, payloads, lost_index)
+        else:
+            await cluster.wait_until_serving(*NAMES)

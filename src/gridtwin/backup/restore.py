@@ -42,12 +42,11 @@ from gridtwin.model.times import get_system_time_us
 from gridtwin.runtime.config import ClusterConfig, LogConfig, NodeConfig
 from gridtwin.runtime.config_file import CONFIG_FILE_NAME, save_config, validate_config
 from gridtwin.runtime.credentials import PUBLIC_ROLES, REVOCATION_CACHE_NAME
-from gridtwin.runtime.files import write_checked_json, write_file_atomically
+from gridtwin.runtime.files import RESTORE_TOKEN_NAME, write_checked_json, write_file_atomically
 from gridtwin.runtime.security import SecretPaths
 from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, Override, encode_override
 from gridtwin.versions.witness import RESTORED_VERSION_NAME
 
-TOKEN_NAME = "restore.token"
 """In each directory that an unfinished restore has created, and that its repetition may therefore delete."""
 NO_ARCHIVE = "none"
 
@@ -122,7 +121,7 @@ def restore_cluster(
         sync_tree(path)
     save_config(config, directory / CONFIG_FILE_NAME)
     for path in (directory, *node_directories.values()):
-        (path / TOKEN_NAME).unlink()
+        (path / RESTORE_TOKEN_NAME).unlink()
     return state
 
 
@@ -189,13 +188,13 @@ def _is_needed_on_host(name: str, host: str | None) -> bool:
 
 def _claim_directories(directory: Path, node_directories: Sequence[Path]) -> None:
     """Make each one empty but for a token. Only what an interrupted restore into `directory` has left is deleted."""
-    token_path, paths = directory / TOKEN_NAME, (directory, *node_directories)
+    token_path, paths = directory / RESTORE_TOKEN_NAME, (directory, *node_directories)
     is_repetition = token_path.exists() and not (directory / CONFIG_FILE_NAME).exists()
     token = token_path.read_bytes() if is_repetition else secrets.token_hex(16).encode()
     claimed_paths = [
         path
         for path in paths
-        if is_repetition and (path / TOKEN_NAME).exists() and (path / TOKEN_NAME).read_bytes() == token
+        if is_repetition and (path / RESTORE_TOKEN_NAME).exists() and (path / RESTORE_TOKEN_NAME).read_bytes() == token
     ]
     for path in paths:
         if path not in claimed_paths:
@@ -203,10 +202,10 @@ def _claim_directories(directory: Path, node_directories: Sequence[Path]) -> Non
     for path in paths:
         path.mkdir(mode=0o700, parents=True, exist_ok=True)
         if path not in claimed_paths:
-            (path / TOKEN_NAME).write_bytes(token)
+            (path / RESTORE_TOKEN_NAME).write_bytes(token)
     for path in claimed_paths:
         for child in path.iterdir():
-            if child.name in ("model", "secrets", "clients") if path == directory else child.name != TOKEN_NAME:
+            if child.name in ("model", "secrets", "clients") if path == directory else child.name != RESTORE_TOKEN_NAME:
                 shutil.rmtree(child) if child.is_dir() else child.unlink()
 
 

@@ -192,6 +192,7 @@ def accept_lost_entries(
         if overrides := await loss.accept_loss(membership, cluster.peers, found, confirm):
             typer.echo("\n".join(describe_doubtful_overrides(overrides, load_system(Path(cluster.config.model_path)))))
         typer.echo("The loss is accepted. Reads that need these entries fail, and say so. Enter lost overrides again.")
+        typer.echo("If the shard stays incomplete, later entries are damaged too; repeat this command.")
 
     run_operation(load_config(config_path), accept)
 

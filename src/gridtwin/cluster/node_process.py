@@ -29,7 +29,7 @@ from gridtwin.runtime.config import ClusterConfig, NodeConfig, Role
 from gridtwin.runtime.config_file import load_config
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.credentials import PUBLIC_ROLES, REVOCATION_CACHE_NAME, GetCredentialRecords
-from gridtwin.runtime.files import sync_directory
+from gridtwin.runtime.files import RESTORE_TOKEN_NAME, sync_directory
 from gridtwin.runtime.launcher import bind_to_parent, get_module_command
 from gridtwin.runtime.logs import configure_logging
 from gridtwin.runtime.monitoring import serve_monitoring
@@ -106,7 +106,8 @@ def _create_context(config: ClusterConfig, node: NodeConfig) -> NodeContext:
     security = Security.from_config(config, node.host)
     data_directory = Path(config.data_directory) / node.name
     data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    for directory in data_directory.parents[:2]:
+    (data_directory / RESTORE_TOKEN_NAME).unlink(missing_ok=True)
+    for directory in (data_directory, *data_directory.parents[:2]):
         sync_directory(directory)
     clock_offset_us = round(float(os.environ.get(CLOCK_OFFSET_VARIABLE, 0)) * 1e6)
     peers = RpcPool(security)

@@ -18,9 +18,10 @@ from gridtwin.log.entries import (
     create_stream_id,
     get_stream_kind,
 )
-from gridtwin.log.lost_overrides import create_withdrawals, find_doubtful_overrides
+from gridtwin.log.lost_overrides import create_lost_tombstone, create_withdrawals, find_doubtful_overrides
 from gridtwin.log.membership import Membership
 from gridtwin.log.replica import Replica
+from gridtwin.log.salvage import Gap, find_gap
 from gridtwin.log.segment import CorruptSegmentError, Deletion, Segment, SegmentSummary
 from gridtwin.log.segment_split import split_segment, write_segment_file
 from gridtwin.log.transfer import CHANNEL, REPAIR_BYTES, SegmentTransfer
@@ -61,6 +62,14 @@ class ReadIntactEntries(msgspec.Struct):
     """Increasing."""
 
 
+class FindGap(msgspec.Struct):
+    """Answered with the Gap of this member from `start_index`, up to `end_index` at most."""
+
+    stream_id: int
+    start_index: int
+    end_index: int
+
+
 class LossService:
     def __init__(self, replica: Replica, transfer: SegmentTransfer, config: LogConfig) -> None:
         self._replica = replica
@@ -71,6 +80,7 @@ class LossService:
     def register_handlers(self, server: RpcServer) -> None:
         server.register(FindLoss, self._find_loss)
         server.register(AcceptLoss, self._accept_loss)
+        server.register(FindGap, lambda request: asyncio.to_thread(self._find_own_gap, request))
         server.register(ReadIntactEntries, lambda request: asyncio.to_thread(self._read_intact_entries, request))
 
     def _require_all_members(self) -> None:
@@ -87,11 +97,18 @@ class LossService:
         for stream_id, start_index in core.find_missing_entries(committed_counts, time.monotonic()).items():
             stream = core.streams[stream_id]
             counts = {start_index, stream.durable_count, *(stream.peer_counts.get(name, 0) for name in core.peers)}
-            if len(counts) > 1 or start_index in core.salvageable_indexes.get(stream_id, ()):
+            gap = await self._find_shared_gap(FindGap(stream_id, start_index, stream.committed_count))
+            if len(counts) > 1 or gap.end_index == start_index:
                 raise UnavailableError(f"the members are still copying entries of stream {stream_id:016x}")
-            tombstones += await asyncio.to_thread(
-                self._describe_missing_entries, stream_id, range(start_index, stream.committed_count), request.start_us
-            )
+            indexes = range(start_index, gap.end_index)
+            if get_stream_kind(stream_id) in READING_KINDS and all(index in gap.locations for index in indexes):
+                now_us, locations = self._store.get_time_us(), [gap.locations[index] for index in indexes]
+                lost = Segment(stream_id, start_index, locations, sealed_us=now_us)
+                tombstones.append(create_lost_tombstone(lost, now_us + ACCEPTANCE_DELAY_US))
+            else:
+                tombstones += await asyncio.to_thread(
+                    self._describe_missing_entries, stream_id, indexes, request.start_us
+                )
         for key in list(self._store.damaged_segments):
             segment = await asyncio.to_thread(self._store.catalog.find_segment, *key)
             if segment is not None and await self._is_beyond_repair(segment):
@@ -105,6 +122,17 @@ class LossService:
                 tombstones += (piece for piece in pieces if isinstance(piece, Segment))
         self._require_all_members()
         return tombstones
+
+    def _find_own_gap(self, request: FindGap) -> Gap:
+        return find_gap(self._store.directory, request.stream_id, range(request.start_index, request.end_index))
+
+    async def _find_shared_gap(self, request: FindGap) -> Gap:
+        """Return the entries up to the first that any member can salvage once they are given up."""
+        gaps = [await asyncio.to_thread(self._find_own_gap, request)]
+        for name in self._replica.core.peers:
+            gaps.append(await self._replica.get_peer_client(name, CHANNEL).call(request, Gap, REQUEST_TIMEOUT_S))
+        locations = {index: location for gap in gaps for index, location in gap.locations.items()}
+        return Gap(min(gap.end_index for gap in gaps), locations)
 
     async def _collect_intact_entries(self, segment: Segment) -> dict[int, Entry]:
         """Return the entries of the stored `segment` of which any member has an intact record."""

@@ -10,10 +10,18 @@ from collections.abc import Collection
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
+
 from gridtwin.log.entries import Entry
 from gridtwin.log.messages import LogEntries
 from gridtwin.log.replica import FETCH_BYTES, Replica
-from gridtwin.log.segment import find_record_offsets, parse_segment_name, read_record
+from gridtwin.log.segment import (
+    EntryLocation,
+    find_record_locations,
+    find_record_offsets,
+    parse_segment_name,
+    read_record,
+)
 from gridtwin.log.store import DAMAGED_DIRECTORY_NAME
 
 IDLE_INTERVAL_S = 0.5
@@ -35,6 +43,24 @@ def index_damaged_files(directory: Path) -> list[DamagedFile]:
             offsets = find_record_offsets(path, key[0]) if path.suffix == ".seg" else {}
             files.append(DamagedFile(path, key[0], max(offsets, default=key[1]) + 1, offsets))
     return files
+
+
+class Gap(msgspec.Struct):
+    """Consecutive entries of which a member's damaged files have no intact record."""
+
+    end_index: int
+    locations: dict[int, EntryLocation]
+    """By index, of the records whose headers are intact."""
+
+
+def find_gap(directory: Path, stream_id: int, indexes: range) -> Gap:
+    """Return the gap that starts at the first of `indexes`, and ends within them."""
+    files = [
+        file for file in index_damaged_files(directory) if file.stream_id == stream_id and file.path.suffix == ".seg"
+    ]
+    end_index = min((index for file in files for index in file.offsets if index in indexes), default=indexes.stop)
+    locations = (item for file in files for item in find_record_locations(file.path, stream_id))
+    return Gap(end_index, {index: location for index, location in locations if indexes.start <= index < end_index})
 
 
 def list_salvageable_indexes(files: list[DamagedFile]) -> dict[int, Collection[int]]:

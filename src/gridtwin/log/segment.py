@@ -301,14 +301,24 @@ def recover_segment(path: Path, stream_id: int, first_index: int) -> tuple[Segme
 
 def find_record_offsets(path: Path, stream_id: int) -> dict[int, int]:
     """Return the offset of each intact record by its index, also of those that follow a damaged one."""
-    offsets, offset = {}, 0
+    with path.open("rb", buffering=0) as file:
+        return {
+            index: location.offset
+            for index, location in find_record_locations(path, stream_id)
+            if read_record(file.fileno(), location.offset, stream_id, index) is not None
+        }
+
+
+def find_record_locations(path: Path, stream_id: int) -> list[tuple[int, EntryLocation]]:
+    """Return the index and location of each record with an intact header, whatever its payload."""
+    locations, offset = [], 0
     with path.open("rb", buffering=0) as file:
         while data := os.pread(file.fileno(), HEADER_BYTES, offset):
-            header = decode_header(data, stream_id)
-            if header is not None and read_record(file.fileno(), offset, stream_id, header.entry_index) is not None:
-                offsets[header.entry_index] = offset
+            if (header := decode_header(data, stream_id)) is not None:
+                location = EntryLocation(offset, header.payload_bytes, header.min_event_us, header.max_event_us)
+                locations.append((header.entry_index, location))
             offset += BLOCK_BYTES if header is None else get_record_bytes(header.payload_bytes)
-    return offsets
+    return locations
 
 
 def _get_aligned_buffer(size: int) -> memoryview:

@@ -11,6 +11,8 @@ from xxhash import xxh3_64_hexdigest
 from gridtwin.errors import InvalidInputError
 
 MAX_TOML_BYTES = 32 * 1024 * 1024
+RESTORE_TOKEN_NAME = "restore.token"
+"""Marks a directory that has only an unfinished restore's files, which its repetition may delete."""
 
 Document = TypeVar("Document")
 
