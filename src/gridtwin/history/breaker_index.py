@@ -10,7 +10,7 @@ import math
 import operator
 import time
 from collections import OrderedDict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -21,6 +21,7 @@ from gridtwin.compaction.reader import RowSelection
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.history.claims import extract_claims, merge_claims
 from gridtwin.history.log_view import LogView, StreamCounts
+from gridtwin.history.messages import Retirement, ScanBreakerRuns, ScannedBreakerRuns
 from gridtwin.history.point_layout import PointLayout
 from gridtwin.history.position_changes import UNUSABLE_POSITION, StatusSensors, list_changes
 from gridtwin.history.summary_kernels import CLAIM_DTYPE
@@ -87,6 +88,7 @@ class BreakerIndex:
         self._cache_bytes = 0
         self._deadline_s = 0.0
         self._points = PointLayout(layout.catalog)
+        self._retirements: Sequence[Retirement] = ()
         self._sensors: StatusSensors | None = None
 
     def set_model(self, layout: TableLayout, points: PointLayout) -> None:
@@ -103,15 +105,23 @@ class BreakerIndex:
         self._get_block((stream_id, first_index, 0), ALL_SENSORS)
 
     def find_changes(
-        self, cuts: Mapping[int, bytes], start_us: int, end_us: int, breaker_index: int | None, deadline_s: float
+        self,
+        cuts: Mapping[int, bytes],
+        start_us: int,
+        end_us: int,
+        breaker_index: int | None,
+        deadline_s: float,
+        retirements: Sequence[Retirement] = (),
+        skipped_breakers: Sequence[int] = (),
     ) -> RecordArray:
         """Return POSITION_CHANGE_DTYPE for the inclusive range, sorted by breaker and time."""
-        system, self._deadline_s = self._layout.system, deadline_s
+        system, self._deadline_s, self._retirements = self._layout.system, deadline_s, retirements
         sensors = self._sensors = self._sensors or StatusSensors(self._layout.catalog)
         counts = self._view.resolve_cuts(cuts, system.partition.area_count)
         is_pending = np.full(len(system.breakers), breaker_index is None)
         if breaker_index is not None:
             is_pending[breaker_index] = True
+        is_pending[list(skipped_breakers)] = False
         first_us, parts = start_us - STATUS_LOOKBACK_US, []
         while True:
             is_selected = sensors.select_keys(is_pending)
@@ -122,10 +132,18 @@ class BreakerIndex:
                 break
             parts.append(changes[~is_pending[changes["breaker_index"]]])
             first_us = earlier_us
-        changes = np.concatenate([*parts, changes])
-        if len(changes) > MAX_CHANGE_COUNT:
-            raise InvalidInputError(f"start and end span over {MAX_CHANGE_COUNT} changes; expected a shorter range")
-        return changes[np.argsort(changes["breaker_index"], kind="stable")]
+        return join_changes([*parts, changes])
+
+    def find_runs(self, scan: ScanBreakerRuns, deadline_s: float) -> ScannedBreakerRuns:
+        system, self._deadline_s, self._retirements = self._layout.system, deadline_s, scan.retirements
+        sensors = self._sensors = self._sensors or StatusSensors(self._layout.catalog)
+        counts = self._view.resolve_cuts(scan.cuts, system.partition.area_count)
+        is_selected = np.isin(sensors.breaker_index, scan.breakers)
+        blocks = self._load_blocks(counts, is_selected, scan.first_us, scan.start_us, scan.end_us)
+        interrupted = np.frombuffer(scan.interrupted_runs, RUN_DTYPE)
+        runs = self._resolve_runs(sensors, blocks, counts, is_selected, scan.first_us, scan.end_us, interrupted)
+        claims = self._select_claims(sensors, blocks, counts, is_selected)
+        return ScannedBreakerRuns(runs.tobytes(), claims.tobytes(), self._extend_search(scan.first_us, scan.start_us))
 
     def _extend_search(self, first_us: int, start_us: int) -> int:
         """Return the next start of the search for reports before `start_us`, or `first_us` if the search has ended."""
@@ -170,26 +188,21 @@ class BreakerIndex:
     ) -> tuple[RecordArray, BoolArray]:
         """Return the changes from `start_us` on, and the breakers that need the reports before `first_us`."""
         seen, first_report_us = np.zeros(len(is_selected), np.uint8), np.full(len(is_selected), NO_REPORT_US)
-
-        def mark_runs(runs: RecordArray, is_area_known: BoolArray) -> None:
-            columns = is_selected, sensors.identity, sensors.area
-            mark_positions(runs, *columns, is_area_known, first_us, end_us, seen, first_report_us)
-
         for block in blocks:
-            mark_runs(block.runs, counts[block.stream_id] >= block.end_index)
-        is_mixed = is_selected & ((seen & (seen - 1)) != 0)[sensors.identity]
+            columns = is_selected, sensors.identity, sensors.area, counts[block.stream_id] >= block.end_index
+            mark_positions(block.runs, *columns, first_us, end_us, seen, first_report_us)
+        needs_runs = (seen & (seen - 1)) != 0
+        for retirement in self._retirements:
+            needs_runs[sensors.identity[retirement.sensor_keys]] = True
+        is_mixed = is_selected & needs_runs[sensors.identity]
         runs = self._resolve_runs(sensors, blocks, counts, is_mixed, first_us, end_us)
-        # A conflict may have voided the first report.
+        # A conflict or a retirement may have voided the first report.
         first_report_us[is_mixed] = NO_REPORT_US
-        mark_runs(runs, np.ones(self._layout.system.partition.area_count, np.bool_))
-        claims = self._select_claims(blocks, counts, sensors.gateway_key[runs["sensor_index"]])
-        changes, context_start_us = list_changes(sensors, runs, claims, start_us)
+        record_first_reports(sensors, runs, first_us, end_us, first_report_us)
+        claims = self._select_claims(sensors, blocks, counts, is_mixed)
+        changes, context_start_us = list_changes(sensors, runs, claims, self._retirements, start_us)
         needed_us = np.full(len(self._layout.system.breakers), start_us)
-        needed_us[list(context_start_us)] = list(context_start_us.values())
-        is_pending, keys = needed_us < first_us, np.flatnonzero(first_report_us != NO_REPORT_US)
-        breakers = sensors.breaker_index[keys]
-        is_pending[breakers[first_report_us[keys] >= needed_us[breakers]]] = True
-        return changes, is_pending
+        return changes, find_pending_breakers(sensors, needed_us, context_start_us, first_report_us, first_us)
 
     def _resolve_runs(
         self,
@@ -199,6 +212,7 @@ class BreakerIndex:
         is_selected: BoolArray,
         start_us: int,
         end_us: int,
+        interrupted: RecordArray | None = None,
     ) -> RecordArray:
         """Return the selected keys' runs by identity and time, such that only those of one position overlap."""
         # Blocks can have the points of later models.
@@ -211,12 +225,14 @@ class BreakerIndex:
                 parts.append(runs[is_known & (runs["last_us"] >= start_us) & (runs["first_us"] <= end_us)])
             runs = np.concatenate(parts)
             block_numbers = np.repeat(np.arange(len(blocks), dtype=np.int32), [len(part) for part in parts[1:]])
-            order = np.lexsort((runs["sensor_index"], runs["first_us"], sensors.identity[runs["sensor_index"]]))
-            runs, block_numbers = runs[order], block_numbers[order]
-            is_interrupted = _find_overlaps(runs, sensors.identity)
-            is_expandable = is_interrupted & (runs["first_us"] < runs["last_us"])
+            is_retired, is_partly_retired = _find_retired_runs(runs, self._retirements)
+            rows = np.flatnonzero(~is_retired)
+            rows = rows[order_runs(sensors, runs[rows])]
+            runs, block_numbers = runs[rows], block_numbers[rows]
+            is_expandable = void_conflicts(sensors, runs) | is_partly_retired[rows]
+            if interrupted is not None and len(interrupted):
+                is_expandable |= np.isin(runs, interrupted)
             if not is_expandable.any():
-                runs["position"][is_interrupted] = UNUSABLE_POSITION
                 return runs
             for number in np.unique(block_numbers[is_expandable]).tolist():
                 self._expand_runs(blocks[number], runs["sensor_index"][is_expandable & (block_numbers == number)])
@@ -295,15 +311,73 @@ class BreakerIndex:
         runs["sensor_index"] = catalog.sensor_key[runs["sensor_index"]]
         return runs, np.frombuffer(claims, CLAIM_DTYPE), is_partial
 
-    def _select_claims(self, blocks: list[_Block], counts: StreamCounts, gateway_keys: IndexArray) -> RecordArray:
+    def _select_claims(
+        self, sensors: StatusSensors, blocks: list[_Block], counts: StreamCounts, is_key_selected: BoolArray
+    ) -> RecordArray:
         gateway_area = self._points.catalog.gateways.area
         is_selected = np.zeros(len(gateway_area), np.bool_)
-        is_selected[gateway_keys] = True
+        is_selected[sensors.gateway_key[is_key_selected]] = True
         parts = [np.zeros(0, CLAIM_DTYPE)]
         for block in blocks:
             claims = block.claims[is_selected[block.claims["gateway_index"]]]
             parts.append(claims[counts[block.stream_id][gateway_area[claims["gateway_index"]]] >= block.end_index])
-        return merge_claims(np.concatenate(parts))
+        claims = np.concatenate(parts)
+        claims["gateway_index"] = sensors.first_gateway_key[claims["gateway_index"]]
+        return merge_claims(claims)
+
+
+def join_changes(parts: list[RecordArray]) -> RecordArray:
+    """Return the changes by breaker and time. Each breaker's must be in one of `parts`, in the order of time."""
+    changes = np.concatenate(parts)
+    if len(changes) > MAX_CHANGE_COUNT:
+        raise InvalidInputError(f"start and end span over {MAX_CHANGE_COUNT} changes; expected a shorter range")
+    return changes[np.argsort(changes["breaker_index"], kind="stable")]
+
+
+def order_runs(sensors: StatusSensors, runs: RecordArray) -> Int64Array:
+    return np.lexsort((runs["sensor_index"], runs["first_us"], sensors.identity[runs["sensor_index"]]))
+
+
+def void_conflicts(sensors: StatusSensors, runs: RecordArray) -> BoolArray:
+    """Mark the ordered `runs` that must be expanded first. If there are none, make conflicting readings unusable."""
+    is_interrupted = _find_overlaps(runs, sensors.identity)
+    is_expandable: BoolArray = is_interrupted & (runs["first_us"] < runs["last_us"])
+    if not is_expandable.any():
+        runs["position"][is_interrupted] = UNUSABLE_POSITION
+    return is_expandable
+
+
+def record_first_reports(
+    sensors: StatusSensors, runs: RecordArray, first_us: int, end_us: int, first_report_us: Int64Array
+) -> None:
+    is_selected, seen = np.ones(len(sensors.area), np.bool_), np.zeros(len(sensors.area), np.uint8)
+    columns = is_selected, sensors.identity, sensors.area, np.ones(sensors.area.max(initial=0) + 1, np.bool_)
+    mark_positions(runs, *columns, first_us, end_us, seen, first_report_us)
+
+
+def find_pending_breakers(
+    sensors: StatusSensors,
+    needed_us: Int64Array,
+    context_start_us: dict[int, int],
+    first_report_us: Int64Array,
+    first_us: int,
+) -> BoolArray:
+    """Mark the breakers that need reports before `first_us`. `context_start_us` is written into `needed_us`."""
+    needed_us[list(context_start_us)] = list(context_start_us.values())
+    is_pending, keys = needed_us < first_us, np.flatnonzero(first_report_us != NO_REPORT_US)
+    breakers = sensors.breaker_index[keys]
+    is_pending[breakers[first_report_us[keys] >= needed_us[breakers]]] = True
+    return is_pending
+
+
+def _find_retired_runs(runs: RecordArray, retirements: Sequence[Retirement]) -> tuple[BoolArray, BoolArray]:
+    """Mark the runs that lie within a retirement of their key, and those that overlap one."""
+    is_within, is_overlapping = np.zeros((2, len(runs)), np.bool_)
+    for retirement in retirements:
+        is_listed = np.isin(runs["sensor_index"], retirement.sensor_keys)
+        is_within |= is_listed & (runs["first_us"] >= retirement.start_us) & (runs["last_us"] < retirement.end_us)
+        is_overlapping |= is_listed & (runs["last_us"] >= retirement.start_us) & (runs["first_us"] < retirement.end_us)
+    return is_within, is_overlapping
 
 
 def summarize_reports(reports: RecordArray) -> RecordArray:

@@ -146,12 +146,44 @@ class ScannedLateReadings(msgspec.Struct, frozen=True):
     """LATE_READING_DTYPE."""
 
 
+class Retirement(msgspec.Struct, frozen=True):
+    """The reports of `sensor_keys` from `start_us` to the exclusive `end_us` are ignored: the model lacked them."""
+
+    start_us: int
+    end_us: int
+    sensor_keys: list[int]
+
+
 class ScanBreakerChanges(Scan, frozen=True):
     """Answered with the bytes of a POSITION_CHANGE_DTYPE array. Both times are inclusive."""
 
     start_us: int
     end_us: int
     breaker_index: int | None
+    retirements: list[Retirement] = []
+    skipped_breakers: list[int] = []
+
+
+class ScanBreakerRuns(Scan, frozen=True):
+    """Requests the shard's reports, from `first_us` to `end_us`, of breakers that other shards have reports of too."""
+
+    first_us: int
+    start_us: int
+    """The start of the query's range."""
+    end_us: int
+    breakers: list[int]
+    retirements: list[Retirement]
+    interrupted_runs: bytes
+    """RUN_DTYPE. These runs are returned as single readings."""
+
+
+class ScannedBreakerRuns(msgspec.Struct, frozen=True):
+    runs: bytes
+    """RUN_DTYPE."""
+    claims: bytes
+    """CLAIM_DTYPE."""
+    earlier_us: int
+    """The next `first_us` of a search for previous reports; unchanged if the search has reached its limit."""
 
 
 class IndexSegments(Scan, frozen=True):
@@ -161,4 +193,4 @@ class IndexSegments(Scan, frozen=True):
     """INDEX_WINDOW_US before the present."""
 
 
-AnyScan = ScanFrames | ScanLateReadings | ScanBreakerChanges | IndexSegments
+AnyScan = ScanFrames | ScanLateReadings | ScanBreakerChanges | ScanBreakerRuns | IndexSegments

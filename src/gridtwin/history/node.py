@@ -3,20 +3,24 @@
 import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import TypeVar
 
 import msgspec
 import numpy as np
 
+from gridtwin.arrays import BoolArray
 from gridtwin.errors import UnavailableError
 from gridtwin.estimation import warmup as estimation_warmup
-from gridtwin.history import messages
+from gridtwin.history import breaker_index, messages
 from gridtwin.history.changes import describe_late_readings, list_value_changes
 from gridtwin.history.events import create_event_report
 from gridtwin.history.position_changes import StatusSensors
 from gridtwin.history.provenance import ProvenanceSources
+from gridtwin.history.retirements import RetirementReader
 from gridtwin.history.series import SeriesReader
 from gridtwin.history.shard_client import ScanClient
+from gridtwin.history.shard_merge import find_multi_shard_breakers, merge_shard_reports
 from gridtwin.history.states import PastStates
 from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
@@ -49,6 +53,7 @@ class HistoryWorker:
         self._reader = VersionReader(context, blobs)
         self._scans = ScanClient(shards)
         self._states = PastStates(context.system, self._reader, AnswerStore(context.metadata, blobs), self._scans)
+        self._retirements = RetirementReader(context.models)
         self._open_query_counts: Counter[str] = Counter()
         context.server.register(messages.GetHistoryLoad, self._get_load)
         self._register(messages.GetPastState, self._read_state)
@@ -130,17 +135,29 @@ class HistoryWorker:
         ] = True
         # The reports from before a model change stay in the area that their gateway had then.
         sensors = await asyncio.to_thread(lambda: StatusSensors(PointCatalog(system)))
-        areas = np.unique(sensors.area[sensors.select_keys(is_requested)]).tolist()
-        changes = await self._scans.fetch_breaker_changes(
-            system.content_hash, manifest, query.start_us, query.time_us, areas, query.breaker_index
+        retirements = await self._retirements.list_retirements(manifest, sensors, query.start_us, query.time_us)
+        is_merged = find_multi_shard_breakers(sensors, is_requested, self._context.config.shard_count)
+        merged, range_us = np.flatnonzero(is_merged).tolist(), (query.start_us, query.time_us)
+
+        def list_areas(is_selected: BoolArray) -> list[int]:
+            return list(np.unique(sensors.area[sensors.select_keys(is_selected)]).tolist())
+
+        scan = messages.ScanBreakerChanges(
+            {}, *range_us, query.breaker_index, retirements, merged, model_hash=system.content_hash
         )
+        is_requested &= ~is_merged
+        changes = await self._scans.fetch_breaker_changes(manifest, list_areas(is_requested), scan)
         changes = changes[is_requested[changes["breaker_index"]]]
+        if merged:
+            fetch_runs = partial(self._scans.fetch_breaker_runs, manifest, list_areas(is_merged))
+            changes = np.concatenate([changes, await merge_shard_reports(sensors, is_merged, scan, fetch_runs)])
         return msgspec.json.encode(create_event_report(system, query.version, query.time_us, changes, query.limit))
 
 
 async def run_node(context: NodeContext) -> None:
     warm_up_kernels()
     estimation_warmup.warm_up_kernels()
+    breaker_index.warm_up_kernels()
     freeze_heap()
     worker = HistoryWorker(context)
     context.set_ready()

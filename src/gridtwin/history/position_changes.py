@@ -1,13 +1,13 @@
 """Turns the reports of status sensors into changes of breaker positions. The rules depend on no query range."""
 
 import bisect
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
 from gridtwin.arrays import BoolArray, Int64Array, RecordArray
 from gridtwin.history.claims import find_confirmed_times
-from gridtwin.history.messages import POSITION_CHANGE_DTYPE
+from gridtwin.history.messages import POSITION_CHANGE_DTYPE, Retirement
 from gridtwin.model.catalog import PointCatalog, list_element_keys
 from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.tables import find_rows
@@ -30,20 +30,28 @@ class StatusSensors:
         breakers, is_retired = system.sensor_target_index[np.maximum(rows, 0)], rows < 0
         self.identity = np.arange(len(catalog), dtype=np.int32)
         """The first key with the same sensor ID and breaker. A sensor's key changes if its gateway or area does."""
+        self.gateway_key = np.zeros(len(catalog), np.int32)
+        self.gateway_key[keys] = catalog.get_gateway_keys(points)
+        _, first_gateway_keys, gateway_rows = np.unique(catalog.gateways.id, return_index=True, return_inverse=True)
+        self.first_gateway_key = first_gateway_keys[gateway_rows]
+        """For each gateway key, the first one with the same gateway ID."""
+        self.source = self.identity.copy()
+        """The first key with the same identity and gateway ID. It does not change if the gateway moves."""
         if system.keys is not None and is_retired.any():
             retired, retired_rows = system.keys.retired, ~rows[is_retired]
             breaker_keys = 2 * retired.element_key[retired_rows] + retired.side[retired_rows]
             found, is_found = find_rows(list_element_keys(system, "breaker"), breaker_keys)
             breakers[is_retired] = np.where(is_found, found, -1)
             is_affected, first_keys = np.isin(breakers, breakers[is_retired]), dict[tuple[bytes, int], int]()
+            sources = dict[tuple[bytes, int, int], int]()
             columns = keys[is_affected], catalog.get_column("id", points[is_affected]), breakers[is_affected]
             for key, sensor_id, breaker in zip(*(column.tolist() for column in columns), strict=True):
                 self.identity[key] = first_keys.setdefault((sensor_id, breaker), key)
+                gateway_key = int(self.first_gateway_key[self.gateway_key[key]])
+                self.source[key] = sources.setdefault((sensor_id, breaker, gateway_key), key)
         self.breaker_index = np.full(len(catalog), -1, np.int32)
         """-1 for other points, and for those of a breaker that the model lacks."""
         self.breaker_index[keys] = breakers
-        self.gateway_key = np.zeros(len(catalog), np.int32)
-        self.gateway_key[keys] = catalog.get_gateway_keys(points)
         self.area = catalog.gateways.area[self.gateway_key]
         """The area under which the point's readings are stored."""
         self.is_on_change = np.zeros(len(catalog), np.bool_)
@@ -54,19 +62,19 @@ class StatusSensors:
 
 
 def list_changes(
-    sensors: StatusSensors, runs: RecordArray, claims: RecordArray, start_us: int
+    sensors: StatusSensors, runs: RecordArray, claims: RecordArray, retirements: Sequence[Retirement], start_us: int
 ) -> tuple[RecordArray, dict[int, int]]:
     """Return POSITION_CHANGE_DTYPE, by breaker and time. A change that redundant sensors repeat is listed once.
 
     Args:
         runs: Sorted by identity and first time. Only those with the same position overlap.
-        claims: Merged, by gateway key.
+        claims: Merged, by `StatusSensors.first_gateway_key`.
 
     Returns:
         The changes and, for each breaker with redundant sensors, the time from which all changes of its sensors must
         be known to decide those from `start_us` on.
     """
-    changes, identity = _list_sensor_changes(sensors, runs, claims)
+    changes, identity = _list_sensor_changes(sensors, runs, claims, retirements)
     order = np.lexsort((identity, changes["event_time_us"], changes["breaker_index"]))
     changes, identity = changes[order], identity[order]
     is_listed, context_start_us = np.ones(len(changes), np.bool_), {}
@@ -83,7 +91,7 @@ def list_changes(
 
 
 def _list_sensor_changes(
-    sensors: StatusSensors, runs: RecordArray, claims: RecordArray
+    sensors: StatusSensors, runs: RecordArray, claims: RecordArray, retirements: Sequence[Retirement]
 ) -> tuple[RecordArray, RecordArray]:
     """Return each usable report of another position than its sensor's previous one, and that sensor's identity."""
     is_usable = runs["position"] != UNUSABLE_POSITION
@@ -98,9 +106,13 @@ def _list_sensor_changes(
     changes = np.zeros(len(rows), POSITION_CHANGE_DTYPE)
     changes["event_time_us"], changes["breaker_index"] = runs["first_us"][rows], sensors.breaker_index[key[rows]]
     changes["position"], changes["previous_position"] = position[rows], position[previous]
-    # A gateway's claims say nothing about a sensor whose newest report is unusable.
-    is_claimed = sensors.is_on_change[key[rows]] & follows_usable[rows] & (key[rows] == key[previous])
-    confirmed_us = find_confirmed_times(claims, sensors.gateway_key[key[rows]], previous_us)
+    # A gateway's claims say nothing about a sensor whose newest report is unusable, or that was retired meanwhile.
+    is_claimed = sensors.is_on_change[key[rows]] & follows_usable[rows]
+    is_claimed &= sensors.source[key[rows]] == sensors.source[key[previous]]
+    for retirement in retirements:
+        is_spanned = (previous_us < retirement.start_us) & (changes["event_time_us"] >= retirement.end_us)
+        is_claimed &= ~(is_spanned & np.isin(key[rows], retirement.sensor_keys))
+    confirmed_us = find_confirmed_times(claims, sensors.first_gateway_key[sensors.gateway_key[key[rows]]], previous_us)
     changes["earliest_time_us"] = np.minimum(np.where(is_claimed, confirmed_us, previous_us), changes["event_time_us"])
     return changes, identity[rows]
 

@@ -110,7 +110,11 @@ class Scanner:
             return None
         if isinstance(scan, messages.ScanBreakerChanges):
             arguments = scan.cuts, scan.start_us, scan.end_us, scan.breaker_index
-            return get_array_bytes(self._breakers.find_changes(*arguments, now_s + QUERY_INDEX_TIME_S))
+            deadline_s = now_s + QUERY_INDEX_TIME_S
+            changes = self._breakers.find_changes(*arguments, deadline_s, scan.retirements, scan.skipped_breakers)
+            return get_array_bytes(changes)
+        if isinstance(scan, messages.ScanBreakerRuns):
+            return self._breakers.find_runs(scan, now_s + QUERY_INDEX_TIME_S)
         table = read_past_table(layout, view, self._summaries, scan.cuts, scan.time_us)
         if isinstance(scan, messages.ScanFrames):
             columns = encode_columns(table.build_columns(sorted(scan.cuts), scan.time_us))

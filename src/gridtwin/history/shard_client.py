@@ -9,6 +9,7 @@ from functools import partial
 from typing import TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridtwin.arrays import RecordArray
 from gridtwin.errors import UnavailableError
@@ -74,28 +75,18 @@ class ScanClient:
         return sum(response.total_count for _, response in results), late[order[:limit]]
 
     async def fetch_breaker_changes(
-        self,
-        model_hash: str,
-        manifest: Manifest,
-        start_us: int,
-        end_us: int,
-        areas: Sequence[int],
-        breaker_index: int | None,
+        self, manifest: Manifest, areas: Sequence[int], scan: messages.ScanBreakerChanges
     ) -> RecordArray:
-        """Return POSITION_CHANGE_DTYPE. The changes of one breaker are adjacent and in the order of their times."""
-        results = await self._scan_shards(
-            manifest,
-            areas,
-            lambda cuts: messages.ScanBreakerChanges(cuts, start_us, end_us, breaker_index, model_hash=model_hash),
-            bytes,
-        )
-        changes = np.frombuffer(b"".join(data for _, data in results), messages.POSITION_CHANGE_DTYPE)
-        if len(results) == 1:
-            return changes
-        # A gateway that has moved to another shard may have sent the same reports to both.
-        changes = changes[np.lexsort((changes["event_time_us"], changes["breaker_index"]))]
-        columns = changes[["breaker_index", "event_time_us", "position"]]
-        return np.delete(changes, np.flatnonzero(columns[1:] == columns[:-1]) + 1)
+        """Return POSITION_CHANGE_DTYPE. `scan.cuts` is replaced for each shard, here and in `fetch_breaker_runs`."""
+        results = await self._scan_shards(manifest, areas, lambda cuts: replace(scan, cuts=cuts), bytes)
+        return np.frombuffer(b"".join(data for _, data in results), messages.POSITION_CHANGE_DTYPE)
+
+    async def fetch_breaker_runs(
+        self, manifest: Manifest, areas: Sequence[int], scan: messages.ScanBreakerRuns
+    ) -> list[messages.ScannedBreakerRuns]:
+        response_type = messages.ScannedBreakerRuns
+        results = await self._scan_shards(manifest, areas, lambda cuts: replace(scan, cuts=cuts), response_type)
+        return [response for _, response in results]
 
     async def request_indexing(self, shard: int, now_us: int) -> None:
         with contextlib.suppress(UnavailableError):

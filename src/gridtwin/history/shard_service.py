@@ -41,6 +41,7 @@ class ShardHistory:
         server.register(messages.ScanFrames, self._run_scan)
         server.register(messages.ScanLateReadings, self._run_scan)
         server.register(messages.ScanBreakerChanges, self._run_scan)
+        server.register(messages.ScanBreakerRuns, self._run_scan)
         server.register(messages.IndexSegments, lambda scan: None if self._lock.locked() else self._run_scan(scan))
         self._replica.add_listener(lambda entry: self._process.ring.add_entry(entry) if self._process else None)
         try:
