@@ -15,6 +15,8 @@ of 2 to 5 changes between two scans then showed more faults of this kind:
 - A scan up to 340 ms before a report passed as newer than the operation. The branch's own readings now bound the time, and
   the remaining doubt widens the readings.
 - A closing took its size from the opening although other branches had changed meanwhile. Such a pair is now two events.
+- The effect of an operation was predicted without the branches that operated later, or that border the same restored part. Its
+  event now includes them.
 - A few readings without a step refuted an operation altogether. They now only bound its size.
 - When one end of an unmeasured line opened, the other end's gateway was taken for frozen, and its next reported change was ignored.
   That suspicion now needs a reading that had to step (`explanations/freezes.py`).

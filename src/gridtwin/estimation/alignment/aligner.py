@@ -192,7 +192,7 @@ class Aligner:
         ages_us = as_of_us - parameters.CLOCK_TOLERANCE_US - results["event_us"]
         table["event_age_us"][model.elements] = np.minimum(ages_us, NO_AGE_US)
         readings["change_variance"][model.elements] = results["ambiguity"]
-        discounts = compute_discounts(region, self._network, evidence, is_live, recent)
+        discounts = compute_discounts(region, self._network, evidence, is_live, model.omitted_parts, recent)
         readings["change_variance"] += discounts
         table["aligned_value"] = readings["value"] = readings["value"] + table["shift"]
         readings["shift_variance"] = table["shift_variance"]

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, FloatArray, RecordArray
+from gridtwin.arrays import BoolArray, FloatArray, IndexArray, RecordArray
 from gridtwin.estimation.alignment import parameters
 from gridtwin.estimation.alignment.events import Operation
 from gridtwin.estimation.alignment.sensitivities import Surroundings
@@ -40,9 +40,10 @@ def compute_discounts(
     network: Surroundings,
     evidence: Evidence,
     is_live: BoolArray,
+    parts: IndexArray,
     operations: list[tuple[int, Operation]],
 ) -> FloatArray:
-    """Return the variance to add to each reading. `is_live` is for the nodes, and `operations` come with their ages."""
+    """Return the variance to add to each reading. `is_live` and `parts` are by node; `operations` have their ages."""
     readings, is_omitted = evidence.readings, ~is_live[region.element_bus, None]
     variances = np.zeros(readings.shape)
     if not is_omitted.any():
@@ -61,7 +62,6 @@ def compute_discounts(
         is_hidden = not is_tap and not is_live[change["index"]] and not is_dead[change["index"], 1]
         power = 0.0 if is_tap else abs(change["change"]) + change["sigmas"].max()
         add_change(change["end_age_us"], is_omitted | is_hidden, power)
-    parts = network.label_parts(np.asarray(~is_live[network.end_node].any(axis=1)))
     for age_us, operation in operations:
         is_adjacent = np.isin(parts[region.element_bus], parts[network.end_node[list(operation.branches)]])
         add_change(age_us, is_omitted & is_adjacent[:, None], operation.sizes.max())

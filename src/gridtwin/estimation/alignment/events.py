@@ -134,6 +134,7 @@ class EventFit:
         self._keys = steps["end_us"] % (1 << 40) * len(rows) + steps["observation"]["row"]
         self._seen_us, self._is_refuted = np.full(len(steps), as_of_us), np.zeros(len(steps), np.bool_)
         self.events: list[Event] = []
+        self._operations: list[Operation] = []
         self._prior_variances: dict[OperationKey, FloatArray] = {}
         self._setting_keys: set[tuple[int, int, int]] = set()
         self.is_surprising: BoolArray = np.zeros(len(rows), np.bool_)
@@ -146,6 +147,7 @@ class EventFit:
         self, operations: list[Operation], settings: list[SettingEvent], memory: FitMemory
     ) -> Generator[None, None, None]:
         """Yield after each new event. One in `memory` is only fitted again if new readings concern it."""
+        self._operations = operations
         previous = [event for event in memory.events if event.times_us[-1] <= self._as_of_us]
         # A later operation of the same branch changes which readings an earlier one concerns.
         previous = [event for event in previous if not event.branches or any(o.is_among([event]) for o in operations)]
@@ -179,7 +181,14 @@ class EventFit:
                 self.is_surprising |= squares > self._rows["absence"]["threshold"] ** 2
 
     def _create_candidate(self, operation: Operation) -> Candidates:
-        patterns = self._model.combine_branches(operation.branches, operation.sizes)
+        others = [item for item in self._operations if item is not operation]
+        coupled = self._model.find_coupled_branches(
+            operation.branches,
+            {branch for item in others for branch in item.branches},
+            {branch for item in others if item.time_us > operation.time_us for branch in item.branches},
+        )
+        sizes = np.concatenate([operation.sizes, np.full(len(coupled), operation.sizes.max())])
+        patterns = self._model.combine_branches(operation.branches + coupled, sizes)
         return Candidates(patterns, np.ones(1), np.array([-parameters.OPERATION_GAIN]), np.array([-1]))
 
     def _get_prior_variances(self, operation: Operation) -> FloatArray:

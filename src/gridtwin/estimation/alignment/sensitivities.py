@@ -154,6 +154,8 @@ class Sensitivities:
         self.element_rows = np.full(len(evidence.readings) + 1, -2)
         self.element_rows[self.elements] = 2 * np.arange(len(self.elements))
         self._is_closed = is_closed
+        self.omitted_parts = network.label_parts(np.asarray(~is_live[network.end_node].any(axis=1)))
+        """Of each node. Adjacent nodes share one if neither is live."""
         elements = self.elements.repeat(2)
         self.quantities = (elements >= region.bus_count).astype(np.uint8) + (elements >= region.layout.current_start)
         """Of each row: VOLTAGE, POWER or CURRENT."""
@@ -178,6 +180,22 @@ class Sensitivities:
         patterns = self.patterns[np.array(branches) - len(self._network.branch_ends)]
         patterns["scale"] *= sizes[:, None]
         return np.asarray(patterns.reshape(1, -1))
+
+    def find_coupled_branches(self, branches: tuple[int, ...], operated: set[int], later: set[int]) -> tuple[int, ...]:
+        """Return the `operated` branches that carried a part of the change of `branches`, other than in the model.
+
+        They border the same omitted part, or they are nearby and among those that operated `later`.
+        """
+        if not (others := sorted(operated - set(branches))):
+            return ()
+        network, last_bus = self._network, self._region.bus_count - 1
+        own_nodes, nodes = network.end_node[list(branches)].ravel(), network.end_node[others]
+        is_coupled = np.isin(self.omitted_parts[nodes], self.omitted_parts[own_nodes]) & ~self._is_live[nodes]
+        is_coupled &= self._is_live[nodes[:, ::-1]] & self._is_closed[others, None]
+        hop_counts = self.hop_counts[own_nodes[own_nodes <= last_bus]].min(axis=0)[nodes.clip(max=last_bus)]
+        is_near = (hop_counts <= parameters.RELATED_HOP_COUNT) & (nodes <= last_bus)
+        is_coupled |= is_near & np.isin(others, list(later))[:, None]
+        return tuple(np.compress(is_coupled.any(axis=1), others).tolist())
 
     def compute_effects(self, patterns: RecordArray) -> FloatArray:
         """Return the effect of a unit amplitude of each of `patterns` on each row."""
