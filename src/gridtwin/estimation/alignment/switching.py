@@ -88,7 +88,7 @@ def _list_branch_changes(
                 reverted_us = earlier.time_us
                 if earlier.before != later.after:
                     results.append(BranchChange(earlier.time_us, 0, branch, charging))
-        elif pending and pending[0].before == later.after:
+        elif pending and (pending[0].before, pending[0].after) == (later.after, later.before):
             results.append(BranchChange(later.time_us, pending.pop(0).time_us, branch, charging))
         else:
             results.append(BranchChange(later.time_us, reverted_us * (reverted_us < later.time_us), branch, charging))
