@@ -13,7 +13,7 @@ of 2 to 5 changes between two scans then showed more faults of this kind:
 
 - A step that spanned two operations gave one of them a wrong size with a small sigma. Each fit now allows for the others.
 - A scan up to 340 ms before a report passed as newer than the operation. The branch's own readings now bound the time, and
-  the remaining doubt widens the readings.
+  the remaining doubt widens the readings until they are replaced.
 - A closing took its size from the opening although other branches had changed meanwhile. Such a pair is now two events.
 - The effect of an operation was predicted without the branches that operated later, or that border the same restored part. Its
   event now includes them.
@@ -21,7 +21,8 @@ of 2 to 5 changes between two scans then showed more faults of this kind:
 - When one end of an unmeasured line opened, the other end's gateway was taken for frozen, and its next reported change was ignored.
   That suspicion now needs a reading that had to step (`explanations/freezes.py`).
 
-**Failed attempts.** The log alone left 9 of 160 sequences with a false value.
+**Failed attempts.** The log alone left 4 of 80 sequences with a false value. Each later batch of 240 new sequences had 3 to 5.
+Most of those are fixed; `tests/known_bugs/test_correct_telemetry.py` has the rest.
 
 **Test.** `tests/estimation/test_correct_telemetry.py` and `test_switching_sequences.py`.
 

@@ -101,7 +101,8 @@ def run_rapid_sequence(seed, status_period_s=None):
 
 
 @pytest.mark.parametrize(
-    "seed", [*range(8), 24, 39, 62, 76, 106, 110, 115, 143, 155, 183, 279, 355, 473, 527, 586, 1151, 1202, 1228, 2155]
+    "seed",
+    [*range(8), 24, 39, 62, 76, 106, 110, 115, 143, 155, 183, 279, 355, 473, 527, 586, 1151, 1202, 1228, 2133, 2155],
 )
 def test_several_changes_between_two_scans_leave_no_false_value(seed):
     timeline, changes = run_rapid_sequence(seed)

@@ -150,7 +150,8 @@ def apply_event(
             row.shift += share * mean[index]
             row.variance += share * variance[index]
             row.ambiguity += share * (spread[index] + (1 - share) * square)
-            row.event_us = max(row.event_us, time_us)
+            # The shift must last as long as this reading, even if the event more probably precedes it.
+            row.event_us = max(row.event_us, time_us, row.confirmed_us)
             is_undecided |= share * square > row.absence.threshold**2
     for index in range(len(steps)):
         step, sign = steps[index], _get_sign(steps[index], time_us, since_us)
