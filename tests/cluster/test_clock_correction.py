@@ -128,7 +128,10 @@ async def test_overrides_that_a_wrong_clock_has_dated_keep_their_effect(cluster,
 async def test_a_clock_that_is_set_back_in_an_outage_shows_no_old_reading_as_current(cluster, small_system):
     sensors, reading_us = np.flatnonzero(small_system.sensors.kind == SensorKind.VOLTAGE_PU)[:1], get_system_time_us()
     await send_readings(cluster, small_system, sensors, np.array([reading_us]), np.ones(1))
+    start_us = get_system_time_us()
     await restart_cluster(cluster, DAY_S)
     await wait_for_clock_offset(cluster, DAY_S)
-    await restart_cluster(cluster, (reading_us - get_system_time_us()) // 10**6 - 10)
+    # The next restart must end before the clock reaches the reading.
+    now_us = get_system_time_us()
+    await restart_cluster(cluster, (reading_us - now_us - (now_us - start_us)) // 10**6 - 10)
     assert parse_time((await wait_for_clock_offset(cluster, 0)).as_of) > reading_us + MAX_READING_AGE_US
