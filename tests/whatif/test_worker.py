@@ -5,6 +5,7 @@ import threading
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
+import pandapower
 import pytest
 
 from gridtwin.model.sensors import Position
@@ -22,6 +23,7 @@ from gridtwin.whatif.messages import (
 from gridtwin.whatif.queue import MAX_JOBS_PER_OWNER
 from gridtwin.whatif.study import run_study
 from tests.whatif.cases import create_exact_state, load_unlimited_system
+from tests.whatif.networks import create_network, estimate_network, solve_network
 
 TIMEOUT_S = 300
 
@@ -132,3 +134,17 @@ async def test_a_breaker_that_is_now_known_to_differ_from_its_assumption_is_list
     worker.reader.read_states.side_effect = lambda manifest, _: [states[manifest.version]]
     expected = [system.sensors.id[system.breakers.sensor_index[0]].decode()]
     assert await worker.send(ListSwitchedBreakers(1)) == expected
+
+
+@pytest.mark.filterwarnings("ignore")
+async def test_a_line_without_status_sensors_that_has_tripped_is_listed(worker, tmp_path):
+    model = create_network(2, (0, 1), (0, 1))
+    pandapower.create_ext_grid(model, 0, 1.02)
+    pandapower.create_load(model, 1, 80, 10)
+    estimates = [
+        estimate_network(tmp_path, model, solve_network(model, lines), ("cb1from", "cb1to")) for lines in ([], [1])
+    ]
+    worker.reader.load_model.return_value = estimates[0][0]
+    worker.reader.get_head.return_value = SimpleNamespace(version=2)
+    worker.reader.read_states.side_effect = lambda manifest, _: [estimates[manifest.version - 1][1]]
+    assert await worker.send(ListSwitchedBreakers(1)) == ["branch 1"]

@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
-from gridtwin.arrays import BoolArray, ByteArray, ComplexArray, FloatArray, RecordArray
+from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, RecordArray
 from gridtwin.model.end_statuses import derive_end_statuses, get_model_end_statuses
 from gridtwin.model.generation import OUTPUT_SIGMAS, POWER_RESOLUTION_PU, estimate_generation, sum_scheduled_generation
 from gridtwin.model.graph import find_components
@@ -145,11 +145,9 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
     )
 
 
-def get_simulated_positions(system: System, state: State) -> ByteArray:
-    """Return each breaker's position in a what-if's base case, be it published or assumed."""
-    is_closed = _choose_positions(system, state, _find_dead_buses(state))[0]
-    is_closed = is_closed[system.breakers.side, system.breakers.branch_index]
-    return np.where(is_closed, Position.CLOSED, Position.OPEN).astype(np.uint8)
+def get_simulated_ends(system: System, state: State) -> BoolArray:
+    """Return which ends a what-if's base case closes, and which of them it assumes; shape (2, 2, branch_count)."""
+    return np.stack(_choose_positions(system, state, _find_dead_buses(state))[:2])
 
 
 def _find_dead_buses(state: State) -> BoolArray:

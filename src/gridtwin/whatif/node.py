@@ -13,7 +13,7 @@ import structlog
 import zstandard
 from prometheus_client import Histogram
 
-from gridtwin.arrays import ByteArray
+from gridtwin.arrays import BoolArray
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
@@ -32,7 +32,7 @@ from gridtwin.versions.warmup import warm_up_kernels
 from gridtwin.whatif import warmup
 from gridtwin.whatif.actions import ActionResolver, Outage
 from gridtwin.whatif.cancellations import is_job_cancelled
-from gridtwin.whatif.case import get_simulated_positions
+from gridtwin.whatif.case import get_simulated_ends
 from gridtwin.whatif.messages import (
     CancelWhatIf,
     ForgetWhatIf,
@@ -88,7 +88,7 @@ class WhatIfWorker:
         self._jobs: OrderedDict[str, _Job] = OrderedDict()
         self._queue = FairQueue[_Job]()
         self._has_job = asyncio.Event()
-        self._positions: OrderedDict[int, ByteArray] = OrderedDict()
+        self._positions: OrderedDict[int, BoolArray] = OrderedDict()
         self._executor = ThreadPoolExecutor(MAX_RUNNING_JOB_COUNT)
         """Always the same threads, because each thread's malloc arena would keep the memory of one job."""
         self._last_state: tuple[int, State] | None = None
@@ -165,14 +165,12 @@ class WhatIfWorker:
 
     async def _read_state(self, manifest: Manifest) -> State:
         state = concatenate_states(await self._reader.read_states(manifest, range(self._area_count)))
-        simulated = get_simulated_positions(await self._reader.load_model(manifest), state)
-        self._positions[manifest.version] = np.stack([state.breakers["position"], simulated])
+        self._positions[manifest.version] = get_simulated_ends(await self._reader.load_model(manifest), state)
         if len(self._positions) > MAX_REMEMBERED_VERSION_COUNT:
             self._positions.popitem(last=False)
         return state
 
-    async def _read_positions(self, manifest: Manifest) -> ByteArray:
-        """Return the published positions, and those that a what-if simulates, as two rows."""
+    async def _read_positions(self, manifest: Manifest) -> BoolArray:
         if manifest.version not in self._positions:
             await self._read_state(manifest)
         return self._positions[manifest.version]
@@ -224,13 +222,15 @@ class WhatIfWorker:
 
     async def _list_switched_breakers(self, message: ListSwitchedBreakers) -> list[str]:
         manifests = await self._reader.get_manifest(message.version), await self._reader.get_head()
-        (_, before), (after, _) = [await self._read_positions(manifest) for manifest in manifests]
+        (was_closed, _), (is_closed, is_assumed) = [await self._read_positions(manifest) for manifest in manifests]
         old, new = [await self._reader.load_model(manifest) for manifest in manifests]
-        if old is not new:
-            new_rows, is_kept = find_rows(list_element_keys(new, "breaker"), list_element_keys(old, "breaker"))
-            after = np.append(after, 0)[np.where(is_kept, new_rows, -1)]
-        rows = np.flatnonzero((before != after) & (after != 0))
-        return [breaker_id.decode() for breaker_id in old.sensors.id[old.breakers.sensor_index[rows]]]
+        rows, is_kept = find_rows(list_element_keys(new, "branch"), list_element_keys(old, "branch"))
+        rows = np.where(is_kept, rows, 0)
+        is_switched = (was_closed != is_closed[:, rows]) & ~is_assumed[:, rows] & is_kept
+        ends = old.breakers.side, old.breakers.branch_index
+        names = [name.decode() for name in old.sensors.id[old.breakers.sensor_index[is_switched[ends]]]]
+        is_switched[ends] = False
+        return names + [f"branch {branch_id}" for branch_id in old.grid.branches.id[is_switched.any(axis=0)]]
 
 
 async def run_node(context: NodeContext) -> None:

@@ -9,7 +9,8 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from gridtwin.arrays import BoolArray, FloatArray
+from gridtwin.alarms.loadings import compute_loading_bounds
+from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, RecordArray
 from gridtwin.model.grid import Grid, compute_rated_flows
 from gridtwin.model.settings import SETTING_ELEMENT_TYPES
 from gridtwin.model.state import Label, SettingKind, State
@@ -20,7 +21,7 @@ from gridtwin.protocol import what_if as wire
 from gridtwin.whatif.actions import Outage
 from gridtwin.whatif.cascade import MAX_STEP_COUNT, BaseCase, Outcome, get_rating_voltages, run_cascade, solve_base_case
 from gridtwin.whatif.case import Assumptions, Case, build_case, get_published_flows
-from gridtwin.whatif.equilibrium import REACTIVE_TOLERANCE_MVAR, expand_neighbourhood, get_branch_ends
+from gridtwin.whatif.equilibrium import REACTIVE_TOLERANCE_MVAR, Solution, expand_neighbourhood, get_branch_ends
 from gridtwin.whatif.variants import is_outcome_different, plan_variants, run_variant
 
 MAX_FLOW_CHANGE_COUNT = 1000
@@ -70,7 +71,7 @@ def run_study(
         first = first or outcome
         report_step()
     assert first is not None
-    _describe_outcome(result, state, base, outcome)
+    _describe_outcome(result, system, state, base, outcome)
 
     is_near = expand_neighbourhood(case, outcome.is_affected | is_target, 1)
     # A bus that is restored and then lost again is affected, and its assumed load is part of the loss.
@@ -126,9 +127,9 @@ def _find_obstacle(state: State, base: BaseCase, is_target: BoolArray) -> str | 
 
 
 def _list_violations(
-    grid: Grid, loading_percent: FloatArray, voltage_pu: FloatArray, state: State | None
+    grid: Grid, loading_percent: FloatArray, voltage_pu: FloatArray, published: tuple[RecordArray, RecordArray] | None
 ) -> list[wire.LimitViolation]:
-    """List the violations, worst first in each kind, with the labels of `state` or else as simulated."""
+    """List the violations, worst first in each kind, with the labels of the `published` loadings and voltages."""
     buses = grid.buses
     kinds: list[Any] = [
         ("overload", grid.branches.id, loading_percent, loading_percent - 100),
@@ -140,9 +141,8 @@ def _list_violations(
         rows = np.flatnonzero(excess > 0)
         rows = rows[np.argsort(-excess[rows], kind="stable")]
         labels: list[Any] = ["simulated"] * len(rows)
-        if state is not None:
-            published = state.branches[:, 4] if kind == "overload" else state.buses[:, 0]
-            labels = [_LABEL_NAMES[label] for label in published["label"][rows].tolist()]
+        if published is not None:
+            labels = [_LABEL_NAMES[label] for label in published[kind != "overload"]["label"][rows].tolist()]
         items = zip(ids[rows].tolist(), value[rows].round(4).tolist(), labels, strict=True)
         violations += [wire.LimitViolation(kind, *item) for item in items]
     return violations
@@ -155,7 +155,14 @@ def _is_worse(violation: wire.LimitViolation, earlier_value: float | None) -> bo
     return (-change if violation.kind == "under_voltage" else change) > WORSENING_FRACTION
 
 
-def _describe_outcome(result: wire.WhatIfResult, state: State, base: BaseCase, outcome: Outcome) -> None:
+def _compute_loadings(base: BaseCase, solution: Solution, flow_mva: ComplexArray) -> FloatArray:
+    branches, end_voltage_pu = base.case.grid.branches, get_rating_voltages(base, solution)[get_branch_ends(base.case)]
+    return np.asarray(100 * compute_rated_flows(branches, np.abs(flow_mva), end_voltage_pu) / branches.rating_mva)
+
+
+def _describe_outcome(
+    result: wire.WhatIfResult, system: System, state: State, base: BaseCase, outcome: Outcome
+) -> None:
     grid, solution = base.case.grid, outcome.solution
     flow_mva = solution.flow_mva + base.case.offset_mva * outcome.is_carrying
     result.steps, result.lost_mw = outcome.steps, outcome.lost_mw
@@ -170,15 +177,17 @@ def _describe_outcome(result: wire.WhatIfResult, state: State, base: BaseCase, o
     result.islands = [wire.Island(*island) for island in zip(*columns, strict=True)]
     result.island_count = len(islands)
 
-    result.existing_violations = _list_violations(
-        grid, state.branches["value"][:, 4], state.buses["value"][:, 0], state
-    )
+    loadings, is_bound = compute_loading_bounds(system, state, range(system.partition.area_count))
+    voltages = state.buses[:, 0]
+    result.existing_violations = _list_violations(grid, loadings["value"], voltages["value"], (loadings, voltages))
     magnitude = np.abs(solution.voltage_pu) * (1 if result.mode == "ac" else np.nan)
-    end_voltage_pu = get_rating_voltages(base, solution)[get_branch_ends(base.case)]
-    rated_mva = compute_rated_flows(grid.branches, np.abs(flow_mva), end_voltage_pu)
-    loading_percent = 100 * rated_mva / grid.branches.rating_mva
+    loading_percent = _compute_loadings(base, solution, flow_mva)
     final = _list_violations(grid, loading_percent, magnitude, None)
-    existing = {(item.kind, item.element_id): item.value for item in result.existing_violations}
+    # A loading of which the version has only a lower bound is compared with that of the base case.
+    base_percent = np.fmax(_compute_loadings(base, base.solution, base.flow_mva), loadings["value"])
+    earlier_percent = np.where(is_bound & (loadings["value"] > 100), base_percent, loadings["value"])
+    earlier = _list_violations(grid, earlier_percent, voltages["value"], None)
+    existing = {(item.kind, item.element_id): item.value for item in earlier}
     result.violations = [item for item in final if _is_worse(item, existing.get((item.kind, item.element_id)))]
 
     change_mw = np.nan_to_num(np.abs(flow_mva[0].real - base.flow_mva[0].real))

@@ -35,7 +35,9 @@ def divide_injections(
     def distribute(amount: FloatArray, weight: FloatArray) -> FloatArray:
         return np.asarray(amount[bus] * weight * is_running / np.maximum(sum_by_bus(weight), 1e-12)[bus])
 
-    scheduled_mw, is_terminal = generators.p_mw, generators.dc_line_number > 0
+    is_terminal = generators.dc_line_number > 0
+    is_shown = (sum_by_bus(is_running) == 1) & (buses.load_p_mw == 0) & np.isfinite(tolerance_mw)
+    scheduled_mw, is_assumed = _schedule_dc_lines(generators, injection_mva.real[bus], is_shown[bus] & is_running)
     limits = np.clip([generators.min_p_mw, generators.max_p_mw], -EXTERNAL_GRID_CAPACITY_MW, EXTERNAL_GRID_CAPACITY_MW)
     low_mw = np.where(is_terminal, scheduled_mw, np.minimum(limits[0], scheduled_mw))
     high_mw = np.where(is_terminal, scheduled_mw, np.maximum(limits[1], scheduled_mw))
@@ -68,6 +70,7 @@ def divide_injections(
     down_mw, up_mw = p_mw - low_mw, high_mw - p_mw
     lowest_mw = p_mw - np.minimum(down_mw, (load_mw + sum_by_bus(up_mw))[bus] - up_mw) * is_running
     highest_mw = p_mw + np.minimum(up_mw, (load_mw + sum_by_bus(down_mw))[bus] - down_mw) * is_running
+    margin_mw = LOAD_UNCERTAINTY * np.maximum(np.abs(buses.load_p_mw[bus]), np.abs(p_mw)) * is_assumed * is_running
     return Division(
         replace(
             generators,
@@ -77,5 +80,17 @@ def divide_injections(
             max_p_mw=np.where(is_terminal, p_mw, high_mw),
         ),
         (sum_by_bus(p_mw) + 1j * sum_by_bus(q_mvar)) * has_generator - injection_mva,
-        np.stack([lowest_mw, highest_mw]),
+        np.stack([lowest_mw - margin_mw, highest_mw + margin_mw]),
     )
+
+
+def _schedule_dc_lines(
+    generators: Generators, shown_mw: FloatArray, is_shown: BoolArray
+) -> tuple[FloatArray, BoolArray]:
+    """Return the schedules, with each DC line at the power that a terminal shows, and the other lines' terminals."""
+    p_mw, is_assumed = generators.p_mw.copy(), generators.dc_line_number > 0
+    for row in np.flatnonzero(is_assumed & is_shown):
+        is_on_line = generators.dc_line_number == generators.dc_line_number[row]
+        p_mw[is_on_line & ~is_shown] -= shown_mw[row] - generators.p_mw[row]
+        p_mw[row], is_assumed[is_on_line] = shown_mw[row], False
+    return p_mw, is_assumed

@@ -16,7 +16,7 @@ from gridtwin.whatif.units import LOAD_UNCERTAINTY
 
 FLOW_ERROR_SIGMAS = 2.0
 LOSS_TOLERANCE_FRACTION = 0.05
-LOSS_TOLERANCE_MW = 0.1
+LOSS_TOLERANCE_MW = 1.0
 """A variant with the main cascade's trip count, and its loss within either tolerance, has the same outcome."""
 
 
