@@ -8,7 +8,7 @@ breaker's present area.
 
 **Fix.** Retired points are mapped to their breaker by branch key and side, and points with one sensor ID form one
 sequence. The query also reads the areas in which they are stored. A change between the last report under the old key
-and the first under the new one is still not listed if the sensor's ID or its shard changed.
+and the first under the new one is still not listed if the sensor's ID changed. This fix caused Y1 and Y2, and left Y3.
 
 **Test.** tests/history/test_breaker_events.py,
 `test_events_stay_listed_after_a_model_change_retires_their_sensor_keys`.

@@ -4,18 +4,28 @@ import itertools
 import math
 import random
 from dataclasses import replace
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
+from msgspec import structs
 
+from gridtwin.errors import DataDeletedError
 from gridtwin.history import breaker_index
 from gridtwin.history.breaker_index import BreakerIndex
+from gridtwin.history.messages import Retirement, ScanBreakerChanges
 from gridtwin.history.point_layout import PointLayout
+from gridtwin.history.position_changes import StatusSensors
+from gridtwin.history.retirements import RetirementReader
+from gridtwin.history.shard_merge import merge_shard_reports
+from gridtwin.log.cuts import encode_cut
+from gridtwin.model.catalog import PointCatalog
 from gridtwin.model.sensors import Quality
 from gridtwin.rollout.successor import build_successor
 from gridtwin.telemetry.layout import TableLayout
 from tests.history.test_scans import STREAM_IDS, list_sensor_events, log  # noqa: F401
-from tests.telemetry.support import CLOSED, NOW_US, OPEN, create_payload, get_layout, get_time_us
+from tests.telemetry.support import CLOSED, NOW_US, OPEN, create_payload, get_layout, get_sensor, get_time_us
 
 INTERMEDIATE = 0.0
 GATEWAYS = {"cb-change": "gw-a", "cb-second": "gw-b", "cb-periodic": "gw-far"}
@@ -179,3 +189,69 @@ def test_each_true_operation_is_listed_once_if_one_of_two_sensors_saw_it(history
     for (earliest_s, time_s, _), expected_s in zip(events, operation_times_s, strict=True):
         assert earliest_s - abs(skew_s) <= expected_s <= time_s + abs(skew_s)
     check_split_ranges(history, generator)
+
+
+async def merge_streams(history, start_us, end_us, retirements):
+    """Return the changes as merged from one shard for each stream."""
+    layout, streams = get_layout(), history.log.streams
+    indexes = {stream_id: BreakerIndex(layout, history.log.view) for stream_id in streams}
+
+    async def fetch_runs(scan):
+        cuts = {key: dict.fromkeys((0, 1), encode_cut(None, {key: len(streams[key])})) for key in streams}
+        return [indexes[key].find_runs(structs.replace(scan, cuts=cuts[key]), math.inf) for key in streams]
+
+    query = ScanBreakerChanges({}, start_us, end_us, None, retirements)
+    is_selected = np.ones(len(layout.system.breakers), np.bool_)
+    return (await merge_shard_reports(StatusSensors(layout.catalog), is_selected, query, fetch_runs)).tolist()
+
+
+@pytest.mark.parametrize("seed", range(20))
+async def test_events_do_not_depend_on_the_shards_of_the_reports(history, seed):
+    generator = random.Random(seed)
+    for name in GATEWAYS:
+        send_random_reports(history, generator, name)
+    for start_s, end_s in ((-1000, 90), (-395, -50), (-25, 10), (5, 90)):
+        range_us = get_time_us(start_s), get_time_us(end_s)
+        assert await merge_streams(history, *range_us, []) == history.find_changes(*range_us)
+
+
+@pytest.mark.parametrize("seed", range(20))
+async def test_reports_during_a_retirement_are_ignored(history, seed):
+    generator = random.Random(seed)
+    reports, _ = send_random_reports(history, generator, "cb-periodic")
+    from_s, until_s = sorted(report[0] for report in generator.sample(reports, 2))
+    retirements = [Retirement(get_time_us(from_s), get_time_us(until_s), [get_sensor("cb-periodic")])]
+    events = list_sensor_events([report for report in reports if not from_s <= report[0] < until_s], [])
+    for start_s in (-1000, from_s, until_s):
+        range_us = get_time_us(start_s), get_time_us(90)
+        changes = history.index.find_changes(history.log.get_cuts(), *range_us, None, math.inf, retirements).tolist()
+        expected = [(get_time_us(item[0]), get_time_us(item[1]), item[2]) for item in events if item[1] >= start_s]
+        assert [(item[4], item[0], item[2]) for item in changes] == expected
+        assert await merge_streams(history, *range_us, retirements) == changes
+
+
+async def test_claims_do_not_confirm_a_position_during_a_retirement(history):
+    history.send_reports("cb-change", [(1, CLOSED), (5, OPEN), (10, OPEN)], (0, 11))
+    retirements = [Retirement(get_time_us(3), get_time_us(8), [get_sensor("cb-change")])]
+    (change,) = await merge_streams(history, get_time_us(0), get_time_us(11), retirements)
+    assert (change[4], change[0]) == (get_time_us(1), get_time_us(10))
+
+
+@pytest.mark.parametrize("is_first_model_lost", [False, True])
+async def test_a_retirement_lasts_from_the_removal_of_a_sensor_to_its_return(is_first_model_lost):
+    first = get_layout().system
+    renamed = replace(first.sensors, id=np.where(first.sensors.id == b"cb-periodic", b"cb-new", first.sensors.id))
+    second = build_successor(first, first.grid, renamed)
+    systems = {0: first, 10: second, 20: second, 30: build_successor(second, first.grid, first.sensors)}
+
+    async def load_model(_, time_us):
+        if is_first_model_lost and not time_us:
+            raise DataDeletedError("the model is lost")
+        return systems[time_us]
+
+    activations = [SimpleNamespace(model_hash=str(time_us), first_as_of_us=time_us) for time_us in systems]
+    models = SimpleNamespace(load_model=load_model, list_activations=AsyncMock(return_value=activations))
+    sensors = StatusSensors(PointCatalog(systems[30]))
+    latest, earliest = await RetirementReader(models).list_retirements(None, sensors, 0, 40)
+    assert (latest.start_us, latest.sensor_keys) == (30, [len(first.sensors)])
+    assert earliest == Retirement(0 if is_first_model_lost else 10, 30, [get_sensor("cb-periodic")])

@@ -36,6 +36,7 @@ from gridtwin.protocol.batch import (
     READING_DTYPE,
 )
 from gridtwin.protocol.packing import count_readings, decode_newest_readings
+from gridtwin.protocol.rpc_framing import MAX_BODY_BYTES
 from gridtwin.telemetry.layout import STATUS_LOOKBACK_US, TableLayout
 from gridtwin.telemetry.overrides import is_override
 
@@ -45,6 +46,7 @@ BLOCK_OVERHEAD_BYTES = 512
 OPEN_BLOCK_ENTRY_COUNT = 32
 """A sealed segment is one block. A growing one is divided, so that a repeated query reads only its new entries."""
 MAX_CHANGE_COUNT = 1_000_000
+MAX_RESPONSE_BYTES = MAX_BODY_BYTES * 3 // 4
 WHOLE_BLOCK_LOOKBACK_US = 128_000_000
 """Further before a range, only the sensors whose previous report is still sought are summarized."""
 MIN_SEARCH_US = 24 * 3600 * 10**6
@@ -143,6 +145,8 @@ class BreakerIndex:
         interrupted = np.frombuffer(scan.interrupted_runs, RUN_DTYPE)
         runs = self._resolve_runs(sensors, blocks, counts, is_selected, scan.first_us, scan.end_us, interrupted)
         claims = self._select_claims(sensors, blocks, counts, is_selected)
+        if runs.nbytes + claims.nbytes > MAX_RESPONSE_BYTES:
+            raise InvalidInputError("start and end span too many reports of moved gateways; expected a shorter range")
         return ScannedBreakerRuns(runs.tobytes(), claims.tobytes(), self._extend_search(scan.first_us, scan.start_us))
 
     def _extend_search(self, first_us: int, start_us: int) -> int:
