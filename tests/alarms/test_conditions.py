@@ -234,3 +234,35 @@ def test_worst_value_and_priority_include_the_on_delay_but_no_earlier_spike(grid
     grid.set_loading(107)
     (raised,) = grid.advance(5)
     assert (raised.priority, raised.worst.value, parse_time(raised.worst.as_of)) == ("high", 152, peak_us)
+
+
+def evaluate_spaced_versions(grid, intervals_us, version_step=1):
+    """Sample a version after each of `intervals_us`, and return the changed conditions of each."""
+    version, changes = grid.time_us // STEP_US, []
+    for interval_us in intervals_us:
+        version, grid.time_us = version + version_step, grid.time_us + interval_us
+        changes.append(grid.tracker.evaluate_version(grid.state, grid.areas, version, grid.time_us))
+    return changes
+
+
+@pytest.mark.parametrize("interval_us", [1_001_000, 8_000_000])
+def test_six_consecutive_normal_versions_end_an_alarm_at_any_interval(grid, interval_us):
+    grid.set_loading(141)
+    grid.advance(2)
+    grid.set_loading(40)
+    normal_since_us = grid.time_us + interval_us
+    changes = evaluate_spaced_versions(grid, [interval_us] * 6)
+    assert [len(changed) for changed in changes] == [0, 0, 0, 0, 0, 1]
+    assert parse_time(changes[-1][0].ended_at) == normal_since_us
+
+
+@pytest.mark.parametrize(
+    ("intervals_us", "version_step"),
+    [([STEP_US] * 10 + [6_500_000] + [STEP_US] * 9, 1), ([1_500_000] * 30, 2)],
+    ids=["sequencer_pause", "skipped_versions"],
+)
+def test_single_pause_or_skipped_versions_end_no_alarm(grid, intervals_us, version_step):
+    grid.set_loading(141)
+    grid.advance(2)
+    grid.set_loading(40)
+    assert not any(evaluate_spaced_versions(grid, intervals_us, version_step))

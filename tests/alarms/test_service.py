@@ -127,6 +127,18 @@ async def test_sparse_catch_up_does_not_end_an_alarm_that_was_never_normal_for_l
     assert [(alarm.id, alarm.ended_at) for alarm in await cluster.evaluate_versions(0)] == [(raised.id, None)]
 
 
+async def test_alarm_ends_although_each_slow_version_is_evaluated_by_another_node(cluster):
+    await cluster.publish_loading(141, 1)
+    await cluster.evaluate_versions(0)
+    await cluster.publish_loading(141, 2)
+    states = []
+    for index, loading_percent in enumerate([141] + [50] * 3 + [99] + [50] * 6):
+        cluster.time_us += 3_000_000
+        await cluster.publish_loading(loading_percent, VERSION_INTERVAL_S)
+        states += [alarm.state for alarm in await cluster.evaluate_versions(index % 2)]
+    assert states == ["unacknowledged"] * 10 + ["returned"]
+
+
 async def test_repeated_shelving_has_no_effect_and_does_not_undo_a_correction(cluster):
     async with cluster.serve_commands() as client:
         (alarm,) = await cluster.commit_conditions(create_condition())

@@ -2,13 +2,15 @@
 
 import numpy as np
 
-from gridtwin.alarms.rules import Finding
+from gridtwin.alarms.rules import OFF_DELAY_US, Finding
 from gridtwin.arrays import BoolArray, RecordArray
 from gridtwin.model.state import ANALOG_DTYPE, BUS_COLUMNS, Label, State
 
 SAMPLE_INTERVAL_US = 500_000
 MAX_SAMPLE_INTERVAL_US = 1_000_000
 """A longer interval between samples is a gap: it could hide a violation that lasts for the on-delay."""
+OFF_DELAY_GAP_COUNT = OFF_DELAY_US // MAX_SAMPLE_INTERVAL_US
+"""This many gaps between consecutive normal versions end an alarm: a sample covers at most MAX_SAMPLE_INTERVAL_US."""
 UNKNOWN_DELAY_US = 2_000_000
 """A value that is unknown for less, as after switching, neither marks its alarm nor restarts the on-delay."""
 INJECTION_TIMEOUT_US = 60_000_000
@@ -22,6 +24,8 @@ _TIMER_DTYPE = np.dtype(
         ("violated_since_us", "<i8"),
         ("violated_duration_us", "<i8"),
         ("normal_since_us", "<i8"),
+        ("first_normal_us", "<i8"),  # Like `normal_since_us`, but a gap between consecutive versions keeps it.
+        ("normal_gap_count", "<i8"),  # Since `first_normal_us`.
         ("unknown_since_us", "<i8"),
         ("worst", ANALOG_DTYPE),  # Since `violated_since_us`, like the following fields.
         ("worst_version", "<i8"),
@@ -36,20 +40,33 @@ _INJECTIONS = slice(BUS_COLUMNS.index("p_injection_mw"), BUS_COLUMNS.index("q_in
 def create_timers(row_count: int) -> RecordArray:
     timers = np.zeros(row_count, _TIMER_DTYPE)
     timers["violated_since_us"] = timers["normal_since_us"] = timers["unknown_since_us"] = NEVER
+    timers["first_normal_us"] = NEVER
     return timers
 
 
-def advance_timers(timers: RecordArray, finding: Finding, version: int, as_of_us: int, interval_us: int | None) -> None:
+def advance_timers(
+    timers: RecordArray, finding: Finding, version: int, as_of_us: int, interval_us: int | None, is_consecutive: bool
+) -> None:
     """Add one sample. `interval_us` is the time since the previous one, or None after a gap.
 
     A gap restarts the normal time. It adds one regular interval to a violation, so sparse samples still raise alarms.
+    `is_consecutive` means that no version lies between the two samples. OFF_DELAY_GAP_COUNT such gaps with only normal
+    samples complete the normal time, so slow versions still end alarms.
     """
 
     def update_start(name: str, is_running: BoolArray) -> None:
         timers[name] = np.where(is_running, np.minimum(timers[name], as_of_us), NEVER)
 
+    is_gap = interval_us is None
     if interval_us is None:
         timers["normal_since_us"], interval_us = NEVER, SAMPLE_INTERVAL_US
+        if not is_consecutive:
+            timers["first_normal_us"] = NEVER
+    is_still_normal = finding.is_normal & (timers["first_normal_us"] != NEVER)
+    timers["normal_gap_count"] = np.where(is_still_normal, timers["normal_gap_count"] + is_gap, 0)
+    update_start("first_normal_us", finding.is_normal)
+    is_complete = timers["normal_gap_count"] >= OFF_DELAY_GAP_COUNT
+    timers["normal_since_us"][is_complete] = timers["first_normal_us"][is_complete]
     was_violated = timers["violated_since_us"] != NEVER
     update_start("normal_since_us", finding.is_normal)
     update_start("unknown_since_us", finding.is_unknown)

@@ -139,6 +139,7 @@ class ConditionTracker:
         self._kinds = {kind: _KindTracker(kind, elements[rule.element_kind]) for kind, rule in RULES.items()}
         self._inherited = active
         self._as_of_us: int | None = None
+        self._version = 0
         self._injection_remaining_us = np.zeros(len(elements["bus"].keys), np.int64)
         self._move_remaining_us = np.zeros(len(elements["gateway"].keys), np.int64)
         """Versions call a gateway silent from its move to another area until its first report there."""
@@ -146,7 +147,7 @@ class ConditionTracker:
     def inherit_timers(self, previous: "ConditionTracker") -> None:
         """Continue the samples of `previous`, which may serve another model."""
         matches = {kind: _match_rows(elements, previous.elements[kind]) for kind, elements in self.elements.items()}
-        self._as_of_us = previous._as_of_us
+        self._as_of_us, self._version = previous._as_of_us, previous._version
         for kind, tracker in self._kinds.items():
             rows, previous_rows = matches[RULES[kind].element_kind]
             tracker.timers[rows] = previous._kinds[kind].timers[previous_rows]
@@ -164,13 +165,15 @@ class ConditionTracker:
         """Advance the timers without changing a condition. `state` is that of the whole grid."""
         elapsed_us = 0 if self._as_of_us is None else as_of_us - self._as_of_us
         interval_us = elapsed_us if 0 <= elapsed_us <= MAX_SAMPLE_INTERVAL_US else None
-        self._as_of_us = as_of_us
+        is_consecutive = version == self._version + 1 and elapsed_us > 0
+        covered_us = min(elapsed_us, MAX_SAMPLE_INTERVAL_US) if is_consecutive else interval_us
+        self._as_of_us, self._version = as_of_us, version
         self._causes.record_operations(state, as_of_us)
-        advance_injection_timers(self._injection_remaining_us, state, self.system.grid.base_mva, interval_us)
+        advance_injection_timers(self._injection_remaining_us, state, self.system.grid.base_mva, covered_us)
         self._move_remaining_us -= MAX_SAMPLE_INTERVAL_US if interval_us is None else interval_us
         findings = apply_rules(self.system, state, areas, self._injection_remaining_us > 0, self._move_remaining_us > 0)
         for kind, tracker in self._kinds.items():
-            advance_timers(tracker.timers, findings[kind], version, as_of_us, interval_us)
+            advance_timers(tracker.timers, findings[kind], version, as_of_us, interval_us, is_consecutive)
         return findings
 
     def evaluate_version(

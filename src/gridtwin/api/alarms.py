@@ -16,7 +16,7 @@ from prometheus_client import Gauge
 from gridtwin.alarms.rules import OFF_DELAY_US
 from gridtwin.alarms.store import AlarmStore, EvaluationLostError, Progress
 from gridtwin.alarms.table import AlarmTable
-from gridtwin.alarms.timers import MAX_SAMPLE_INTERVAL_US, SAMPLE_INTERVAL_US
+from gridtwin.alarms.timers import MAX_SAMPLE_INTERVAL_US, OFF_DELAY_GAP_COUNT, SAMPLE_INTERVAL_US
 from gridtwin.api.currency import SharedHeadReader
 from gridtwin.api.render_jobs import EvaluateAlarms
 from gridtwin.api.renderer import Renderer
@@ -169,6 +169,10 @@ class AlarmService:
             last = await reader.get_manifest(base.version)
             first = await reader.find_version_as_of(last.as_of_us - REPLAY_DURATION_US, last)
             manifest, started_at_s = first or await reader.get_manifest(1), time.monotonic()
+            # If versions are slow, the off-delay spans OFF_DELAY_GAP_COUNT of them instead.
+            with contextlib.suppress(GridtwinError):
+                if 0 < (version := last.version - OFF_DELAY_GAP_COUNT) < manifest.version:
+                    manifest = await reader.get_manifest(version)
             while True:
                 job = msgspec.structs.replace(await self._create_job(manifest), is_replay=True)
                 await self._run_job(job, started_at_s)
