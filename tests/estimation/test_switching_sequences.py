@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 
 from gridtwin.model.frame import RejectionReason
+from gridtwin.model.sensors import Position
+from gridtwin.model.state import Label
 from tests.estimation.timeline import END_BUSES, LOADS, Timeline, create_ring_system, list_flow_sensors
 
 SETTING_POSITIONS = {"tap": range(-4, 5), "capacitor": range(4), "generator": range(2)}
@@ -107,3 +109,13 @@ def run_rapid_sequence(seed, status_period_s=None):
 def test_several_changes_between_two_scans_leave_no_false_value(seed):
     timeline, changes = run_rapid_sequence(seed)
     assert list_false_values(timeline) == [], changes
+
+
+@pytest.mark.parametrize("area_count", [1, 4])
+@pytest.mark.parametrize("first_report_s", [2.0, np.inf])
+def test_an_opening_that_flows_show_before_the_far_ends_first_report_discredits_no_status(area_count, first_report_s):
+    timeline = Timeline(create_ring_system(area_count, charging_pu=0.0))
+    timeline.switch_branch(7, False, [1])
+    timeline.due_times_s[timeline.sensor_ids == "cb7to"] = first_report_s
+    breaker = timeline.advance(5).breakers[timeline.find_breaker(7, 0)]
+    assert (breaker["label"], breaker["position"]) == (Label.OBSERVED, Position.CLOSED)

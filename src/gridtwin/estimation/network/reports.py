@@ -134,9 +134,14 @@ def _is_drop_explained(tables: Tables, index: int, bus_index: int, as_of_us: int
 
 
 @compile_helper
+def _was_last_reported_closed(end: RecordArray) -> bool:
+    return bool(end["has_been_closed"] and end["opened_at_us"] == 0)
+
+
+@compile_helper
 def _has_opened_unreported(branch: RecordArray, end: RecordArray) -> bool:
     """Return whether flows have shown the branch open, although `end` was closed at its last report."""
-    return bool(0 < branch["accepted"] < BOTH_CLOSED and end["has_been_closed"] and end["opened_at_us"] == 0)
+    return bool(0 < branch["accepted"] < BOTH_CLOSED and _was_last_reported_closed(end))
 
 
 @compile_helper
@@ -207,7 +212,9 @@ def void_doubted_reports(tables: Tables, breakers: RecordArray, as_of_us: int, i
     for index in range(len(ends)):
         end, accepted = ends[index], tables.branches[index // 2].accepted
         end.is_inferred_open |= accepted < BOTH_CLOSED and OPEN not in (end.report, ends[index ^ 1].report)
-        end.is_inferred_open &= accepted != BOTH_CLOSED
+        # A far end whose last report, if any, is not CLOSED explains the opening without a stuck status here.
+        is_explained = end.report == CLOSED and not _was_last_reported_closed(ends[index ^ 1])
+        end.is_inferred_open &= accepted != BOTH_CLOSED and not is_explained
         if end.breaker < 0:
             continue
         _track_refutation(tables, index, as_of_us)
