@@ -119,3 +119,20 @@ def test_an_opening_that_flows_show_before_the_far_ends_first_report_discredits_
     timeline.due_times_s[timeline.sensor_ids == "cb7to"] = first_report_s
     breaker = timeline.advance(5).breakers[timeline.find_breaker(7, 0)]
     assert (breaker["label"], breaker["position"]) == (Label.OBSERVED, Position.CLOSED)
+
+
+def test_a_gateway_stays_trusted_after_the_far_end_opens():
+    timeline = Timeline(create_ring_system(scanned_buses=[10], omitted=list_flow_sensors(2, 3, 8)))
+    timeline.advance(4.1)
+    timeline.switch_branch(2, False, [0])
+    assert timeline.advance(7).buses["label"][timeline.find_bus(3), 2] == Label.OBSERVED
+
+
+@pytest.mark.parametrize("omitted", [[], ["v9"], ["v9", *list_flow_sensors(9)]])
+def test_a_load_that_stops_behind_an_unmetered_line_discredits_no_gateway(omitted):
+    timeline = Timeline(create_ring_system(scanned_buses=[2], scan_period_s=4, omitted=omitted + list_flow_sensors(10)))
+    timeline.advance(4.1)
+    timeline.change_load(9, -20)
+    labels = timeline.advance(7).buses["label"]
+    assert labels[timeline.find_bus(8), 2] == Label.OBSERVED
+    assert "v9" in omitted or labels[timeline.find_bus(9), 0] == Label.OBSERVED

@@ -14,6 +14,7 @@ from gridtwin.arrays import BoolArray, ByteArray, Int64Array, RecordArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.hypotheses import STATUS_KINDS, Explanation, Hypotheses, Hypothesis, Kind
 from gridtwin.estimation.explanations.search import Search, Steps
+from gridtwin.estimation.measurements.readings import MIN_VOLTAGE_PU
 from gridtwin.estimation.network.layout import OPEN, UNREPORTED
 from gridtwin.model.frame import NO_AGE_US
 
@@ -173,12 +174,14 @@ def _has_missed_opening(search: Search, end: int) -> bool:
         is_witness &= (far["report"] == OPEN) & (far["change_age_us"] < NO_AGE_US)
         is_comparable = causes["step_size"] > parameters.COMPARABLE_RATIO * far["switched_flow"]
         is_witness &= is_comparable.any()  # The report alone may be false.
-        age_us = far["change_age_us"]
-        if not _must_show_opening(hypotheses, end) or _has_comparable_step(hypotheses, gateway, far):
-            return False
-    elif len(causes) and far["report"] != OPEN:
-        age_us = causes["step_age_us"][(causes["step_size"] / causes["sensor_sigma"]).argmax()]
+        age_us, size = far["change_age_us"], far["switched_flow"]
+        is_witness &= _must_show_opening(hypotheses, end)
+    elif len(causes) and far["report"] != OPEN and not _may_be_stopped_injection(hypotheses, end):
+        cause = causes[(causes["step_size"] / causes["sensor_sigma"]).argmax()]
+        age_us, size = cause["step_age_us"], cause["step_size"]
     else:
+        return False
+    if _has_comparable_step(hypotheses, gateway, int(age_us), float(size)):
         return False
     is_witness &= readings["confirmed_age_us"] + parameters.EVENT_SPREAD_US < age_us
     is_remembered = age_us < parameters.STEP_MEMORY_US - parameters.MAX_CONFIRMATION_DELAY_US
@@ -193,11 +196,23 @@ def _must_show_opening(hypotheses: Hypotheses, end: int) -> bool:
     return bool(has_flow[end] or (has_flow[others] | has_flow[far_ends]).all())
 
 
-def _has_comparable_step(hypotheses: Hypotheses, gateway: int, opened_end: RecordArray) -> bool:
-    """Return whether a reading of `gateway` has stepped by about the flow of `opened_end`, since that opened."""
+def _may_be_stopped_injection(hypotheses: Hypotheses, end: int) -> bool:
+    """Return whether only an inferred flow has ended at `end`, while a second gateway reports the far end closed.
+
+    An injection that stops explains that without any fault, unless a voltage reading shows the far bus dead.
+    """
+    region, far_bus = hypotheses.region, hypotheses.region.layout.end_bus[end ^ 1]
+    near_gateway, far_gateway = hypotheses.evidence.ends["gateway"][[end, end ^ 1]]
+    has_flow = hypotheses.has_reading[2 * region.bus_count + np.array([end, end ^ 1]), 0].any()
+    is_dead = hypotheses.has_reading[far_bus, 1] and hypotheses.evidence.readings["value"][far_bus, 1] < MIN_VOLTAGE_PU
+    return bool(near_gateway != far_gateway and not (has_flow or is_dead))
+
+
+def _has_comparable_step(hypotheses: Hypotheses, gateway: int, age_us: int, size: float) -> bool:
+    """Return whether a reading of `gateway` has stepped by about `size` within the last `age_us`."""
     readings = hypotheses.evidence.readings[(hypotheses.gateways == gateway) & hypotheses.has_reading]
-    is_later = readings["step_age_us"] - parameters.EVENT_SPREAD_US < opened_end["change_age_us"]
-    return bool((is_later & (readings["step_size"] > parameters.COMPARABLE_RATIO * opened_end["switched_flow"])).any())
+    is_later = readings["step_age_us"] - parameters.EVENT_SPREAD_US < age_us
+    return bool((is_later & (readings["step_size"] > parameters.COMPARABLE_RATIO * size)).any())
 
 
 def _may_be_symptom(hypotheses: Hypotheses, hypothesis: Hypothesis) -> bool:
