@@ -121,6 +121,29 @@ def test_shelving_that_has_no_effect_says_so_and_keeps_its_draft(page):
     expect(page.locator(".banners")).to_contain_text("Alarm 1 was not shelved")
 
 
+def test_retry_of_a_failed_shelving_names_the_revision_that_the_form_opened_with(page):
+    alarms = ScriptedAlarms(page, create_alarm(1))
+    row, routes = alarms.get_row("Alarm 1"), hold_requests(page, "**/v1/alarms/shelve", "POST")
+
+    def submit_form():
+        click_button(row, "Shelve for everyone")
+        wait_until(lambda: page.title() and routes)
+        return routes.pop()
+
+    click_button(row, "Shelve…")
+    row.get_by_label("Reason").fill("under repair")
+    route = submit_form()
+    alarms.alarms = [create_alarm(1, priority="high", revision=2, annunciated_revision=2)]
+    expect(row.locator(".priority")).to_have_text("H")
+    route.fulfill(status=400, json=FAILURE, headers=CORS_HEADERS)
+    expect(row.get_by_role("alert")).to_contain_text("The request was refused")
+    route = submit_form()
+    assert route.request.post_data_json["revision"] == 1
+    route.fulfill(json=[], headers=CORS_HEADERS)
+    expect(row.get_by_role("alert")).to_contain_text("changed meanwhile")
+    assert submit_form().request.post_data_json["revision"] == 2
+
+
 def test_failed_crew_report_is_announced_after_its_form_has_gone(page, system):
     select_element(page, get_breaker_id(system, find_branch(system, WEAK_NAME)))
     routes = hold_requests(page, "**/v1/overrides", "POST")

@@ -30,7 +30,7 @@ export interface Alarm {
   started_at: string;
   ended_at: string | null;
   is_unknown: boolean;
-  worst: { value: number; sigma: number; label: string; limit: number } | null;
+  worst: { value: number; sigma: number; label: string; limit: number; is_lower_bound?: boolean } | null;
   revision: number;
   annunciated_revision: number;
   occurrence_count: number;
@@ -107,6 +107,9 @@ function summarizeAlarms(alarms: Alarm[]): AlarmSummary {
   };
 }
 
+/** The server has skipped an alarm that changed after the operator saw it. */
+export class AlarmChangedError extends Error {}
+
 export class AlarmFeed {
   /** Undefined until the first list has arrived; replaced whenever an alarm changes. */
   summary?: AlarmSummary;
@@ -179,7 +182,7 @@ export class AlarmFeed {
     const skipped = this.findCurrent(alarms.filter(({ id }) => !changedIds.has(id))).filter((alarm) => !isDone(alarm));
     if (skipped.length) {
       const others = skipped.length > 1 ? ` and ${skipped.length - 1} more` : "";
-      throw new Error(`${skipped[0].name}${others} changed meanwhile. Check the list, and try again.`);
+      throw new AlarmChangedError(`${skipped[0].name}${others} changed meanwhile. Check the list, and try again.`);
     }
   }
 

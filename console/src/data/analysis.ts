@@ -1,5 +1,6 @@
 /** Lists and counts that are derived from the displayed version itself, so that they never show another. */
 
+import { computeLoadingBound } from "./loadings";
 import type { ElementRef, Geometry } from "./model";
 import { type Analog, BranchColumn, BusColumn, Flag, getAnalog, type GridState, Label, LABEL_NAMES } from "./state";
 
@@ -47,7 +48,8 @@ export function findViolations(state: GridState, geometry: Geometry): Violation[
   };
   const { buses, branches } = state;
   for (let branch = 0, item = BranchColumn.loading * branches.rowCount; branch < branches.rowCount; branch++, item++) {
-    check("overload", branch, branches.value[item] - 100, branches.sigma[item], 100);
+    const bound = computeLoadingBound(state, geometry, branch);
+    check("overload", branch, (bound?.value ?? branches.value[item]) - 100, bound?.sigma ?? branches.sigma[item], 100);
   }
   for (let bus = 0; bus < buses.rowCount; bus++) {
     if (state.isDeEnergized(bus)) continue;

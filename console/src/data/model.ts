@@ -21,6 +21,8 @@ export interface ModelDocument {
     from_bus_index: number[];
     to_bus_index: number[];
     rating_mva: (number | null)[];
+    /** Null unless the rating is a current. An API node of release 0.3.0 omits the column. */
+    rating_voltage_pu?: (number | null)[];
     is_from_closed: boolean[];
     is_to_closed: boolean[];
   };
@@ -54,6 +56,9 @@ export interface Geometry {
   endBreaker: Int32Array;
   isEndClosedInModel: Uint8Array;
   hasRating: Uint8Array;
+  ratingMva: Float32Array;
+  /** NaN unless the rating is a current. */
+  ratingVoltage: Float32Array;
   isBackbone: Uint8Array;
 }
 
@@ -148,6 +153,8 @@ export class GridModel {
       endBreaker,
       isEndClosedInModel,
       hasRating: new Uint8Array(branches.rating_mva.map((rating) => Number(rating !== null))),
+      ratingMva: new Float32Array(branches.rating_mva.map((rating) => rating ?? NaN)),
+      ratingVoltage: new Float32Array(branches.id.map((_, row) => branches.rating_voltage_pu?.[row] ?? NaN)),
       isBackbone: new Uint8Array(branches.from_bus_index.map((bus) => Number(buses.base_kv[bus] > backboneKv))),
     };
   }

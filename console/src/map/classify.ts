@@ -1,6 +1,7 @@
 /** Assigns a symbol to every element of a version. This runs in the decoder thread. */
 
 import type { Difference } from "../data/analysis";
+import { isBranchOverloaded } from "../data/loadings";
 import type { Geometry } from "../data/model";
 import type { SimulatedChanges } from "../data/simulatedState";
 import { BranchColumn, Flag, type GridState, Label, Position } from "../data/state";
@@ -46,7 +47,7 @@ function classifyBranch(state: GridState, geometry: Geometry, layer: Layer, bran
   const [fromBus, toBus] = [geometry.endBus[2 * branch], geometry.endBus[2 * branch + 1]];
   if (state.isDeEnergized(fromBus) && state.isDeEnergized(toBus)) return "openLine";
   const loading = value[BranchColumn.loading * rowCount + branch];
-  if (loading > 100) return "overloadedLine";
+  if (isBranchOverloaded(state, geometry, branch)) return "overloadedLine";
   if (layer === "labels" && fromLabel <= Label.inferred) {
     return fromLabel === Label.observed || toLabel === Label.observed ? "observedLine" : "inferredLine";
   }

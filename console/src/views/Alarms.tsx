@@ -1,7 +1,7 @@
 /** The alarm list that all operators share: acknowledging, shelving, and the alarms that have closed. */
 
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
-import { type Alarm, type AlarmGroup, needsAcknowledgement, PRIORITY_RANKS } from "../data/alarms";
+import { type Alarm, AlarmChangedError, type AlarmGroup, needsAcknowledgement, PRIORITY_RANKS } from "../data/alarms";
 import { formatClock, formatCount, formatDateTime, formatNumber, formatSigma } from "../format";
 import type { Store } from "../store";
 import { Note, Section, type ViewProps } from "./common";
@@ -33,7 +33,7 @@ function formatAlarmTime(store: Store, time: string): string {
 function describeCondition({ kind, worst }: Alarm): string {
   if (!worst) return KIND_TEXTS[kind];
   const unit = kind === "overload" ? "%" : "pu";
-  return `${KIND_TEXTS[kind]}, worst ${formatNumber(worst.value, unit, worst.sigma)} ± ${formatSigma(worst.sigma)} ${unit}, ${worst.label}`;
+  return `${KIND_TEXTS[kind]}, worst ${worst.is_lower_bound ? "at least " : ""}${formatNumber(worst.value, unit, worst.sigma)} ± ${formatSigma(worst.sigma)} ${unit}, ${worst.label}`;
 }
 
 function describeProgress(store: Store, alarm: Alarm): string {
@@ -115,6 +115,8 @@ function AlarmCommands({ store, alarms }: { store: Store; alarms: Alarm[] }) {
         () => setShelving(undefined),
         (failure: Error) => {
           setError(failure);
+          // The form adopts newer revisions only once the operator has been told of the change.
+          if (!(failure instanceof AlarmChangedError)) return;
           const current = store.alarms.findCurrent(shelving ?? []);
           if (current.length) setShelving(current);
         },

@@ -2,6 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
+import { isBranchOverloaded } from "../data/loadings";
 import { BranchKind, type ElementRef } from "../data/model";
 import { type Analog, BranchColumn, BusColumn, Flag, getAnalog, Label, LABEL_NAMES, Position } from "../data/state";
 import { formatNumber, formatSigma, type Unit } from "../format";
@@ -80,8 +81,8 @@ function Target(props: ViewProps & { element: ElementRef; description?: string; 
 function Conductor({ branch, path, ...view }: ViewProps & { branch: number; path: string }) {
   const { state } = view.picture;
   const [from, to] = [BranchColumn.pFrom, BranchColumn.pTo].map((column) => getAnalog(state.branches, branch, column));
-  const isOverloaded = getAnalog(state.branches, branch, BranchColumn.loading).value > 100;
   const { model, ageS } = view.store;
+  const isOverloaded = isBranchOverloaded(state, model.geometry, branch);
   const breakers = [0, 1].map((side) => model.geometry.endBreaker[2 * branch + side]).filter((breaker) => breaker >= 0);
   const hasUnknownBreaker = breakers.some((breaker) => !state.isBreakerKnown(breaker, ageS));
   const isUnknown =

@@ -2,6 +2,7 @@
 
 import { useState } from "preact/hooks";
 import { computeProbability, type Violation } from "../data/analysis";
+import { computeLoadingBound } from "../data/loadings";
 import { BranchColumn, BusColumn, getAnalog, Label, LABEL_NAMES, POSITION_NAMES } from "../data/state";
 import { formatCode, formatCount, formatNumber } from "../format";
 import type { MarkerName } from "../map/symbols";
@@ -22,12 +23,14 @@ function ViolationRow({
   violation: { kind, element, limit },
 }: ViewProps & { violation: Violation }) {
   const isOverload = kind === "overload";
+  const bound = isOverload ? computeLoadingBound(state, store.model.geometry, element.index) : undefined;
   const analog = isOverload
-    ? getAnalog(state.branches, element.index, BranchColumn.loading)
+    ? (bound ?? getAnalog(state.branches, element.index, BranchColumn.loading))
     : getAnalog(state.buses, element.index, BusColumn.voltage);
   const excess = (kind === "undervoltage" ? -1 : 1) * (analog.value - limit);
   const probability = computeProbability(excess / analog.sigma);
-  const certainty = probability > 0.99 ? "over 99% likely" : `${Math.round(100 * probability)}% likely`;
+  const certainty =
+    probability > 0.99 ? "over 99% likely" : `${bound ? "at least " : ""}${Math.round(100 * probability)}% likely`;
   const subject = isOverload
     ? "overload"
     : `${kind === "undervoltage" ? "below" : "above"} ${formatNumber(limit, "pu")}`;
@@ -39,7 +42,7 @@ function ViolationRow({
       icon={<Marker name={marker} size={16} />}
       detail={analog.label === Label.simulated ? subject : `${subject}, ${certainty}`}
     >
-      <AnalogValue analog={analog} unit={isOverload ? "%" : "pu"} />
+      <AnalogValue analog={analog} unit={isOverload ? "%" : "pu"} isLowerBound={Boolean(bound)} />
       <small>{LABEL_NAMES[analog.label]}</small>
     </Row>
   );

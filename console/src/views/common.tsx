@@ -41,17 +41,18 @@ export function LabelBadge({ label, reason }: { label: number; reason?: number }
   );
 }
 
-export function AnalogValue({ analog, unit }: { analog: Analog; unit: Unit }) {
+export function AnalogValue({ analog, unit, isLowerBound }: { analog: Analog; unit: Unit; isLowerBound?: boolean }) {
   if (analog.label === Label.unknown) return <span class="value unknown">?</span>;
+  const prefix = `${analog.label === Label.before ? "was " : ""}${isLowerBound ? "at least " : ""}`;
   if (analog.label > Label.inferred) {
-    const prefix = analog.label === Label.before ? "was " : "";
     return (
       <span class={`value ${LABEL_NAMES[analog.label]}`}>{`${prefix}${formatNumber(analog.value, unit)} ${unit}`}</span>
     );
   }
   return (
     <span class="value">
-      {formatNumber(analog.value, unit, analog.sigma)} <small>{`± ${formatSigma(analog.sigma)} ${unit}`}</small>
+      {prefix + formatNumber(analog.value, unit, analog.sigma)}{" "}
+      <small>{`± ${formatSigma(analog.sigma)} ${unit}`}</small>
     </span>
   );
 }

@@ -98,6 +98,8 @@ class BranchColumns(msgspec.Struct):
     is_to_closed: list[bool]
     key: list[int] = []
     """A branch keeps its key through every model change, also if its ID is a row number that changes."""
+    rating_voltage_pu: list[float | None] = []
+    """If not null, the rating is a current: the one that carries `rating_mva` at this voltage."""
 
 
 class BreakerColumns(msgspec.Struct):

@@ -18,6 +18,8 @@ MAX_SENSOR_KEYS = 500
 
 SENSOR_BATCH_SIZE = 2000
 """Described in one step of the event loop."""
+MODEL_DOCUMENT_REVISION = 2
+"""Part of the entity tag. Raise it with each new column, so that a browser replaces its cached copy."""
 
 routes = RouteTable("Model")
 
@@ -55,7 +57,7 @@ async def get_model(call: Call, parameters: ModelParameters) -> web.StreamRespon
         model = await services.models.prepare(system)
     else:
         raise InvalidInputError("expected either model_hash, or time and known_at")
-    entity_tag = f'W/"{model.system.content_hash}"'
+    entity_tag = f'W/"{model.system.content_hash}-{MODEL_DOCUMENT_REVISION}"'
     headers: dict[str, str] = {hdrs.ETAG: entity_tag, hdrs.CACHE_CONTROL: "private, no-cache"}
     if request.headers.get(hdrs.IF_NONE_MATCH) == entity_tag:
         return web.Response(status=304, headers=headers)
