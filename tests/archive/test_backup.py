@@ -397,7 +397,9 @@ def test_the_verification_covers_a_shard_that_the_last_backup_lacks(record, tmp_
     number, state = backup.find_complete_snapshot(last_number := backup.find_last_number())
     del state.entry_counts[1]
     backup.write_snapshot(last_number + 1, replace(backup.read_snapshot(number), segments=[], state=state))
-    flip_byte(next(tmp_path.glob("backup/shard-1/blob/*.seg")), -1)
+    # The interrupted last run can leave an object that no snapshot names, so this one is from the first complete run.
+    path = min(path for path in record.first_objects if path.match("shard-1/blob/*-0000000000-*.seg"))
+    flip_byte(tmp_path / path.relative_to(record.directory), -1)
     assert any("shard-1" in line for line in find_damage(backup, last_number + 1))
 
 

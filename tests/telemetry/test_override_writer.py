@@ -28,7 +28,7 @@ class Cluster:
         return self.now_us
 
     async def read_head(self):
-        return SimpleNamespace(model_hash=self.model_hash)
+        return SimpleNamespace(model_hash=self.model_hash, as_of_us=self.now_us)
 
     async def call(self, shard, request, *_):
         if not hasattr(request, "override"):
