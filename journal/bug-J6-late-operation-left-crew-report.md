@@ -17,5 +17,19 @@ past states have it too.
 **Cost.** A report that only the flows had upheld against a good status is now marked once the flows are gone, so the breaker
 is unknown in that outage. Suppressing the sensor beforehand prevents it.
 
-**Remains, by reading.** A log node that restarts reads only 16 s of readings. If every replica restarts over 16 s after the
-operation, with no version in between, and the sensor stays silent, the report applies.
+## After a restart
+
+A rebuilt table had only 16 s of readings. If every replica restarted later than that, with no version in between, the report applied again.
+A catch-up with compacted segments omits old readings in the same way.
+
+**Fix.** A frame request names the previous cut, so the replica knows what no version has evaluated: the entries outside that cut, and
+its last 16 s. For breakers with an older report it reads those first. A version waits up to 150 ms for the mark of an expired reading,
+so that a power loss does not separate the two.
+
+**Rejected.** Reading everything since the report, which can be 7 days of the log at each restart. Serving frames without the report
+during the scan: their cut would tell the other replicas that the readings had been evaluated.
+
+**Test.** `tests/telemetry/test_status_backfill.py`, and `test_an_operation_before_a_long_restart_overrules_an_earlier_report`.
+
+**Cost.** After a restart of every replica, a worker's areas on that shard have no frames during the scan, if one has a crew report. The scan
+grows with the readings that were stored while versions had stopped. Not measured at full size.

@@ -1,15 +1,9 @@
 """Known bugs of the log, the versions and their failover. Each test fails on its assertion until its bug is fixed."""
 
-import asyncio
 import signal
 
-import numpy as np
 import pytest
 
-from gridtwin.model.sensors import Position
-from gridtwin.model.state import Label
-from gridtwin.model.times import get_system_time_us
-from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
 from tests.cluster.test_shard_outages import (  # noqa: F401
     RESULT_SHARD_NAMES,
     cluster,
@@ -17,8 +11,6 @@ from tests.cluster.test_shard_outages import (  # noqa: F401
     restart_without_node,
     wait_for_current_version,
 )
-from tests.history.support import get_whole_state, send_readings
-from tests.telemetry.test_overruling import site  # noqa: F401
 
 RECOVERY_TIMEOUT_S = 15.0
 
@@ -36,18 +28,3 @@ async def test_a_worker_fails_over_with_every_api_node_while_the_result_shard_is
     cluster.processes.stop(["worker-0", "api-0", *RESULT_SHARD_NAMES], signal.SIGKILL)
     cluster.processes.start(["api-0"])
     assert await has_current_areas(cluster, version + 20, 2 * RECOVERY_TIMEOUT_S)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="J6: restarted log nodes forget an operation that no version has had")
-async def test_an_operation_before_a_long_restart_overrules_an_earlier_report(site):  # noqa: F811
-    processes, log_names = site.supervisor.processes, [node.name for node in site.supervisor.config.get_nodes("log")]
-    processes.stop(["sequencer-0"])
-    times_us = np.repeat(get_system_time_us() + np.array([0, 100_000]), len(site.sensors))
-    values = np.repeat(np.array([Position.OPEN, Position.CLOSED], float), len(site.sensors))
-    sending = asyncio.create_task(
-        send_readings(site.supervisor, site.system, np.tile(site.sensors, 2), times_us, values)
-    )
-    await asyncio.sleep(STATUS_LOOKBACK_US / 1e6 + 3)
-    processes.stop(log_names)
-    processes.start([*log_names, "sequencer-0"])
-    assert get_whole_state(await site.client.get_update(version=await sending)).breakers[0]["label"] == Label.UNKNOWN

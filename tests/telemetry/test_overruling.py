@@ -16,6 +16,7 @@ from gridtwin.model.sensors import MAX_READING_AGE_US, Position, SensorKind
 from gridtwin.model.state import Label, Reason
 from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.runtime.profile import load_profile
+from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
 from gridtwin.telemetry.overrides import Override
 from gridtwin.versions.overruling import Overruler
 from tests.estimation.support import AS_OF_US, create_case, create_system, find_meshed_branches, replace_branches
@@ -104,6 +105,20 @@ async def test_an_operation_that_arrives_late_overrules_an_earlier_report(site):
     async with asyncio.timeout(TIMEOUT_S):
         assert (await site.wait_for_breaker(is_in_outage))["label"] == Label.UNKNOWN
     assert parse_time((await site.client.list_overrides())[0].overruled_at) == times_us[-1] + MAX_READING_AGE_US
+
+
+async def test_an_operation_before_a_long_restart_overrules_an_earlier_report(site):
+    processes, log_names = site.supervisor.processes, [node.name for node in site.supervisor.config.get_nodes("log")]
+    processes.stop(["sequencer-0"])
+    times_us = np.repeat(get_system_time_us() + np.array([0, 100_000]), len(site.sensors))
+    values = np.repeat(np.array([Position.OPEN, Position.CLOSED], float), len(site.sensors))
+    sending = asyncio.create_task(
+        send_readings(site.supervisor, site.system, np.tile(site.sensors, 2), times_us, values)
+    )
+    await asyncio.sleep(STATUS_LOOKBACK_US / 1e6 + 3)
+    processes.stop(log_names)
+    processes.start([*log_names, "sequencer-0"])
+    assert get_whole_state(await site.client.get_update(version=await sending)).breakers[0]["label"] == Label.UNKNOWN
 
 
 async def test_a_disputed_report_applies_in_an_outage_only_if_the_sensor_is_suppressed(site):

@@ -213,9 +213,16 @@ class Replica:
         self._publisher.listeners.append(listener)
         return self.get_cut()
 
+    def add_omission_listener(self, listener: Callable[[], None]) -> None:
+        """Call `listener` when entries join the cut without a call of the listeners of `add_listener`."""
+        self._publisher.omission_listeners.append(listener)
+
     def get_cut(self) -> bytes:
         """Return the opaque name of the set of visible readings. Every replica of the shard understands it, forever."""
         return self._cuts.get_cut()
+
+    def resolve_cut(self, cut: bytes) -> dict[int, int]:
+        return self._cuts.resolve_cut(cut)
 
     def contains_cut(self, cut: bytes) -> bool:
         try:
@@ -250,15 +257,22 @@ class Replica:
         return self.get_cut()
 
     def scan_entries(
-        self, start_us: int, end_us: int, cut: bytes, areas: Sequence[int] | None = None, skips_deleted: bool = False
+        self,
+        start_us: int,
+        end_us: int,
+        cut: bytes,
+        areas: Sequence[int] | None = None,
+        skips_deleted: bool = False,
+        start_counts: Mapping[int, int] | None = None,
     ) -> Iterator[Entry]:
         """Yield, in no particular order, the entries of `cut` whose event time bounds overlap [start_us, end_us].
 
         It blocks. A compacted entry is rebuilt in an equivalent form, and only with the content that `areas` need.
+        Each stream's entries below its count in `start_counts` are omitted.
         """
         if not self.contains_cut(cut):
             raise UnavailableError(f"log node {self.core.name} does not contain the requested cut")
-        return self.store.scan_entries(start_us, end_us, self._cuts.resolve_cut(cut), areas, skips_deleted)
+        return self.store.scan_entries(start_us, end_us, self.resolve_cut(cut), areas, skips_deleted, start_counts)
 
     def read_blob(self, entry_id: EntryId) -> bytes | asyncio.Future[bytes]:
         payload = self._blobs.get(entry_id)

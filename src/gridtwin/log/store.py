@@ -338,19 +338,24 @@ class SegmentStore:
         counts: Mapping[int, int],
         areas: Sequence[int] | None,
         skips_deleted: bool = False,
+        start_counts: Mapping[int, int] | None = None,
     ) -> Iterator[Entry]:
-        """Yield the entries below `counts` whose event time bounds overlap [start_us, end_us]."""
+        """Yield the entries from `start_counts` up to `counts` whose event time bounds overlap [start_us, end_us]."""
         lost_segment_count = self.lost_segment_count
         # Open segments are listed first, so that one that is sealed meanwhile is still found.
         keys = {(item.stream_id, item.first_index) for item in self.list_open_segments()}
         keys.update(self.catalog.find_overlapping_segments(start_us, end_us))
         for stream_id, first_index in sorted(keys):
-            if counts.get(stream_id, 0) > first_index:
+            start_index = start_counts.get(stream_id, 0) if start_counts else 0
+            if counts.get(stream_id, 0) > max(first_index, start_index):
                 stored = self.find_stored_segment(stream_id, first_index)
+                if start_index and stored.end_index <= start_index:
+                    continue
                 if stored.deletion is not None and (skips_deleted or not stored.may_have_readings(start_us, end_us)):
                     continue
                 segment = self._load_locations(stored)
-                if indexes := segment.find_overlapping_indexes(start_us, end_us, counts[stream_id]):
+                indexes = segment.find_overlapping_indexes(start_us, end_us, counts[stream_id])
+                if indexes := [index for index in indexes if index >= start_index]:
                     entries = self.read_segment(segment, indexes, areas)
                     yield from (entry for entry in entries if entry.payload or areas is None)
         self.require_no_loss_since(lost_segment_count)

@@ -27,6 +27,7 @@ from gridtwin.telemetry.override_keys import convert_to_stored
 from gridtwin.telemetry.overrides import Override
 from gridtwin.telemetry.scan import EntryScan, compute_digests, read_reading_page
 from gridtwin.telemetry.scan_pacing import ScanPacer
+from gridtwin.telemetry.status_backfill import StatusBackfill
 from gridtwin.telemetry.table import TelemetryTable
 from gridtwin.telemetry.warmup import warm_up_kernels
 
@@ -89,6 +90,7 @@ class FrameService:
         self._scan_pacer = ScanPacer(lambda: time.monotonic() - self._entry_time_s < LIVE_TRAFFIC_TIMEOUT_S)
         self._entry_time_s = -math.inf
         self._arrivals = ArrivalMeter()
+        self._backfill = StatusBackfill(replica, self._areas)
         warm_up_kernels()
 
     async def run(self) -> None:
@@ -101,6 +103,7 @@ class FrameService:
         server.register(messages.ReadingsRequest, self._read_readings)
         server.register(messages.DigestsRequest, self._compute_digests)
         self._replica.add_listener(self._add_entry)
+        self._replica.add_omission_listener(self._record_omission)
         while True:
             lost_segment_count = self._replica.store.lost_segment_count
             try:
@@ -170,8 +173,12 @@ class FrameService:
     def _release_table(self, table: LiveTable) -> None:
         self._tables.remove(table)
 
+    def _record_omission(self) -> None:
+        self._backfill.record_omission(self._context.clock.get_time_us())
+
     async def _rebuild_tables(self) -> None:
         for table in list(self.models.values.values()):
+            self._record_omission()
             await self._rebuild_table(table)
 
     async def _rebuild_table(self, table: LiveTable) -> None:
@@ -192,6 +199,7 @@ class FrameService:
                 return
             if (active := self.models.active).table is not None:
                 self._arrivals.record_sample(now_us, active.table.intervals[active.gateways, 0, 1])
+                self._backfill.record_event_time(active.table.newest_event_time_us)
             await asyncio.sleep(ADVANCE_INTERVAL_S)
 
     def _get_complete_table(self, max_age_s: float = MAX_INCOMPLETE_S, model_hash: str = "") -> TelemetryTable:
@@ -246,6 +254,7 @@ class FrameService:
             as_of_age_s = (self._context.clock.get_time_us() - request.as_of_us) / 1e6
             max_age_s = max(MAX_INCOMPLETE_S, as_of_age_s + MAX_INCOMPLETE_BEFORE_AS_OF_S)
             table = self._get_complete_table(max_age_s, request.model_hash)
+            self._backfill.require_readings(table, request)
             cause = "as_of_out_of_range"
             if request.as_of_us > self._context.clock.get_time_us() + MAX_CLOCK_LEAD_US:
                 raise UnavailableError(f"as_of_us={request.as_of_us} is ahead of the cluster clock")

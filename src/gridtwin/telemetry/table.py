@@ -7,7 +7,7 @@ import numpy as np
 from gridtwin.arrays import IndexArray, Int64Array, RecordArray
 from gridtwin.errors import UnavailableError
 from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, NO_AGE_US, QUANTITY_DTYPE, Evidence, Frame
-from gridtwin.model.sensors import Readings
+from gridtwin.model.sensors import Quality, Readings
 from gridtwin.protocol.batch import HEADER_SIZE
 from gridtwin.telemetry import apply, noise, voting
 from gridtwin.telemetry.columns import FrameColumns, split_frames
@@ -73,7 +73,7 @@ class TelemetryTable:
 
     def add_readings(self, readings: Readings) -> None:
         """Add valid readings that are at or before the as-of time or marked FUTURE, in float64."""
-        self.area_has_future[:] = True
+        self.area_has_future |= np.bitwise_and(readings.quality, Quality.FUTURE).any()
         apply.apply_columns(
             self.arrays,
             np.array(readings.sensor_index, np.int32),

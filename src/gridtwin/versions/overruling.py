@@ -37,6 +37,8 @@ class Contradiction(NamedTuple):
     evidence_age_us: int
     is_final: bool
     """False for a status reading that merely disagrees, as that of a stuck sensor does."""
+    is_expired: bool = False
+    """True for a status reading that is no longer fresh, and that a restarted log node may therefore omit."""
 
 
 def find_contradictions(system: System, area: int, frame: Frame, state: State) -> Iterator[Contradiction]:
@@ -51,9 +53,10 @@ def find_contradictions(system: System, area: int, frame: Frame, state: State) -
         elif evidence["evidence"] == Evidence.OVERRIDE and result["flags"] & ValueFlag.CONFLICT:
             yield Contradiction(*subject, _get_reading_age_us(system, area, frame, breaker), True)
         if evidence["evidence"] == Evidence.CONFLICT:  # With a crew report, it means a status reading that differs.
+            is_expired = bool(evidence["evidence_age_us"] > MAX_READING_AGE_US)
             if evidence["change_age_us"] < NO_AGE_US:
-                yield Contradiction(*subject, int(evidence["change_age_us"]), True)
-            yield Contradiction(*subject, int(evidence["evidence_age_us"]), False)
+                yield Contradiction(*subject, int(evidence["change_age_us"]), True, is_expired)
+            yield Contradiction(*subject, int(evidence["evidence_age_us"]), False, is_expired)
 
 
 def _get_reading_age_us(system: System, area: int, frame: Frame, breaker: int) -> int:
@@ -76,15 +79,20 @@ class Overruler:
 
     def review_states(
         self, system: System, as_of_us: int, frames: Mapping[int, Frame | None], states: Mapping[int, State]
-    ) -> None:
+    ) -> list[asyncio.Task[None]]:
+        """Return the writes that this call has started for expired readings."""
         newest: dict[tuple[bytes, Position, bool], Contradiction] = {}
         for area, frame in frames.items():
             for item in find_contradictions(system, area, frame, states[area]) if frame is not None else ():
                 key = bytes(system.sensors.id[item.sensor_index]), item.reported_position, item.is_final
                 newest[key] = min(newest.get(key, item), item)
+        expired_tasks = []
         for key, item in newest.items():
             if key not in self._tasks or self._tasks[key].done():
                 self._tasks[key] = asyncio.create_task(_mark_report(self._create_store(system), item, as_of_us))
+                if item.is_expired:
+                    expired_tasks.append(self._tasks[key])
+        return expired_tasks
 
 
 async def _mark_report(store: OverrideStore, contradiction: Contradiction, as_of_us: int) -> None:
@@ -102,7 +110,7 @@ async def _mark_report(store: OverrideStore, contradiction: Contradiction, as_of
                     await store.append_override(replace(report, overruled_at_us=marked_at_us))
                 elif not report.disputed_at_us:
                     await store.append_override(replace(report, disputed_at_us=marked_at_us))
-            if not contradiction.is_final:
+            if not (contradiction.is_final or contradiction.is_expired):
                 await asyncio.sleep(DISPUTE_REVIEW_INTERVAL_S)
             return
         except GridtwinError as error:

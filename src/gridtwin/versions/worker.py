@@ -53,6 +53,7 @@ from gridtwin.versions.warmup import warm_up_kernels
 ADOPTION_TIMEOUT_S = 0.15
 ADOPTION_RETRY_S = 0.1
 STORE_WAIT_S = 0.015
+MARK_TIMEOUT_S = 0.15
 REQUEST_PASS_COUNT = 6
 """The passes of the event loop from the receipt of an attempt until its frames are requested."""
 PREPARATION_PAUSE_S = 0.02
@@ -284,7 +285,9 @@ class Worker:
         except TimeoutError as error:
             raise UnavailableError(f"{request.attempt} took over {MAX_ATTEMPT_TIMEOUT_S} s") from error
         generation.model.recent_blobs.append(part.blob)
-        self._overruler.review_states(generation.model.system, request.as_of_us, frames, states)
+        if mark_tasks := self._overruler.review_states(generation.model.system, request.as_of_us, frames, states):
+            # After a power loss, the log nodes assume that the old readings in the version's cut have their marks.
+            await asyncio.wait(mark_tasks, timeout=MARK_TIMEOUT_S)
         durations_s = {
             "frames": fetched_at_s - started_at_s,
             "solve": solved_at_s - fetched_at_s,
