@@ -304,7 +304,7 @@ class World:
             if name in SEQUENCERS:
                 home_worker = np.repeat(range(len(WORKERS)), AREA_COUNT // len(WORKERS)).tolist()
                 await Sequencer(context, process, home_worker, self.generator, VersionWitness()).run()
-            worker = Worker(context, TracingEstimator(self, name), process, process, Mock())
+            worker = Worker(context, TracingEstimator(self, name), process, process, Mock(review_states=lambda *_: []))
             await asyncio.gather(
                 *(
                     send_heartbeats([Link(process, to)] * 2, worker.create_heartbeat, HEARTBEAT_INTERVAL_S)
