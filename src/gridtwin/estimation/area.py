@@ -146,7 +146,7 @@ class Area:
 
     @property
     def _history(self) -> AreaHistory:
-        return AreaHistory(self._operations, self._setting_changes, self._failures)
+        return AreaHistory(self._operations, self._setting_changes, self._failures, self.explainer.hidden_openings)
 
     def prepare_structures(self) -> None:
         self._structures.prepare_structures()
@@ -191,7 +191,9 @@ class Area:
             self.load_start(state)
             self._is_cold = self._is_flat
             self._states.adopt_state(state)
-            self._adopted = self._adopted and (state, self._adopted[1])
+            if self._adopted is not None:
+                self._adopted = state, self._adopted[1]
+                self.explainer.hidden_openings.load_injections(state.buses[:, 2], self._base_mva, self._adopted[1])
             self._reject_rows(self._states.find_rejected_rows())
 
     def create_checkpoint(self) -> bytes:
@@ -202,7 +204,8 @@ class Area:
         if checkpoint:
             self._adopted = None, self._checkpoints.load_checkpoint(self._history, checkpoint, keys)
             self._reject_rows(np.flatnonzero(self.tables.facts["is_transformed"]).astype(np.int32))
-            if self.tables.branches["plausible"].any():
+            suspected_buses = self.explainer.hidden_openings.list_suspected_buses(self._adopted[1])
+            if self.tables.branches["plausible"].any() or len(suspected_buses):
                 self.explainer.request_handover()
 
     def _reject_rows(self, rows: IndexArray) -> None:
@@ -683,6 +686,9 @@ class Area:
         else:
             reports.check_doubted_reports(tables, self._structure, as_of_us)
             record_inferred_flows(tables, as_of_us)
+            has_changed = self.explainer.hidden_openings.record_injections(tables, as_of_us)
+            if has_changed and is_live and self._rejects_bad_data:
+                self.explainer.request_search(Urgency.DEFERRABLE)
         breaker_states = self._states.describe_sensors(frame, tie_table, as_of_us)
         if self._has_failed:
             state = self._states.create_failed_state(frame, breaker_states, is_live)

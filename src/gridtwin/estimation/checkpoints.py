@@ -12,6 +12,7 @@ import numpy as np
 from gridtwin.arrays import BoolArray, Int64Array, RecordArray
 from gridtwin.errors import InvalidInputError
 from gridtwin.estimation.compilation import compile_entry
+from gridtwin.estimation.explanations.hidden_openings import HiddenOpeningDetector
 from gridtwin.estimation.measurements.failures import FailureDetector
 from gridtwin.estimation.measurements.setting_changes import CHANGE_HISTORY_DTYPE, SettingChanges
 from gridtwin.estimation.network.layout import CLOSED, OPEN, UNREPORTED, Tables
@@ -27,7 +28,8 @@ from gridtwin.model.tables import find_rows
 FORMAT_VERSION = 1
 _HEADER = struct.Struct("<Bq?f5I")
 """The format version, the as-of time, whether any breaker has reported, the rate of the angles in an island with a
-slack bus (NaN if unknown), and the row count of each table."""
+slack bus (NaN if unknown), and the row count of each table. The rest of a checkpoint is the keys of the buses at
+which a hidden opening is suspected."""
 _END_FIELDS = [
     *((name, "<i8") for name in ("opened_at_us", "refuted_at_us", "confirmed_at_us")),
     ("switched_flow", "<f4"),
@@ -94,6 +96,7 @@ class AreaHistory(NamedTuple):
     operations: OperationHistory
     setting_changes: SettingChanges
     failures: FailureDetector
+    hidden_openings: HiddenOpeningDetector
 
 
 @compile_entry
@@ -172,7 +175,7 @@ class CheckpointCodec:
         return _select_records(self._tables, self._quantity_map, breakers, has_failed, as_of_us, self._rows)
 
     def encode_checkpoint(self, history: AreaHistory, as_of_us: int) -> bytes:
-        tables, keys, (operations, settings, failures) = self._tables, self._keys, history
+        tables, keys, (operations, settings, failures, openings) = self._tables, self._keys, history
         breaker_count, count, has_report = self.select_records(history, as_of_us)
         parts, setting_keys = [b""] * len(_DTYPES), keys.quantities[len(self._quantity_map) :]
         if len(rows := self._rows[:breaker_count]):
@@ -202,9 +205,8 @@ class CheckpointCodec:
         if len(changes := settings.changes):
             parts[4] = _create_records(_CHANGE_DTYPE, setting_keys[changes["setting"]], changes).tobytes()
         counts = (len(part) // dtype.itemsize for part, dtype in zip(parts, _DTYPES, strict=True))
-        return b"".join(
-            [_HEADER.pack(FORMAT_VERSION, as_of_us, has_report, rates[0] if len(rates) else np.nan, *counts), *parts]
-        )
+        header = _HEADER.pack(FORMAT_VERSION, as_of_us, has_report, rates[0] if len(rates) else np.nan, *counts)
+        return b"".join([header, *parts, keys.buses[openings.list_suspected_buses(as_of_us)].astype("<i8").tobytes()])
 
     def load_checkpoint(self, history: AreaHistory, checkpoint: bytes, keys: CheckpointKeys | None = None) -> int:
         """Return the checkpoint's as-of time. `keys` replace those of the area's own system."""
@@ -217,7 +219,7 @@ class CheckpointCodec:
         breakers, buses, quantities, positions, changes = (
             np.frombuffer(checkpoint, *table) for table in zip(_DTYPES, counts, offsets[:-1].tolist(), strict=True)
         )
-        tables, keys, (operations, settings, failures) = self._tables, keys or self._keys, history
+        tables, keys, (operations, settings, failures, openings) = self._tables, keys or self._keys, history
 
         operations.breakers["position"] = np.where(self._is_closed, CLOSED, OPEN) * has_report
         tables.ends["has_been_closed"][self._breaker_ends] = self._is_closed & has_report
@@ -229,6 +231,8 @@ class CheckpointCodec:
         tables.ends["assumed_report"][self._breaker_ends[rows] ^ 1] = records["assumed_far_report"]
         # An unchanged report must not look like an operation.
         tables.ends["report"][self._breaker_ends] = operations.breakers["position"]
+        suspected_keys = np.frombuffer(checkpoint, "<i8", offset=offsets[-1])
+        openings.add_suspected_buses(np.flatnonzero(np.isin(keys.buses, suspected_keys)))
         rows, records = _find_records(buses, keys.buses)
         _copy_fields(operations.buses, rows, records)
         if not np.isnan(rate):

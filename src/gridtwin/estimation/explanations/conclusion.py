@@ -4,7 +4,7 @@ The conclusion grants every freedom that any plausible explanation needs. Whiche
 then unbiased, and the whole grid's solve derives from it which values remain determined, and how precisely.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -19,7 +19,7 @@ from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, KNOWN_CHANGE, Explanation, Hypothesis, Kind
 from gridtwin.estimation.explanations.model_errors import close_outer_loops, score_model_levels
 from gridtwin.estimation.explanations.openings import bound_openings
-from gridtwin.estimation.explanations.protection import find_hidden_openings, measure_protection_variances
+from gridtwin.estimation.explanations.protection import measure_protection_variances
 from gridtwin.estimation.explanations.rivals import divide_rivals, measure_rival_variances
 from gridtwin.estimation.explanations.score import Analysis, Assumptions
 from gridtwin.estimation.explanations.search import Search, Steps
@@ -69,8 +69,6 @@ class Conclusion:
     """Of the error that a further fault, which no residual would show, may cause in each estimate."""
     positions: ByteArray
     """For each end, the plausible hypotheses about its branch; 0 where the reports stand."""
-    hidden_openings: Int64Array
-    """The system's branches that may have tripped without any report or residual."""
     is_bounded: BoolArray
     """For each end, whether its branch keeps its equations although `positions` includes open ones."""
     opening_variances: FloatArray
@@ -96,7 +94,7 @@ class Conclusion:
 
 
 def conclude_search(
-    search: Search, own: Evidence, frozen: Explanation, previous: Conclusion | None
+    search: Search, own: Evidence, frozen: Explanation, find_openings: Callable[[BoolArray], Int64Array]
 ) -> Steps[Conclusion]:
     """`own` is the evidence of the region's area, and only supplies the shapes. `frozen` is granted at any cost."""
     yield from score_alternatives(search)
@@ -123,7 +121,7 @@ def conclude_search(
         assumptions.added_variances.flat[rows] = np.maximum(assumptions.added_variances.flat[rows], shunt_variance)
     is_near = _count_hops(search, (h for h in disturbances if h.kind != Kind.MODEL)) <= parameters.HIDDEN_HOP_COUNT
     reports = _select_reports(search, shared, disturbances, obsolete, is_near)
-    openings = find_hidden_openings(search, is_near, previous.hidden_openings if previous else np.zeros(0, np.int64))
+    openings = find_openings(is_near)
     reports[openings] = UNREPORTED
     analysis, positions = search.get_analysis(shared), np.zeros(region.branch_count, np.uint8)
     if analysis is None or not analysis.fit.is_converged or len(plausible) > 1 or not reports.all() or is_reversed:
@@ -194,7 +192,6 @@ def conclude_search(
         parameter_variances=select(variances, *published),
         protection_variances=select(protection_variances, *published),
         positions=select(positions, *branches),
-        hidden_openings=region.ends[2 * openings] // 2,
         is_bounded=select(is_bounded, *branches),
         opening_variances=select(opening_variances, *published),
         reports=select(hypotheses.branch_ends["report"], *branches),

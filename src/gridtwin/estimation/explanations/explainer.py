@@ -3,6 +3,7 @@
 from collections.abc import Callable, Generator, Iterator, Mapping
 from dataclasses import dataclass, replace
 from enum import IntEnum
+from functools import partial
 
 import numpy as np
 
@@ -15,6 +16,7 @@ from gridtwin.estimation.explanations.conclusion import FINDING_DTYPE, Conclusio
 from gridtwin.estimation.explanations.conflicts import find_unsearched_rows, find_unsearched_zeros
 from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
 from gridtwin.estimation.explanations.freezes import FreezeDetector
+from gridtwin.estimation.explanations.hidden_openings import HiddenOpeningDetector
 from gridtwin.estimation.explanations.hypotheses import STATUS_KINDS, Explanation, Kind
 from gridtwin.estimation.explanations.model_errors import LEVEL_COUNT, merge_model_costs
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
@@ -125,6 +127,7 @@ class Explainer:
         self.woken_areas: frozenset[int] = frozenset()
         """The areas that a new conclusion concerns, and that have not been told."""
         self._announcer, self._freezes = Announcer(self._area), FreezeDetector()
+        self.hidden_openings = HiddenOpeningDetector(self._regions.get_masking_buses(self._area))
         self._waking_ends = np.zeros(len(self._tables.ends), np.bool_)
         """The ties to the areas that have woken this one, until a search of later readings has ended."""
         self._woken_at_us = 0
@@ -372,7 +375,8 @@ class Explainer:
         as_of_us = self._as_of_us
         yield from search.run(carried, self._log, as_of_us)
         frozen = yield from self._freezes.find_frozen_gateways(search, as_of_us)
-        return (yield from conclude_search(search, own, frozen, self.conclusion))
+        find_openings = partial(self.hidden_openings.find_openings, search, as_of_us)
+        return (yield from conclude_search(search, own, frozen, find_openings))
 
     def advance_search(self, budget: Budget) -> bool:
         """Continue the search while the budget lasts. Return whether it has put a new conclusion into the tables."""

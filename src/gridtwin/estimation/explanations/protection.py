@@ -9,7 +9,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, FloatArray, Int64Array
+from gridtwin.arrays import BoolArray, FloatArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.score import MIN_REDUNDANCY, Analysis
 from gridtwin.estimation.explanations.search import Search, Steps
@@ -30,12 +30,12 @@ def measure_protection_variances(
     may_have_moved = is_near | _find_reactive_events(search)
     if not may_have_moved.any():
         return variances
-    bounds = _bound_errors(analysis.weights, analysis.weights * analysis.residuals, analysis.variances)
+    bounds = bound_errors(analysis.weights, analysis.weights * analysis.residuals, analysis.variances)
     shunt_errors = _bound_shunt_errors(search, analysis) * may_have_moved
     errors = _bound_row_errors(search, analysis, bounds, is_near, shunt_errors)
     _add_missing_lines(search, bounds, line_powers, errors)
     links = slice(scorer.region.layout.link_start, scorer.region.layout.balance_start)
-    is_movable = scorer.region.is_transformer & _find_near_branches(search, may_have_moved)
+    is_movable = scorer.region.is_transformer & find_near_branches(search, may_have_moved)
     errors[links, 1] = np.minimum(bounds[links, 1], parameters.TAP_SIGMA) * is_movable
     added = (errors / parameters.PROTECTION_SIGMAS) ** 2
     added[added * analysis.weights < 1] = 0.0
@@ -61,45 +61,6 @@ def measure_protection_variances(
     return variances
 
 
-def find_hidden_openings(search: Search, is_near: BoolArray, previous: Int64Array) -> Int64Array:
-    """Return the branches that may have tripped unreported, since only their own equations determine their flows.
-
-    Such a flow is invented, and so are the injections that feed it. They then depart from their schedules by as much.
-    At the buses with `is_near`, it suffices that the flow is too uncertain to confirm its breakers.
-    A doubt begins only near a step. `previous` are the system's branches whose doubts have begun.
-    """
-    region, analysis = search.scorer.region, search.get_analysis(search.best)
-    has_stepped = search.scorer.evidence.readings["step_size"].any(axis=1)
-    was_doubted = np.isin(region.ends[: 2 * region.branch_count : 2] // 2, previous)
-    if analysis is None or not (has_stepped.any() or was_doubted.any()):
-        return np.flatnonzero(was_doubted)
-    links, count = slice(region.layout.link_start, region.layout.balance_start), region.branch_count
-    weights, flows = analysis.weights[links], analysis.fit.point[region.bus_count :][: 2 * count : 2, 0]
-    bounds = _bound_errors(weights, weights * analysis.residuals[links], analysis.variances[links])
-    is_read = analysis.weights[2 * region.bus_count :][: 2 * count, 0].reshape(-1, 2).any(axis=1)
-    branches = np.flatnonzero((bounds**2 > analysis.sensitivities[links]).all(axis=1) & weights.all(axis=1) & ~is_read)
-    if len(branches) == 0:
-        return branches
-    departures, variances = measure_departures(search, analysis)
-    limits = parameters.RIVAL_SIGMAS * np.sqrt(variances)
-    hop_counts = region.hop_counts[region.layout.end_bus[2 * branches[:, None] + np.arange(2)]]
-    excess = flows[branches, None, None] * np.array([[-1], [1]])
-    is_matching = (np.abs(departures - excess) < np.abs(excess) / 2 + limits) & (hop_counts <= 1) & (departures != 0)
-    is_evident = (is_matching & (departures * np.sign(excess) > np.maximum(limits, np.abs(excess) / 2))).any(
-        axis=(1, 2)
-    )
-    step_hop_counts = (
-        hop_counts[:, :, region.element_bus[has_stepped]].min(axis=(1, 2), initial=99) * ~was_doubted[branches]
-    )
-    is_invented = is_matching.any(axis=2).all(axis=1) & is_evident & (step_hop_counts <= parameters.HIDDEN_HOP_COUNT)
-    flow_variances = analysis.variances[2 * (region.bus_count + branches), 0]
-    noise_variances = (search.scorer.tolerances[branches] / parameters.EQUATION_TOLERANCE_RATIO) ** 2
-    is_unconfirmed = flows[branches] ** 2 < parameters.SENSOR_COST * flow_variances
-    is_unconfirmed &= flow_variances > parameters.SENSOR_COST * noise_variances
-    is_unconfirmed &= _find_near_branches(search, is_near)[branches] & (step_hop_counts <= parameters.CLUSTER_HOP_COUNT)
-    return np.asarray(branches[is_invented | is_unconfirmed])
-
-
 def _find_reactive_events(search: Search) -> BoolArray:
     """Return the buses near steps that a tap or shunt may have caused: of voltages or Q, with no other cause."""
     region, evidence = search.scorer.region, search.scorer.evidence
@@ -120,7 +81,7 @@ def _find_reactive_events(search: Search) -> BoolArray:
     return np.asarray(is_near[largest[:, 1] >= largest[:, 0]].any(axis=0))
 
 
-def _bound_errors(weights: FloatArray, gradients: FloatArray, variances: FloatArray) -> FloatArray:
+def bound_errors(weights: FloatArray, gradients: FloatArray, variances: FloatArray) -> FloatArray:
     """Return the largest plausible error of rows with these weights, weighted residuals and estimates' variances."""
     redundancies = 1 - weights * variances
     is_checked = redundancies > MIN_REDUNDANCY
@@ -136,7 +97,7 @@ def _bound_shunt_errors(search: Search, analysis: Analysis) -> FloatArray:
     weights, gradients = analysis.weights[injections, 1].copy(), (analysis.weights * analysis.residuals)[:, 1]
     weights[layout.constrained_buses] += analysis.weights[constraints, 1]
     gradients[region.bus_count + layout.constrained_buses] += gradients[constraints]
-    bounds = _bound_errors(weights, gradients[injections], analysis.variances[injections, 1])
+    bounds = bound_errors(weights, gradients[injections], analysis.variances[injections, 1])
     return np.asarray(np.minimum(bounds, np.sqrt(search.hypotheses.shunt_variances)) * region.has_shunt)
 
 
@@ -169,7 +130,7 @@ def measure_departures(search: Search, analysis: Analysis) -> tuple[FloatArray, 
     return (region.scheduled_powers - powers) * is_free, analysis.variances[injections, 0] + schedule_sigmas**2
 
 
-def _find_near_branches(search: Search, is_near: BoolArray) -> BoolArray:
+def find_near_branches(search: Search, is_near: BoolArray) -> BoolArray:
     end_bus, stop = search.scorer.region.layout.end_bus, 2 * search.scorer.region.branch_count
     return np.asarray(is_near[end_bus[:stop:2]] | is_near[end_bus[1:stop:2]])
 
@@ -181,7 +142,7 @@ def _compute_impedance_sigmas(search: Search, analysis: Analysis, bounds: FloatA
     shares = (bounds[branches] / np.sqrt(sensitivities + 1e-60)).reshape(2, -1, 2).min(axis=(0, 2))
     sigmas = np.minimum(shares, parameters.IMPEDANCE_SIGMA) / parameters.PROTECTION_SIGMAS
     information = (sensitivities * analysis.weights[branches]).reshape(2, -1, 2).max(axis=(0, 2))
-    return np.asarray(sigmas * (_find_near_branches(search, is_near) & (sigmas**2 * information > 1)))
+    return np.asarray(sigmas * (find_near_branches(search, is_near) & (sigmas**2 * information > 1)))
 
 
 def _bound_row_errors(

@@ -242,6 +242,20 @@ class RegionBuilder:
         pairs, bus_count = np.concatenate([self.end_bus, self.end_bus[:, ::-1]]), len(self.bus_area)
         return csr_array((np.ones(len(pairs)), (pairs[:, 0], pairs[:, 1])), shape=(bus_count, bus_count))
 
+    @cached_property
+    def _is_masking(self) -> BoolArray:
+        kinds, elements = self.system.quantities.kind, self.system.quantities.element_index
+        is_free = ~self.system.grid.buses.is_zero_injection
+        is_free[elements[kinds == SensorKind.P_INJECTION_MW]] = False
+        is_maskable = (is_free | (self.graph @ is_free > 0))[self.end_bus].all(axis=1)
+        is_maskable[elements[kinds == SensorKind.P_FLOW_MW]] = False
+        is_end = np.bincount(self.end_bus[is_maskable].ravel(), minlength=len(is_free)) > 0
+        return np.asarray(is_free & (is_end | (self.graph @ is_end > 0)))
+
+    def get_masking_buses(self, area: int) -> BoolArray:
+        """Return the unmetered buses of `area` beside an unmetered branch that has such buses beside both ends."""
+        return self._is_masking[slice(*self.system.partition.bus_start[area : area + 2])]
+
     def _get_buses(self, area: int, extent: int) -> Int64Array:
         """Return the area's buses, and then its nearest other buses, all adjacent ones included."""
         if (area, extent) not in self._buses:

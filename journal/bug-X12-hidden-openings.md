@@ -1,0 +1,19 @@
+# X12, X14, X15: The doubt about a hidden opening was lost, never began, or never ended
+
+**Found by** an independent, model-run test of the fixes of E3. An unmetered line between unmetered loads trips with both statuses stuck.
+The estimate keeps it closed, and invents its flow and both injections.
+
+| ID | How it showed | Cause | Fix |
+|---|---|---|---|
+| X12 | After a failover the line was closed again, without end. An outage of the gateways nearby did the same. | The doubt passed only from one conclusion to the next. | The suspected buses are kept until an estimate refutes the opening, and are in the checkpoint. So are the changes that await a search. |
+| X15 | Without slow sensors the line was never doubted. | Only a search tests for this, and nothing leaves a residual. | A change of an unmetered injection beside such a line requests a search. |
+| X14 | A regression: an unrelated step left a closed line unknown while two loads differed from their schedules. | Any step nearby began the doubt. | The injections must have moved by the line's flow since an estimate from before the step. |
+
+**Failed attempt.** A checkpoint with only the concluded suspicions lost a trip that the last version before the failover had already estimated.
+
+**Test.** `tests/estimation/test_hidden_openings.py`.
+
+**Cost.** One more kernel for each area and version, and a search for each step of such an injection. Of 136 instances from the seeds 370000
+and 371000, three had a lower coverage (at worst 0.922 for 0.950), and none a longer error. CPU time did not grow.
+
+**Left.** The loads must be near their schedules before the trip. Without slow sensors, an area that has none of the changed injections does not search.

@@ -1,0 +1,83 @@
+"""A branch without flow sensors trips while both of its statuses are stuck."""
+
+import pytest
+
+from gridtwin.model.state import Label
+from tests.estimation.timeline import Timeline, create_ring_system, list_flow_sensors
+
+CHORD_ID = 7
+UNMETERED_CHORD = [*list_flow_sensors(CHORD_ID), "p2", "q2", "p5", "q5"]
+
+
+def trip_with_stuck_statuses(system, branch_id):
+    timeline = Timeline(system)
+    timeline.advance(4.1)
+    timeline.freeze_sensors(f"cb{branch_id}from", f"cb{branch_id}to")
+    timeline.switch_branch(branch_id, False)
+    return timeline
+
+
+def assert_no_errors_after(timeline, duration_s):
+    state = timeline.advance(duration_s)
+    assert timeline.list_errors(timeline.time_s, state) == []
+
+
+@pytest.fixture(params=[(1, []), (1, [10]), (3, []), (10, [10])], ids=str)
+def system(request):
+    area_count, scanned_buses = request.param
+    return create_ring_system(area_count, scanned_buses=scanned_buses, omitted=UNMETERED_CHORD)
+
+
+def test_a_hidden_opening_is_doubted_within_a_second(system):
+    timeline = trip_with_stuck_statuses(system, CHORD_ID)
+    timeline.advance(7)
+    assert timeline.list_lasting_errors() == []
+
+
+def test_a_hidden_opening_stays_doubted_after_failovers(system):
+    timeline = trip_with_stuck_statuses(system, CHORD_ID)
+    assert_no_errors_after(timeline, 15)
+    for duration_s in (0.1, 4):
+        timeline.move_areas()
+        assert_no_errors_after(timeline, duration_s)
+
+
+def test_a_hidden_opening_during_a_failover_is_doubted(system):
+    timeline = trip_with_stuck_statuses(system, CHORD_ID)
+    timeline.move_areas()
+    assert_no_errors_after(timeline, 2)
+
+
+def test_a_hidden_opening_just_before_a_failover_is_doubted(system):
+    timeline = trip_with_stuck_statuses(system, CHORD_ID)
+    timeline.advance(0.1)
+    timeline.move_areas()
+    assert_no_errors_after(timeline, 2)
+
+
+def test_a_hidden_opening_stays_doubted_after_a_gateway_outage(system):
+    timeline = trip_with_stuck_statuses(system, CHORD_ID)
+    timeline.advance(2)
+    timeline.silent_gateways = {"g1", "g2", "g3"}
+    timeline.advance(16)
+    timeline.silent_gateways = set()
+    timeline.scan_sensors()
+    assert_no_errors_after(timeline, 3)
+
+
+def test_a_reclosing_ends_the_doubt_and_a_second_opening_renews_it(system):
+    timeline = trip_with_stuck_statuses(system, CHORD_ID)
+    timeline.advance(24)
+    timeline.switch_branch(CHORD_ID, True)
+    assert timeline.advance(14).breakers["label"][timeline.find_breaker(CHORD_ID, 0)] == Label.OBSERVED
+    timeline.switch_branch(CHORD_ID, False)
+    assert_no_errors_after(timeline, 2)
+
+
+def test_a_constant_departure_from_the_schedules_leaves_no_doubt(system):
+    timeline = Timeline(system)
+    timeline.change_load(2, -30)
+    timeline.change_load(5, 35)
+    timeline.advance(4)
+    timeline.change_load(6, 8)
+    assert timeline.advance(18).breakers["label"][timeline.find_breaker(CHORD_ID, 0)] == Label.OBSERVED
