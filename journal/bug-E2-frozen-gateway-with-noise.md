@@ -6,6 +6,7 @@ Partly fixed. **Found by** the generated instances: 13 of the 17 wrong breakers 
 |---|---|---|
 | The cost of a failed gateway grows with its readings, so one impedance, load or meter explained the misfit more cheaply. | 320044, 320136, 201368 | Such a fault that begins with a change has the unresponsive gateways nearby as rivals, at any cost. |
 | A status was doubted, but the same gateway's frozen readings confirmed it, or kept the buses behind it live. | 200918, 200735, 360002 | A gateway with a doubted status that has reported since without a change is distrusted. |
+| A neighbouring area found the freeze, but the gateway's own area fitted the steps with events, and kept its readings. An unrelated change of the alignment made the wrong breaker last 5.8 s for 4.9 s; it is now 4.5 s. The fixes of X9 and X10 were suspected first, wrongly. | 6, with `--networks synthetic120 --fault-counts 1` | An area's evidence lists the freezes that it has found, and the gateway's area grants them. |
 
 The seeds from 320000 need `--faults frozen_with_noise --fault-counts 1`, and all need `--networks held_out`. They were used to develop
 the fix, so those networks are no longer held out.
@@ -16,6 +17,7 @@ the fix, so those networks are no longer held out.
 - The false openings of a restarted gateway discredited its neighbours (200378: 0.591 for 0.836). The far end must now be trusted, and a step must confirm it.
 - The first version distrusted the neighbour of a gateway with a burst of noise, whose steps are revoked, and failed `test_bursts.py`. A noisy reading is no longer a symptom.
 - In 200114 the gateway is found during a blackout, and fits again after the restoration. Keeping any failure that had lasted 0.75 s passed only while the search found it early enough, so that was removed.
+- Passing on every freeze that a neighbouring area considers also distrusted the good gateways beside one that had been found (seed 5 of `synthetic120`: coverage 0.930 for 0.970).
 - Forgetting a large misfit sooner did not help 201900, where a transient at the start hides the onset of the fault.
 
 **Test.** `tests/estimation/test_unreported_trips.py`.

@@ -12,9 +12,9 @@ ANY_FAULTS = InstanceSpace(networks=NETWORKS["held_out"])
 FROZEN_GATEWAY = InstanceSpace(["frozen_with_noise"], [1], NETWORKS["held_out"])
 
 
-async def replay_seed(seed, space):
+async def replay_seed(seed, space, worker_count=1):
     instance = create_instance(seed, START_US, space)
-    return (await replay_instance(instance, PipelineOptions(100.0, keeps_entries=True)))[0]
+    return (await replay_instance(instance, PipelineOptions(100.0, worker_count=worker_count, keeps_entries=True)))[0]
 
 
 def assert_no_wrong_answers(result):
@@ -46,6 +46,12 @@ async def test_a_gateway_that_has_not_shown_a_change_is_distrusted_until_it_show
 
 async def test_the_last_live_readings_before_a_dead_bus_may_be_frozen():
     assert_no_wrong_answers(await replay_seed(360002, FROZEN_GATEWAY))
+
+
+@pytest.mark.parametrize("worker_count", [1, 3])
+async def test_a_gateway_is_distrusted_if_only_another_area_finds_its_freeze(worker_count):
+    space = InstanceSpace(fault_counts=[1], networks=["synthetic120"])
+    assert_no_wrong_answers(await replay_seed(6, space, worker_count))
 
 
 async def test_the_false_openings_of_a_restarted_gateway_discredit_no_neighbour():

@@ -2,7 +2,7 @@
 
 import pytest
 
-from gridtwin.model.state import Label, SettingKind, ValueFlag
+from gridtwin.model.state import SettingKind, ValueFlag
 from tests.estimation.timeline import (
     END_BUSES,
     GENERATORS,

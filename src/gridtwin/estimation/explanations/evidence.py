@@ -1,6 +1,6 @@
 """The raw readings, reports and nominal parameters of an area, in the form in which a search reads them.
 
-Evidence holds no verdict. Its reading elements are an area's voltages and injections, then the flows and the currents
+Its readings carry no verdict. Their elements are an area's voltages and injections, then the flows and the currents
 of its local branch ends.
 """
 
@@ -100,7 +100,9 @@ class Evidence(NamedTuple):
     steps: RecordArray
     """STEP_DTYPE: those within STEP_MEMORY_US. A region's evidence has none."""
     setting_changes: RecordArray = np.zeros(0, SETTING_CHANGE_DTYPE)
-    """Those that a reading may precede. They fill the rest of a payload, so a worker of 0.3.0 ignores them."""
+    """Those that a reading may precede. A worker of 0.3.0 ignores the payload from here on, and sends none."""
+    frozen_gateways: RecordArray = np.zeros(0, "<i4")
+    """The system's gateways that the area's own latest search suspects of a freeze."""
 
 
 def create_evidence(bus_count: int, end_count: int, step_count: int = 0) -> Evidence:
@@ -114,7 +116,8 @@ def create_evidence(bus_count: int, end_count: int, step_count: int = 0) -> Evid
 
 def encode_evidence(evidence: Evidence) -> bytes:
     counts = np.array([len(evidence.shunts), len(evidence.ends), len(evidence.steps)], "<i8")
-    return b"".join([counts.tobytes(), *(table.view(np.uint8).tobytes() for table in evidence)])
+    gateway_count = len(evidence.frozen_gateways).to_bytes(4, "little")
+    return b"".join([counts.tobytes(), *(table.view(np.uint8).tobytes() for table in evidence), gateway_count])
 
 
 def decode_evidence(payload: Payload) -> Evidence:
@@ -122,4 +125,9 @@ def decode_evidence(payload: Payload) -> Evidence:
     for table in evidence:
         table.reshape(-1).view(np.uint8)[:] = np.frombuffer(payload, np.uint8, table.nbytes, offset)
         offset += table.nbytes
-    return evidence._replace(setting_changes=np.frombuffer(payload, SETTING_CHANGE_DTYPE, offset=offset).copy())
+    rest = np.frombuffer(payload, np.uint8, offset=offset).tobytes()
+    gateway_start = -4 - 4 * int.from_bytes(rest[-4:], "little")
+    return evidence._replace(
+        setting_changes=np.frombuffer(rest[:gateway_start], SETTING_CHANGE_DTYPE).copy(),
+        frozen_gateways=np.frombuffer(rest[gateway_start:-4], "<i4"),
+    )

@@ -17,7 +17,7 @@ from gridtwin.estimation.explanations.conflicts import find_unsearched_rows, fin
 from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
 from gridtwin.estimation.explanations.freezes import FreezeDetector
 from gridtwin.estimation.explanations.hidden_openings import HiddenOpeningDetector
-from gridtwin.estimation.explanations.hypotheses import STATUS_KINDS, Explanation, Kind
+from gridtwin.estimation.explanations.hypotheses import STATUS_KINDS, Explanation, Hypothesis, Kind
 from gridtwin.estimation.explanations.model_errors import LEVEL_COUNT, merge_model_costs
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
 from gridtwin.estimation.explanations.score import Scorer
@@ -351,7 +351,10 @@ class Explainer:
         self._evidence.ends["has_unknown_tap"] = self._tables.branches["has_unknown_tap"].repeat(2)
         ends, has_dead_bus = self._tables.ends, self._tables.buses["dead_sensor_count"][:own_count].any()
         self._evidence.ends["may_have_opened"] = ends["is_doubted"] | (ends["may_be_cut"] & has_dead_bus)
-        return self._evidence._replace(steps=verdicts.list_steps(self._tables, self._as_of_us))
+        # Without a conclusion, no refresh would ever withdraw a suspicion.
+        frozen_gateways = np.array(self._freezes.rival_gateways if self.conclusion else [], "<i4")
+        steps = verdicts.list_steps(self._tables, self._as_of_us)
+        return self._evidence._replace(steps=steps, frozen_gateways=frozen_gateways)
 
     def start_search(self, area_evidence: Mapping[int, Evidence], is_live: bool) -> None:
         region = self._regions.get_region(self._area, self.extent)
@@ -360,10 +363,16 @@ class Explainer:
         if extent != self.extent:  # Only these hypotheses mean the same in another region.
             carried = frozenset(item for item in carried if item.kind >= Kind.FAILED_GATEWAY)
             self._log = ChallengeLog()
+        # Only a gateway's own area can discard its readings, but the misfit may show only in another area's region.
+        others = (area_evidence[source.area] for source in region.sources if source.area != self._area)
+        gateways = (gateway for item in others for gateway in item.frozen_gateways.tolist())
+        frozen = frozenset(
+            Hypothesis(Kind.FAILED_GATEWAY, item) for item in gateways if item in own.readings["gateway"]
+        )
 
         def create_search() -> tuple[Steps[Conclusion], Search]:
             search = Search(Scorer(region, evidence, self._tables.typical_sigma), self._model_sigma)
-            return self._run_search(search, carried, own), search
+            return self._run_search(search, carried, frozen, own), search
 
         urgency = self._request if is_live else max(self._request, Urgency.PROMPT)
         self._running = _RunningSearch(*create_search(), self._as_of_us, urgency, self._get_request_time_us(), is_live)
@@ -371,12 +380,14 @@ class Explainer:
         if (steps := self._aligner.start_alignment(region, evidence, area_evidence, self._as_of_us)) is not None:
             self._running.align_first(steps, create_search)
 
-    def _run_search(self, search: Search, carried: Explanation, own: Evidence) -> Steps[Conclusion]:
+    def _run_search(
+        self, search: Search, carried: Explanation, frozen: Explanation, own: Evidence
+    ) -> Steps[Conclusion]:
         as_of_us = self._as_of_us
         yield from search.run(carried, self._log, as_of_us)
-        frozen = yield from self._freezes.find_frozen_gateways(search, as_of_us)
+        frozen |= yield from self._freezes.find_frozen_gateways(search, as_of_us)
         find_openings = partial(self.hidden_openings.find_openings, search, as_of_us)
-        return (yield from conclude_search(search, own, frozen, find_openings))
+        return (yield from conclude_search(search, own, frozen - search.best, find_openings))
 
     def advance_search(self, budget: Budget) -> bool:
         """Continue the search while the budget lasts. Return whether it has put a new conclusion into the tables."""

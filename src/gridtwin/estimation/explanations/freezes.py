@@ -35,6 +35,8 @@ class FreezeDetector:
 
     def __init__(self) -> None:
         self.first_attempt_at_us = 0
+        self.rival_gateways: list[int] = []
+        """Those whose freeze would replace faults of the latest best explanation, unless that blames a gateway too."""
         self._periods_us: dict[int, tuple[int, int]] = {}
         """By the bus's index in the system: the as-of times of the first and of the latest search with such a fault."""
         self._suspicions_us: dict[Hypothesis, tuple[int, int]] = {}
@@ -45,10 +47,15 @@ class FreezeDetector:
     def find_frozen_gateways(self, search: Search, as_of_us: int) -> Steps[Explanation]:
         """Return the failures of gateways that the conclusion must grant, whatever their cost."""
         rivals = yield from self._find_rivals(search, as_of_us)
+        self.rival_gateways = [
+            rival.subject
+            for rival, faults in rivals.items()
+            if all(item.kind != Kind.FAILED_GATEWAY for item in faults)
+        ]
         self._add_snapshots(search, as_of_us)
         self._drop_snapshots(search, as_of_us)
         gateways = (gateway for gateway in self._snapshots if (search.hypotheses.gateways == gateway).any())
-        return rivals | {Hypothesis(Kind.FAILED_GATEWAY, gateway) for gateway in gateways} - search.best
+        return frozenset(rivals) | {Hypothesis(Kind.FAILED_GATEWAY, gateway) for gateway in gateways} - search.best
 
     def _add_snapshots(self, search: Search, as_of_us: int) -> None:
         ends = search.hypotheses.branch_ends.ravel()
@@ -77,16 +84,16 @@ class FreezeDetector:
             if has_changed or age_us < 0 or gateway not in doubted:
                 del self._snapshots[gateway]
 
-    def _find_rivals(self, search: Search, as_of_us: int) -> Steps[Explanation]:
-        """Return the failures of unresponsive gateways that would replace faults of the best explanation."""
+    def _find_rivals(self, search: Search, as_of_us: int) -> Steps[dict[Hypothesis, Explanation]]:
+        """Return the failures of unresponsive gateways, each with the best explanation's faults that it replaces."""
         hypotheses, region = search.hypotheses, search.scorer.region
         self._record_faults(search, as_of_us)
         faults = [item for item in sorted(search.best) if _may_be_symptom(hypotheses, item)]
         if not faults:
-            return frozenset()
+            return {}
         hop_counts = np.array([region.hop_counts[hypotheses.find_buses(item)].min(axis=0) for item in faults])
         is_near = hop_counts.min(axis=0)[region.element_bus, None] <= parameters.CLUSTER_HOP_COUNT
-        found, best = set[Hypothesis](), search.get_analysis(search.best)
+        found, best = dict[Hypothesis, Explanation](), search.get_analysis(search.best)
         for gateway in np.unique(hypotheses.gateways[is_near & hypotheses.has_reading]).tolist():
             failure = Hypothesis(Kind.FAILED_GATEWAY, gateway)
             is_replaced = hop_counts[:, hypotheses.find_buses(failure)].min(axis=1) <= parameters.CLUSTER_HOP_COUNT
@@ -116,8 +123,8 @@ class FreezeDetector:
             # Readings from before a small change can hide the fit at first, so the suspicion does not depend on it.
             self._suspicions_us[failure] = first_us, as_of_us
             if is_fitting and as_of_us - first_us >= MIN_SUSPICION_US:
-                found.add(failure)
-        return frozenset(found)
+                found[failure] = replaced
+        return found
 
     def _record_faults(self, search: Search, as_of_us: int) -> None:
         periods_us = {
