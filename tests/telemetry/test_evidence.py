@@ -184,3 +184,33 @@ def test_a_cancelled_override_replaces_nothing_in_any_order_of_arrival(table_as_
     for payloads in itertools.permutations([create_override("cb-change", -10, 10, "open"), withdrawal, cancellation]):
         view = view_table(create_table(payloads, table_as_of_s))
         assert view.get_breaker("cb-change")["evidence"] == Evidence.OVERRIDE
+
+
+def test_a_suppression_does_not_cover_the_other_sensor_of_a_breaker():
+    report, suppression = create_override("cb-change", -12, 10, "open"), create_override("cb-change", -11, 10)
+    status = create_payload("gw-b", [("cb-second", -8, CLOSED)])
+    assert get_evidence(report, suppression, status) == Evidence.CONFLICT
+    disputed = encode_override(replace(decode_override(report), disputed_at_us=get_time_us(-3)))
+    assert get_evidence(disputed, suppression, status) == Evidence.EXPIRED
+    assert get_evidence(disputed, suppression) == Evidence.NONE
+    suppressed_agreement = create_payload("gw-a", [("cb-change", -7, OPEN)])
+    assert get_evidence(disputed, suppression, status, suppressed_agreement) != Evidence.OVERRIDE
+    assert get_evidence(disputed, suppression, status, create_override("cb-second", -2, 10)) == Evidence.OVERRIDE
+    agreement = create_payload("gw-b", [("cb-second", -7, OPEN)])
+    assert get_evidence(disputed, suppression, status, agreement) == Evidence.OVERRIDE
+
+
+@pytest.mark.parametrize("last_scan_s", [-8, 0])
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize(("report_s", "expected_age_us"), [(-40.5, 40_000_000), (-39.5, NO_AGE_US)])
+def test_an_operation_against_a_crew_report_outlasts_later_scans(last_scan_s, step, report_s, expected_age_us):
+    scans = [("cb-periodic", time_s, CLOSED if time_s >= -40 else OPEN) for time_s in range(-45, last_scan_s + 1)]
+    payloads = [create_payload("gw-far", [scan]) for scan in scans[::step]]
+    breaker = build_view(create_override("cb-periodic", report_s, 10, "open"), *payloads).get_breaker("cb-periodic")
+    assert (breaker["evidence"], breaker["change_age_us"]) == (Evidence.CONFLICT, expected_age_us)
+
+
+def test_an_operation_against_a_crew_report_counts_although_its_age_exceeds_the_frame_field():
+    operation = create_payload("gw-far", [("cb-periodic", -3601, OPEN), ("cb-periodic", -3600, CLOSED)])
+    view = build_view(create_override("cb-periodic", -4000, 10, "open"), operation)
+    assert view.get_breaker("cb-periodic")["change_age_us"] < NO_AGE_US

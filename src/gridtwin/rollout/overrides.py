@@ -87,7 +87,7 @@ class OverrideGuard:
 
     async def _withdraw_returning_overrides(self) -> None:
         """They do not apply in the active model, so a withdrawal dated at its start changes no past state."""
-        for override in await self._new.list_overrides(self._get_listing_time_us(), self._system.content_hash):
+        for override in await self._new.list_overrides(self._get_listing_time_us()):
             stored = convert_to_stored(self._system, override)
             if stored.sensor_index < len(self._old.catalog) and _is_retired(self._old.catalog, stored.sensor_index):
                 time_us = max(self._active_since_us, stored.created_at_us + 1)
@@ -108,7 +108,7 @@ class OverrideGuard:
             if (row := self._find_moved_row(convert_to_stored(self._previous, override).sensor_index)) is not None:
                 expected.append(replace(override, sensor_index=row))
         targets = {(item.kind, get_target_sensor(system, item)) for item in expected}
-        copies = await self._new.list_overrides(time_us, system.content_hash)
+        copies = await self._new.list_overrides(time_us)
         head = await self._context.models.read_head()
         if head is None or head.model_hash != self._previous.content_hash:
             return  # An earlier request has activated a model, so the two lists are not comparable.

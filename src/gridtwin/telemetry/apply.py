@@ -55,11 +55,20 @@ def _store_reading(slot: Any, stamp: int, value: float) -> None:
 
 
 @compile_leaf_kernel
-def _record_position(buckets: RecordArray, seen_positions: ByteArray, row: int, time_us: int, value: float) -> None:
+def _record_position(
+    buckets: RecordArray, seen_positions: ByteArray, times_us: Int64Array, row: int, time_us: int, value: float
+) -> None:
     position = int(value)
     if position != _OPEN and position != _CLOSED:
         return
     seen_positions[row] |= position
+    other_us = times_us[row, _OPEN + _CLOSED - position]
+    was_newer = times_us[row, position] > other_us
+    if time_us > other_us:
+        times_us[row, 0] = min(times_us[row, 0], time_us) if was_newer else time_us
+    elif not was_newer:
+        times_us[row, 0] = max(times_us[row, 0], time_us + 1)
+    times_us[row, position] = max(times_us[row, position], time_us)
     number = (time_us >> BUCKET_SHIFT) + 1
     index = 0
     while index < BUCKET_COUNT and buckets[row, index]["number"] > number:
@@ -99,7 +108,9 @@ def apply_columns(
         _store_reading(table.slots[sensor], time_us[index] << 8 | quality[index], value[index])
         if table.is_breaker[sensor] and quality[index] == 0:
             row = table.status_index[sensor]
-            _record_position(table.buckets, table.seen_positions, row, time_us[index], value[index])
+            _record_position(
+                table.buckets, table.seen_positions, table.position_times_us, row, time_us[index], value[index]
+            )
 
 
 @compile_leaf_kernel
@@ -115,7 +126,9 @@ def _store_due_readings(table: TableArrays, count: int) -> None:
     for index in range(status_count):
         reading = due[rows[index]]
         row = table.status_index[reading["sensor_index"]]
-        _record_position(table.buckets, table.seen_positions, row, reading["stamp"] >> 8, reading["value"])
+        _record_position(
+            table.buckets, table.seen_positions, table.position_times_us, row, reading["stamp"] >> 8, reading["value"]
+        )
 
 
 @compile_leaf_kernel

@@ -41,19 +41,25 @@ def find_contradicting_readings(
     members: RecordArray,
     breaker_indices: Int64Array,
     reports: RecordArray,
+    is_suppressed: BoolArray,
     times_us: Int64Array,
+    is_settled: BoolArray,
 ) -> None:
     """Find the newer good status readings, of any age, that would have been fresh and differed from the crew `reports`.
 
     Row i of the zeroed `times_us` gets the time of the reading against `reports[i]`, on breaker `breaker_indices[i]`,
-    and that of the sensor's change to its position, if that followed the report too.
+    and that of the sensor's change to its position, if that followed the report too. `is_settled[i]` gets whether the
+    newest good reading agrees, or every sensor is suppressed. `is_suppressed` has the rows of `table.buckets`.
     """
     for index in range(len(reports)):
         report, breaker = reports[index], breaker_indices[index]
-        agreed_us = differed_us = changed_us = 0
+        agreed_us = differed_us = changed_us = sensor_count = 0
         for member_index in range(member_start[breaker], member_start[breaker + 1]):
             sensor = members[member_index]["sensor_index"]
             row, stamp = table.status_index[sensor], table.slots[sensor]["stamp"]
+            if is_suppressed[row]:
+                continue
+            sensor_count += 1
             bucket = table.buckets[row, 0]
             time_us = ((bucket["number"] - 1) << BUCKET_SHIFT) + max(bucket["last_open"], bucket["last_closed"]) - 1
             if bucket["number"] == 0 or (stamp >> 8 == time_us and stamp & 0xFF != 0):
@@ -64,6 +70,10 @@ def find_contradicting_readings(
                 agreed_us = max(agreed_us, time_us)
             elif time_us > max(report["created_at_us"], differed_us):
                 differed_us, changed_us = time_us, _find_changes(table.buckets, row, report["created_at_us"] + 1)[1]
+                first_us, has_changed = table.position_times_us[row, 0], table.seen_positions[row] == _OPEN | _CLOSED
+                if not changed_us and has_changed and first_us > report["created_at_us"]:
+                    changed_us = first_us  # The change precedes the oldest bucket.
+        is_settled[index] = sensor_count == 0 or agreed_us > differed_us
         # Sensors that disagree with each other contradict no report.
         if differed_us and (changed_us > agreed_us or differed_us > agreed_us + STATUS_LOOKBACK_US):
             times_us[index, 0], times_us[index, 1] = differed_us, changed_us

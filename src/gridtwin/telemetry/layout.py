@@ -61,6 +61,9 @@ class TableArrays(NamedTuple):
     """Shape (breaker_sensor_count, BUCKET_COUNT): the newest buckets that have a report, newest first."""
     seen_positions: ByteArray
     """For each breaker sensor, the bitwise OR of the positions in its buckets, now or earlier."""
+    position_times_us: Int64Array
+    """Shape (breaker_sensor_count, 3). Columns Position.OPEN and CLOSED have the last report of each, of any age.
+    Column 0 has the first report of the newer position after the other, or a lower bound after reordering."""
     status_index: IndexArray
     """For each sensor, its row in `buckets`, or -1."""
     is_breaker: BoolArray
@@ -141,6 +144,7 @@ class TableLayout:
             create_marks(sensor_count),
             np.zeros((breaker_sensor_count, BUCKET_COUNT), BUCKET_DTYPE),
             np.zeros(breaker_sensor_count, np.uint8),
+            np.zeros((breaker_sensor_count, 3), np.int64),
             self.status_index,
             self.is_breaker,
             self.is_long_lived,

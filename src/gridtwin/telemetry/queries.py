@@ -1,10 +1,9 @@
 """Cluster-wide reads of raw readings, digests and gateway health, and the writing of overrides."""
 
 import asyncio
-import itertools
 import time
 import types
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Sequence
 from functools import cached_property
 from typing import Any, NamedTuple, TypeVar
 
@@ -207,27 +206,25 @@ class TelemetryQueries:
     ) -> list[Override]:
         """Return those in force whose `get_target_sensor` is `sensor_index`."""
         shard = int(self._gateway_shard[self._system.sensors.gateway_index[sensor_index]])
-        request = messages.OverridesRequest(as_of_us, selection=selection)
-        stored = await self._shards.call(shard, request, list[Override], OVERRIDE_TIMEOUT_S)
-        return [
-            item for item in self._convert_overrides(stored) if get_target_sensor(self._system, item) == sensor_index
-        ]
+        return (await self._fetch_overrides(shard, as_of_us, selection)).get(sensor_index, [])
 
-    async def list_overrides(
-        self, as_of_us: int, model_hash: str = "", selection: OverrideSelection = "active"
-    ) -> list[Override]:
-        """Return those in force at `as_of_us`, oldest first, in the active model or the prepared `model_hash`."""
-        request = messages.OverridesRequest(as_of_us, model_hash, selection)
-        lists = await asyncio.gather(
-            *(
-                self._shards.call(shard, request, list[Override], OVERRIDE_TIMEOUT_S)
-                for shard in range(self._shards.shard_count)
-            )
-        )
-        return sorted(self._convert_overrides(itertools.chain(*lists)), key=lambda item: item.created_at_us)
+    async def list_overrides(self, as_of_us: int, selection: OverrideSelection = "active") -> list[Override]:
+        """Return those in force at `as_of_us`, oldest first."""
+        shards = range(self._shards.shard_count)
+        groups = await asyncio.gather(*(self._fetch_overrides(shard, as_of_us, selection) for shard in shards))
+        overrides = (item for group in groups for items in group.values() for item in items)
+        return sorted(overrides, key=lambda item: item.created_at_us)
 
-    def _convert_overrides(self, stored: Iterable[Override]) -> Iterator[Override]:
-        return filter(None, (convert_from_stored(self.catalog, override) for override in stored))
+    async def _fetch_overrides(
+        self, shard: int, as_of_us: int, selection: OverrideSelection
+    ) -> dict[int, list[Override]]:
+        """Return them by target sensor. The request names the model, because a moved sensor's key differs in others."""
+        request = messages.OverridesRequest(as_of_us, self._system.content_hash, selection)
+        overrides: dict[int, list[Override]] = {}
+        for stored in await self._shards.call(shard, request, list[Override], OVERRIDE_TIMEOUT_S):
+            if (override := convert_from_stored(self.catalog, stored)) is not None:
+                overrides.setdefault(get_target_sensor(self._system, override), []).append(override)
+        return overrides
 
     async def _scan_shard(self, shard: int, request: msgspec.Struct, response_type: type[Response]) -> Response:
         # A probe first finds a replica that answers, so that a paused one does not cost the long hedge delay.
@@ -292,3 +289,19 @@ def _find_ranges(indices: Int64Array) -> list[tuple[int, int]]:
     breaks = np.flatnonzero(np.diff(indices) > 1)
     starts, ends = indices[np.append(0, breaks + 1)], indices[np.append(breaks, -1)] + 1
     return list(zip(starts.tolist(), ends.tolist(), strict=True))
+
+
+class CoalescingQueries(TelemetryQueries):
+    """Concurrent lists of a shard's overrides at one as-of time share a request, and so can miss a new write."""
+
+    def __init__(self, system: System, shard_client: ShardClient) -> None:
+        super().__init__(system, shard_client)
+        self._requests: dict[tuple[int, int, OverrideSelection], asyncio.Task[dict[int, list[Override]]]] = {}
+
+    async def _fetch_overrides(
+        self, shard: int, as_of_us: int, selection: OverrideSelection
+    ) -> dict[int, list[Override]]:
+        if (key := (shard, as_of_us, selection)) not in self._requests:
+            self._requests[key] = asyncio.create_task(super()._fetch_overrides(*key))
+            self._requests[key].add_done_callback(lambda _: self._requests.pop(key))
+        return await asyncio.shield(self._requests[key])

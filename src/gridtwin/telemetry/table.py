@@ -194,21 +194,26 @@ class TelemetryTable:
         is_different = breakers["position"][rows] != reports["position"]
         breakers["override_position"][rows] = reports["position"]
         suppressed = overrides["sensor_index"][overrides["position"] == SUPPRESSION]
-        suppressed_breakers = layout.system.sensor_target_index[suppressed[layout.is_breaker[suppressed]]]
-        is_suppressed = np.isin(breaker_indices, suppressed_breakers)
+        groups = layout.breaker_groups
+        is_suppressed = np.zeros(len(groups.members), np.bool_)
+        is_suppressed[layout.status_index[suppressed[layout.is_breaker[suppressed]]]] = True
         # A reading counts also if it was fresh in no version, because it arrived late or versions had stopped.
-        times_us, groups = np.zeros((len(reports), 2), np.int64), layout.breaker_groups
-        find_contradicting_readings(self.arrays, groups.start, groups.members, breaker_indices, reports, times_us)
-        is_contradicted = (times_us[:, 0] > 0) & ~is_fresh & ~is_suppressed
+        times_us, is_settled = np.zeros((len(reports), 2), np.int64), np.zeros(len(reports), np.bool_)
+        find_contradicting_readings(
+            self.arrays, groups.start, groups.members, breaker_indices, reports, is_suppressed, times_us, is_settled
+        )
+        is_contradicted = (times_us[:, 0] > 0) & ~is_fresh
         is_contradicted &= ~np.isin(breakers["evidence"][rows], (Evidence.CONFLICT, Evidence.CHATTER))
         is_marked = (reports["disputed_at_us"] > 0) & (reports["disputed_at_us"] <= as_of_us)
         # As for a fresh status, the conflict makes the worker log a mark, which outlasts the reading.
         needs_mark = is_contradicted & (~is_marked | (times_us[:, 1] > 0))
         breakers["evidence"][rows[(is_fresh & is_different) | needs_mark]] = Evidence.CONFLICT
-        ages_us = np.minimum(as_of_us - times_us[needs_mark], NO_AGE_US)
-        breakers["evidence_age_us"][rows[needs_mark]], breakers["change_age_us"][rows[needs_mark]] = ages_us.T
-        # Silence does not settle a dispute. Only the sensor's agreement or its suppression does.
-        is_applied = ~is_fresh & ~is_contradicted & ~(is_different & is_marked & ~is_suppressed)
+        ages_us = np.where(times_us > 0, np.minimum(as_of_us - times_us, NO_AGE_US - 1), NO_AGE_US)
+        breakers["evidence_age_us"][rows[needs_mark]] = ages_us[needs_mark, 0]
+        needs_change_age = needs_mark | (is_fresh & is_different & (breakers["change_age_us"][rows] == NO_AGE_US))
+        breakers["change_age_us"][rows[needs_change_age]] = ages_us[needs_change_age, 1]
+        # Silence does not settle a dispute. A mark names no sensor, so a suppression must cover all of them.
+        is_applied = ~is_fresh & ~is_contradicted & (~is_marked | is_settled)
         breakers["change_age_us"][rows[is_applied & is_different]] = NO_AGE_US
         rows, reports = rows[is_applied], reports[is_applied]
         breakers["position"][rows] = reports["position"]

@@ -53,6 +53,7 @@ async def copy_table(
         status, old_status = layout.status_index[breakers], old.status_index[source_rows[breakers]]
         table.arrays.buckets[status] = old.buckets[old_status]
         table.arrays.seen_positions[status] = old.seen_positions[old_status]
+        table.arrays.position_times_us[status] = old.position_times_us[old_status]
         gateways = np.arange(*layout.gateway_start[area : area + 2])
         gateways = gateways[layout.catalog.gateway_key[gateways] < len(old_catalog.gateways)]
         table.intervals[gateways] = source.intervals[old_catalog.gateway_index[layout.catalog.gateway_key[gateways]]]

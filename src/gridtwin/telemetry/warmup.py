@@ -25,7 +25,10 @@ def warm_up_kernels() -> None:
     table.add_readings(_create_table(Readings, 0))
     table.build_columns([0], 1)
     groups, reports, times_us = layout.breaker_groups, np.zeros(0, OVERRIDE_DTYPE), np.zeros((0, 2), np.int64)
-    find_contradicting_readings(table.arrays, groups.start, groups.members, np.zeros(0, np.int64), reports, times_us)
+    mask = np.zeros(0, np.bool_)
+    find_contradicting_readings(
+        table.arrays, groups.start, groups.members, np.zeros(0, np.int64), reports, mask, times_us, mask
+    )
     entries = [Entry(0, 0, 0, 0, b"")]
     read_reading_page(layout, lambda *_: entries, ReadingsRequest([], 0, 1, 1))
     compute_digests(layout, lambda *_: entries, DigestsRequest([], 0, 1, 1))

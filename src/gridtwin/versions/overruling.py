@@ -75,12 +75,18 @@ class Overruler:
 
     def __init__(self, create_store: Callable[[System], OverrideStore]) -> None:
         self._create_store = create_store
+        self._model_hash = ""
+        self._store: OverrideStore | None = None
+        """For `_model_hash`. Its creation takes time in proportion to the sensor count."""
         self._tasks: dict[tuple[bytes, Position, bool], asyncio.Task[None]] = {}
 
     def review_states(
         self, system: System, as_of_us: int, frames: Mapping[int, Frame | None], states: Mapping[int, State]
     ) -> list[asyncio.Task[None]]:
         """Return the writes that this call has started for expired readings."""
+        if system.content_hash != self._model_hash:
+            # The log nodes refuse the tasks of a replaced model, which must not delay those of this one.
+            self._model_hash, self._store, self._tasks = system.content_hash, None, {}
         newest: dict[tuple[bytes, Position, bool], Contradiction] = {}
         for area, frame in frames.items():
             for item in find_contradictions(system, area, frame, states[area]) if frame is not None else ():
@@ -89,7 +95,8 @@ class Overruler:
         expired_tasks = []
         for key, item in newest.items():
             if key not in self._tasks or self._tasks[key].done():
-                self._tasks[key] = asyncio.create_task(_mark_report(self._create_store(system), item, as_of_us))
+                self._store = self._store or self._create_store(system)
+                self._tasks[key] = asyncio.create_task(_mark_report(self._store, item, as_of_us))
                 if item.is_expired:
                     expired_tasks.append(self._tasks[key])
         return expired_tasks

@@ -26,7 +26,7 @@ from gridtwin.rollout.states import move_state
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.process import freeze_heap, map_lasting_arrays, retain_freed_memory
 from gridtwin.telemetry.client import FrameClient
-from gridtwin.telemetry.queries import TelemetryQueries
+from gridtwin.telemetry.queries import CoalescingQueries
 from gridtwin.versions.exchange import MessageRouter, SocketExchange
 from gridtwin.versions.frames import FrameFetcher
 from gridtwin.versions.heartbeat import start_heartbeat_thread
@@ -379,7 +379,7 @@ async def run_node(context: NodeContext) -> None:
         estimator.prepare([*_find_home_areas(context, system, 0), *_find_home_areas(context, system, 1)])
     estimator.prepare_searches(_find_home_areas(context, system, 0))
     shard_client = ShardClient(context)
-    overruler = Overruler(partial(TelemetryQueries, shard_client=shard_client))
+    overruler = Overruler(partial(CoalescingQueries, shard_client=shard_client))
     worker = Worker(context, estimator, FrameClient(shard_client), BlobStore(shard_client), overruler)
     context.models.add_consumer(worker.models)
     start_heartbeat_thread(context, worker.create_heartbeat)
