@@ -40,6 +40,21 @@ def test_end_without_a_sensor_has_the_published_status(tmp_path, is_closed, omit
     assert result.base_mismatch_mw < 0.1
 
 
+@pytest.mark.parametrize("closes_breaker", [False, True])
+def test_end_that_only_the_model_keeps_open_behind_a_closed_breaker_is_an_assumption(tmp_path, closes_breaker):
+    model = create_supplied_network(3, (1, 2), (1, 2), (0, 1))
+    pandapower.create_load(model, 2, 25, 5)
+    model.line.loc[1, "in_service"] = False
+    system, state = estimate_network(tmp_path, model, omitted_sensors=["cb1to"])
+    result = run_actions(system, state, [("lose_branch", 0), *[("close_breaker", "cb1from")] * closes_breaker])
+    if closes_breaker:
+        assert [(item.branch_id, item.is_relevant) for item in result.assumed_branch_ends] == [(1, True)]
+        losses_mw = [variant.lost_mw for variant in result.outcome_range.variants]
+        assert losses_mw == pytest.approx([0, 25], abs=1)
+    else:
+        assert (result.assumed_branch_ends, result.outcome_range) == ([], None)
+
+
 @pytest.mark.parametrize("line", range(2, 10))
 def test_reclosing_a_feeder_behind_phase_shifts_restores_its_load(tmp_path, line):
     model = pandapower.networks.create_cigre_network_mv()

@@ -11,6 +11,7 @@ import numpy as np
 
 from gridtwin.alarms.loadings import compute_loading_bounds
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, RecordArray
+from gridtwin.model.end_statuses import get_model_end_statuses
 from gridtwin.model.grid import Grid, compute_rated_flows
 from gridtwin.model.settings import SETTING_ELEMENT_TYPES
 from gridtwin.model.state import Label, SettingKind, State
@@ -62,6 +63,7 @@ def run_study(
         base_state_sha256=hash_state(state),
     )
     case, assumed = build_case(system, state, mode)
+    assumed.is_end_assumed[_find_unconfirmed_open_ends(system, case, outage)] = True
     base = solve_base_case(case, get_published_flows(state))
     is_target = _find_targets(case, outage)
     if (obstacle := _find_obstacle(state, base, is_target)) is not None:
@@ -102,6 +104,19 @@ def run_study(
         if len(losses_mw) <= len(variants):
             result.warnings.append("A variant has no base power flow, so the loss may lie well outside the range.")
     return result
+
+
+def _find_unconfirmed_open_ends(system: System, case: Case, outage: Outage) -> BoolArray:
+    """Return the open ends without a sensor whose branch the model has out of service, although its breaker closes.
+
+    Such a model need not say which end is open, so it may mean that breaker alone.
+    """
+    is_closed, has_sensor = case.is_closed.copy(), np.zeros_like(case.is_closed)
+    has_sensor[system.breakers.side, system.breakers.branch_index] = True
+    for (branch, side), is_end_closed in outage.end_positions.items():
+        is_closed[side, branch] = is_end_closed
+    is_out_of_service = ~get_model_end_statuses(system).any(axis=1)
+    return np.asarray(is_out_of_service & ~has_sensor & ~is_closed & (has_sensor & is_closed)[::-1])
 
 
 def _find_targets(case: Case, outage: Outage) -> BoolArray:
