@@ -1,11 +1,12 @@
 """De-energized buses whose sensors are all correct, and gateways whose zeros are not."""
 
+import numpy as np
 import pytest
 
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.sensors import Position
 from gridtwin.model.state import Label
-from tests.estimation.timeline import FEEDER_ID, Timeline, create_ring_system, list_points
+from tests.estimation.timeline import FEEDER_ID, TRANSFORMER_ID, Timeline, create_ring_system, list_points
 
 BUS_2_ENDS = {1: 1, 2: 0, 7: 0}
 """The branches at bus 2, each with its side there."""
@@ -61,3 +62,34 @@ def test_a_restarted_gateway_with_zeros_and_open_statuses_is_still_distrusted(ha
     state = timeline.advance(3)
     assert timeline.list_lasting_errors() == []
     assert "p2" in timeline.list_rejected_sensors(state)
+
+
+SUBSTATION = (3, 7, 8)
+
+
+@pytest.mark.parametrize("area_count", [1, 3])
+@pytest.mark.parametrize("sides", [[0], [0, 1]])
+def test_an_opening_inside_a_substation_is_no_failed_gateway(sides, area_count):
+    timeline = Timeline(create_ring_system(area_count, substation=SUBSTATION))
+    timeline.has_zero_clamp = True
+    timeline.advance(1)
+    timeline.switch_branch(TRANSFORMER_ID, False, sides)
+    for state in (timeline.advance(1), timeline.advance(14), estimate_last_frames(timeline)):
+        assert timeline.list_errors(timeline.time_s, state) == timeline.list_rejected_sensors(state) == []
+        assert (state.energized["label"] != Label.UNKNOWN).all()
+        assert state.breakers["label"][timeline.find_breaker(TRANSFORMER_ID, 0)] == Label.OBSERVED
+
+
+def test_a_substation_that_restarts_reading_by_reading_gives_no_lasting_error():
+    timeline = Timeline(create_ring_system(substation=SUBSTATION))
+    timeline.advance(1)
+    is_analog = ~timeline.system.sensors.is_on_change
+    timeline.due_times_s[is_analog] = timeline.time_s + np.arange(is_analog.sum()) % 5 / 10 + 0.1
+    timeline.advance(1)
+    for name, (bus_id, kind, *_) in list_points().items():
+        if bus_id in SUBSTATION:
+            timeline.filters[name] = lambda _, value=Position.OPEN * (kind == "breaker"): value
+    timeline.due_times_s[~is_analog] = 0.0
+    state = timeline.advance(4)
+    assert timeline.list_lasting_errors() == []
+    assert "p8" in timeline.list_rejected_sensors(state)

@@ -90,19 +90,28 @@ def list_flow_sensors(*branch_ids):
 
 
 def create_ring_system(
-    area_count=1, *, scanned_buses=(), scan_period_s=10, omitted=(), charging_pu=0.02, backups=(), status_period_s=None
+    area_count=1,
+    *,
+    scanned_buses=(),
+    scan_period_s=10,
+    omitted=(),
+    charging_pu=0.02,
+    backups=(),
+    status_period_s=None,
+    substation=(),
 ):
     """Each bus has a gateway. The analog sensors of `scanned_buses` never report by exception.
 
     The sensors in `backups` have a duplicate on a second gateway of their bus. With a `status_period_s`, breakers and
-    settings are scanned too.
+    settings are scanned too. The buses in `substation` share the gateway of the first.
     """
     rows = []
     for name, (bus, kind, element_id, side, sigma) in list_points().items():
         status_timing = f"periodic,{status_period_s}" if status_period_s else "on_change,"
         timing = f"periodic,{scan_period_s if bus in scanned_buses else ''}" if sigma else status_timing
+        gateway = substation[0] if bus in substation else bus
         for suffix in ("", "-backup")[: (name not in omitted) + (name in backups)]:
-            rows.append(f"{name}{suffix},g{bus}{suffix},{kind},{element_id},{side},{sigma},{timing},")
+            rows.append(f"{name}{suffix},g{gateway}{suffix},{kind},{element_id},{side},{sigma},{timing},")
     parameters = {TRANSFORMER_ID: (0.003, 0.11, 0, 1), FEEDER_ID: (0.015, 0.04, 0, 0), 10: (0.015, 0.04, 0, 0)}
     lines = [(*buses, *parameters.get(branch, (0.008, 0.045, charging_pu, 0))) for branch, buses in END_BUSES.items()]
     settings = {"tap_changer": [(TRANSFORMER_ID, -12, 12, 0, 0.0125, 0)], "switched_shunt": [(1, 8, 3, 0, 10)]}
