@@ -11,14 +11,25 @@ values are within one sigma. A first version added the worst case, and was repla
 information) and on its reactive loss (2%). Both fit either direction, but the test for losses saw a share of 2%. The shares now
 exclude currents. The same mistake confirmed [reversed readings](bug-E5-wrongly-connected-sensors.md).
 
+**The low-voltage solution.** case300 in 8 areas with injections and one voltage had errors of 12 to 17 sigma for 6 of 16 seeds. The
+flat start converged to the second solution of one load, 0.65 per unit for 0.94, which fits every reading. Its buses were withheld, but
+its losses falsified values in other areas. There, more load raises the voltage, so the two have a covariance of the opposite sign.
+`solver/roots.py` tests that sign at an area's lowest unmeasured voltage below 0.9 per unit. The solve continues from no-load voltages,
+and relaxes the bus's branches if it returns. No seed now has an error over 6 sigma. Of 236 estimates of the survey (up to 320 buses,
+the plans with one voltage), only that of case300 changed.
+
+Failed attempts: holding the magnitudes for the first round, or clipping them for four, still reached that solution. Holding them for two
+avoided it in 24 cases, but detects nothing. Raising only the magnitudes, and not the angles, returned to it.
+
 **Left.**
 
-- case300 in 8 areas with injections and one voltage has 60 values over 6 sigma, up to 13.8, beside 37 that have not converged. One area
-  has none. Not diagnosed.
+- In that plan, about a third of the estimates of case300, two of those six among them, and most live runs withhold 74% of the values:
+  nearly all branches get relaxed. About a third of the live runs have one version with an error over 6 sigma, as before.
 - The same plan withholds over 90% of the determined values of case145, and an inconsistent area still withdraws whole. Not attempted.
 - The survey of sensor loss was not repeated.
 
 **Tests.** `tests/estimation/test_numerical_limits.py`; open: `tests/known_bugs/test_field_faults.py`. No small grid reproduced the
 hidden share. It was seen and checked only in instance 300034, which the later fix of E5 mends too, so no test fails without that change.
 
-**Cost.** One pass over each front's multipliers when covariances are computed. Not timed.
+**Cost.** One pass over each front's multipliers when covariances are computed. One product with them in an area with an
+unmeasured voltage below 0.9 per unit. Not timed.

@@ -1,14 +1,21 @@
-# E8: faults without a residual (open)
+# E8: faults without a residual (partly fixed)
 
 **Found by** the generated instances 200905 (a reactance 30% off: -606 ± 13 MW for -765, 4.0 s) and 201627 (a load that the model lacks:
 exactly 0 for -63 MW, 1.5 s).
 
-**Diagnosis.** In both, no explanation within the margin contains the true fault. In 200905 the searches blame single sensors, and in
-201627 nothing at that bus. The error is present for the whole run, and presumably counts only while a reading that is wrong for another
-reason ends its exemption; that was not confirmed.
+**Cause of 200905.** The reactance did leave a residual, but only in an angle reading. Searches have no rows for angles, so the whole
+grid's solve rejected that reading without a rival, and nothing widened the sigmas as beside any other rejected sensor.
 
-**Tried.** Solving the branches with the largest residuals as rivals of each cluster ([E7](bug-E7-wrong-connections.md)) changed neither
-case. Covering a hidden fault at every unchecked branch and zero injection was not tried; [the protection
+**Fix.** A rejected angle starts a search, whose protection levels cover the impedances within four branches
+(`explanations/protection.py`). Instance 201627 passes too, but which change mended it was not determined.
+
+**Failed attempt.** Solving the branches with the largest residuals as rivals of each cluster ([E7](bug-E7-wrong-connections.md)) changed
+neither case.
+
+**Still open.** Values are inferred from the zero injection of a bus with an unmodelled load, and the good angle sensors are still
+listed as rejected. Covering a hidden fault at every unchecked branch and zero injection was not tried; [the protection
 levels](protection-levels.md) have the cost of a wider reach.
 
-**Test.** `tests/known_bugs/test_field_faults.py`.
+**Tests.** `tests/estimation/test_unchecked_errors.py`; open: `tests/known_bugs/test_strict_checks.py`.
+
+**Cost.** Wider sigmas of unchecked flows near a rejected angle. [E7](bug-E7-wrong-connections.md) has the coverage.

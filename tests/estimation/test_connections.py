@@ -25,6 +25,9 @@ from benchmarks.outside.cases import create_field, judge_states, replay_field
         pytest.param("capacitor_bypass", 102, id="a gross impedance error that fits as a load"),
         pytest.param("capacitor_bypass", 209, id="a gross impedance error that fits as another in series"),
         pytest.param("busbar_split", 313, id="a split busbar that fits as a gross impedance error"),
+        pytest.param("busbar_split", 111, id="a split busbar that fits as one impedance"),
+        pytest.param("busbar_split", 100, id="a split busbar that fits as its unresponsive gateway"),
+        pytest.param("wrong_connection", 308, id="a line between unmetered buses that fits as an impedance"),
     ],
 )
 async def test_an_ambiguous_fault_gives_no_false_value(fault, seed):

@@ -2,9 +2,10 @@
 
 import pytest
 
+from gridtwin.estimation.estimator import Estimator
 from gridtwin.model.state import Label
 from tests.estimation.sensor_plans import create_plan_case
-from tests.estimation.support import get_errors
+from tests.estimation.support import get_coverage, get_errors
 from tests.estimation.timeline import Timeline, create_chain_system
 
 
@@ -27,3 +28,22 @@ def test_losses_and_a_current_do_not_confirm_a_reversed_reading(current_sigma_ka
     timeline.scan_sensors()
     labels = [timeline.advance(0.1).branches["label"][0, 0] for _ in range(30)]
     assert labels == [Label.UNKNOWN] * 30
+
+
+@pytest.mark.parametrize("seed", [0, 3, 8, 11, 12, 15])
+def test_the_low_voltage_solution_is_not_published(seed):
+    case = create_plan_case("case300", "source", 8, seed)
+    assert get_errors(case, case.estimate()).max() < 6
+
+
+def test_the_estimate_continues_from_the_low_voltage_solution_to_the_stable_one():
+    assert get_coverage(create_plan_case("case300", "source", 8, 8).estimate()) > 0.98
+
+
+def test_live_versions_leave_the_low_voltage_solution():
+    case = create_plan_case("case300", "source", 8, 9)
+    estimator = Estimator(case.system)
+    for _ in range(8):
+        case.time_us[:] = case.as_of_us = case.as_of_us + 100_000
+        state = case.estimate(estimator, is_live=True)
+    assert get_errors(case, state).max() < 6

@@ -11,7 +11,7 @@ from benchmarks.replay.instances import replay_instance
 from benchmarks.replay.pipeline import START_US, PipelineOptions
 from gridtwin.simulator.instances import NETWORKS, InstanceSpace, create_instance
 from tests.estimation.sensor_plans import create_plan_case
-from tests.estimation.support import get_errors
+from tests.estimation.support import get_coverage
 
 
 def mark_open_bug(reason):
@@ -39,7 +39,6 @@ async def replay_outside_fault(fault, seed):
         create_case("E2: a gateway that freezes with its noise hides a trip", 201254, "wrong_breaker"),
         create_case("E3: a wrong status lasts beside a second fault", 200049, "wrong_breaker"),
         create_case("E6: a load's change is missed until its slow scan", 200916, "false_value"),
-        create_case("E8: a wrong reactance that leaves no residual falsifies flows", 200905, "false_value"),
         create_case("E10: a generator's trip beside silent gateways falsifies an injection", 201209, "false_value"),
         create_case("E11: values that the readings determine are withheld", 200023, "coverage"),
         create_case("E15: good sensors are rejected after a tap has moved unreported", 201142, "rejections"),
@@ -50,16 +49,16 @@ async def test_a_random_instance_keeps_the_promises(seed, failure):
     assert failure not in result.list_failures(), result.examples
 
 
-@mark_open_bug("E7: a split busbar fits as one wrong impedance")
-async def test_a_split_busbar_gives_no_false_value():
-    result = await replay_outside_fault("busbar_split", 111)
+@mark_open_bug("E7: wrong connections fit as one bad meter, or as an unreported opening")
+@pytest.mark.parametrize(("fault", "seed"), [("wrong_connection", 305), ("busbar_split", 308)])
+async def test_wrong_connections_give_no_false_value(fault, seed):
+    result = await replay_outside_fault(fault, seed)
     assert "false_value" not in result.list_failures(), result.examples
 
 
-@mark_open_bug("E12: a solve in several areas ends at a wrong solution")
-def test_injections_and_one_voltage_give_no_false_value():
-    case = create_plan_case("case300", "source", 8, 0)
-    assert get_errors(case, case.estimate()).max() < 6
+@mark_open_bug("E12: one relaxed branch makes all flows depend on losses, so that they are withheld")
+def test_injections_and_one_voltage_determine_the_state():
+    assert get_coverage(create_plan_case("case300", "source", 1, 1).estimate()) > 0.95
 
 
 @mark_open_bug("E16: bursts of noise withhold values that the other readings determine")

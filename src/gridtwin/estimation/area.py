@@ -58,7 +58,7 @@ from gridtwin.estimation.publication import deadbands, relaxation
 from gridtwin.estimation.publication.settings import SettingLabeller
 from gridtwin.estimation.publication.states import StateBuilder
 from gridtwin.estimation.rounds import Change, Round
-from gridtwin.estimation.solver import convergence, critical, sparse, starts
+from gridtwin.estimation.solver import convergence, critical, roots, sparse, starts
 from gridtwin.estimation.solver.structure_cache import RETAINED_STRUCTURE_COUNT, StructureCache
 from gridtwin.estimation.solver.variances import Variances
 from gridtwin.model.frame import NO_AGE_US, Frame
@@ -131,6 +131,8 @@ class Area:
         self._failures = FailureDetector(self.tables, self._quantity_map, self._gateway_sensor_start)
         self._is_live = False
         self._previous_error, self._step_fraction, self._failure_count = np.inf, 1.0, 0
+        self._steps_since_raise = np.inf
+        """The Gauss-Newton steps since `roots.raise_low_voltages`."""
         self._has_frame = self._has_failed = self._is_estimated = self._has_pocket = self._is_top_row_global = False
         self._is_unsettled = self._has_suspicious_rows = self._needs_retest = self._is_weakness_untested = False
         self._was_unsettled = self._is_relaxation_pending = self._is_next_attempt_near = False
@@ -518,6 +520,8 @@ class Area:
         # Far from the solution, the losses' share of the information says nothing about the solution's.
         is_near = not self._is_cold or (error < DISTORTION_SIGMAS and current.is_settled)
         is_near |= current.index >= MAX_APPROACH_ROUND_COUNT
+        self._steps_since_raise += 1
+        is_near &= self._steps_since_raise > MAX_APPROACH_ROUND_COUNT or error < SETTLED_SIGMAS
         is_test_due = are_variances_new or self._is_weakness_untested
         self._is_weakness_untested = is_test_due and not is_near
         self._is_relaxation_pending = self._relaxation.relax_branches(tie_table, structure, is_test_due and is_near)
@@ -539,6 +543,8 @@ class Area:
         if score == 0 and residual > self._max_residual:
             error = max(error, residual)  # No single reading is to blame, so this is a false solution.
         is_converged = fraction == 1 and error < (SETTLED_SIGMAS if may_defer else TOLERANCE_SIGMAS)
+        if is_converged and score == 0 and are_variances_new and self._leave_unstable_solution(current, tie_table):
+            return Change.LINEARIZATION
         is_testable = is_converged or (error < TESTABLE_ERROR_RATIO * score and current.is_settled)
         has_misfit = score > 0 or misfit > MISFIT_SIGMAS
         if has_misfit and self._is_cold and not current.is_live and not starts.can_solve_alone(tables):
@@ -577,6 +583,22 @@ class Area:
         self._previous_error = error
         self._step_fraction = 0.5 if is_stalled else 1.0
         return change if current.remaining_count > 0 else Change.NONE
+
+    def _leave_unstable_solution(self, current: Round, tie_table: RecordArray) -> bool:
+        """Restart from higher voltages or, if that has failed, relax the bus. Return whether a round must follow."""
+        tables = self.tables
+        if (bus := roots.find_unstable_bus(tables, self._structure)) is None:
+            return False
+        self.block.needs_covariance = True
+        if current.remaining_count == 0:
+            return False
+        roots.raise_low_voltages(tables)
+        if self._steps_since_raise <= 2 * MAX_APPROACH_ROUND_COUNT:
+            self._relaxation.relax_bus_branches(bus, tie_table)
+            breakers.assign_modes(tables, False)
+            self._structure = self._structures.get_structure(False)
+        self._steps_since_raise, self._previous_error, self._step_fraction, self._is_unsettled = 0, np.inf, 1.0, True
+        return True
 
     def move_point(self) -> None:
         """Linearize the next round at the estimate."""
@@ -632,6 +654,8 @@ class Area:
         if self._is_top_row_global or not self.explainer.escalate(self.residual_score):
             residuals.mark_outliers(self.tables, self._structure, self._is_top_row_global)
             self._needs_retest = self._needs_screening = True
+            if self._is_top_row_global:  # The sigmas must cover a wrong impedance, which a conclusion bounds.
+                self.explainer.request_search(Urgency.ROUTINE)
 
     def load_fault_kernels(self, tie_table: RecordArray) -> None:
         """Call, after a clean attempt, the kernels that only faulty readings need."""

@@ -69,6 +69,8 @@ CONNECTION_COST = 48.0
 """Fitted: for a bus whose connections differ from the model's. No single fault of a meter is within its margin."""
 CONNECTION_HOP_COUNT = 3
 """Fitted: a wrongly modelled branch ends within this distance of where the model has it."""
+MIN_SPLIT_BRANCH_COUNT = 4
+"""Derived: at a bus with fewer branches, one section has a single branch, whose own hypothesis describes the split."""
 MAX_LINE_LOSS_SHARE = 0.1
 """Derived: a line within its rating loses less of its active power."""
 RIVAL_SIGMAS = 3.0

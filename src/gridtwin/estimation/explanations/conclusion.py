@@ -19,7 +19,7 @@ from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, KNOWN_CHANGE, Explanation, Hypothesis, Kind
 from gridtwin.estimation.explanations.model_errors import close_outer_loops, score_model_levels
 from gridtwin.estimation.explanations.openings import bound_openings
-from gridtwin.estimation.explanations.protection import measure_protection_variances
+from gridtwin.estimation.explanations.protection import find_angle_conflicts, measure_protection_variances
 from gridtwin.estimation.explanations.rivals import divide_rivals, measure_rival_variances
 from gridtwin.estimation.explanations.score import Analysis, Assumptions
 from gridtwin.estimation.explanations.search import Search, Steps
@@ -163,7 +163,8 @@ def conclude_search(
         is_affected[hypotheses.find_buses(hypothesis)] = True
     is_affected |= (variances > analysis.variances[: len(variances)] / 2)[: region.bus_count, 1]
     # Protection after a mere step is kept until the next search, and needs no refresh.
-    is_widened = protection_variances * is_near.any() + opening_variances > analysis.variances[: len(variances)]
+    is_disturbed = is_near.any() or find_angle_conflicts(search).any()
+    is_widened = protection_variances * is_disturbed + opening_variances > analysis.variances[: len(variances)]
     is_affected[region.element_bus[is_widened.any(axis=1)]] = True
 
     def select(table: RecordArray, rows: Int64Array, own_rows: Int64Array, count: int) -> RecordArray:

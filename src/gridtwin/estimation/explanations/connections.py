@@ -91,6 +91,7 @@ def find_connection_doubts(search: Search) -> Steps[ConnectionDoubts]:
             is_exposed[far_buses] = True
             doubts.is_balance_free[is_exposed] = True
             powers[is_exposed] = np.maximum(powers[is_exposed], power)
+    powers = np.maximum(powers, _find_misplaced_flows(search, best, faults))
     doubts.injection_variances[:] = (powers / parameters.RIVAL_SIGMAS) ** 2
     return doubts
 
@@ -174,9 +175,13 @@ def _get_symptom_cost(search: Search, fault: Hypothesis) -> float:
 
 
 def _may_be_symptom(search: Search, hypothesis: Hypothesis) -> bool:
-    """A gateway that has failed by the evidence of its own readings or of its timing needs no other cause."""
+    """A gateway that has failed by the evidence of its own readings or of its timing needs no other cause.
+
+    One that only seems unresponsive may: the steps of a busbar split can leave its readings unchanged.
+    """
     if hypothesis.kind == Kind.FAILED_GATEWAY:
-        return search.hypotheses.get_prior_cost(hypothesis) >= parameters.FIXED_COSTS["FAILED_GATEWAY"]
+        gateway = hypothesis.subject
+        return not (search.hypotheses.has_failure_signature(gateway) or search.hypotheses.is_gateway_excused(gateway))
     return hypothesis.kind < Kind.FAILED_GATEWAY and hypothesis not in search.hypotheses.evident_failures
 
 
@@ -218,6 +223,25 @@ def _are_opposite(
     """Return whether two active powers could be those at the ends of one line."""
     limits = parameters.REFUTATION_SIGMAS * np.sqrt(first_variance + second_variance)
     return np.asarray(np.abs(first + second) < limits + parameters.MAX_LINE_LOSS_SHARE * np.abs(first - second) / 2)
+
+
+def _find_misplaced_flows(search: Search, analysis: Analysis, faults: list[Hypothesis]) -> FloatArray:
+    """Return the error of each bus's injection if a branch with a suspected impedance really ends at another bus.
+
+    Where both buses are unmetered, that fits as well, and each departs from its schedule by the branch's flow.
+    """
+    region, powers = search.scorer.region, np.zeros(search.scorer.region.bus_count)
+    departures, variances = measure_departures(search, analysis)
+    has_departed = departures**2 > parameters.RIVAL_SIGMAS**2 * variances
+    for end in (2 * item.subject + side for item in faults if item.kind == Kind.IMPEDANCE for side in range(2)):
+        bus, flow = region.layout.end_bus[end], analysis.fit.point[region.bus_count + end]
+        signs = np.where(np.arange(region.bus_count) == bus, 1, -1)
+        flow_variance = analysis.variances[2 * region.bus_count + end, 0]
+        is_matching = has_departed & _are_opposite(signs * departures, variances, flow[0], flow_variance)
+        is_matching &= region.hop_counts[bus] <= parameters.CONNECTION_HOP_COUNT
+        if is_matching[bus]:
+            powers[is_matching] = np.maximum(powers[is_matching], np.hypot(*flow))
+    return powers
 
 
 def _find_opposite_imbalances(search: Search, analysis: Analysis, imbalances: _Imbalances) -> FloatArray:

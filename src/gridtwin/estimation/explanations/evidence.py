@@ -30,7 +30,8 @@ READING_DTYPE = np.dtype(
         ("is_repeated", "?"),  # Bit for bit, with a new event time.
         ("is_transformed", "?"),  # Its latest step reversed it, or multiplied it by a power of ten.
         ("is_late", "?"),  # Its gateway may be holding back a change.
-        ("is_discordant", "?"),  # FailureDetector has found its gateway frozen, restarted or disagreeing.
+        # FailureDetector has found its gateway frozen, restarted or disagreeing. For an angle: it is an outlier.
+        ("is_discordant", "?"),
         # `alignment` sets these in a region's evidence.
         ("is_switched", "?"),  # Its bus is de-energized or newly cut off, or recently was.
         ("has_unknown_shunt", "?"),  # The area sets this for an injection, as in its tables.

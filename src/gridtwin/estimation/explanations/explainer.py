@@ -346,6 +346,8 @@ class Explainer:
             self._tables, gateway_age_us, is_discordant, self._first_gateway, self._as_of_us, self._evidence
         )
         own_count = self._tables.own_count
+        angles = self._tables.doubts[: 2 * own_count : 2]
+        self._evidence.readings["is_discordant"][:own_count, 0] = angles["is_outlier"] & ~angles["is_excused"]
         injections = self._evidence.readings[own_count : 2 * own_count, 1]
         injections["has_unknown_shunt"] = self._tables.buses["has_unknown_shunt"][:own_count]
         self._evidence.ends["has_unknown_tap"] = self._tables.branches["has_unknown_tap"].repeat(2)

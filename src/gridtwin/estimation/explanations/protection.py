@@ -11,6 +11,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray
 from gridtwin.estimation import parameters
+from gridtwin.estimation.explanations.hypotheses import Kind
 from gridtwin.estimation.explanations.score import MIN_REDUNDANCY, Analysis
 from gridtwin.estimation.explanations.search import Search, Steps
 from gridtwin.estimation.measurements.steps import REACTIVE_RATIO
@@ -28,7 +29,8 @@ def measure_protection_variances(
     scorer, assumptions, bus_count = search.scorer, analysis.assumptions, search.scorer.region.bus_count
     variances = np.zeros((scorer.region.layout.constraint_start, 2))
     may_have_moved = is_near | _find_reactive_events(search)
-    if not may_have_moved.any():
+    has_suspect_impedance = is_near | find_angle_conflicts(search)
+    if not (may_have_moved | has_suspect_impedance).any():
         return variances
     bounds = bound_errors(analysis.weights, analysis.weights * analysis.residuals, analysis.variances)
     shunt_errors = _bound_shunt_errors(search, analysis) * may_have_moved
@@ -37,9 +39,10 @@ def measure_protection_variances(
     links = slice(scorer.region.layout.link_start, scorer.region.layout.balance_start)
     is_movable = scorer.region.is_transformer & find_near_branches(search, may_have_moved)
     errors[links, 1] = np.minimum(bounds[links, 1], parameters.TAP_SIGMA) * is_movable
+    errors[links] = np.maximum(errors[links], _bound_split_errors(search, analysis, bounds[links]))
     added = (errors / parameters.PROTECTION_SIGMAS) ** 2
     added[added * analysis.weights < 1] = 0.0
-    impedance_sigmas = _compute_impedance_sigmas(search, analysis, bounds, is_near)
+    impedance_sigmas = _compute_impedance_sigmas(search, analysis, bounds, has_suspect_impedance)
     if added.any() or impedance_sigmas.any():
         loose = replace(
             assumptions,
@@ -59,6 +62,13 @@ def measure_protection_variances(
     shares[analysis.weights[injections, 1] == 0] = 1.0
     variances[injections, 1] += (shares * shunt_errors / parameters.PROTECTION_SIGMAS) ** 2
     return variances
+
+
+def find_angle_conflicts(search: Search) -> BoolArray:
+    """Return the buses near a rejected angle reading, which may be the only one that shows a wrong impedance."""
+    region = search.scorer.region
+    is_rejected = search.scorer.evidence.readings["is_discordant"][: region.bus_count, 0]
+    return np.asarray((region.hop_counts[is_rejected] <= parameters.HIDDEN_HOP_COUNT).any(axis=0))
 
 
 def _find_reactive_events(search: Search) -> BoolArray:
@@ -99,6 +109,23 @@ def _bound_shunt_errors(search: Search, analysis: Analysis) -> FloatArray:
     gradients[region.bus_count + layout.constrained_buses] += gradients[constraints]
     bounds = bound_errors(weights, gradients[injections], analysis.variances[injections, 1])
     return np.asarray(np.minimum(bounds, np.sqrt(search.hypotheses.shunt_variances)) * region.has_shunt)
+
+
+def _bound_split_errors(search: Search, analysis: Analysis, link_bounds: FloatArray) -> FloatArray:
+    """Return the voltage mismatch of each branch if a suspected impedance is really a split busbar at its end.
+
+    All branches of the separated section have the same mismatch, but only those that the readings check show it.
+    """
+    region, errors = search.scorer.region, np.zeros_like(link_bounds)
+    for hypothesis in (item for item in search.best if item.kind in (Kind.IMPEDANCE, Kind.SHIFT)):
+        mismatch = np.abs(analysis.residuals[region.layout.link_start + hypothesis.subject])
+        for bus in search.hypotheses.find_buses(hypothesis):
+            ends = np.flatnonzero(region.layout.end_bus == bus)
+            if len(ends) >= parameters.MIN_SPLIT_BRANCH_COUNT:
+                branches = ends[(ends < 2 * region.branch_count) & (ends // 2 != hypothesis.subject)] // 2
+                branches = branches[link_bounds[branches, 0] > mismatch[0]]
+                errors[branches] = np.maximum(errors[branches], np.minimum(link_bounds[branches], mismatch))
+    return errors
 
 
 def _add_missing_lines(search: Search, bounds: FloatArray, line_powers: FloatArray, errors: FloatArray) -> None:

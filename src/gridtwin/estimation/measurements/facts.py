@@ -46,8 +46,8 @@ def record_facts(
 ) -> tuple[int, bool, bool]:
     """Add a frame's quantities to `tables.facts`.
 
-    Return the age of the area's latest step; whether a step has transformed its reading, or returned a discarded one
-    to its estimate; and whether there is a step that the latest alignment has not predicted.
+    Return the age of the area's latest step; whether a step has transformed its reading, exceeded FULL_SCALE_SIGMAS,
+    or returned a discarded one to its estimate; and whether the latest alignment has not predicted a step.
     """
     step_time_us, has_returned, is_unpredicted, step_count = 0, False, False, 0
     for index in range(len(quantity_map)):
@@ -71,7 +71,8 @@ def record_facts(
             was_transformed = fact.is_transformed
             fact.is_transformed = _is_transformation(fact.value, value, fact.variance, was_transformed)
             fact.is_misscaled = fact.is_misscaled if was_transformed else value * fact.value > 0
-            has_returned |= fact.is_transformed != was_transformed
+            # Only a search bounds the flows, so it can refute such a step in a reading without redundancy.
+            has_returned |= fact.is_transformed != was_transformed or change**2 > FULL_SCALE_SIGMAS**2 * variance
             step = tables.steps[tables.step_count[0] % len(tables.steps)]
             step.row, step.change, step.variance = target.row, value - fact.value, variance + fact.variance
             step.is_suspect = fact.is_transformed or was_transformed or (fact.flags | quantity.flags) & _ZERO != 0

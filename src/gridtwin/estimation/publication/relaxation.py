@@ -214,12 +214,19 @@ class Relaxation:
         is_relaxed = self._tables.branches["is_relaxed"]
         if was_relaxed is not None and (is_relaxed & was_relaxed).any():
             is_relaxed &= was_relaxed  # The others only seem weak in the solve with these branches' equations.
+        self._record_relaxation(tie_table)
+        return True
+
+    def relax_bus_branches(self, bus: int, tie_table: RecordArray) -> None:
+        self._tables.branches["is_relaxed"][np.flatnonzero(self._tables.ends["bus"] == bus) // 2] = True
+        self._record_relaxation(tie_table)
+
+    def _record_relaxation(self, tie_table: RecordArray) -> None:
         self._has_relaxed = self.has_new_relaxation = True
         if not self._follows_timed_retry():
             self._changed_at_us = self._loaded_at_us
         self._report_count = int(np.count_nonzero(self._tables.ends["report"]))
         self._own_count, self._far_count = count_evidence(self._tables, tie_table)
-        return True
 
     def restore_branches(self, as_of_us: int, tie_table: RecordArray, is_live: bool) -> bool:
         """Call this after loading a frame. Return whether equations were restored, which requires screening."""
