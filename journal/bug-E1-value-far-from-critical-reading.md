@@ -13,3 +13,7 @@ found nothing wrong. Reused variances then gave all three rows a negative redund
 **Test.** `tests/estimation/test_unreported_trips.py`.
 
 **Cost.** In that instance, 4 more voltages and 9 more flows are unknown for those 2.2 s.
+
+**Seed 300050 (open).** A load's excursion ends before the estimator starts, and one gateway's scans lie partly inside it. The alignment
+moves the old reading of the next bus's load instead, and the search then blames the one newer flow that contradicts this, without a
+rival. No fix was tried.

@@ -15,3 +15,5 @@ Of 48 such instances with a stuck or frozen trip, from seed 340000, none had a w
 
 **Still open.** In seed 330072 a branch with 330 MW trips, and no search finds a misfit or an event. The checker's reference, which also uses
 the angle readings, finds one. In 200049 and 350124 a false opening beside a failed gateway, or in a blackout, is shown as open.
+In 200049 the branch has no meter, its far gateway is discarded, and the remaining readings fit the false `open` without any other
+hypothesis. No fix was tried.

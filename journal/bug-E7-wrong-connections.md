@@ -32,4 +32,4 @@ connections are in doubt, up to 93, and the model is not named.
 **Cost.** The mean coverage of those 120 cases fell from 0.960 to 0.947, and that of 152 generated instances from 0.9775 to 0.9772.
 The third to fifth rows, with E8, E12, E25 and X21, left 2 failures for 5 in 114 instances from seed 370000 and 46 outside cases from seed
 100, and a coverage of 0.9657 for 0.9662. The three mended cases were used in development. `capacitor_bypass` 102 has a coverage of 0.937,
-because both buses of a grossly wrong impedance are withheld; release 0.3.0 had 0.985, with false values.
+because both buses of a grossly wrong impedance are withheld; release 0.3.0 has 0.979, with a false flow for 1.8 s.
