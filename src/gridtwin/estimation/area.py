@@ -330,6 +330,8 @@ class Area:
 
     def collect_evidence(self) -> Evidence:
         evidence = self.explainer.collect_evidence(self._frame.gateway_age_us, self._failures.has_failed)
+        injections = evidence.readings[self.tables.own_count : 2 * self.tables.own_count, 0]
+        injections["capacity_change_mw"] = self._setting_changes.sum_capacity_changes()
         changes = self._setting_changes.list_changes(self._loaded_at_us, self._frame.gateway_age_us)
         return evidence._replace(setting_changes=changes)
 

@@ -16,6 +16,7 @@ from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int
 from gridtwin.estimation.alignment import likelihood, parameters
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
+from gridtwin.model.grid import Generators
 from gridtwin.model.state import SettingKind
 
 MIN_IMPEDANCE_PU = 1e-4
@@ -28,6 +29,8 @@ GOVERNOR_GAIN = 1e-3
 LEAKAGE = 1e-9
 """Makes the equations of a part without a generator regular."""
 MIN_BYPASS_SHARE = 0.02
+CAPACITY_RESOLUTION_MW = 2.0**-4
+"""A power of two, so that sums of capacities cancel exactly in 32 bits."""
 COLUMN_BATCH_SIZE = 48
 PATTERN_COUNT = 3
 PATTERN_DTYPE = np.dtype(
@@ -45,8 +48,14 @@ PATTERN_DTYPE = np.dtype(
 VOLTAGE, POWER, CURRENT = range(3)
 
 
+def compute_regulating_capacities(generators: Generators) -> FloatArray:
+    """Return the weight, in MW, with which each unit shares an imbalance while online; 0 without a voltage setpoint."""
+    counts = np.ceil(np.clip(np.nan_to_num(generators.max_p_mw), CAPACITY_RESOLUTION_MW, 1e5) / CAPACITY_RESOLUTION_MW)
+    return np.asarray(CAPACITY_RESOLUTION_MW * counts * ~np.isnan(generators.voltage_setpoint_pu))
+
+
 class Surroundings:
-    """The network of a region's sensitivities, without its state.
+    """The network of a region's sensitivities, without its flows and breaker positions.
 
     The nodes are the region's buses, the far ends of its outgoing branches, SURROUNDING_BUS_COUNT more buses, and one
     node for each connected part of the rest. The branches are the region's, its outgoing ones, and the others.
@@ -91,14 +100,19 @@ class Surroundings:
         self.other_impedances = impedances * np.where(is_contracted, parameters.CONTRACTED_IMPEDANCE_RATIO, 1.0)
 
         generators = grid.generators
-        is_regulating = generators.is_in_service & ~np.isnan(generators.voltage_setpoint_pu)
-        capacities_mw = np.clip(np.nan_to_num(generators.max_p_mw), 1e-3, 1e5) * is_regulating
-        capacities_mw = np.bincount(bus_node[generators.bus_index], capacities_mw, self.node_count).astype(np.float64)
-        slack_nodes = bus_node[grid.buses.is_slack]
-        capacities_mw[slack_nodes] = np.maximum(capacities_mw[slack_nodes], 1.0)
-        self.capacity_shares: FloatArray = capacities_mw / max(capacities_mw.sum(), 1.0)
+        capacities_mw = compute_regulating_capacities(generators) * generators.is_in_service
+        self._model_capacities_mw = np.bincount(bus_node[generators.bus_index], capacities_mw, self.node_count)
+        self._slack_nodes = bus_node[grid.buses.is_slack]
+        self.capacity_shares: FloatArray
+        self.set_capacity_changes(np.zeros(region.bus_count))
         self.has_injection: BoolArray = np.ones(self.event_bus_count, np.bool_)
         self.has_injection[region.layout.constrained_buses] = False
+
+    def set_capacity_changes(self, changes_mw: FloatArray) -> None:
+        """Replace `capacity_shares`. `changes_mw` are relative to the model, for each bus of the region."""
+        capacities_mw = self._model_capacities_mw + np.pad(changes_mw, (0, self.node_count - self.bus_count))
+        capacities_mw[self._slack_nodes] = np.maximum(capacities_mw[self._slack_nodes], 1.0)
+        self.capacity_shares = capacities_mw / max(capacities_mw.sum(), 1.0)
 
     def label_parts(self, is_closed: BoolArray) -> IndexArray:
         pairs = self.end_node[is_closed]
@@ -153,7 +167,7 @@ class Sensitivities:
         """Row 2k + part belongs to the region's reading element `elements[k]`. A current has the rows of its flow."""
         self.element_rows = np.full(len(evidence.readings) + 1, -2)
         self.element_rows[self.elements] = 2 * np.arange(len(self.elements))
-        self._is_closed = is_closed
+        self._is_closed, self._capacity_shares = is_closed, network.capacity_shares
         self.omitted_parts = network.label_parts(np.asarray(~is_live[network.end_node].any(axis=1)))
         """Of each node. Adjacent nodes share one if neither is live."""
         elements = self.elements.repeat(2)
@@ -173,7 +187,8 @@ class Sensitivities:
         """PATTERN_DTYPE, shape (event_count, PATTERN_COUNT), for injections, shunts and last every branch."""
 
     def has_topology(self, is_closed: BoolArray, is_live: BoolArray) -> bool:
-        return np.array_equal(is_closed, self._is_closed) and np.array_equal(is_live, self._is_live)
+        has_same_units = np.array_equal(self._network.capacity_shares, self._capacity_shares)
+        return has_same_units and np.array_equal(is_closed, self._is_closed) and np.array_equal(is_live, self._is_live)
 
     def combine_branches(self, branches: tuple[int, ...], sizes: FloatArray) -> RecordArray:
         """Return the patterns of one event that changes all `branches` by about `sizes`, with shape (1, count)."""

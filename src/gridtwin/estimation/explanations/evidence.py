@@ -38,6 +38,8 @@ READING_DTYPE = np.dtype(
         ("open_step_size", "<f4"),  # What the events leave of `step_size`.
         ("shift_variance", "<f4"),  # The part of `variance` that advancing the value has added.
         ("change_variance", "<f4"),  # For an event since the reading whose nature is open.
+        # For a P injection: the regulating capacity that generator statuses add to the model's. Padding in 0.3.0.
+        ("capacity_change_mw", "<f4"),
     ],
     align=True,
 )

@@ -6,6 +6,7 @@ import numpy as np
 
 from gridtwin.arrays import FloatArray, IndexArray, RecordArray
 from gridtwin.estimation.alignment.parameters import MODEL_ERROR
+from gridtwin.estimation.alignment.sensitivities import compute_regulating_capacities
 from gridtwin.estimation.explanations.evidence import SETTING_CHANGE_DTYPE
 from gridtwin.estimation.measurements.expiry import MAX_LIVE_SILENCE_US
 from gridtwin.estimation.measurements.settings import ReportedSettings
@@ -103,6 +104,16 @@ class SettingChanges:
             if is_start or not (is_online[grid.generators.bus_index == bus].any() or grid.buses.load_p_mw[bus] < 0):
                 results.append((bus - self._first_bus, time_us))
         return results
+
+    def sum_capacity_changes(self) -> FloatArray:
+        """Return the regulating capacity, in MW, that the latest usable statuses add to the model's at each bus."""
+        settings, generators = self._settings, self._grid.generators
+        is_reported = (settings.rows["kind"] == SettingKind.GENERATOR_STATUS) & ~np.isnan(self.positions)
+        units = settings.rows["element_index"][is_reported]
+        signs = self.positions[is_reported] - generators.is_in_service[units]
+        changes_mw = signs * compute_regulating_capacities(generators)[units]
+        buses = settings.bus_index[is_reported] - self._first_bus
+        return np.bincount(buses, changes_mw, self._tables.own_count).astype(np.float64)
 
     def _get_injection(self, setting: int) -> complex:
         """Return 0 if the estimate has just moved: a late report may follow the readings of its own effect."""
