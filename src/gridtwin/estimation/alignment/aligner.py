@@ -67,12 +67,14 @@ def _gather_setting_changes(region: Region, area_evidence: Mapping[int, Evidence
     return np.concatenate(parts, dtype=parts[0].dtype, casting="no")
 
 
-def _create_setting_event(model: Sensitivities, change: RecordArray, ends: RecordArray, as_of_us: int) -> SettingEvent:
+def _create_setting_event(
+    model: Sensitivities, change: RecordArray, ends: RecordArray, may_be_closed: BoolArray, as_of_us: int
+) -> SettingEvent:
     start_us, end_us = as_of_us - int(change["start_age_us"]), as_of_us - int(change["end_age_us"])
     return SettingEvent(
         (int(change["kind"]), int(change["index"]), end_us),
         (min(start_us, end_us) - EVENT_SPREAD_US, end_us + parameters.CLOCK_TOLERANCE_US),
-        *model.predict_setting_effects(change, ends),
+        *model.predict_setting_effects(change, ends, may_be_closed),
     )
 
 
@@ -182,7 +184,13 @@ class Aligner:
         rows = _create_rows(model, readings[model.elements].ravel(), is_usable[model.elements].repeat(2), as_of_us)
         steps = _create_steps(model, rows, region_steps, as_of_us)
         fit = EventFit(model, rows, steps, as_of_us)
-        settings = [_create_setting_event(model, change, evidence.ends, as_of_us) for change in changes]
+        switched_us = evidence.ends["change_age_us"][self._network.branch_ends].min(axis=1) - EVENT_SPREAD_US
+        settings = [
+            _create_setting_event(
+                model, item, evidence.ends, is_closed | (switched_us < item["start_age_us"]), as_of_us
+            )
+            for item in changes
+        ]
         yield from fit.run(operations, settings, self._memory)
         previous, self._memory = self._memory, fit.create_memory()
         recent = [(as_of_us - item.time_us, item) for item in operations if as_of_us - item.time_us < oldest_us]

@@ -6,7 +6,7 @@ but a fault. A reading is advanced by the mixture's mean, and gains its variance
 """
 
 from collections.abc import Generator, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import NamedTuple, TypeAlias
@@ -61,7 +61,7 @@ class Operation(NamedTuple):
         return is_reverted or event.overlaps(*self.window_us)
 
     def is_among(self, events: "list[Event]") -> bool:
-        return any((event.branches, event.reported_us, event.since_us) == self.key for event in events)
+        return any(event.operation_key == self.key for event in events)
 
 
 class SettingEvent(NamedTuple):
@@ -100,6 +100,10 @@ class Event:
     def time_us(self) -> int:
         return int(self.times_us[np.argmax(self.time_shares)])
 
+    @property
+    def operation_key(self) -> OperationKey:
+        return self.branches, self.reported_us, self.since_us
+
     def overlaps(self, start_us: int, end_us: int) -> bool:
         return bool(start_us <= self.times_us[-1] and self.times_us[0] <= end_us)
 
@@ -135,6 +139,7 @@ class EventFit:
         self._seen_us, self._is_refuted = np.full(len(steps), as_of_us), np.zeros(len(steps), np.bool_)
         self.events: list[Event] = []
         self._operations: list[Operation] = []
+        self._settings: list[SettingEvent] = []
         self._prior_variances: dict[OperationKey, FloatArray] = {}
         self._setting_keys: set[tuple[int, int, int]] = set()
         self.is_surprising: BoolArray = np.zeros(len(rows), np.bool_)
@@ -147,12 +152,12 @@ class EventFit:
         self, operations: list[Operation], settings: list[SettingEvent], memory: FitMemory
     ) -> Generator[None, None, None]:
         """Yield after each new event. One in `memory` is only fitted again if new readings concern it."""
-        self._operations = operations
+        self._operations, self._settings = operations, settings
         previous = [event for event in memory.events if event.times_us[-1] <= self._as_of_us]
         # A later operation of the same branch changes which readings an earlier one concerns.
         previous = [event for event in previous if not event.branches or any(o.is_among([event]) for o in operations)]
         for setting in settings:
-            self._apply_setting(setting, operations, is_new=setting.key not in memory.setting_keys)
+            self._apply_setting(setting, is_new=setting.key not in memory.setting_keys)
             if setting.key not in memory.setting_keys:  # Its steps may have arrived before its report.
                 previous = [event for event in previous if not event.overlaps(*setting.window_us)]
             yield
@@ -168,8 +173,7 @@ class EventFit:
         pending = [item for item in operations if not item.is_among(self.events)]
         while pending:
             operation = pending.pop()
-            others = [item for item in operations if item is not operation]
-            with self._widen_observations(others, {item.key for item in pending}):
+            with self._widen_observations(operation.key):
                 event = self._fit_event(self._create_candidate(operation), operation.window_us, -1, operation.since_us)
             branches, reported_us, since_us = operation.key
             self._add_event(replace(event, branches=branches, reported_us=reported_us, since_us=since_us))
@@ -198,33 +202,43 @@ class EventFit:
         return self._prior_variances[operation.key]
 
     @contextmanager
-    def _widen_observations(self, others: list[Operation], pending: set[OperationKey]) -> Iterator[None]:
-        """A step may contain `others` that are still `pending`, and a scan without a step any that cancel out."""
+    def _widen_observations(self, own_key: OperationKey | None = None) -> Iterator[None]:
+        """Allow for the reported changes other than the operation of `own_key`.
+
+        A step may contain those that have not been applied yet, and a scan without a step any that cancel out.
+        """
         steps, observations, absences = self._steps, self._steps["observation"], self._rows["absence"]
         saved = observations["variance"].copy(), absences["variance"].copy()
-        for other in others:
-            variances, (start_us, end_us) = self._get_prior_variances(other), other.window_us
-            absences["variance"] += variances
-            if other.key in pending:
-                is_spanned = (steps["start_us"] <= end_us) & (start_us <= steps["end_us"])
-                is_spanned |= (steps["start_us"] <= other.since_us) & (other.since_us <= steps["end_us"])
-                observations["variance"] += is_spanned * variances[observations["row"]]
+
+        def widen_steps(variances: FloatArray, window_us: tuple[int, int], since_us: int = 0) -> None:
+            is_spanned = (steps["start_us"] <= window_us[1]) & (window_us[0] <= steps["end_us"])
+            is_spanned |= (steps["start_us"] <= since_us) & (since_us <= steps["end_us"])
+            observations["variance"] += is_spanned * variances[observations["row"]]
+
+        applied_keys = {event.operation_key for event in self.events}
+        for operation in (item for item in self._operations if item.key != own_key):
+            absences["variance"] += (variances := self._get_prior_variances(operation))
+            if operation.key not in applied_keys:
+                widen_steps(variances, operation.window_us, operation.since_us)
+        for setting in (item for item in self._settings if item.key not in self._setting_keys):
+            widen_steps(setting.effects**2 + setting.variances, setting.window_us)
         yield
         observations["variance"], absences["variance"] = saved
 
-    def _apply_setting(self, setting: SettingEvent, operations: list[Operation], is_new: bool) -> None:
+    def _apply_setting(self, setting: SettingEvent, is_new: bool) -> None:
         """Advance the older readings, unless the newer ones refute the change."""
         rows, (start_us, end_us) = self._rows, setting.window_us
         times_us = np.arange(min(end_us, self._as_of_us), start_us - 1, -parameters.TIME_BIN_US)[::-1].copy()
         variances = self._widen_shared_variances(setting.variances, end_us)
         effects = self._mix_effects(np.stack([setting.effects, variances])[:, None], np.ones(1))
-        with self._widen_observations(operations, {item.key for item in operations}):
+        self._setting_keys.add(setting.key)
+        with self._widen_observations():
             scores = self._score_times(effects[0], times_us, 0)
         gain = scores.max() if not setting.variances.any() else max(scores.max(), 0.0)
         probability = float(expit((gain + parameters.OPERATION_GAIN) / 2))
         if probability >= parameters.MIN_PROBABILITY:
             apply_event(rows, self._steps, effects, times_us, _compute_shares(scores), 0, probability)
-        self._setting_keys.add(setting.key)
+            self._widen_undated_readings(effects)
         if is_new:
             self.is_surprising |= effects[0] ** 2 + effects[1] > rows["absence"]["threshold"] ** 2
 
@@ -233,6 +247,17 @@ class EventFit:
         rows = self._rows
         count = np.count_nonzero(rows["has_reading"] & (rows["confirmed_us"] < time_us) & (variances > rows["noise"]))
         return variances * max(count / parameters.SHARED_ERROR_SIGMAS**2, 1.0)
+
+    def _widen_undated_readings(self, effects: FloatArray) -> None:
+        """Cover both orders for the readings that may precede or follow the reported change that was applied last.
+
+        The readings of one scan share that order, so their number must not hide the error of the less probable one.
+        """
+        shares = self._rows["earlier_share"]
+        larger_shares = np.maximum(shares, 1 - shares)
+        weights = (larger_shares / RIVAL_SIGMAS) ** 2 * (larger_shares < parameters.CERTAIN_PROBABILITY)
+        variances = self._widen_shared_variances(weights * effects[0] ** 2, self._as_of_us)
+        self._rows["ambiguity"] += variances + weights * effects[1]
 
     def _explain_steps(self) -> Generator[None, None, None]:
         """Fit an event to the largest step that is still open, until none is."""
@@ -267,6 +292,8 @@ class EventFit:
                 event.since_us,
                 event.probability,
             )
+            if event.branches:
+                self._widen_undated_readings(event.effects)
 
     def _keep_event(self, event: Event) -> None:
         """Add `event`, with what new readings tell of its time, unless they call for a new fit."""
@@ -282,7 +309,8 @@ class EventFit:
             )
             is_open = event.probability < parameters.CERTAIN_PROBABILITY
             is_open |= bool((spread > variance + rows["noise"])[is_pending].any())
-            scores = self._score_times(mean, event.times_us, event.since_us)
+            with self._widen_observations(event.operation_key) if event.branches else nullcontext():
+                scores = self._score_times(mean, event.times_us, event.since_us)
             tolerance = MARGIN / (4 if is_open else 2) + parameters.GAIN_TOLERANCE * abs(event.gain)
             max_gain = event.gain * (1 + parameters.MAX_GAIN_GROWTH * (not is_open))
             if not event.gain - tolerance < scores.max() < max_gain + tolerance or self._has_new_step(event, is_open):

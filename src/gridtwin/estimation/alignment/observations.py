@@ -21,6 +21,7 @@ ROW_DTYPE = np.dtype(
         ("variance", "f8"),  # From the events' sizes and the linearization.
         ("ambiguity", "f8"),  # The variance from what the events were, when, and whether at all.
         ("event_us", "i8"),  # The time of the latest event that has shifted it.
+        ("earlier_share", "f8"),  # The probability that it precedes the event of the last call of `apply_event`.
     ],
     align=True,
 )
@@ -140,12 +141,14 @@ def apply_event(
     is_undecided = False
     for index in range(len(rows)):
         row, square = rows[index], mean[index] ** 2
+        row.earlier_share = 0.0
         if not row.has_reading or not since_us <= row.newest_us or row.confirmed_us > times_us[-1]:
             continue
         # A reading that is not certainly older may already contain the change, or refute it.
         # One with a step across the most probable time precedes the event only at the times after that step.
         share = later_shares[np.searchsorted(times_us, row.newest_us + 1 if has_stepped[index] else row.confirmed_us)]
-        share = probability * (share + later_shares[np.searchsorted(times_us, row.newest_us + has_stepped[index])]) / 2
+        row.earlier_share = (share + later_shares[np.searchsorted(times_us, row.newest_us + has_stepped[index])]) / 2
+        share = probability * row.earlier_share
         if share * (square + variance[index] + spread[index]) > MIN_VARIANCE_SHARE * row.noise:
             row.shift += share * mean[index]
             row.variance += share * variance[index]
