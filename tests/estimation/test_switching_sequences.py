@@ -6,7 +6,7 @@ import pytest
 from gridtwin.model.frame import RejectionReason
 from gridtwin.model.sensors import Position
 from gridtwin.model.state import Label
-from tests.estimation.timeline import END_BUSES, LOADS, Timeline, create_ring_system, list_flow_sensors
+from tests.estimation.timeline import END_BUSES, FEEDER_ID, LOADS, Timeline, create_ring_system, list_flow_sensors
 
 SETTING_POSITIONS = {"tap": range(-4, 5), "capacitor": range(4), "generator": range(2)}
 
@@ -75,7 +75,7 @@ def apply_rapid_change(timeline, random, branch_ids, is_closed):
     return f"{'close' if is_closing else 'open'} {branch_id} {sides}"
 
 
-def run_rapid_sequence(seed, status_period_s=None):
+def run_rapid_sequence(seed, status_period_s=None, has_load_steps=False):
     """Operate a few branches repeatedly, mostly between two scans. Return the timeline and the changes."""
     random, is_closed = np.random.default_rng(seed), np.ones((len(END_BUSES) + 1, 2), np.bool_)
     timeline, changes = create_random_timeline(random, (0.5, 1, 1), status_period_s), []
@@ -95,6 +95,11 @@ def run_rapid_sequence(seed, status_period_s=None):
             changes.append(f"{timeline.time_s} scan")
             timeline.due_times_s[:] = 0.0
             timeline.advance(0.3)
+        if has_load_steps and random.random() < 0.4:
+            bus_id, change_mw = int(random.choice([2, 3, 5, 6, 8, 9, 10])), int(random.choice([-10, 15, 25]))
+            changes.append(f"{timeline.time_s} load {bus_id} {change_mw:+}")
+            timeline.change_load(bus_id, change_mw)
+            timeline.scan_gateway(bus_id)
         if random.random() < 0.05:
             changes.append(f"{timeline.time_s} failover")
             timeline.move_areas()
@@ -136,3 +141,35 @@ def test_a_load_that_stops_behind_an_unmetered_line_discredits_no_gateway(omitte
     labels = timeline.advance(7).buses["label"]
     assert labels[timeline.find_bus(8), 2] == Label.OBSERVED
     assert "v9" in omitted or labels[timeline.find_bus(9), 0] == Label.OBSERVED
+
+
+@pytest.mark.parametrize(
+    ("seed", "status_period_s"),
+    [
+        pytest.param(10000, 2, id="a generator trips in a restored part"),
+        pytest.param(2044, None, id="an opening moves the voltage at an offline generator"),
+        pytest.param(3018, None, id="an offline generator takes no reactive power from a closing"),
+        pytest.param(11180, 2, id="the same with scanned statuses"),
+        pytest.param(2026, None, id="a step from an earlier operation does not date a later one"),
+        pytest.param(2228, None, id="a step from a generator trip does not date the opening that cuts it off"),
+        pytest.param(3264, None, id="a scan of all gateways probably follows a capacitor step but precedes it"),
+        pytest.param(11080, 2, id="an idle generator behind an undecided breaker may be online"),
+    ],
+)
+def test_older_scans_follow_combined_changes(seed, status_period_s):
+    timeline, changes = run_rapid_sequence(seed, status_period_s)
+    assert list_false_values(timeline) == [], changes
+
+
+@pytest.mark.parametrize("area_count", [1, 4])
+@pytest.mark.parametrize("prompt_buses", [{8}, {9}, {8, 9}])
+def test_a_load_step_in_a_restored_part_reaches_older_scans_of_its_supply(area_count, prompt_buses):
+    timeline = Timeline(create_ring_system(area_count, scanned_buses=LOADS.keys() - prompt_buses))
+    for is_closed in (False, True):
+        timeline.switch_branch(FEEDER_ID, is_closed)
+        timeline.advance(1)
+    timeline.scan_sensors()
+    timeline.change_load(9, 25)
+    state = timeline.advance(7.5)
+    assert list_false_values(timeline) == []
+    assert timeline.list_rejected_sensors(state) == []

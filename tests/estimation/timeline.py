@@ -191,6 +191,12 @@ class Timeline:
         self.due_times_s[:] = 0.0
         return self.advance(0.5)
 
+    def scan_gateway(self, bus_id):
+        """Have the sensors at `bus_id` report, and advance by 0.5 s."""
+        sensors = self.system.sensors
+        self.due_times_s[sensors.gateway_id.astype(str)[sensors.gateway_index] == f"g{bus_id}"] = 0.0
+        return self.advance(0.5)
+
     def _update_truth(self):
         sensors, is_closed = self.system.sensors, self._is_closed.copy()
         grid = apply_settings(self.system.grid, self._settings)

@@ -12,6 +12,7 @@ from gridtwin.estimation.alignment.events import EventFit, FitMemory, Operation,
 from gridtwin.estimation.alignment.observations import ROW_DTYPE, STEP_DTYPE
 from gridtwin.estimation.alignment.sensitivities import CURRENT, VOLTAGE, Sensitivities, Surroundings
 from gridtwin.estimation.alignment.switching import SwitchingLog
+from gridtwin.estimation.alignment.transfers import list_transfers
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
 from gridtwin.estimation.measurements.readings import MIN_VOLTAGE_PU
@@ -178,9 +179,11 @@ class Aligner:
             yield from model.compute_responses(evidence)
             self._model = model
         model, is_usable = self._model, is_live[region.element_bus]
-        region_steps = region_steps[is_usable[region_steps["row"] // 2]]
         is_failed = readings["is_discordant"] & ~readings["is_repeated"]  # A frozen gateway's earlier steps were real.
         region_steps["is_suspect"] |= is_failed.ravel()[region_steps["row"]]
+        is_omitted = ~is_usable[region_steps["row"] // 2]
+        omitted_steps = region_steps[is_omitted & (region_steps["end_age_us"] < max_age_us)]
+        region_steps = region_steps[~is_omitted]
         rows = _create_rows(model, readings[model.elements].ravel(), is_usable[model.elements].repeat(2), as_of_us)
         steps = _create_steps(model, rows, region_steps, as_of_us)
         fit = EventFit(model, rows, steps, as_of_us)
@@ -191,6 +194,10 @@ class Aligner:
             )
             for item in changes
         ]
+        reports = self._switching.list_report_windows(self._network)
+        reports += [([item.key[1]], item.window_us) for item in settings if item.key[0] != SettingKind.TAP_POSITION]
+        operations += list_transfers(model, omitted_steps, is_closed, reports, as_of_us)
+        operations.sort(key=lambda item: item.time_us)
         yield from fit.run(operations, settings, self._memory)
         previous, self._memory = self._memory, fit.create_memory()
         recent = [(as_of_us - item.time_us, item) for item in operations if as_of_us - item.time_us < oldest_us]

@@ -35,7 +35,7 @@ class Candidates(NamedTuple):
 
 
 class Operation(NamedTuple):
-    """Reported operations of breakers that may have been simultaneous."""
+    """Reported operations of breakers that may have been simultaneous, or a result of `transfers.list_transfers`."""
 
     branches: tuple[int, ...]
     sizes: FloatArray
@@ -45,10 +45,12 @@ class Operation(NamedTuple):
     """The time of the operation that this one reverts; 0 without one."""
     earliest_us: int = 0
     """The branches' own readings have shown the previous positions until then."""
+    max_delay_us: int = EVENT_SPREAD_US
+    """From the change to `time_us`."""
 
     @property
     def window_us(self) -> tuple[int, int]:
-        return max(self.time_us - EVENT_SPREAD_US, self.earliest_us), self.time_us + parameters.CLOCK_TOLERANCE_US
+        return max(self.time_us - self.max_delay_us, self.earliest_us), self.time_us + parameters.CLOCK_TOLERANCE_US
 
     @property
     def key(self) -> OperationKey:

@@ -219,18 +219,11 @@ class Sensitivities:
         np.add.at(effects, (parts, patterns["own_rows"][parts, positions]), patterns["own_factors"][parts, positions])
         return np.asarray(effects)
 
-    def predict_transfer_variances(self, node: int, may_be_closed: BoolArray) -> FloatArray:
-        """Return the variance of each row from P and Q with a sigma of 1 at `node`, which is not live.
-
-        They reach the live part over the branches that border the node's omitted part and `may_be_closed`.
-        """
-        count = len(self._network.branch_ends)
-        nodes = self._network.end_node[:count]
-        is_border = ((self.omitted_parts[nodes] == self.omitted_parts[node]) & self._is_live[nodes[:, ::-1]]).any(
-            axis=1
-        )
-        patterns = self.patterns[np.flatnonzero(is_border & may_be_closed[:count]) - count, :2]
-        return np.asarray((self.compute_effects(patterns.ravel()) ** 2).sum(axis=0))
+    def find_border_branches(self, node: int, is_closed: BoolArray) -> Int64Array:
+        """Return the region's branches that are in `is_closed`, and join the omitted part of `node` to a live node."""
+        nodes = self._network.end_node[: len(self._network.branch_ends)]
+        is_border = (self.omitted_parts[nodes] == self.omitted_parts[node]) & self._is_live[nodes[:, ::-1]]
+        return np.flatnonzero(is_border.any(axis=1) & is_closed[: len(nodes)])
 
     def predict_setting_effects(
         self, change: RecordArray, ends: RecordArray, may_be_closed: BoolArray
@@ -241,7 +234,8 @@ class Sensitivities:
         """
         network, index, amplitude = self._network, int(change["index"]), complex(change["change"])
         if change["kind"] != SettingKind.TAP_POSITION and not self._is_live[index]:
-            variances = self.predict_transfer_variances(index, may_be_closed)
+            patterns = self.patterns[self.find_border_branches(index, may_be_closed) - len(network.branch_ends), :2]
+            variances = (self.compute_effects(patterns.ravel()) ** 2).sum(axis=0)
             return np.zeros_like(variances), (abs(amplitude) + change["sigmas"].max()) ** 2 * variances
         patterns = np.zeros(2, PATTERN_DTYPE)
         patterns["columns"][:, 0], patterns["factors"][:, 0], patterns["own_rows"] = 2 * index + np.arange(2), 1.0, -1

@@ -176,6 +176,17 @@ class SwitchingLog:
         setting_times_us = (np.int64(as_of_us) - evidence.setting_changes["end_age_us"]).tolist()
         return _group_changes(_split_interrupted_pairs(results, setting_times_us))
 
+    def list_report_windows(self, network: Surroundings) -> list[tuple[list[int], tuple[int, int]]]:
+        """Return the nodes of each logged change's branch, and the times between which the change has happened."""
+        return [
+            (
+                network.end_node[branch].tolist(),
+                (item.time_us - SIMULTANEOUS_US, item.time_us + parameters.CLOCK_TOLERANCE_US),
+            )
+            for branch, changes in self._changes.items()
+            for item in changes
+        ]
+
     @staticmethod
     def _add_change(changes: list[EndChange], end: RecordArray, side: int, as_of_us: int) -> None:
         age_us, previous = int(end["change_age_us"]), max((item for item in changes if item.side == side), default=None)

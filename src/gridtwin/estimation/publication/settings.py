@@ -196,7 +196,9 @@ class SettingLabeller:
         has_output = is_alone & ((min_p_mw > 0) | is_pumping) & ~is_dead
         # A unit without a minimum output may be online at 0 MW, so an idle bus only puts its report in doubt.
         # So may any unit in an island, whose load sets its output.
-        has_minimum = (self._min_p_mw > 2 * tolerance_mw) & self._buses["had_slack"][local_buses[bus]]
+        # `had_slack` also counts the paths over undecided breakers, and `has_reference` does not.
+        is_connected = (self._buses["had_slack"][local_buses] & self._buses["has_reference"][local_buses])[bus]
+        has_minimum = (self._min_p_mw > 2 * tolerance_mw) & is_connected
         is_stopped = is_dead | (is_exact & is_idle & has_minimum)
         is_too_low = is_exact & (p_mw + margin_mw < sum_by_bus(np.where(is_online, self._min_p_mw, 0)) / 2)
         is_too_high = min_p_mw > 1.5 * sum_by_bus(self._max_p_mw * ~is_offline)
