@@ -12,6 +12,8 @@ from gridtwin.estimation.network.layout import SIDE_COUNT
 from gridtwin.estimation.parameters import MAX_CONDITIONAL_SIGMA
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.system import System
+from gridtwin.model.tables import select_rows
+from gridtwin.model.validation import compute_unit_scales
 
 
 class Boundary:
@@ -55,8 +57,9 @@ class Boundary:
         self.elimination_node = elimination_node[elimination_order]
         self.slot_variable = np.argsort(elimination_order)[slot_position].astype(np.int32)
 
-        sensors = system.sensors
-        voltage_sigma = sensors.sigma[sensors.kind == SensorKind.VOLTAGE_PU].max(initial=0.0)
+        is_voltage = (system.sensors.kind == SensorKind.VOLTAGE_PU) | (system.sensors.kind == SensorKind.VOLTAGE_KV)
+        sensors = select_rows(system.sensors, np.flatnonzero(is_voltage))
+        voltage_sigma = (compute_unit_scales(system.grid, sensors) * sensors.sigma).max(initial=0.0)
         self.voltage_pivot = float(max(MAX_CONDITIONAL_SIGMA, 3 * voltage_sigma) ** -2)
 
     def get_variables(self, area: int) -> IndexArray:

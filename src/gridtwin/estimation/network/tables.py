@@ -19,6 +19,8 @@ from gridtwin.model.sensors import (
 )
 from gridtwin.model.settings import count_setting_quantities
 from gridtwin.model.system import System
+from gridtwin.model.tables import select_rows
+from gridtwin.model.validation import compute_unit_scales
 
 SHORT_IMPEDANCE_PU = 2e-4
 MIN_IMPEDANCE_PU = 1e-6
@@ -181,7 +183,8 @@ class TableBuilder:
         buses["gateway"] = -1
         buses["gateway"][home_bus] = quantity_map["gateway"]
         sigma = np.full(len(kind), np.inf)
-        np.minimum.at(sigma, sensor_quantity, system.sensors.sigma[sensors])
+        unit_scales = compute_unit_scales(grid, select_rows(system.sensors, sensors))
+        np.minimum.at(sigma, sensor_quantity, unit_scales * system.sensors.sigma[sensors])
         sigma *= quantity_map["scale"]
         row_count = 2 * (link_start + len(ends))
         history = np.zeros(row_count, layout.HISTORY_DTYPE)
