@@ -3,7 +3,14 @@
 import pytest
 
 from gridtwin.model.state import Label, SettingKind
-from tests.estimation.timeline import FEEDER_ID, LOADS, Timeline, create_chain_system, create_ring_system
+from tests.estimation.timeline import (
+    FEEDER_ID,
+    LOADS,
+    Timeline,
+    create_chain_system,
+    create_ring_system,
+    list_flow_sensors,
+)
 
 LINE_ID = 6
 ISLAND_BRANCH_IDS = 2, 4
@@ -101,4 +108,21 @@ def test_sigmas_cover_a_change_within_the_deadbands_of_several_areas():
     timeline.advance(1)
     timeline.change_load(bus_count, 11)
     timeline.advance(6.5)
+    assert list_false_values(timeline) == []
+
+
+@pytest.mark.parametrize("positions", [[False], [False, True]])
+def test_a_scan_that_lags_a_reported_operation_leaves_no_false_value(positions):
+    timeline = create_scanned_timeline()
+    lagging_ids = {name for name in timeline.sensor_ids if name[0] in "pqv"} - set(list_flow_sensors(LINE_ID))
+    for is_closed in positions:
+        timeline.scan_sensors()
+        timeline.freeze_sensors(*lagging_ids)
+        timeline.switch_branch(LINE_ID, is_closed)
+        timeline.advance(0.2)
+        timeline.due_times_s[:] = 0.0
+        timeline.advance(0.1)
+        timeline.filters.clear()
+        timeline.advance(1)
+    timeline.advance(5.5)
     assert list_false_values(timeline) == []

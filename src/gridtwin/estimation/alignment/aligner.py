@@ -11,7 +11,7 @@ from gridtwin.estimation.alignment.discounts import compute_discounts
 from gridtwin.estimation.alignment.events import EventFit, FitMemory, Operation, SettingEvent
 from gridtwin.estimation.alignment.observations import ROW_DTYPE, STEP_DTYPE
 from gridtwin.estimation.alignment.sensitivities import CURRENT, VOLTAGE, Sensitivities, Surroundings
-from gridtwin.estimation.alignment.switching import SwitchingLog
+from gridtwin.estimation.alignment.switching import SIMULTANEOUS_US, SwitchingLog
 from gridtwin.estimation.alignment.transfers import list_transfers
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
@@ -145,7 +145,8 @@ class Aligner:
         # Further steps may be about to arrive, but a reported change may have none until the next scan.
         step_age_us = max(region_steps["end_age_us"].min(initial=NO_AGE_US), MAX_PROMPT_AGE_US)
         ages_us = evidence.ends["change_age_us"], evidence.setting_changes["end_age_us"]
-        if oldest_us <= min(column.min(initial=step_age_us) for column in ages_us):
+        report_age_us = min(column.min(initial=NO_AGE_US) for column in ages_us)
+        if oldest_us <= min(step_age_us, report_age_us - SIMULTANEOUS_US):
             if self._network is not None and self._network.bus_count == region.bus_count:
                 self._mark_opened_lines(evidence, as_of_us)
             return None
@@ -168,7 +169,7 @@ class Aligner:
             yield
         # A change that no reading precedes still explains its part of the steps that span later ones.
         is_relevant = region_steps["end_age_us"] <= oldest_us + 2 * parameters.CLOCK_TOLERANCE_US
-        max_age_us = int(region_steps["start_age_us"][is_relevant].max(initial=oldest_us))
+        max_age_us = int(region_steps["start_age_us"][is_relevant].max(initial=oldest_us + SIMULTANEOUS_US))
         operations = self._switching.update_operations(self._network, evidence, as_of_us, max_age_us)
         changes = evidence.setting_changes[evidence.setting_changes["end_age_us"] < max_age_us]
         evidence = evidence._replace(setting_changes=changes)
@@ -190,15 +191,18 @@ class Aligner:
         switched_us = evidence.ends["change_age_us"][self._network.branch_ends].min(axis=1) - EVENT_SPREAD_US
         settings = [
             _create_setting_event(
-                model, item, evidence.ends, is_closed | (switched_us < item["start_age_us"]), as_of_us
+                model,
+                item,
+                evidence.ends,
+                is_closed[: len(switched_us)] | (switched_us < item["start_age_us"]),
+                as_of_us,
             )
             for item in changes
         ]
         reports = self._switching.list_report_windows(self._network)
         reports += [([item.key[1]], item.window_us) for item in settings if item.key[0] != SettingKind.TAP_POSITION]
-        operations += list_transfers(model, omitted_steps, is_closed, reports, as_of_us)
-        operations.sort(key=lambda item: item.time_us)
-        yield from fit.run(operations, settings, self._memory)
+        transfers = list_transfers(model, omitted_steps, is_closed, reports, as_of_us)
+        yield from fit.run(sorted(operations + transfers, key=lambda item: item.time_us), settings, self._memory)
         previous, self._memory = self._memory, fit.create_memory()
         recent = [(as_of_us - item.time_us, item) for item in operations if as_of_us - item.time_us < oldest_us]
         self._mark_opened_lines(evidence, as_of_us)

@@ -22,6 +22,7 @@ from gridtwin.estimation.alignment.sensitivities import CURRENT, Sensitivities
 from gridtwin.estimation.parameters import EVENT_SPREAD_US, MARGIN, RIVAL_SIGMAS, STEP_SIGMAS
 
 KEPT_BATCH_SIZE = 16
+UNINFORMATIVE_VARIANCE = 1e12
 OperationKey: TypeAlias = tuple[tuple[int, ...], int, int]
 
 
@@ -175,7 +176,7 @@ class EventFit:
         pending = [item for item in operations if not item.is_among(self.events)]
         while pending:
             operation = pending.pop()
-            with self._widen_observations(operation.key):
+            with self._widen_observations(operation):
                 event = self._fit_event(self._create_candidate(operation), operation.window_us, -1, operation.since_us)
             branches, reported_us, since_us = operation.key
             self._add_event(replace(event, branches=branches, reported_us=reported_us, since_us=since_us))
@@ -204,8 +205,8 @@ class EventFit:
         return self._prior_variances[operation.key]
 
     @contextmanager
-    def _widen_observations(self, own_key: OperationKey | None = None) -> Iterator[None]:
-        """Allow for the reported changes other than the operation of `own_key`.
+    def _widen_observations(self, own: Operation | SettingEvent) -> Iterator[None]:
+        """Allow for the reported changes other than `own`, and for the readings that may lag it.
 
         A step may contain those that have not been applied yet, and a scan without a step any that cancel out.
         """
@@ -217,8 +218,9 @@ class EventFit:
             is_spanned |= (steps["start_us"] <= since_us) & (since_us <= steps["end_us"])
             observations["variance"] += is_spanned * variances[observations["row"]]
 
+        absences["variance"][self._rows["newest_us"] <= own.window_us[1] + EVENT_SPREAD_US] = UNINFORMATIVE_VARIANCE
         applied_keys = {event.operation_key for event in self.events}
-        for operation in (item for item in self._operations if item.key != own_key):
+        for operation in (item for item in self._operations if item is not own):
             absences["variance"] += (variances := self._get_prior_variances(operation))
             if operation.key not in applied_keys:
                 widen_steps(variances, operation.window_us, operation.since_us)
@@ -234,13 +236,13 @@ class EventFit:
         variances = self._widen_shared_variances(setting.variances, end_us)
         effects = self._mix_effects(np.stack([setting.effects, variances])[:, None], np.ones(1))
         self._setting_keys.add(setting.key)
-        with self._widen_observations():
+        with self._widen_observations(setting):
             scores = self._score_times(effects[0], times_us, 0)
         gain = scores.max() if not setting.variances.any() else max(scores.max(), 0.0)
         probability = float(expit((gain + parameters.OPERATION_GAIN) / 2))
         if probability >= parameters.MIN_PROBABILITY:
             apply_event(rows, self._steps, effects, times_us, _compute_shares(scores), 0, probability)
-            self._widen_undated_readings(effects)
+            self._widen_undated_readings(effects, setting.window_us, 0)
         if is_new:
             self.is_surprising |= effects[0] ** 2 + effects[1] > rows["absence"]["threshold"] ** 2
 
@@ -250,14 +252,26 @@ class EventFit:
         count = np.count_nonzero(rows["has_reading"] & (rows["confirmed_us"] < time_us) & (variances > rows["noise"]))
         return variances * max(count / parameters.SHARED_ERROR_SIGMAS**2, 1.0)
 
-    def _widen_undated_readings(self, effects: FloatArray) -> None:
+    def _find_lagging_rows(self, effects: FloatArray, window_us: tuple[int, int], since_us: int) -> BoolArray:
+        """Return the readings from up to EVENT_SPREAD_US after a reported change that have not stepped with it."""
+        rows, steps = self._rows, self._steps
+        latest_step_us, has_reverted = np.zeros(len(rows), np.int64), np.zeros(len(rows), np.bool_)
+        np.maximum.at(latest_step_us, steps["observation"]["row"], steps["end_us"])
+        has_reverted[steps["observation"]["row"][steps["start_us"] > since_us]] = True
+        is_lagging = (latest_step_us > since_us) & ~has_reverted if since_us else latest_step_us < window_us[0]
+        is_lagging &= (window_us[0] <= rows["newest_us"]) & (rows["newest_us"] <= window_us[1] + EVENT_SPREAD_US)
+        return np.asarray(is_lagging & (effects[0] ** 2 + effects[1] > rows["absence"]["threshold"] ** 2))
+
+    def _widen_undated_readings(self, effects: FloatArray, window_us: tuple[int, int], since_us: int) -> None:
         """Cover both orders for the readings that may precede or follow the reported change that was applied last.
 
         The readings of one scan share that order, so their number must not hide the error of the less probable one.
         """
         shares = self._rows["earlier_share"]
         larger_shares = np.maximum(shares, 1 - shares)
-        weights = (larger_shares / RIVAL_SIGMAS) ** 2 * (larger_shares < parameters.CERTAIN_PROBABILITY)
+        is_undated = larger_shares < parameters.CERTAIN_PROBABILITY
+        is_undated |= (shares < larger_shares) & self._find_lagging_rows(effects, window_us, since_us)
+        weights = (larger_shares / RIVAL_SIGMAS) ** 2 * (is_undated & self._rows["has_reading"])
         variances = self._widen_shared_variances(weights * effects[0] ** 2, self._as_of_us)
         self._rows["ambiguity"] += variances + weights * effects[1]
 
@@ -281,6 +295,9 @@ class EventFit:
                 self._is_refuted[seed] = True
             yield
 
+    def _find_operation(self, event: Event) -> Operation | None:
+        return next((item for item in self._operations if item.key == event.operation_key), None)
+
     def _add_event(self, event: Event) -> None:
         """A refuted operation is listed without an effect, so that it is not fitted again."""
         self.events.append(event)
@@ -294,8 +311,8 @@ class EventFit:
                 event.since_us,
                 event.probability,
             )
-            if event.branches:
-                self._widen_undated_readings(event.effects)
+            if operation := self._find_operation(event):
+                self._widen_undated_readings(event.effects, operation.window_us, operation.since_us)
 
     def _keep_event(self, event: Event) -> None:
         """Add `event`, with what new readings tell of its time, unless they call for a new fit."""
@@ -311,7 +328,8 @@ class EventFit:
             )
             is_open = event.probability < parameters.CERTAIN_PROBABILITY
             is_open |= bool((spread > variance + rows["noise"])[is_pending].any())
-            with self._widen_observations(event.operation_key) if event.branches else nullcontext():
+            operation = self._find_operation(event)
+            with self._widen_observations(operation) if operation else nullcontext():
                 scores = self._score_times(mean, event.times_us, event.since_us)
             tolerance = MARGIN / (4 if is_open else 2) + parameters.GAIN_TOLERANCE * abs(event.gain)
             max_gain = event.gain * (1 + parameters.MAX_GAIN_GROWTH * (not is_open))

@@ -230,7 +230,7 @@ class Sensitivities:
     ) -> tuple[FloatArray, FloatArray]:
         """Return the effect of `change` (SETTING_CHANGE_DTYPE) on each row, and the variance from its `sigmas`.
 
-        `may_be_closed` is for the network's branches, at the time of the change.
+        `may_be_closed` is for the region's branches, at the time of the change.
         """
         network, index, amplitude = self._network, int(change["index"]), complex(change["change"])
         if change["kind"] != SettingKind.TAP_POSITION and not self._is_live[index]:

@@ -6,6 +6,7 @@ from gridtwin.arrays import BoolArray, RecordArray
 from gridtwin.estimation.alignment.events import Operation
 from gridtwin.estimation.alignment.parameters import CLOCK_TOLERANCE_US, MAX_SEED_COUNT
 from gridtwin.estimation.alignment.sensitivities import VOLTAGE, Sensitivities
+from gridtwin.estimation.parameters import EVENT_SPREAD_US
 
 
 def list_transfers(
@@ -28,8 +29,8 @@ def list_transfers(
         is_simultaneous = (starts_us <= window_us[1]) & (window_us[0] <= ends_us)
         return np.asarray(is_simultaneous & np.isin(parts, model.omitted_parts[nodes]))
 
-    for report in reports if len(steps) else ():
-        is_open &= ~find_related_steps(*report)
+    for nodes, (start_us, end_us) in reports if len(steps) else ():
+        is_open &= ~find_related_steps(nodes, (start_us, end_us + EVENT_SPREAD_US))
     transfers, sizes = list[Operation](), sizes * (model.quantities[rows] != VOLTAGE)
     while (sizes * is_open).any() and len(transfers) < MAX_SEED_COUNT:
         seed = int(np.argmax(sizes * is_open))
